@@ -97,7 +97,11 @@ class Members:
             eventually(lambda i=i: self.serves(i))
 
     def leader(self):
-        return next(i for i in range(3) if (self.etcdctl(i, "endpoint", "status") or ",,,,").split(",")[4] == " true")
+        for i in range(3):
+            for reply in json.loads(self.etcdctl(i, "endpoint", "status", "-w=json") or "[]"):
+                if reply["Status"].get("leader") == reply["Status"]["header"]["member_id"]:
+                    return i
+        raise AssertionError("no member leads")
 
     def ledger(self, *which):
         """A client that tries these members in this order."""

@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import shutil
+import subprocess
 import time
 from contextlib import suppress
 
@@ -12,6 +13,7 @@ import pytest
 
 from exactmerge.deploy.member_data import Data
 from exactmerge.deploy.member_log import read_log
+from exactmerge.deploy.member_recovery import require_tools
 from exactmerge.errors import Unavailable
 from exactmerge.ledger.interface import Put, Transaction
 from tests.ledger.members import Scene, eventually
@@ -270,7 +272,7 @@ def test_a_ledger_is_restored_from_a_snapshot_as_the_manual_says(scene):
     scene.wipe(0, 1, 2)
     restore = ["snapshot", "restore", snapshot, f"--data-dir={scene.data(0) / 'etcd'}", "--name=ledger0"]
     peers = [f"--initial-cluster=ledger0={seat.peer_url}", f"--initial-advertise-peer-urls={seat.peer_url}"]
-    assert scene.etcdctl(0, *restore, *peers) is not None
+    subprocess.run([require_tools(scene.config(0)), *restore, *peers], check=True)
     scene.start(1, 2)
     scene.start(0, options=["--recover"])
     scene.write()

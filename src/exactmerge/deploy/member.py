@@ -32,15 +32,15 @@ log = logging.getLogger(__name__)
 
 def run(config_path: Path, recover: bool = False) -> None:
     config = load_member_config(config_path)
-    require_etcd(config.program)
+    version = require_etcd(config.program, alone=not config.others)
     if recover:
         member_recovery.require_tools(config)
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.name}: %(message)s")
     with suppress(asyncio.CancelledError):
-        asyncio.run(_serve(config, recover))
+        asyncio.run(_serve(config, version, recover))
 
 
-async def _serve(config: MemberConfig, recover: bool) -> None:
+async def _serve(config: MemberConfig, version: tuple[int, ...], recover: bool) -> None:
     main = asyncio.current_task()
     assert main
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, main.cancel)
@@ -48,14 +48,15 @@ async def _serve(config: MemberConfig, recover: bool) -> None:
     # Only a supervisor that was killed leaves its etcd running.
     processes.stop([config.pid_file], STOP_S)
     async with aclosing(Calls(config)) as calls:
-        supervisor = _Supervisor(config, calls, recover)
+        supervisor = _Supervisor(config, version, calls, recover)
         async with answering(config, supervisor.standing):
             await supervisor.supervise()
 
 
 class _Supervisor:
-    def __init__(self, config: MemberConfig, calls: Calls, recover: bool) -> None:
+    def __init__(self, config: MemberConfig, version: tuple[int, ...], calls: Calls, recover: bool) -> None:
         self._config = config
+        self._version = version
         self._calls = calls
         self._recover = recover
         self._data = Data(config.dir)
@@ -153,7 +154,7 @@ class _Supervisor:
 
     async def _run_etcd(self, start: Start, peers: dict[str, str]) -> None:
         self._config.dir.mkdir(mode=0o700, parents=True, exist_ok=True)
-        settings = etcd_settings(self._config, self._data.live, peers, start)
+        settings = etcd_settings(self._config, self._data.live, peers, start, self._version)
         etcd = await asyncio.create_subprocess_exec(self._config.program, env=settings)
         processes.record(etcd.pid, self._config.pid_file)
         self._running, self._last_said, started_s = True, "", time.monotonic()

@@ -22,6 +22,9 @@ from exactmerge.node.config import Tls, is_loopback
 ON_ARM = {"ETCD_UNSUPPORTED_ARCH": "arm64"}  # 3.4 runs there only when told to.
 # With TLS, etcd warns at every call through its gateway, which would bury all else.
 LOGGING = {"logger": "zap", "log-outputs": "stderr", "log-level": "error"}
+# Left over from another etcd, these would void all our settings, move the log out of the supervisor's sight,
+# split a member off from the others, and acknowledge writes that are not on disk.
+NEVER_INHERITED = ("ETCD_CONFIG_FILE", "ETCD_WAL_DIR", "ETCD_FORCE_NEW_CLUSTER", "ETCD_UNSAFE_NO_FSYNC")
 
 
 class Seat(Struct, frozen=True, forbid_unknown_fields=True):
@@ -72,8 +75,8 @@ def load_member_config(path: Path) -> MemberConfig:
     return config
 
 
-def require_etcd(program: str = "etcd") -> tuple[int, ...]:
-    """Returns its version."""
+def require_etcd(program: str = "etcd", alone: bool = False) -> tuple[int, ...]:
+    """Returns its version. `alone` is for a ledger of one member."""
     if not shutil.which(program):
         raise Refused(f"the ledger needs the program `{program}` on PATH; on Debian, run `apt install etcd-server`")
     printed = subprocess.run([program, "--version"], capture_output=True, text=True, env=os.environ | ON_ARM)
@@ -84,10 +87,17 @@ def require_etcd(program: str = "etcd") -> tuple[int, ...]:
             f"`{program} --version` says {quote(said)}; install "
             "3.4, or 3.5.3 or later. Older releases have no learners, and 3.5.0 to 3.5.2 can lose a write when killed"
         )
+    if alone and (version < (3, 4, 21) or (3, 5) <= version < (3, 5, 5)):
+        raise Refused(
+            f"`{program} --version` says {quote(said)}; install 3.4.21 or later, or 3.5.5 or later. "
+            "As a ledger's only member, an earlier release acknowledges a write before it is on disk"
+        )
     return version
 
 
-def etcd_settings(config: MemberConfig, data: Path, peers: Mapping[str, str], start: Start) -> dict[str, str]:
+def etcd_settings(
+    config: MemberConfig, data: Path, peers: Mapping[str, str], start: Start, version: tuple[int, ...]
+) -> dict[str, str]:
     settings: dict[str, object] = {
         "name": config.name,
         "data-dir": data,
@@ -118,7 +128,8 @@ def etcd_settings(config: MemberConfig, data: Path, peers: Mapping[str, str], st
             settings[f"{side}trusted-ca-file"] = config.tls.ca
             settings[f"{side}client-cert-auth"] = "true"
         # A peer is trusted for its certificate. The address that it calls from may be a NAT's or a second card's.
-        settings["experimental-peer-skip-client-san-verification"] = "true"
+        # 3.7 knows only the new name, and 3.6 refuses to be given both.
+        settings[f"{'' if version >= (3, 6) else 'experimental-'}peer-skip-client-san-verification"] = "true"
     return environment(settings)
 
 
@@ -129,7 +140,7 @@ def environment(settings: Mapping[str, object]) -> dict[str, str]:
     inherited = {
         name: value
         for name, value in os.environ.items()
-        if not name.lower().endswith("_proxy") and not name.startswith("ETCDCTL_")
+        if not name.lower().endswith("_proxy") and not name.startswith("ETCDCTL_") and name not in NEVER_INHERITED
     }
     own = {f"ETCD_{name.upper().replace('-', '_')}": str(value) for name, value in {**LOGGING, **settings}.items()}
     return inherited | ON_ARM | own
