@@ -25,9 +25,16 @@ Each test fails on the code as it was.
 | Turnaround missed an upload's wait | The client says how long ago it first tried | `ops/test_corners.py` |
 | An audit made a request for each upload and group of matrices | A request takes up to 64 uploads, or 64 MiB at the largest rank | `ops/test_audit.py` |
 | A node paused in a SQLite commit stalled all the others | A child process holds the lock; see [the ledger's clients](ledger-clients.md) | `ledger/test_sqlite.py` |
+| No command deleted a model | `model delete` does; see below | `ops/test_deleting.py`, `rounds/test_deleting.py`, `faults/test_deletion.py` |
 
 The number of copies is worked out from the members, not stored. A stored number that only rose would have left a
 cluster that moves from one machine to another needing two copies with one node.
+
+A deletion leaves one key, `deleted/MODELID`. Without it, a node that was away could not tell a deletion from a ledger
+that was rolled back, and a late repeat of the creation would bring the model back. It also guards the two writes whose
+own keys may be absent, an enrolment and the first figures of a round: either would have outlived the model, and the
+enrolment would have let its token into the next model of that name. The key holds a count, since a restore brings the
+same id back, and one deletion must not excuse every later loss. A request keeps to the model that it first saw.
 
 ## Against the libraries
 
@@ -44,7 +51,6 @@ Two unused names went. The other look-alikes that a search for duplicates gave a
 ## Left as they are
 
 - The ledger of a cluster founded with one member does not grow. It takes a backup and a restore.
-- No command deletes a model. An abandoned creation keeps its chunks until its name is used again.
 - Memory for reading uploads ahead is bounded for each model, not for the node. A node caches 64 documents, about 20 active
   models' worth.
 - A job keeps its share of the finishing budget while it waits for a lost blob, so a model with lost data can delay

@@ -37,6 +37,10 @@ class World:
         for name in ("neighbour", "revoked", "rotated"):
             federation.site(name)
         elsewhere.site("owner")
+        deleted = Federation(cluster, folder / "deleted")
+        deleted.site("owner")
+        deleted.admin.delete_model(deleted.model, deleted.admin.model_status(deleted.model).id)
+        self.model_id = federation.admin.model_status(federation.model).id
         federation.admin.revoke_token(federation.model, "revoked")
         federation.admin.rotate_token(federation.model, "rotated")
         for node in cluster.nodes:  # It makes each node's view current.
@@ -50,6 +54,7 @@ class World:
             "rotated": federation.tokens["rotated"],
             "another site": federation.tokens["neighbour"],
             "another model": elsewhere.tokens["owner"],
+            "deleted model": deleted.tokens["owner"],
             "peer": tomllib.loads((node / "node.toml").read_text())["peer_secret"],
             "admin": cluster.admin_token,
         }
@@ -58,6 +63,7 @@ class World:
         method, path = name.split()
         values = {"model": self.federation.model, "site": "owner", "round": 2, "version": 1, "name": self.upload}
         values |= {"file": "page.js" if "static" in path else "head", "node": "node0", "number": 0, "blob": self.blob}
+        path += f"?id={self.model_id}" if name == f"DELETE {MODEL}" else ""
         body = None if method == "GET" else b"{}"
         return request(self.cluster.url, method, path.format(**values | changes), self.tokens[caller], body)
 
@@ -84,11 +90,12 @@ def may_call(name, caller):
 
 
 @pytest.mark.parametrize(
-    "caller", ["none", "forged", "revoked", "rotated", "another site", "another model", "peer", "admin"]
+    "caller",
+    ["none", "forged", "revoked", "rotated", "another site", "another model", "deleted model", "peer", "admin"],
 )
 def test_a_caller_gets_nothing_that_is_not_its_own(world, caller):
     names, before = [label(route) for route in ROUTES], world.state()
-    assert {*OPEN, *READ_BY_SITES, *SITES_ONLY} <= set(names)
+    assert {*OPEN, *READ_BY_SITES, *SITES_ONLY, f"DELETE {MODEL}"} <= set(names)
     for name in names:
         allowed = may_call(name, caller)
         if allowed and caller in ("admin", "peer") and not name.startswith("GET"):
@@ -100,7 +107,7 @@ def test_a_caller_gets_nothing_that_is_not_its_own(world, caller):
         if caller not in ("admin", "peer"):
             assert world.upload.encode() not in answer.body, name
             assert b"EMPK" not in answer.body, name
-        if caller in ("none", "forged", "revoked", "rotated", "another model"):
+        if caller in ("none", "forged", "revoked", "rotated", "another model", "deleted model"):
             assert world.federation.model.encode() not in answer.body, name
     assert world.state() == before
 

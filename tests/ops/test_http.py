@@ -20,8 +20,9 @@ def test_the_examples_of_the_manual_run(start_cluster, tmp_path):
     assert done.returncode == 0, done.stdout + done.stderr
     assert '{"site":"clinic-7","examples":5000}' in done.stdout
     assert (tmp_path / "base/model.safetensors").exists()
-    status = admin.model_status("notes")
-    assert (status.version, status.policy.min_sites, status.sites) == (1, 3, 0)
+    status = json.loads((tmp_path / "last-status.json").read_text())
+    assert (status["version"], status["policy"]["min_sites"], status["sites"]) == (1, 3, 0)
+    assert admin.status().models == []
 
 
 def test_openapi_describes_every_public_route(cluster):
@@ -38,4 +39,6 @@ def test_openapi_describes_every_public_route(cluster):
     push = paths["/v1/models/{model}/adapters"]["post"]
     assert [item["name"] for item in push["parameters"] if item["required"]] == ["model", "examples"]
     assert push["responses"]["200"]["content"]["application/json"]["schema"]["$ref"].endswith("/Receipt")
+    delete = paths["/v1/models/{model}"]["delete"]
+    assert [item["name"] for item in delete["parameters"] if item["required"]] == ["model", "id"]
     assert paths["/ready"]["get"]["security"] == []

@@ -55,7 +55,7 @@ class Toy:
         self.commit(Transaction((), (Put(key, encode(value)),)))
 
     def start(self, node, zone=None):
-        self.put(f"node/{node}", Member(f"http://{node}", zone or node))
+        self.put(f"node/{node}", Member(f"http://{node}", zone or node, knows_deletion=True))
         self.put(f"alive/{node}", Presence(self.revision))
 
     def stop(self, node):

@@ -17,6 +17,7 @@ from exactmerge.cli.common import (
     table,
 )
 from exactmerge.cli.status import moment, policy_text
+from exactmerge.errors import Refused
 
 if TYPE_CHECKING:
     from exactmerge.formats.api import Closed
@@ -41,7 +42,7 @@ POLICY: dict[str, tuple[Callable[[str], object], str, str]] = {
 
 
 def register(commands: Commands) -> None:
-    _register_models(add_group(commands, "model", "create a model or change its policy"))
+    _register_models(add_group(commands, "model", "create or delete a model, or change its policy"))
     _register_sites(add_group(commands, "site", "enrol sites and manage their tokens"))
     _register_rounds(add_group(commands, "round", "close a round, or end it another way"))
 
@@ -76,6 +77,8 @@ def _register_models(commands: Commands) -> None:
         for name, (parse, metavar, help) in POLICY.items():
             option = "--" + name.replace("_", "-")
             parser.add_argument(option, type=parse, metavar=metavar, help=help, default=argparse.SUPPRESS)
+    delete = _add(commands, "delete", "delete a model for good, with its versions, uploads and sites", _delete)
+    delete.add_argument("--id", help="the model's id; without it, the command only says what it would delete")
 
 
 def _register_sites(commands: Commands) -> None:
@@ -115,6 +118,23 @@ def _create(args: argparse.Namespace) -> None:
     admin = open_admin(args)
     model = admin.create_model(args.model, args.base, args.targets, max_rank=args.max_rank, **_given_policy(args))
     show(args, model, f"Created {model.name} with {model.matrices} matrices. {policy_text(model.policy)}")
+
+
+def _delete(args: argparse.Namespace) -> None:
+    admin = open_admin(args)
+    if args.id is None:
+        model = admin.model_status(args.model)
+        loss = (
+            f"version {model.version} and all earlier ones, every upload, and the tokens of its sites ({model.sites:,})"
+            if model.version is not None
+            else "what has been sent of its unfinished base"
+        )
+        raise Refused(
+            f"deleting {model.name} destroys {loss}. To go ahead: exactmerge model delete {model.name} --id {model.id}"
+        )
+    admin.delete_model(args.model, args.id)
+    text = f"The model {args.model} with the id {args.id} is deleted. A node that is down erases its share on return."
+    show(args, {"model": args.model, "id": args.id, "deleted": True}, text)
 
 
 def _policy(args: argparse.Namespace) -> None:

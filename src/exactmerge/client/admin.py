@@ -65,6 +65,11 @@ class Admin(Client):
         return {}
 
     @functools.cached_property
+    def _ids(self) -> dict[str, str]:
+        """Of the models that those versions were seen of."""
+        return {}
+
+    @functools.cached_property
     def _unsettled(self) -> dict[object, Any]:
         return {}
 
@@ -126,7 +131,18 @@ class Admin(Client):
         for sentence in checkpoint.skipped(target_list(targets)):
             log.warning("%s", sentence)
         with self.progress_bar("upload", sum(chunk.size for chunk in layout.chunks())) as bar:
-            return self.run(create_model(self.transport, name, checkpoint, layout, rules, bar))
+            created = self.run(create_model(self.transport, name, checkpoint, layout, rules, bar))
+        self._seen[name], self._ids[name] = 0, created.id
+        return created
+
+    def delete_model(self, model: str, id: str) -> None:
+        """Delete a model for good, with its versions, uploads and sites. `id` is `model_status(model).id`.
+
+        A repeat does nothing, even once another model has the name.
+        """
+        self._do("DELETE", _model(model, id=id))
+        if self._ids.get(model, id) == id:
+            self._seen.pop(model, None)
 
     def status(self) -> api.ClusterStatus:
         return self._get(route("status"), api.ClusterStatus)
@@ -136,7 +152,12 @@ class Admin(Client):
 
     def latest(self, model: str) -> api.Latest:
         """Never older than a version that this object has been shown."""
-        latest = self.run(get_latest(self.transport, check_name(model, "model"), self._seen.get(model)))
+        latest = self.run(get_latest(self.transport, check_name(model, "model")))
+        if self._ids.get(model, latest.model_id) != latest.model_id:  # The name has passed to another model.
+            self._seen.pop(model, None)
+        self._ids[model] = latest.model_id
+        if latest.version < self._seen.get(model, 0):
+            latest = self.run(get_latest(self.transport, model, self._seen[model]))
         self._saw(model, latest.version)
         return latest
 

@@ -130,7 +130,7 @@ async def _fetch(transport: Transport, folder: Path, blobs: list[BlobId], progre
 def _check_follows(old: Backup, new: Backup, folder: Path) -> None:
     """A nightly job that meets an empty or rolled-back cluster must not overwrite the last good backup."""
     models = {model.round.model_id: model for model in new.models}
-    for was in old.models:
+    for was in (model for model in old.models if model.round.model_id not in new.deleted):
         now = models.get(was.round.model_id)
         kept = now and now.versions.get(was.version, was.versions[was.version])
         if not (now and kept and now.version >= was.version and kept.manifest == was.versions[was.version].manifest):

@@ -13,6 +13,7 @@ NODES_HEADER = "Exactmerge-Nodes"
 
 Positive = Annotated[int, Meta(ge=1, le=limits.EXAMPLES)]
 Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
+ModelId = Annotated[str, Meta(pattern=r"^[0-9a-f]{16}\Z")]
 
 
 class Request(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -49,7 +50,7 @@ class NewModel(Request, frozen=True):
     layout: Layout
     policy: Policy = Policy()
     # Chosen by the caller. A repeat with the same id is the same request. Another id starts an unfinished model over.
-    id: Annotated[str, Meta(pattern=r"^[0-9a-f]{16}\Z")] | None = None
+    id: ModelId | None = None
 
 
 class Draft(Struct, frozen=True):
@@ -101,6 +102,7 @@ class Latest(Struct, frozen=True):
     kept: list[int]  # the versions that can still be fetched
     receipt: Receipt | None = None  # the calling site's latest accepted upload, of any round
     resend: bool = False  # no copy of that upload can be reached, so the site should send the same bytes again
+    model_id: str = ""
 
 
 class UploadState(Struct, frozen=True):
@@ -150,6 +152,7 @@ class ModelStatus(Struct, frozen=True):
     lost: list[str]  # sites whose accepted upload has no reachable copy
     waiting_for: str  # in words, why the round is not yet published
     versions: list[VersionStatus]
+    id: str = ""  # No other model has it, even under the same name. It takes this to delete the model.
 
 
 class Usage(Struct, frozen=True):

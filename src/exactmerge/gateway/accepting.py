@@ -14,9 +14,10 @@ from exactmerge.formats.manifest import Manifest, Origin, Receipt
 from exactmerge.formats.names import token_hash
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.gateway.call import Call
+from exactmerge.ledger.interface import Transaction
 from exactmerge.rounds import rules
 from exactmerge.rounds.facts import Placed
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.view import Model, View
 from exactmerge.store import intake
 from exactmerge.store.disk import Partial
 from exactmerge.store.intake import Source
@@ -109,9 +110,12 @@ class Incoming:
         finally:
             copying.cancel()
             partial.abandon(keep=False)
-        await services.mirror.transact(
-            lambda view: rules.accept(view, offer, placed, time.time()), "accept", wait=False
-        )
+
+        def decide(view: View) -> Transaction | None:
+            _ = self.model  # Refuses if it was deleted meanwhile, whatever has its name now.
+            return rules.accept(view, offer, placed, time.time())
+
+        await services.mirror.transact(decide, "accept", wait=False)
         return Receipt(offer.model, self.site, self.round, self.name, offer.cover.examples)
 
     async def _write(

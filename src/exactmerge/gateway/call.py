@@ -16,6 +16,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import Buffer
 from exactmerge.gateway.services import Services
+from exactmerge.rounds.facts import Life
 from exactmerge.rounds.view import Model
 from exactmerge.store import intake
 from exactmerge.store.meter import Meter
@@ -43,6 +44,7 @@ class Call:
         self.token = request.headers.get("Authorization", "").partition(" ")[2].strip()
         self.began = time.time()
         self.site: str | None = None  # once its token is checked; None for the admin
+        self.life: Life | None = None  # of the model that the token is for, or that the call first saw
         self.response: web.StreamResponse | None = None  # once its headers have gone out
         self._invited = request.headers.get("Expect", "").lower() != "100-continue"
 
@@ -57,7 +59,12 @@ class Call:
 
     @property
     def model(self) -> Model:
-        return self.services.view.model(self.path("model"))
+        model = self.services.view.model(self.path("model"))
+        life = self.services.view.life(model)
+        if life != (self.life or life):
+            raise Refused(f"model {model.name} was deleted during this request", "not_found")
+        self.life = life
+        return model
 
     def invite(self) -> None:
         """A client that asked is told only now to send its body, so a refusal or a queue costs it no bytes."""

@@ -1,8 +1,9 @@
 """Routes about the cluster as a whole."""
 
 import time
+from contextlib import suppress
 
-from exactmerge.errors import Unavailable
+from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Action, ClusterStatus, Identity, Usage
 from exactmerge.formats.names import named_in
 from exactmerge.gateway.call import Access, Call, Routes
@@ -46,7 +47,10 @@ async def cluster_status(call: Call) -> ClusterStatus:
     except Unavailable as error:
         problem = str(error)
     usage = {services.store.node: services.usage(), **await services.store.peers.ask_all("GET", "usage", Usage)}
-    models = [await status_of(services, name) for name in sorted(services.view.models)]
+    models = []
+    for name in sorted(services.view.models):
+        with suppress(Refused):  # It was deleted meanwhile.
+            models.append(await status_of(services, name))
     return status.cluster_status(services.view, services.store.node, problem or services.problem(), usage, models)
 
 

@@ -44,6 +44,7 @@ async def create_model(call: Call) -> Draft:
     admin.check_policy(new.policy)
     model_id = new.id or secrets.token_hex(8)
     if not admin.is_created(mirror.view, new.name, model_id):
+        admin.check_not_deleted(mirror.view, new.name, model_id)
         placed = await call.services.store.put(model_id, 0, [encode(new.layout)])
         await mirror.transact(
             lambda view: admin.create_model(view, new.name, new.layout, new.policy, placed, time.time())

@@ -14,6 +14,7 @@ from exactmerge.formats.api import SiteStatus
 from exactmerge.gateway import timings
 from exactmerge.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.gateway.services import Refusal, Services
+from exactmerge.ledger.interface import Transaction
 from exactmerge.rounds import history, placement, rules, status
 from exactmerge.rounds.view import Model, View
 
@@ -127,6 +128,11 @@ async def _measure(services: Services, model: Model, number: int) -> history.Tur
     return history.turnaround(steps, version, (receipt.site for receipt in receipts.counted))
 
 
+def _update(model: Model, measured: dict[int, history.Turnaround], view: View) -> Transaction | None:
+    """Nothing, if the model was deleted while the nodes were being asked."""
+    return history.update(view, model.name, measured) if view.models.get(model.name) is model else None
+
+
 async def keep_history(services: Services) -> None:
     """One node gathers what all have noted. So measuring costs the ledger a few writes a round, and none a site."""
     await asyncio.sleep(MEASURE_EVERY_S)
@@ -140,5 +146,5 @@ async def keep_history(services: Services) -> None:
             recent = number in model.versions and number > model.version - timings.ROUNDS
             if unfinished and recent and (took := await _measure(services, model, number)):
                 measured[number] = took
-        if history.update(services.view, model.name, measured):
-            await services.mirror.transact(partial(history.update, name=model.name, measured=measured))
+        if _update(model, measured, services.view):
+            await services.mirror.transact(partial(_update, model, measured))

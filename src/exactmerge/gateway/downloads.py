@@ -73,6 +73,7 @@ async def latest(call: Call) -> Latest:
         kept=sorted(model.versions),
         receipt=model.receipt(call.site) if call.site else None,
         resend=resend(),
+        model_id=model.round.model_id,
     )
 
 

@@ -2,6 +2,7 @@
 
 import time
 from contextlib import suppress
+from functools import partial
 from typing import Any, Literal
 
 import msgspec
@@ -29,17 +30,31 @@ class WaitQuery(Struct):
     wait: Wait = 0.0  # seconds to wait for the version to be published
 
 
+class DeleteQuery(Struct):
+    id: api.ModelId
+
+
 async def status_of(services: Services, name: str) -> api.ModelStatus:
     matrices = 0
     with suppress(Unavailable):  # The status is wanted most when blobs cannot be read.
         matrices = len((await services.catalog.layout(services.view.model(name, unfinished=True))).matrices)
-    return status.model_status(services.view, services.view.models[name], matrices, time.time())
+    return status.model_status(services.view, services.view.model(name, unfinished=True), matrices, time.time())
 
 
 @routes.add("GET", MODEL, Access.ADMIN, answer=api.ModelStatus)
 async def model_status(call: Call) -> api.ModelStatus:
     """The round under way, what it waits for, and the versions that are kept."""
     return await status_of(call.services, call.path("model"))
+
+
+@routes.add("DELETE", MODEL, Access.ADMIN, query=DeleteQuery)
+async def delete_model(call: Call) -> None:
+    """Delete a model for good, with its versions, uploads and sites, even if its creation was never finished.
+
+    `id` is the one in the model's status. So a repeat is safe, even once another model has the name.
+    """
+    name, model_id = call.path("model"), call.query(DeleteQuery).id
+    await call.services.mirror.transact(lambda view: admin.delete_model(view, name, model_id, time.time()), "delete")
 
 
 @routes.add("PATCH", MODEL + "/policy", Access.ADMIN, body=api.Policy, answer=api.Policy)
@@ -73,10 +88,14 @@ async def add_sites(call: Call) -> list[api.Enrolled]:
         token, hashed = _token(name, site, new.token_hash)
         sites[site] = Enrolment(hashed, new.max_examples)
         enrolled.append(api.Enrolled(site, token))
+
+    def enrol(batch: dict[str, Enrolment], view: View) -> Transaction | None:
+        return admin.add_sites(view, call.model.name, batch, time.time())  # Never into a later model of this name.
+
     fresh = admin.new_sites(call.model, sites)
     for start in range(0, len(fresh), SITES_AT_ONCE):
         batch = {site: sites[site] for site in fresh[start : start + SITES_AT_ONCE]}
-        await call.services.mirror.transact(lambda view: admin.add_sites(view, name, batch, time.time()))  # noqa: B023
+        await call.services.mirror.transact(partial(enrol, batch))
     return enrolled
 
 

@@ -33,5 +33,8 @@ class Timings:
         if len(rounds) > ROUNDS:
             del rounds[min(rounds)]
 
+    def forget(self, model: str) -> None:
+        self._rounds.pop(model, None)
+
     def steps(self, model: str, number: int) -> Steps:
         return self._rounds.get(model, {}).get(number, {})

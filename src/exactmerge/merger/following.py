@@ -45,7 +45,7 @@ async def follow(
     def start_waves() -> bool:
         """Whether anything is left to start, now or later."""
         nonlocal started, next_wave_at
-        model = mirror.view.models[name]
+        model = mirror.view.model(name)
         if model.round.number != number:
             raise asyncio.CancelledError  # Others have published the round, so nothing is left to do.
         counted = model.counted

@@ -64,7 +64,7 @@ class Job:
 
     @property
     def _model(self) -> Model:
-        return self._mirror.view.models[self._name]
+        return self._mirror.view.model(self._name)
 
     async def run(self) -> None:
         if self.round.restores is not None:

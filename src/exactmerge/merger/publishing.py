@@ -46,7 +46,7 @@ def _documents(
 
 async def publish(store: Store, catalog: Catalog, name: str) -> None:
     """Publish the round under way, if all its results are there."""
-    model = store.mirror.view.models[name]
+    model = store.mirror.view.model(name, unfinished=True)
     current = model.round
     layout = await catalog.layout(model)
     origin = (await catalog.manifest(model, current.number - 1)).origin if current.number else None
@@ -76,7 +76,7 @@ class Driver:
 
     @property
     def _model(self) -> Model:
-        return self._mirror.view.models[self._name]
+        return self._mirror.view.model(self._name)
 
     def _is_due(self) -> bool:
         model = self._model

@@ -10,7 +10,7 @@ from exactmerge.merger.job import Job, Tools
 from exactmerge.rounds import placement, rules
 from exactmerge.rounds.facts import Round
 from exactmerge.rounds.view import Model, View
-from exactmerge.store.waiting import spawn
+from exactmerge.store.waiting import forever, spawn
 
 READ_AHEAD_BYTES = 192 * MIB
 SLICE_BYTES = 16 * MIB  # the most of one upload that a job reads at once, unless one matrix takes more
@@ -45,10 +45,17 @@ class Scheduler:
         self._progress: tuple[Round | None, int] = (None, 0)
         self._overdue_at = 0.0
 
+    async def run(self) -> None:
+        try:
+            await forever(self.step, 0, "scheduling the merge")
+        finally:
+            for task in self._jobs.values():
+                task.cancel()
+
     async def step(self) -> None:
-        layout = await self._tools.catalog.layout(self._mirror.view.models[self._name])
+        layout = await self._tools.catalog.layout(self._mirror.view.model(self._name))
         view = self._mirror.view
-        model = view.models[self._name]
+        model = view.model(self._name)
         missing = {matrix for matrix in range(len(layout.matrices)) if not rules.has_result(view, model, matrix)}
         costs = tuple(spec.rows * spec.columns for spec in layout.matrices)
         wanted = placement.matrices_of(view, self._name, costs, self._node) & missing

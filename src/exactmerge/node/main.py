@@ -30,6 +30,7 @@ from exactmerge.node.folder import keep_witness, load_witness, lock_folder
 from exactmerge.node.listener import Listener
 from exactmerge.node.logs import log_to_stderr
 from exactmerge.node.membership import Membership
+from exactmerge.rounds.facts import Life
 from exactmerge.rounds.witness import Witness
 from exactmerge.store.blobs import Store
 from exactmerge.store.catalog import Catalog
@@ -70,7 +71,7 @@ async def _serve(config: NodeConfig, witness: Witness) -> None:
     services = Services(store, catalog, tools.threads, config.admin_token_hash, token_hash(config.peer_secret))
     listener, runner = await _listen(config, services)
     history = forever(lambda: keep_history(services), 0, "keeping the figures of rounds")
-    working = asyncio.ensure_future(all_of(mirror.run(), _work(membership, tools), history))
+    working = asyncio.ensure_future(all_of(mirror.run(), _work(membership, tools, services), history))
     stop = asyncio.get_running_loop().create_future()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.cancel)
@@ -108,7 +109,7 @@ async def _listen(config: NodeConfig, services: Services) -> tuple[Listener, web
     return listener, runner
 
 
-async def _work(membership: Membership, tools: Tools) -> None:
+async def _work(membership: Membership, tools: Tools, services: Services) -> None:
     await membership.join()
     log.info("joined the cluster as incarnation %d", tools.store.incarnation)
     await all_of(
@@ -117,20 +118,29 @@ async def _work(membership: Membership, tools: Tools) -> None:
         forever(membership.compare_pace, 0.5, "comparing this node's pace"),
         forever(lambda: keep_witness(tools.store), 1, "saving what this node has seen"),
         Upkeep(tools.store).run(),
-        _tend_models(tools),
+        _tend_models(tools, services),
     )
 
 
-async def _tend_models(tools: Tools) -> None:
+async def _tend_models(tools: Tools, services: Services) -> None:
     """Gives each model its scheduler and driver, and fills the cache with each new version."""
     store, catalog, versions = tools.store, tools.catalog, dict[str, int]()
+    tended: dict[tuple[str, Life], list[asyncio.Task[None]]] = {}
     async with asyncio.TaskGroup() as tasks:
         while True:
             view = store.mirror.view
+            for name, life in tended.keys() - {(name, view.life(model)) for name, model in view.models.items()}:
+                for task in tended.pop((name, life)):
+                    task.cancel()
+                del versions[name]
+                services.timings.forget(name)
+                catalog.updates.forget(lambda blob: blob not in view.blobs)  # noqa: B023
             for name, model in view.models.items():
                 if name not in versions and model.version >= 0:
-                    tasks.create_task(forever(Scheduler(tools, name).step, 0, "scheduling the merge"))
-                    tasks.create_task(forever(Driver(store, catalog, name).step, 0, "moving the round on"))
+                    tended[name, view.life(model)] = [
+                        tasks.create_task(Scheduler(tools, name).run()),
+                        tasks.create_task(forever(Driver(store, catalog, name).step, 0, "moving the round on")),
+                    ]
                 elif model.version > versions.get(name, 0) and not view.is_aside(store.node):
                     spawn(warm(catalog, model))
                 if model.version >= 0:

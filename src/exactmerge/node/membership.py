@@ -56,7 +56,7 @@ class Membership:
             return None if view.cluster else Transaction((Is("cluster", 0),), (Put("cluster", encode(cluster)),))
 
         await persist(lambda: self._mirror.transact(found), "reading the ledger")
-        member = Put(key, encode(Member(config.url.rstrip("/"), config.zone or config.name)))
+        member = Put(key, encode(Member(config.url.rstrip("/"), config.zone or config.name, knows_deletion=True)))
         await persist(
             lambda: self._mirror.transact(lambda view: Transaction((view.unchanged(key),), (member,))), "joining"
         )

@@ -49,11 +49,17 @@ def is_created(view: View, name: str, model_id: str) -> bool:
     return model is not None and model.round.model_id == model_id
 
 
-def leftovers(unfinished: Model) -> list[Write]:
-    """Deletes what an interrupted creation or restore has written."""
+def check_not_deleted(view: View, name: str, model_id: str) -> None:
+    """A late repeat of a creation must not bring its model back."""
+    if model_id in view.gone:
+        raise Refused(f"model {name} with the id {model_id} was deleted; create it afresh, with another id", "conflict")
+
+
+def leftovers(model: Model) -> list[Write]:
+    """Deletes all of a model's keys but its round and its policy."""
     tables = ("result", "version", "pin", "site", "entry")
-    prefixes = [f"blob/{unfinished.round.model_id}.", *(f"{table}/{unfinished.name}/" for table in tables)]
-    return [Delete(f"history/{unfinished.name}"), *(Delete(prefix, prefix=True) for prefix in prefixes)]
+    prefixes = [f"blob/{model.round.model_id}.", *(f"{table}/{model.name}/" for table in tables)]
+    return [Delete(f"history/{model.name}"), *(Delete(prefix, prefix=True) for prefix in prefixes)]
 
 
 def create_model(
@@ -62,14 +68,35 @@ def create_model(
     model_id = placed.blob.model_id
     if is_created(view, name, model_id):
         return None
+    check_not_deleted(view, name, model_id)
     guards, copies = rules.register(view, placed, "version")
     version_bytes = sum(matrix.size * 3 // 2 + 8 * matrix.rows * matrix.columns for matrix in layout.matrices)
     first = Round(model_id, placed.blob.hash, version_bytes, 0, False, now, now)
     writes: list[Write] = [Put(f"model/{name}", encode(first)), Put(f"policy/{name}", encode(policy)), copies]
     if unfinished := view.models.get(name):
         writes += leftovers(unfinished)
-    transaction = Transaction((view.unchanged(f"model/{name}"), *guards), tuple(writes))
+    transaction = Transaction((view.unchanged(f"model/{name}"), view.not_deleted(model_id), *guards), tuple(writes))
     return logged(transaction, now, "create_model", f"{name}: {len(layout.matrices)} matrices")
+
+
+def delete_model(view: View, name: str, model_id: str, now: float) -> Transaction | None:
+    """All its keys go at once. The id is left, so that a node that was away can tell this from a rolled-back ledger."""
+    if model_id in view.gone:
+        return None
+    model = view.model(name, unfinished=True)
+    if model.round.model_id != model_id:
+        raise Refused(f"model {name} does not have the id {quote(model_id)}, so nothing was deleted", "conflict")
+    if old := sorted(node for node in view.live if not view.members[node].knows_deletion):
+        raise Refused(f"upgrade {_names(old)} first: that release cannot follow the deletion of a model", "conflict")
+    writes = (
+        Delete(f"model/{name}"),
+        Delete(f"policy/{name}"),
+        *leftovers(model),
+        Put(f"deleted/{model_id}", encode(view.life(model).deletions + 1)),
+    )
+    state = f"at version {model.version}" if model.version >= 0 else "unfinished"
+    transaction = Transaction((view.unchanged(f"model/{name}"),), writes)
+    return logged(transaction, now, "delete_model", f"{name}: id {model_id}, {state}")
 
 
 def set_policy(view: View, name: str, changes: Mapping[str, object], now: float) -> Transaction | None:
@@ -90,12 +117,13 @@ def new_sites(model: Model, sites: Mapping[str, Enrolment]) -> list[str]:
 
 
 def add_sites(view: View, name: str, sites: Mapping[str, Enrolment], now: float) -> Transaction | None:
-    fresh = new_sites(view.model(name), sites)
+    model = view.model(name)
+    fresh = new_sites(model, sites)
     if not fresh:
         return None
     writes = tuple(Put(f"site/{name}/{site}", encode(sites[site])) for site in fresh)
-    transaction = Transaction(tuple(Is(write.key, 0) for write in writes), writes)
-    return logged(transaction, now, "add_sites", f"{name}: {_names(fresh)}")
+    guards = (view.not_deleted(model.round.model_id), *(Is(write.key, 0) for write in writes))
+    return logged(Transaction(guards, writes), now, "add_sites", f"{name}: {_names(fresh)}")
 
 
 def _enrolment(view: View, name: str, site: str) -> Enrolment:

@@ -64,6 +64,7 @@ class Backup(Document, frozen=True):
     time: float
     models: list[SavedModel]
     log: list[Action]
+    deleted: tuple[str, ...] = ()  # ids of the models that were deleted on purpose
 
 
 def _saved(view: View, model: Model) -> SavedModel:
@@ -95,7 +96,7 @@ def _saved(view: View, model: Model) -> SavedModel:
 def snapshot(view: View, now: float) -> Backup:
     models = [_saved(view, model) for _, model in sorted(view.models.items()) if model.version >= 0]
     log = [view.log[line] for line in sorted(view.log, key=lambda line: view.revision_of(f"log/{line}"))]
-    return Backup(now, models, log)
+    return Backup(now, models, log, tuple(sorted(view.gone)))
 
 
 def _placeholder(saved: SavedModel) -> Round:

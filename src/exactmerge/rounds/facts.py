@@ -14,6 +14,7 @@ version/MODEL/NUMBER            Version
 pin/MODEL/NUMBER                empty
 blob/MODELID.ROUND/KIND/HASH    Copies
 history/MODEL                   figures of the last rounds; see history.py
+deleted/MODELID                 how often it was deleted, since a restore can bring it back
 log/ID                          Action
 """
 
@@ -40,6 +41,7 @@ class Cluster(Document, frozen=True):
 class Member(Struct, frozen=True):
     url: str
     zone: str
+    knows_deletion: bool = False  # A node of an earlier release cannot follow a ledger that loses a model.
 
 
 class Presence(Struct, frozen=True):
@@ -106,6 +108,13 @@ class Copies(Struct, frozen=True):
     kind: BlobKind
     size: int
     holders: tuple[str, ...]
+
+
+class Life(NamedTuple):
+    """Tells a model from any other that has had its name, and from itself before a deletion and a restore."""
+
+    model_id: str
+    deletions: int
 
 
 class BlobId(NamedTuple):

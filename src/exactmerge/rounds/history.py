@@ -68,7 +68,7 @@ def points(view: View, name: str) -> dict[int, Point]:
             float(f"{version.error:.3g}"),
             version.download_bytes,
         )
-        for number, version in view.models[name].versions.items()
+        for number, version in view.model(name, unfinished=True).versions.items()
         if number
     }
     if stored and stored.value:
@@ -85,4 +85,4 @@ def update(view: View, name: str, measured: Mapping[int, Turnaround]) -> Transac
     value = encode(list(known.values()))
     if not known or (key in view.raw and view.raw[key].value == value):
         return None
-    return Transaction((view.unchanged(key),), (Put(key, value),))
+    return Transaction((view.unchanged(key), view.not_deleted(view.models[name].round.model_id)), (Put(key, value),))

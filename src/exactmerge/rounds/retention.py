@@ -28,7 +28,9 @@ def collect(view: View, name: str) -> Transaction | None:
 
     It cannot wait for that copy: a node with a full disk can make it only once something has been deleted.
     """
-    model = view.models[name]
+    model = view.models.get(name)
+    if model is None:
+        return None
     model_id = model.round.model_id
     # Version 0 holds the original weights, which every later version is built on.
     needed = {0, model.round.restores, *model.pins}

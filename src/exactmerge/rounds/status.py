@@ -70,6 +70,7 @@ def model_status(view: View, model: Model, matrices: int, now: float) -> ModelSt
         lost=lost,
         waiting_for=waiting_for(view, model, matrices, lost, now),
         versions=versions,
+        id=model.round.model_id,
     )
 
 

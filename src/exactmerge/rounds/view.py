@@ -19,6 +19,7 @@ from exactmerge.rounds.facts import (
     Copies,
     Enrolment,
     Entry,
+    Life,
     Member,
     Presence,
     Recorded,
@@ -138,6 +139,8 @@ class View:
     live: frozenset[str] = frozenset()  # nodes that hold a lease and have checked their disks
     fit: frozenset[str] = frozenset()  # live, and neither slow nor draining
     models: dict[str, Model] = field(default_factory=dict)
+    deletions: dict[str, int] = field(default_factory=dict)  # by model id
+    gone: frozenset[str] = frozenset()  # ids of the models that are deleted and not restored
     blobs: dict[BlobId, Copies] = field(default_factory=dict)
     log: dict[str, Action] = field(default_factory=dict)
     raw: dict[str, Change] = field(default_factory=dict)
@@ -183,6 +186,13 @@ class View:
             raise Refused(f"the base of model {name} is not uploaded yet; finish or repeat its creation", "conflict")
         return model
 
+    def life(self, model: Model) -> Life:
+        return Life(model.round.model_id, self.deletions.get(model.round.model_id, 0))
+
+    def not_deleted(self, model_id: str) -> Is:
+        """For a write to a key that may be absent, which would otherwise outlive its model."""
+        return self.unchanged(f"deleted/{model_id}")
+
     def apply(self, changes: Iterable[Change]) -> set[str]:
         """Move on by whole revisions. Returns the tables that changed."""
         tables = set()
@@ -200,6 +210,8 @@ class View:
             present = self.presence.items()
             self.live = frozenset(node for node, presence in present if presence.incarnation == self.incarnation(node))
             self.fit = frozenset(node for node in self.live - self.draining if not self.presence[node].slow)
+        if tables & {"model", "deleted"}:
+            self.gone = frozenset(self.deletions).difference(model.round.model_id for model in self.models.values())
         return tables
 
     def _apply(self, table: str, rest: str, value: bytes | None) -> None:
@@ -216,8 +228,13 @@ class View:
             _update(self.log, rest, value, Action)
         elif table == "cluster":
             self.cluster = None if value is None else msgspec.json.decode(value, type=Cluster)
+        elif table == "deleted":
+            _update(self.deletions, rest, value, int)
+        elif table == "model" and value is None:
+            self.models.pop(rest, None)  # Work that still holds the object finds it whole, and fails at its write.
         elif table in ("model", "policy", "site", "entry", "result", "version", "pin"):
             name, _, item = rest.partition("/")
-            if name not in self.models:
+            if name not in self.models and value is not None:
                 self.models[name] = Model(name)
-            self.models[name].apply(table, item, value)
+            if name in self.models:
+                self.models[name].apply(table, item, value)

@@ -22,6 +22,7 @@ class Seen(Struct, frozen=True):
 class Witness(Document, frozen=True):
     cluster: str | None = None
     models: dict[str, Seen] = {}  # noqa: RUF012 - msgspec copies the default
+    deletions: dict[str, int] = {}  # noqa: RUF012
 
     @classmethod
     def of(cls, view: View) -> "Witness":
@@ -38,13 +39,18 @@ class Witness(Document, frozen=True):
             for name, model in view.models.items()
             if model.version >= 0
         }
-        return cls(view.cluster.id if view.cluster else None, models)
+        return cls(view.cluster.id if view.cluster else None, models, dict(view.deletions))
 
     def missing_from(self, view: View) -> str | None:
         """The first remembered fact that the view lacks, in words."""
         if self.cluster and (view.cluster is None or view.cluster.id != self.cluster):
             return "it is empty or belongs to another cluster"
+        for model_id, count in self.deletions.items():
+            if view.deletions.get(model_id, 0) < count:
+                return f"it lacks the deletion of the model with the id {model_id}"
         for name, seen in self.models.items():
+            if view.deletions.get(seen.model_id, 0) > self.deletions.get(seen.model_id, 0):
+                continue
             model = view.models.get(name)
             if model is None or model.round.model_id != seen.model_id or model.version < seen.version:
                 return f"it lacks version {seen.version} of model {name}"

@@ -98,6 +98,8 @@ class Store:
         if not self.incarnation:
             raise Unavailable("the node is still starting", "not_ready")
         view = self.mirror.view
+        if blob.model_id in view.gone:
+            raise Unavailable("the blob's model is deleted, as far as this node knows", "behind")
         share = min(1.0, 1.5 * view.copies / max(1, len(view.live)))
         # An idle model, or one whose creation was given up, must not keep the others' uploads out.
         merging = (model for model in view.models.values() if model.accepted or model.round.model_id == blob.model_id)

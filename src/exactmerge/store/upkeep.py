@@ -42,6 +42,7 @@ class Upkeep:
             forever(self._repair, 0.25, "repair"),
             forever(self._collect, 0.25, "collection"),
             forever(self._sweep, 0.5, "the sweep of the disk"),
+            forever(self._purge, 1, "the removal of deleted models"),
             forever(self._scrub, 10, "the scrub"),
             forever(self._compact, 0, "compaction"),
         )
@@ -138,6 +139,19 @@ class Upkeep:
             await self._let_go(blob)
         self._swept = revision
         await asyncio.sleep(len(view.blobs) / SWEPT_BLOBS_PER_S)
+
+    async def _purge(self) -> None:
+        """Apart from the sweep, since a write that began before the deletion can end with no change in the ledger."""
+        if self._mirror.problem or not self._mirror.view.gone:
+            return
+
+        def is_gone(blob: BlobId) -> bool:
+            return blob.model_id in self._mirror.view.gone
+
+        await self._disk.discard_cut(is_gone)
+        for blob in list(filter(is_gone, self._disk.blobs)):
+            if is_gone(blob):  # A restore may have begun.
+                await self._disk.delete(blob)
 
     def _is_surplus(self, view: View, blob: BlobId) -> bool:
         copies = view.blobs.get(blob)
