@@ -98,6 +98,29 @@ def test_replacing_a_host_keeps_an_operators_settings_on_the_others(tmp_path):
     assert load_config(path).threads == 7
 
 
+def test_a_cluster_founded_on_one_host_is_told_to_grow_its_ledger_and_spreads_it_over_zones(tmp_path, capsys):
+    bundle.init(tmp_path, ["a,zone=east"])
+    for host in ("b,zone=east", "c,zone=west", "d,zone=north"):
+        assert run(["cluster", "add", "--dir", str(tmp_path), host]) == 0
+        assert ("grow-ledger" in capsys.readouterr().out) == (host[0] != "b")
+    assert run(["cluster", "grow-ledger", "--json", "--dir", str(tmp_path)]) == 0
+    changed = {
+        folder["name"]: "ledger.toml" in folder["files"] for folder in json.loads(capsys.readouterr().out)["folders"]
+    }
+    assert changed == {"a": True, "b": False, "c": True, "d": True}
+    assert load_config(tmp_path / "hosts/b/node.toml").etcd == ("https://a:7479", "https://c:7479", "https://d:7479")
+
+    before = contents(tmp_path)
+    for hosts, cause in (([], "add nodes first"), (["b"], "two hosts or none"), (["a", "b"], "used twice")):
+        with pytest.raises(Refused, match=cause):
+            bundle.grow_ledger(tmp_path, hosts)
+    assert contents(tmp_path) == before
+    bundle.grow_ledger(tmp_path, ["b", "witness:9000,name=w"])
+    assert list(load_member_config(tmp_path / "hosts/w/ledger.toml").members) == ["a", "c", "d", "b", "w"]
+    with pytest.raises(Refused, match="the most"):
+        bundle.grow_ledger(tmp_path, ["x", "y"])
+
+
 def member_host(name):
     while (ports := take_ports(3))[2] != ports[0] + 2:
         pass

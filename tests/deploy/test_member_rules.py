@@ -3,6 +3,7 @@
 from itertools import permutations, product
 
 import pytest
+from msgspec.structs import replace
 
 from exactmerge.deploy.member_rules import Enrolled, Standing, Start, beside_quorum, without_quorum
 
@@ -14,7 +15,7 @@ def stopped(term, index):
 
 
 def running(standing):
-    return Standing("c", standing.used, standing.position, running=True)
+    return replace(standing, running=True)
 
 
 @pytest.mark.parametrize("names", ["abc", "abcde"])
@@ -43,6 +44,24 @@ def test_a_ledger_is_founded_only_if_every_member_says_that_it_has_none():
 
 def test_a_member_that_reaches_nobody_never_starts():
     assert without_quorum("a", {"a": stopped(2, 5), "b": None, "c": None}, waited_s=1e9).start is Start.WAIT
+
+
+ALONE = Standing("c", used=True, position=(2, 5), running=False, voters=1, alone=True)
+LEARNER = Standing("c", used=True, position=(2, 6), running=False, voters=1)
+GROWN = Standing("c", used=True, position=(2, 9), running=False, voters=3)
+
+
+def test_a_sole_voter_starts_only_when_every_other_member_denies_that_the_ledger_has_grown():
+    for b, c in product([None, BLANK, LEARNER, ALONE, GROWN, running(GROWN)], repeat=2):
+        start = without_quorum("a", {"a": ALONE, "b": b, "c": c}, waited_s=1e9).start
+        assert start is (Start.RESUME if {b, c} <= {BLANK, LEARNER} else Start.WAIT)
+
+
+def test_a_log_from_before_the_growth_is_no_part_of_a_majority_unless_its_member_has_run_since():
+    assert without_quorum("b", {"a": ALONE, "b": GROWN, "c": None}, waited_s=1e9).start is Start.WAIT
+    assert without_quorum("b", {"a": running(ALONE), "b": GROWN, "c": None}, waited_s=1e9).start is Start.RESUME
+    for name in "bc":
+        assert without_quorum(name, {"a": ALONE, "b": GROWN, "c": GROWN}, waited_s=0).start is Start.RESUME
 
 
 def test_only_a_sound_current_voter_resumes_beside_a_quorum():

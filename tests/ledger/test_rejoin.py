@@ -223,7 +223,8 @@ def test_members_agree_after_a_recovery_from_one_that_was_killed_under_writes(sc
     assert files_in(scene.data(0) / "set-aside" / "1") == original
 
 
-def test_a_recovery_that_is_killed_at_each_step_is_taken_up_again(scene):
+@pytest.mark.parametrize("options", [[], ["--recover"]])
+def test_a_recovery_that_is_killed_at_each_step_is_taken_up_again(scene, options):
     scene.check_whole()
     time.sleep(0.5)  # for the last write to reach the database
     scene.kill(0, 1, 2)
@@ -233,10 +234,7 @@ def test_a_recovery_that_is_killed_at_each_step_is_taken_up_again(scene):
         scene.start(0, program=("-c", CRASHING, step), options=["--recover"])
         eventually(lambda: not scene.supervisor(0))
     assert not (scene.data(0) / "etcd").exists()
-    scene.start(0)
-    eventually(lambda: scene.said(0, "start the newest one once with --recover"))
-    scene.kill(0)
-    scene.start(0, options=["--recover"])
+    scene.start(0, options=options)
     scene.check_whole()
     assert sorted(os.listdir(scene.data(0))) == ["etcd", "set-aside"]
 
@@ -312,3 +310,4 @@ def test_the_log_reader_agrees_with_etcd_also_across_files(scene):
     log, status = read_log(scene.data(0) / "etcd"), status["Status"]
     assert len(list(scene.data(0).glob("etcd/member/wal/*.wal"))) > 1
     assert (log.member_id, log.position) == (status["header"]["member_id"], (status["raftTerm"], status["raftIndex"]))
+    assert log.voters == set(scene.voters(0).values())

@@ -57,6 +57,12 @@ def register(commands: Commands) -> None:
     add.add_argument("--dir", type=Path, required=True, help="the folder that `cluster init` wrote")
     add.add_argument("--replaces", metavar="NAME", help="a lost host, whose node and ledger member this one takes over")
 
+    grow = add_command(group, "grow-ledger", "write the settings for two more ledger members", _grow_ledger)
+    grow.add_argument(
+        "hosts", nargs="*", metavar="HOST", help="two nodes' names or other hosts (default: beside two of the nodes)"
+    )
+    grow.add_argument("--dir", type=Path, required=True, help="the folder that `cluster init` wrote")
+
 
 def _init(args: argparse.Namespace) -> None:
     from exactmerge.deploy.bundle import init
@@ -80,7 +86,21 @@ def _add(args: argparse.Namespace) -> None:
     lines = ["Copy each folder to its host, and run these in it:", *_steps(written)]
     if len(written.folders) > 1:
         lines.append("Start the new host first. Then restart the others with their new files, one at a time.")
+    if written.members == 1 and written.copies == 3:
+        command = f"exactmerge cluster grow-ledger --dir {shlex.quote(str(args.dir))}"
+        lines.append(f"The ledger is still on one machine. To survive its loss, run: {command}")
     show(args, written, "\n".join(lines))
+
+
+def _grow_ledger(args: argparse.Namespace) -> None:
+    from exactmerge.deploy.bundle import grow_ledger
+
+    written = grow_ledger(args.dir, args.hosts)
+    order = [
+        "Start the two new ledger members first, and wait until each logs `serving as voter`.",
+        "Then restart the earlier members and the nodes with their new files, one at a time.",
+    ]
+    show(args, written, "\n".join(["Copy each folder to its host, and run these in it:", *_steps(written), *order]))
 
 
 def _steps(written: "Written") -> Iterator[str]:

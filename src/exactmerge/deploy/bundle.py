@@ -49,6 +49,7 @@ class Folder(Struct, frozen=True):
 class Written(Struct, frozen=True):
     urls: list[str]
     copies: int  # of each blob, once all the nodes have joined
+    members: int  # of the ledger
     ca: str
     admin_token_file: str
     folders: list[Folder]
@@ -89,11 +90,7 @@ def init(
 
 def add(dir: Path, host: str, replaces: str | None = None) -> Written:
     """One more node; or, with `replaces`, a host that takes over the node and the ledger member of a lost one."""
-    try:
-        before = msgspec.json.decode((dir / RECORD_FILE).read_bytes(), type=Record)
-        authority = Authority.load(dir)
-    except (OSError, ValueError) as error:
-        raise Refused(f"{dir} is not a folder that `exactmerge cluster init` wrote: {error}") from error
+    before, authority = _read(dir)
     new = hosts.parse_host(host, hosts.NODE_PORT, before.data)
     nodes = [node for node in before.nodes if node.name != replaces]
     members = [member for member in before.members if member.name != replaces]
@@ -112,6 +109,33 @@ def add(dir: Path, host: str, replaces: str | None = None) -> Written:
     return _write(dir, authority, before, replace(before, nodes=nodes, members=members, retired=before.retired + lost))
 
 
+def grow_ledger(dir: Path, members: Sequence[str] = ()) -> Written:
+    """Two more members: on the hosts that are named, or else beside two of the nodes."""
+    before, authority = _read(dir)
+    if len(before.members) >= 5:
+        raise Refused("the ledger has 5 members, which is the most")
+    if len(members) not in (0, 2):
+        raise Refused(f"a ledger grows by two members at a time, so name two hosts or none, not {len(members)}")
+    grown = list(before.members) if members else hosts.more_members(before.members, before.nodes, 2)
+    nodes = {node.name: node for node in before.nodes}
+    for text in members:
+        beside = nodes.get(text)
+        grown.append(
+            hosts.member_beside(beside, grown) if beside else hosts.parse_host(text, hosts.MEMBER_PORT, before.data)
+        )
+    if len(grown) < len(before.members) + 2:
+        raise Refused("fewer than two nodes are without a ledger member; add nodes first, or name two other hosts")
+    hosts.check_apart(before.nodes, grown)
+    return _write(dir, authority, before, replace(before, members=grown))
+
+
+def _read(dir: Path) -> tuple[Record, Authority]:
+    try:
+        return msgspec.json.decode((dir / RECORD_FILE).read_bytes(), type=Record), Authority.load(dir)
+    except (OSError, ValueError) as error:
+        raise Refused(f"{dir} is not a folder that `exactmerge cluster init` wrote: {error}") from error
+
+
 def _write(dir: Path, authority: Authority, before: Record | None, record: Record) -> Written:
     old, new = _settings(before) if before else {}, _settings(record)
     folders = []
@@ -126,7 +150,8 @@ def _write(dir: Path, authority: Authority, before: Record | None, record: Recor
             folders.append(Folder(name, address, str(folder), changed))
     write_private(dir / RECORD_FILE, msgspec.json.format(msgspec.json.encode(record)))
     urls = [url_of(node.address, node.port, tls=True) for node in record.nodes]
-    return Written(urls, min(3, len(record.nodes)), str(dir / TLS_FILES["ca"]), str(dir / TOKEN_FILE), folders)
+    copies, members = min(3, len(record.nodes)), len(record.members)
+    return Written(urls, copies, members, str(dir / TLS_FILES["ca"]), str(dir / TOKEN_FILE), folders)
 
 
 def _update(path: Path, old: dict[str, object] | None, new: dict[str, object]) -> bool:

@@ -53,9 +53,14 @@ def check_address(address: str) -> str:
 
 def default_members(nodes: Sequence[Host]) -> list[Host]:
     """Beside three of the nodes, as far apart as zones and machines allow. Two members are no safer than one."""
-    members: list[Host] = []
-    left = list(nodes)
-    for _ in range(3 if len(nodes) >= 3 else 1):
+    return more_members([], nodes, 3 if len(nodes) >= 3 else 1)
+
+
+def more_members(present: Sequence[Host], nodes: Sequence[Host], count: int) -> list[Host]:
+    """The present members and up to `count` more, beside nodes that have none."""
+    members = list(present)
+    left = [node for node in nodes if all(node.name != member.name for member in members)]
+    for _ in range(min(count, len(left))):
         zones, addresses = Counter(member.zone for member in members), Counter(member.address for member in members)
         node = min(left, key=lambda node: (zones[node.zone] if node.zone else 0, addresses[node.address]))
         left.remove(node)

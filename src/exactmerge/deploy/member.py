@@ -67,12 +67,16 @@ class _Supervisor:
         self._last_said = ""
 
     def standing(self) -> Standing:
-        if self._running and not self._log.used:
+        joining = len(self._log.voters) == 1 and not self._log.alone
+        if self._running and (joining or not self._log.used):
             self._log = read_log(self._data.live)
         position = self._log.position if self._log.member_id else None
-        return Standing(self._config.cluster, self._log.used, position, self._running)
+        voters, alone = len(self._log.voters), self._log.alone
+        return Standing(self._config.cluster, self._log.used, position, self._running, voters, alone)
 
     async def supervise(self) -> None:
+        if len(self._log.voters) > len(self._config.members):
+            log.warning("the ledger has more members than this ledger.toml lists; copy the current file here")
         while self._failures < MOST_FAILURES:
             require_free(self._config.host, self._config.seat.client_url, self._config.seat.peer_url)
             start, peers = await self._await_turn()
@@ -99,9 +103,8 @@ class _Supervisor:
             if self._recover:
                 decision = self._recovery(quorum)
             elif quorum:
-                decision = rules.beside_quorum(
-                    self._log.member_id, self._failures >= FAILURES_OF_DAMAGE, quorum.members
-                )
+                damaged = self._failures >= FAILURES_OF_DAMAGE
+                decision = rules.beside_quorum(self._log.member_id, damaged, quorum.members, self._log.alone)
             else:
                 decision = rules.without_quorum(config.name, standings, time.monotonic() - unable_s)
             self._say(f"{decision.start.name.lower()}: {decision.reason}")

@@ -8,6 +8,8 @@ acknowledged. Each start is instead made safe whatever was forgotten:
 - Otherwise the members compare their logs, and only a bare majority starts, newest logs first. Its leader needs
   every vote in it, so the newest log wins. The others then come in by the first rule.
 - A new ledger is founded only when every member says that it has never held one.
+- A log that names its member as the only voter needs nobody's vote, so it would fork a ledger that has grown since.
+  It counts only when every other member answers and none has a log with more voters.
 """
 
 from collections.abc import Mapping, Sequence
@@ -15,6 +17,7 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 # Waiting for ever would turn one dead machine and one restart into the end of the ledger.
 WAIT_FOR_ABSENT_S = 10.0
@@ -28,6 +31,8 @@ class Standing(Struct, frozen=True):
     used: bool
     position: tuple[int, int] | None  # of its log when it was last stopped; None without a log
     running: bool
+    voters: int = 0  # how many that log names; 0 if unknown
+    alone: bool = False  # whether it names only this member
 
 
 class Enrolled(Struct, frozen=True):
@@ -51,12 +56,14 @@ class Decision(NamedTuple):
     reason: str
 
 
-def beside_quorum(member_id: int, damaged: bool, enrolled: Sequence[Enrolled]) -> Decision:
+def beside_quorum(member_id: int, damaged: bool, enrolled: Sequence[Enrolled], alone: bool = False) -> Decision:
     """The others have just committed a write while this member was stopped."""
     if not member_id:
         return Decision(Start.REJOIN, "it has no log")
     if not any(member.id == member_id and not member.is_learner for member in enrolled):
         return Decision(Start.REJOIN, "its log is not that of a current voter")
+    if alone:
+        return Decision(Start.REJOIN, "its log is from before the ledger grew")
     if damaged:
         return Decision(Start.REJOIN, "its data is damaged or was rolled back")
     return Decision(Start.RESUME, "the others hold every write without it")
@@ -75,7 +82,15 @@ def without_quorum(name: str, standings: Mapping[str, Standing | None], waited_s
         if absent:
             return Decision(Start.WAIT, f"no word from {absent}, so it cannot tell whether there is a ledger yet")
         return Decision(Start.FOUND, "no member has ever held a ledger")
-    if not could_elect(standings):
+    if any(standing.used and standing.voters != 1 for standing in present.values()):
+        present = {member: _without_a_lone_log(standing) for member, standing in present.items()}
+    elif present[name].alone:
+        if absent:
+            return Decision(Start.WAIT, f"no word from {absent}, so it cannot tell whether the ledger has grown")
+        if rivals := [member for member, standing in present.items() if standing.alone and member != name]:
+            return Decision(Start.WAIT, f"{rivals[0]} also holds a ledger of its own; move one's data folder away")
+        return Decision(Start.RESUME, "it is the only voter")
+    if not could_elect({**standings, **present}):
         if absent:
             return Decision(Start.WAIT, f"there is no quorum without {absent}")
         return Decision(Start.WAIT, "most members have lost their data; start the newest one once with --recover")
@@ -92,3 +107,8 @@ def without_quorum(name: str, standings: Mapping[str, Standing | None], waited_s
     if waited_s < WAIT_FOR_ELECTION_S:
         return Decision(Start.WAIT, "the members with newer logs elect a leader first")
     return Decision(Start.RESUME, "the members with newer logs have found no leader")
+
+
+def _without_a_lone_log(standing: Standing) -> Standing:
+    """The standing of a member that runs is as old as its start, and it may have grown the ledger since."""
+    return replace(standing, position=None) if standing.alone and not standing.running else standing

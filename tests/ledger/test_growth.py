@@ -1,0 +1,130 @@
+"""A ledger of real etcd members gains two more, in any order of starts, and loses no write."""
+
+import json
+import time
+import urllib.request
+from contextlib import suppress
+
+import pytest
+from msgspec.structs import replace
+
+from exactmerge.deploy.local_plan import member_text
+from exactmerge.deploy.member_log import read_log
+from tests.ledger.members import Scene, eventually
+
+# Runs the command, and stays a learner until the file that its first argument names exists.
+HELD = """
+import os, sys
+from exactmerge import failpoints
+from exactmerge.cli.main import main
+from exactmerge.ledger.etcd_gateway import CallFailed
+go = sys.argv.pop(1)
+def hold(step):
+    if step == "before_member_promoted" and not os.path.exists(go):
+        raise CallFailed("", "held")
+failpoints.hooks.append(hold)
+main()
+"""
+
+
+def give_settings(scene, count, *which):
+    plan = replace(scene.plan, members={name: scene.plan.members[name] for name in scene.names[:count]})
+    for i in which:
+        scene.config_path(i).write_text(member_text(plan, scene.names[i]))
+
+
+@pytest.fixture
+def scene(tmp_path, request):
+    """Member 0 runs a ledger of one, and has been given the settings of a ledger of three for its next start."""
+    with Scene(tmp_path, **getattr(request, "param", {})) as scene:
+        give_settings(scene, 1, 0)
+        scene.start(0)
+        scene.write(0)
+        give_settings(scene, 3, 0, 1, 2)
+        yield scene
+
+
+@pytest.mark.parametrize("scene", [{"tls": True, "count": 5}], indirect=True)
+def test_one_member_becomes_three_and_then_five_that_outlive_the_founder(scene):
+    for count in (3, 5):
+        give_settings(scene, count, *range(count))
+        scene.start(count - 2, count - 1)
+        while len(scene.voters(0)) < count:
+            scene.write(0, count=1)
+        voters = scene.voters(0)
+        for i in range(count - 2):
+            scene.wait(*range(count))
+            scene.kill(i)
+            scene.start(i)
+        scene.wait(*range(count))
+        assert scene.voters(0) == voters
+    scene.check_whole()
+    scene.wipe(0, 1)
+    scene.write(2, 3, 4)
+    assert scene.held_by(4) == sorted(scene.written.values())
+
+
+def test_the_founder_may_be_restarted_with_its_new_settings_before_the_others_have_joined(scene):
+    scene.kill(0)
+    scene.start(0, 1)
+    eventually(lambda: scene.said(0, "no word from ledger2, so it cannot tell whether the ledger has grown"))
+    scene.start(2)
+    scene.check_whole()
+    assert not scene.said(0, "rejoin:")
+
+
+def test_a_growth_that_is_killed_at_two_voters_is_taken_up_again(scene):
+    scene.start(1)
+    scene.wait(1)
+    scene.write(0, 1)
+    scene.kill(0, 1)
+    scene.start(0, 1, 2)
+    scene.check_whole()
+
+
+@pytest.mark.parametrize("stopped", [(), (2,)])
+def test_a_founder_rolled_back_to_before_the_growth_does_not_fork_the_ledger(scene, stopped):
+    scene.copy_disk(0)
+    scene.start(1, 2)
+    scene.check_whole()
+    scene.write()
+    scene.check_whole()
+    scene.kill(*stopped)
+    scene.roll_back(0)
+    scene.start(0)
+    if stopped:
+        eventually(lambda: scene.said(0, "no quorum without ledger2"))
+        time.sleep(1)
+        assert scene.etcd(0) is None
+        scene.start(*stopped)
+    scene.check_whole()
+    assert scene.said(0, "rejoin: its log is from before the ledger grew")
+
+
+def test_a_member_that_was_asked_while_it_joined_tells_of_the_growth_afterwards(scene):
+    """Otherwise a founder that is rolled back, and starts during an election, would hear that it is still alone."""
+
+    def voters_told():
+        with suppress(OSError), opener.open(f"{scene.config(1).seat.supervisor_url}/v3/standing", b"{}", 5) as reply:
+            return json.load(reply)["voters"]
+
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    scene.start(1, program=("-c", HELD, str(scene.folder / "go")))
+    eventually(lambda: voters_told() == 1)
+    (scene.folder / "go").touch()
+    scene.wait(1)
+    eventually(lambda: voters_told() == 2, timeout_s=10)
+
+
+def test_the_voters_are_read_from_a_snapshot_and_the_changes_after_it(scene):
+    scene.kill(0)
+    scene.start(0, options=["--recover"])  # The rebuilt data begins with a snapshot.
+    scene.write(0)
+    assert any(scene.data(0).glob("etcd/member/snap/*.snap")) and read_log(scene.data(0) / "etcd").alone
+    scene.start(1, 2)
+    scene.check_whole()
+    scene.wipe(1)
+    scene.start(1)
+    scene.check_whole()
+    for i in range(3):
+        assert read_log(scene.data(i) / "etcd").voters == set(scene.voters(0).values())
