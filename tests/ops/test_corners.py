@@ -69,6 +69,37 @@ def test_a_model_too_large_for_the_disks_does_not_keep_other_uploads_out(start_c
     Federation(cluster, tmp_path).advance()
 
 
+def test_a_form_holds_its_room_on_the_disk_until_it_ends(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, settings={"disk_bytes": 40 * MIB})
+    federation = Federation(cluster, tmp_path)
+    federation.site("a")
+
+    def begin_form(size):
+        lines = [f"POST /v1/models/{federation.model}/adapters?examples=1 HTTP/1.1", "Host: x", "Expect: 100-continue"]
+        lines += [f"Authorization: Bearer {federation.tokens['a']}", f"Content-Length: {size}"]
+        link = connect(cluster.url)
+        link.sendall("\r\n".join([*lines, "Content-Type: multipart/form-data; boundary=b", "", ""]).encode())
+        return link, int(link.recv(12)[9:])
+
+    def answer_to(size):
+        link, status = begin_form(size)
+        link.close()
+        return status
+
+    def free_bytes():
+        return federation.admin.status().nodes[0].usage.disk_free_bytes
+
+    before = free_bytes()
+    first, status = begin_form(12 * MIB)
+    with first:
+        assert (status, answer_to(12 * MIB)) == (100, 503)
+        assert free_bytes() == before - 24 * MIB
+        federation.advance()
+        assert answer_to(19 * MIB) == 413  # No adapter of this model is so large, so no site can claim the room.
+    until(lambda: free_bytes() > before - MIB, "the room to come back")
+    assert answer_to(12 * MIB) == 100
+
+
 def test_a_node_disowns_a_truncated_copy_before_it_is_ready(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1)
     federation = Federation(cluster, tmp_path)

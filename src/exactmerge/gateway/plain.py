@@ -1,9 +1,11 @@
 """Pushing PEFT's own two files, for curl: the node does what the Python client would."""
 
 import asyncio
+import math
 import shutil
 import tempfile
 from collections.abc import AsyncIterator, Coroutine
+from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Annotated, Any, cast
 
@@ -19,7 +21,7 @@ from exactmerge.checkpoints.adapter import read_adapter, stamp_of
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.starting import ADAPTER_CONFIG, ADAPTER_WEIGHTS
-from exactmerge.errors import Refused, Unavailable, quote
+from exactmerge.errors import Refused, quote
 from exactmerge.formats import upload
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
@@ -27,7 +29,7 @@ from exactmerge.formats.pack import Buffer, Header
 from exactmerge.gateway.accepting import Incoming
 from exactmerge.gateway.call import MODEL, Access, Call, Number, Routes
 from exactmerge.gateway.uploads import buffer_bytes
-from exactmerge.store.disk import STEP_BYTES
+from exactmerge.store.disk import STEP_BYTES, Partial
 from exactmerge.store.intake import Cut, Source
 
 FILES = {"config": ADAPTER_CONFIG, "weights": ADAPTER_WEIGHTS}
@@ -80,7 +82,29 @@ def _file_for(part: object, folder: Path) -> Path:
     return folder / FILES[part.name]
 
 
-async def _spool(call: Call, folder: Path) -> None:
+def largest_form(layout: Layout) -> int:
+    """Factors at the largest rank and a copy of every tensor, all in float64, with the longest config and header."""
+    copies = 8 * sum(math.prod(tensor.shape) for tensor in layout.tensors)
+    texts = limits.ADAPTER_CONFIG_BYTES + limits.SAFETENSORS_HEADER_BYTES
+    return min(limits.UPLOAD_BYTES, 2 * upload.largest_upload(layout) + copies + texts)
+
+
+@asynccontextmanager
+async def _scratch(call: Call, size: int) -> AsyncIterator[tuple[Path, Partial]]:
+    """A folder, and room for the form and the upload made of it. The room is that of a blob which never comes."""
+    store = call.services.store
+    room = await store.begin(call.model.blob("form"), 2 * size, "upload")
+    try:
+        folder = Path(await store.disk.run(lambda: tempfile.mkdtemp(dir=store.disk.folder / "forms")))
+        try:
+            yield folder, room
+        finally:
+            await store.disk.threads.run(shutil.rmtree, folder, ignore_errors=True)
+    finally:
+        room.abandon(keep=False)
+
+
+async def _spool(call: Call, folder: Path, room: Partial) -> None:
     if call.request.content_type != "multipart/form-data":
         raise Refused(
             "send the two files as a form: -F config=@adapter_config.json -F weights=@adapter_model.safetensors"
@@ -95,6 +119,7 @@ async def _spool(call: Call, folder: Path) -> None:
                     while data := await cast(BodyPartReader, part).read_chunk(STEP_BYTES // 2):
                         store.meters.received.bytes += len(data)
                         await store.disk.run(lambda: file.write(data))
+                        room.written += len(data)
                         if (gained := gained + len(data)) >= limits.PROGRESS_BYTES:
                             gained = 0
                             stall.reschedule(clock() + limits.IDLE_S)
@@ -128,10 +153,8 @@ async def _steps(buffers: list[Buffer]) -> AsyncIterator[bytes]:
 async def push_adapter(call: Call) -> Receipt:
     """Push an adapter as the form fields `config` and `weights`. It cannot resume, but is safe to repeat."""
     services, asked, loop = call.services, call.query(PushQuery), asyncio.get_running_loop()
-    layout, disk = await services.catalog.layout(call.model), services.store.disk
-    size = call.length(limits.UPLOAD_BYTES)
-    if disk.free_bytes < 2 * size:
-        raise Unavailable(f"a node's disk is too full for {size} more bytes", "disk_full")
+    layout = await services.catalog.layout(call.model)
+    size = call.length(largest_form(layout))
 
     def fetch(work: Coroutine[Any, Any, Array]) -> Array:
         return asyncio.run_coroutine_threadsafe(work, loop).result(limits.IDLE_S)
@@ -148,14 +171,16 @@ async def push_adapter(call: Call) -> Receipt:
         cover = upload.Cover(call.site or "", start.version, start.manifest, asked.examples, adapter.stamped)
         return upload.upload_buffers(cover, adapter.records)
 
-    async with services.uploads.claim(buffer_bytes(layout, size), limits.QUEUE_S):
-        folder = Path(await disk.run(lambda: tempfile.mkdtemp(dir=disk.folder / "forms")))
-        try:
-            await _spool(call, folder)
-            # Not on the disk's threads, which the conversion itself waits for.
-            start = _start(call, asked, layout, await asyncio.to_thread(stamp_of, folder, layout))
-            header, buffers = await asyncio.to_thread(convert, start)
-            incoming = Incoming(call, call.site or "", start.version + 1, header.name)
-            return await incoming.receipt() or await incoming.accept(Source(_steps(buffers)), header.total_size)
-        finally:
-            disk.threads.submit(shutil.rmtree, folder)
+    async with (
+        services.uploads.claim(buffer_bytes(layout, size), limits.QUEUE_S),
+        _scratch(call, size) as (folder, room),
+    ):
+        await _spool(call, folder, room)
+        # Not on the disk's threads, which the conversion itself waits for.
+        start = _start(call, asked, layout, await asyncio.to_thread(stamp_of, folder, layout))
+        header, buffers = await asyncio.to_thread(convert, start)
+        incoming = Incoming(call, call.site or "", start.version + 1, header.name)
+        if receipt := await incoming.receipt():
+            return receipt
+        room.size = room.written  # The upload now claims the rest for itself.
+        return await incoming.accept(Source(_steps(buffers)), header.total_size)
