@@ -15,6 +15,8 @@ Each test fails on the code as it was.
 | Damage to the part count in the kept start of an upload gave a final `too_large`. A true refusal after a resume came back as `resume`, for ever if the blob was whole. | A cut upload | Only a bad prefix or hash starts it over | `ops/test_corners.py` |
 | Uploads left room for the next version of every model, so one abandoned large model kept them all out. | A creation that did not fit | Only models with uploads count | `ops/test_corners.py` |
 | A truncated copy was noticed at start, but stayed listed until the scrub reached it. | A damaged file | It is checked and disowned before the node is ready | `ops/test_corners.py` |
+| A piece that one URL began and another finished failed its hash, and the second was blamed. The retry began at the first again, so the pull failed with a good URL at hand. | A URL that both damages and cuts | The URL that finished such a piece is asked for all of it | `client/test_core.py` |
+| Fetching a damaged piece again was no progress, so a cut during it could end the pull. | A slow link that cuts | It counts, twice in a request | `client/test_core.py` |
 
 ## Caveats that became mends
 
@@ -25,6 +27,7 @@ Each test fails on the code as it was.
 | Turnaround missed an upload's wait | The client says how long ago it first tried | `ops/test_corners.py` |
 | An audit made a request for each upload and group of matrices | A request takes up to 64 uploads, or 64 MiB at the largest rank | `ops/test_audit.py` |
 | A node paused in a SQLite commit stalled all the others | A child process holds the lock; see [the ledger's clients](ledger-clients.md) | `ledger/test_sqlite.py` |
+| A form reserved none of the disk | It holds twice its length, as an upload would, and may be no longer than the model allows | `ops/test_corners.py` |
 | No command deleted a model | `model delete` does; see below | `ops/test_deleting.py`, `rounds/test_deleting.py`, `faults/test_deletion.py` |
 
 The number of copies is worked out from the members, not stored. A stored number that only rose would have left a
@@ -55,4 +58,3 @@ Two unused names went. The other look-alikes that a search for duplicates gave a
   models' worth.
 - A job keeps its share of the finishing budget while it waits for a lost blob, so a model with lost data can delay
   the others' rounds.
-- A form is checked against the free disk when it begins, but reserves none of it.

@@ -137,16 +137,16 @@ def spans_of(sizes):
 
 
 class FileServer:
-    def __init__(self, flips=False, cuts_after=None, pause_s=0):
+    def __init__(self, flips=False, cuts_after=None, pause_s=0, flips_at=-1):
         self.flips, self.cuts_after, self.pause_s = flips, cuts_after, pause_s
-        self.sent = 0
+        self.flips_at, self.sent = flips_at, 0
 
     async def __call__(self, request):
         if request.path == "/live":
             return web.Response()
         wanted = request.http_range
         data = bytearray(FILE[wanted])
-        data[-1] ^= self.flips
+        data[self.flips_at] ^= self.flips
         headers = {"Content-Range": f"bytes {wanted.start}-{wanted.stop - 1}/{len(FILE)}"}
         response = web.StreamResponse(status=206, headers=headers)
         response.content_length = len(data)
@@ -179,6 +179,36 @@ SIZES = [0, 5, 1 << 20, 0, 9 << 20, 3 << 20, (3 << 20) - 5, 4 << 20, 4 << 20, 0]
 
 async def test_damaged_pieces_come_from_another_node(serve):
     assert await fetched([await serve(FileServer(flips=True)), await serve(FileServer())], spans_of(SIZES)) == FILE
+
+
+@pytest.mark.parametrize("whole", [False, True])
+async def test_a_good_node_is_not_blamed_for_a_piece_that_a_bad_one_began(serve, whole):
+    bad, good = FileServer(flips=True, flips_at=0, cuts_after=1 << 16), FileServer()
+    urls, found = [await serve(bad), await serve(good)], []
+
+    async def receive(_, buffers):
+        found.extend(buffers)
+
+    async with Transport(urls, "token", first=0, patience_s=1) as transport:
+        await download(transport, spans_of([1 << 20]), receive, whole=whole)
+    assert b"".join(found) == FILE[: 1 << 20]
+    assert bad.sent == 1 << 16
+
+
+async def test_fetching_a_damaged_piece_again_counts_as_progress(serve):
+    """The second fetch is cut many times, and takes far longer than the client's patience."""
+    flipping, cutting = FileServer(flips=True), FileServer(cuts_after=1 << 16)
+
+    async def handler(request):
+        return await (cutting if flipping.sent else flipping)(request)
+
+    assert await fetched(await serve(handler), spans_of([1 << 20]), patience_s=0.3) == FILE[: 1 << 20]
+
+
+async def test_damage_and_cuts_everywhere_end_in_an_error(serve):
+    urls = [await serve(FileServer(flips=True, cuts_after=1 << 16)) for _ in range(2)]
+    with pytest.raises(Unavailable, match="gave up"):
+        await fetched(urls, spans_of([1 << 18]), patience_s=0.3)
 
 
 async def test_damage_everywhere_ends_in_an_error(serve):

@@ -20,6 +20,7 @@ RUN_BYTES, LONGEST_RUN_BYTES = 4 * MIB, 16 * MIB
 RUNS_LEFT = 16  # A request longer than RUN_BYTES is at most one in this many of the bytes still to ask for.
 WINDOW_BYTES = 384 * MIB
 REVIEW_S = 1.0
+SECOND_CHANCES = 2  # times in one request that fetching a damaged piece again counts as progress
 SLOWER = 4  # how many times slower than usual a request must be to be moved
 
 
@@ -68,19 +69,28 @@ class _Run:
     def __init__(self, spans: list[Span], keep: bool, progress: Progress | None, whole: bool = False) -> None:
         self.spans = spans
         self.end = spans[-1].offset + spans[-1].size
-        self.position = self.furthest = spans[0].offset
+        self.position = self._shown = self._furthest = spans[0].offset
         self.size = self.end - self.position
         self.pieces: list[list[Buffer]] = []
         self.attempt: Attempt | None = None
         self._keep, self._progress, self._whole = keep, progress, whole
+        self._second_chances = SECOND_CHANCES
         self._hasher = blake3()
         self._buffers: list[Buffer] = []
 
     async def fetch(self, attempt: Attempt) -> None:
         self.attempt = attempt
         self._take(memoryview(b""))  # Empty pieces need no request.
-        if self.position == self.end:
-            return
+        while self.position < self.end:
+            began_at = self.position
+            try:
+                await self._request(attempt)
+            except Damaged:
+                # If the piece was begun elsewhere, this node may be the only good one. So it gets to send all of it.
+                if self.position >= began_at:
+                    raise
+
+    async def _request(self, attempt: Attempt) -> None:
         wanted = f"{self.position}-{self.end - 1}"
         async with attempt.request("GET", self.spans[0].path, {"Range": f"bytes={wanted}"}) as response:
             whole_file = response.status == 200 and self.position == 0
@@ -91,12 +101,11 @@ class _Run:
                 if not chunk and response.content.at_eof():
                     raise Unavailable("the answer was cut short")
                 self._take(memoryview(chunk))
-                gained = self.position - self.furthest
-                attempt.touch(advanced=gained > 0)
-                if gained > 0:
-                    self.furthest = self.position
-                    if self._progress:
-                        self._progress(gained)
+                attempt.touch(advanced=self.position > self._furthest)
+                self._furthest = max(self._furthest, self.position)
+                if self._progress and self.position > self._shown:
+                    self._progress(self.position - self._shown)
+                    self._shown = self.position
 
     def _take(self, data: memoryview) -> None:
         while len(self.pieces) < len(self.spans):
@@ -117,6 +126,8 @@ class _Run:
             self._hasher, self._buffers = blake3(), []
             if found != span.hash:
                 self.position = span.offset
+                if self._second_chances:
+                    self._furthest, self._second_chances = span.offset, self._second_chances - 1
                 raise Damaged(f"piece {span.item} of file {span.kind} does not match its hash")
             self.pieces.append(buffers)
 
