@@ -33,7 +33,7 @@ async def follow(
     """
     mirror = store.mirror
     waves: deque[asyncio.Task[list[Slice]]] = deque()
-    started, next_wave_at = 0, 0.0
+    started, next_wave_at = 0, time.monotonic() + GATHER_S
 
     async def read(receipts: list[Receipt], sizes: dict[BlobId, float]) -> list[Slice]:
         wanted = sorted(matrices)

@@ -27,6 +27,7 @@ from exactmerge.store.catalog import Catalog
 from exactmerge.store.waiting import Budget, Threads, all_of, persist, spawn
 
 EARLY_BYTES = 1024 * MIB
+CALM_S = 0.1
 EARLY_WAIT_S = 0.05  # for the last round's jobs to give their room back
 FINISHING_BYTES = 1536 * MIB
 FINISHING_BYTES_AN_ENTRY = 20  # the old residual, three bases and the patch, beside the sum itself
@@ -71,12 +72,23 @@ class Job:
             await all_of(*(self._finish(matrix, None, []) for matrix in sorted(self.matrices)))
             return
         async with AsyncExitStack() as stack:
+            await self._wait_for_calm()
             await self._start_early_reads(stack)
             # Beyond that, a round with no upload yet costs nothing, however many models share the cluster.
-            while self._model.round.open and not self._model.accepted:
+            while self._is_idle():
                 await self._mirror.changed.wait(5.0)
             sums, uploads = await self._sum(self.matrices, precise=False)
             await all_of(*(self._finish(matrix, sums.pop(matrix), uploads) for matrix in sorted(sums)))
+
+    def _is_idle(self) -> bool:
+        return self._model.round.open and not self._model.accepted
+
+    async def _wait_for_calm(self) -> None:
+        """A round opens just as every site wants the last one's version, and they come first."""
+        meter, before = self._store.meters.for_sites, -1
+        while self._is_idle() and meter.bytes != before:
+            before = meter.bytes
+            await asyncio.sleep(CALM_S)
 
     async def _start_early_reads(self, stack: AsyncExitStack) -> None:
         """If the node has the room, read the previous version while the sites train rather than after the close."""

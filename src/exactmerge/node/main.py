@@ -1,11 +1,8 @@
 """Starts a node's four parts, and stops them."""
 
 import asyncio
-import gc
 import logging
-import resource
 import signal
-import sys
 from pathlib import Path
 from typing import cast
 
@@ -31,6 +28,7 @@ from exactmerge.node.listener import Listener
 from exactmerge.node.logs import log_to_stderr
 from exactmerge.node.membership import Membership
 from exactmerge.rounds.facts import Life
+from exactmerge.node.tuning import tune_process
 from exactmerge.rounds.witness import Witness
 from exactmerge.store.blobs import Store
 from exactmerge.store.catalog import Catalog
@@ -50,11 +48,7 @@ def run(config_path: Path, accept_ledger: bool = False) -> None:
     """Returns once the node is told to stop."""
     config = load_config(config_path)
     log_to_stderr(config.name)
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    sys.setswitchinterval(0.0005)  # Threads need the interpreter only for moments, between long native calls.
-    gc.set_threshold(20_000, 20, 50)
-    gc.freeze()  # What is imported stays, so no collection need look through it again.
+    tune_process()
     # The merger has threads of its own, and BLAS gives the same bytes only for the same number of threads.
     with lock_folder(config.dir), threadpoolctl.threadpool_limits(1):
         uvloop.run(_serve(config, Witness() if accept_ledger else load_witness(config.dir)))
