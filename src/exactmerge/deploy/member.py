@@ -16,6 +16,7 @@ from exactmerge.deploy.member_data import Data
 from exactmerge.deploy.member_log import Log, read_log
 from exactmerge.deploy.member_rules import Decision, Standing, Start
 from exactmerge.deploy.member_upkeep import Upkeep
+from exactmerge.deploy.owners import require_access, require_same_user
 from exactmerge.deploy.ports import require_free
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.ledger.etcd_gateway import CallFailed
@@ -34,6 +35,7 @@ def run(config_path: Path, recover: bool = False) -> None:
     config = load_member_config(config_path)
     version = require_etcd(config.program, alone=not config.others)
     if recover:
+        require_same_user(config.pid_file, config.dir)
         member_recovery.require_tools(config)
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.name}: %(message)s")
     with suppress(asyncio.CancelledError):
@@ -61,6 +63,7 @@ class _Supervisor:
         self._recover = recover
         self._data = Data(config.dir)
         self._data.settle()
+        require_access(self._data.live)
         self._log = read_log(self._data.live)
         self._running = False
         self._failures = 0
