@@ -7,7 +7,7 @@ from exactmerge.formats.manifest import Manifest, Piece, Result
 from exactmerge.formats.upload import Cover
 from exactmerge.ledger.interface import Change, Is, Put, Snapshot, Transaction
 from exactmerge.rounds import admin, rules
-from exactmerge.rounds.facts import BlobId, Cluster, Enrolment, Member, Placed, Presence, Recorded
+from exactmerge.rounds.facts import LEVEL, BlobId, Cluster, Enrolment, Member, Placed, Presence, Recorded
 from exactmerge.rounds.view import View
 
 LAYOUT = Layout(
@@ -55,7 +55,7 @@ class Toy:
         self.commit(Transaction((), (Put(key, encode(value)),)))
 
     def start(self, node, zone=None):
-        self.put(f"node/{node}", Member(f"http://{node}", zone or node, knows_deletion=True))
+        self.put(f"node/{node}", Member(f"http://{node}", zone or node, LEVEL))
         self.put(f"alive/{node}", Presence(self.revision))
 
     def stop(self, node):

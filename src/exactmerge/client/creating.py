@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from exactmerge.checkpoints.base import Checkpoint
@@ -13,8 +14,10 @@ from exactmerge.errors import ExactMergeError, Refused, quote
 from exactmerge.formats.api import Draft, ModelStatus, NewModel, Policy
 from exactmerge.formats.layout import Chunk, Layout
 from exactmerge.formats.pack import digest
+from exactmerge.limits import MIB
 
 LANES = 8
+BATCH_BYTES = 8 * MIB
 STORING_S = 120.0  # for which a node may be silent while it makes a chunk or the first version durable
 HUB_FILES = ["*.safetensors", "*.json", "*.jinja", "*.model", "*.tiktoken", "*.txt"]
 
@@ -40,6 +43,17 @@ def base_folder(base: str | Path) -> Path:
         raise Refused(f"there is no folder {quote(name)}, and the hub did not give that model: {cause}") from error
 
 
+def batches(chunks: Sequence[Chunk], most: int) -> Iterator[range]:
+    """The numbers of the chunks that share each request. A request costs a node more than a few megabytes do."""
+    first = size = 0
+    for number, chunk in enumerate(chunks):
+        if number > first and (number - first == most or size + chunk.size > BATCH_BYTES):
+            yield range(first, number)
+            first, size = number, 0
+        size += chunk.size
+    yield range(first, len(chunks))
+
+
 async def create_model(
     transport: Transport, name: str, checkpoint: Checkpoint, layout: Layout, policy: Policy, progress: Progress | None
 ) -> ModelStatus:
@@ -47,15 +61,15 @@ async def create_model(
     draft = await transport.ask("POST", route("models"), Draft, request)
     if draft.chunks != layout.chunks():
         raise ExactMergeError("the cluster cuts checkpoints differently; install the release that it runs")
-    waiting = iter(enumerate(draft.chunks))
+    waiting = batches(draft.chunks, draft.together)
 
-    def prepare(chunk: Chunk) -> tuple[Body, str]:
-        data = checkpoint.read(chunk)
-        return Body([data], progress), digest(data)
+    def prepare(numbers: range) -> tuple[Body, str]:
+        buffers = [checkpoint.read(draft.chunks[number]) for number in numbers]
+        return Body(buffers, progress), digest(*buffers)
 
-    async def send(number: int, chunk: Chunk, lane: int) -> None:
-        body, chunk_hash = await asyncio.to_thread(prepare, chunk)
-        path = route("models", name, "chunks", number, id=draft.id, hash=chunk_hash)
+    async def send(numbers: range, lane: int) -> None:
+        body, body_hash = await asyncio.to_thread(prepare, numbers)
+        path = route("models", name, "chunks", numbers.start, count=len(numbers), id=draft.id, hash=body_hash)
 
         async def action(attempt: Attempt) -> None:
             await body.put(attempt, path)
@@ -63,8 +77,8 @@ async def create_model(
         await transport.call(action, hold_s=STORING_S, lane=lane)
 
     async def work(lane: int) -> None:
-        for number, chunk in waiting:
-            await send(number, chunk, lane)
+        for numbers in waiting:
+            await send(numbers, lane)
 
     await together(work(lane) for lane in range(LANES))
     return await transport.ask("POST", route("models", name, "ready", id=draft.id), ModelStatus, hold_s=STORING_S)

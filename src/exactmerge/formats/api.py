@@ -58,6 +58,7 @@ class Draft(Struct, frozen=True):
 
     id: str
     chunks: list[Chunk]
+    together: int = 1  # how many consecutive chunks one request may carry
 
 
 class NewSite(Request, frozen=True):

@@ -13,7 +13,7 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.ledger.interface import Delete, Is, Put, Transaction
 from exactmerge.node.config import NodeConfig
-from exactmerge.rounds.facts import Cluster, Member, Presence
+from exactmerge.rounds.facts import LEVEL, Cluster, Member, Presence
 from exactmerge.rounds.view import View
 from exactmerge.store.blobs import Store
 from exactmerge.store.meter import Pace, Paces
@@ -56,7 +56,7 @@ class Membership:
             return None if view.cluster else Transaction((Is("cluster", 0),), (Put("cluster", encode(cluster)),))
 
         await persist(lambda: self._mirror.transact(found), "reading the ledger")
-        member = Put(key, encode(Member(config.url.rstrip("/"), config.zone or config.name, knows_deletion=True)))
+        member = Put(key, encode(Member(config.url.rstrip("/"), config.zone or config.name, LEVEL)))
         await persist(
             lambda: self._mirror.transact(lambda view: Transaction((view.unchanged(key),), (member,))), "joining"
         )

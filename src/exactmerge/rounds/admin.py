@@ -11,8 +11,10 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.ledger.interface import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds import placement, rules
-from exactmerge.rounds.facts import Enrolment, Placed, Round, blob_prefix
+from exactmerge.rounds.facts import Enrolment, Placed, Recorded, Round, blob_prefix
 from exactmerge.rounds.view import Model, View
+
+CHUNKS_AT_ONCE = 24  # in one transaction, to stay within etcd's limit
 
 
 def logged(transaction: Transaction | None, now: float, action: str, detail: str) -> Transaction | None:
@@ -79,6 +81,15 @@ def create_model(
     return logged(transaction, now, "create_model", f"{name}: {len(layout.matrices)} matrices")
 
 
+def record_chunks(view: View, name: str, stored: Mapping[int, tuple[Recorded, Placed]]) -> Transaction | None:
+    """Several chunks of the base in one write. Equal chunks share a blob, and so its key."""
+    each = [found for number, item in stored.items() if (found := rules.record(view, name, number, *item))]
+    guards = dict.fromkeys(guard for transaction in each for guard in transaction.guards)
+    # One chunk may give up the lost blob that another now names, so a Put comes last and wins.
+    writes = sorted((write for transaction in each for write in transaction.writes), key=lambda w: isinstance(w, Put))
+    return Transaction(tuple(guards), tuple({write.key: write for write in writes}.values())) if each else None
+
+
 def delete_model(view: View, name: str, model_id: str, now: float) -> Transaction | None:
     """All its keys go at once. The id is left, so that a node that was away can tell this from a rolled-back ledger."""
     if model_id in view.gone:
@@ -86,7 +97,7 @@ def delete_model(view: View, name: str, model_id: str, now: float) -> Transactio
     model = view.model(name, unfinished=True)
     if model.round.model_id != model_id:
         raise Refused(f"model {name} does not have the id {quote(model_id)}, so nothing was deleted", "conflict")
-    if old := sorted(node for node in view.live if not view.members[node].knows_deletion):
+    if old := view.below_level(1):
         raise Refused(f"upgrade {_names(old)} first: that release cannot follow the deletion of a model", "conflict")
     writes = (
         Delete(f"model/{name}"),

@@ -29,6 +29,7 @@ from exactmerge.formats.manifest import Fixed, Result
 
 BlobKind = Literal["upload", "version"]
 COPIES = 3
+LEVEL = 1  # From 1 on, a node can follow the deletion of a model, and takes several chunks in a request.
 
 
 class Cluster(Document, frozen=True):
@@ -41,7 +42,7 @@ class Cluster(Document, frozen=True):
 class Member(Struct, frozen=True):
     url: str
     zone: str
-    knows_deletion: bool = False  # A node of an earlier release cannot follow a ledger that loses a model.
+    level: int = 0  # of its release; see LEVEL
 
 
 class Presence(Struct, frozen=True):
