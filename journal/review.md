@@ -16,6 +16,7 @@ Each test fails on the code as it was.
 | Uploads left room for the next version of every model, so one abandoned large model kept them all out. | A creation that did not fit | Only models with uploads count | `ops/test_corners.py` |
 | A truncated copy was noticed at start, but stayed listed until the scrub reached it. | A damaged file | It is checked and disowned before the node is ready | `ops/test_corners.py` |
 | A piece that one URL began and another finished failed its hash, and the second was blamed. The retry began at the first again, so the pull failed with a good URL at hand. | A URL that both damages and cuts | The URL that finished such a piece is asked for all of it | `client/test_core.py` |
+| A write that was cancelled while its thread made or renamed the file left one that the node did not list, and so did not delete until a restart. The test that deletes models during rounds found it. | A merge job cancelled at that moment | The commit is shielded, and a late file removes itself | `store/test_cancelling.py` |
 | Fetching a damaged piece again was no progress, so a cut during it could end the pull. | A slow link that cuts | It counts, twice in a request | `client/test_core.py` |
 
 ## Caveats that became mends

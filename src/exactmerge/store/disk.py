@@ -1,5 +1,6 @@
 """A node's own blobs. `blobs/` holds whole, synced packs; `partial/` holds those still arriving or cut off."""
 
+import asyncio
 import errno
 import functools
 import os
@@ -18,7 +19,7 @@ from exactmerge.formats.pack import Buffer, Header
 from exactmerge.limits import MIB
 from exactmerge.rounds.facts import BlobId
 from exactmerge.store.meter import Meter
-from exactmerge.store.waiting import Signal, Threads
+from exactmerge.store.waiting import Signal, Threads, spawn
 
 T = TypeVar("T")
 Span = tuple[int, int]  # offset and size
@@ -169,6 +170,8 @@ class Partial:
         def work() -> tuple[OpenFile, int]:
             buffers = prepare()
             file = self._file or OpenFile(self.path, os.O_RDWR | os.O_CREAT | os.O_EXCL)
+            if self._file is None and self not in self._disk.arriving:  # Abandoned before there was a file to remove.
+                self.path.unlink(missing_ok=True)
             file.write(buffers)
             return file, sum(map(len, buffers))
 
@@ -193,6 +196,10 @@ class Partial:
 
     async def commit(self) -> None:
         """The data is durable before the name, so a file in `blobs/` is always whole."""
+        # The thread renames the file even if the caller is cancelled, and a file that is not listed is never deleted.
+        await asyncio.shield(spawn(self._commit()))
+
+    async def _commit(self) -> None:
         target = self._disk.path(self.blob)
 
         def rename() -> None:

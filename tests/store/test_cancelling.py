@@ -1,0 +1,39 @@
+"""A thread outlives the cancelled task that started it. No file may come of that which the disk does not know of."""
+
+import asyncio
+import threading
+
+import pytest
+
+from exactmerge import durable
+from exactmerge.rounds.facts import BlobId
+from exactmerge.store.disk import Disk
+from exactmerge.store.meter import Meters
+
+
+@pytest.mark.parametrize("step", ["append", "commit"])
+async def test_a_cancelled_write_leaves_no_unknown_file(tmp_path, monkeypatch, step):
+    disk, reached, go_on = Disk(tmp_path, None, Meters().written), threading.Event(), threading.Event()
+    partial = await disk.begin(BlobId("m", 1, "hash"), 4, 0)
+
+    def hold(*_):
+        reached.set()
+        go_on.wait(30)
+        return [b"data"]
+
+    async def write():
+        try:
+            await partial.append(hold if step == "append" else lambda: [b"data"])
+            await partial.commit()
+        finally:
+            partial.abandon(keep=False)
+
+    monkeypatch.setattr(durable, "sync", hold)
+    writing = asyncio.create_task(write())
+    await asyncio.to_thread(reached.wait, 30)
+    writing.cancel()
+    await asyncio.sleep(0.1)
+    go_on.set()
+    await asyncio.to_thread(disk.threads.shutdown)
+    await asyncio.sleep(0.1)
+    assert {path.name for path in tmp_path.glob("*/*")} == set(map(str, disk.blobs))
