@@ -4,6 +4,9 @@ from pathlib import Path
 
 from setuptools import Extension, setup
 
+# Only nodes need it, so a site can install without Linux or OpenSSL's headers.
+PUMP = Path("src/exactmerge/wire/_pump.c")
+
 setup(
     ext_modules=[
         Extension(
@@ -14,6 +17,8 @@ setup(
             extra_compile_args=["-O3", "-ffp-contract=off"],
             define_macros=[("Py_LIMITED_API", "0x030B0000")],
             py_limited_api=True,
+            libraries=["ssl", "crypto"] if source == PUMP else [],
+            optional=source == PUMP,
         )
         for source in sorted(Path("src").rglob("_*.c"))
     ],

@@ -24,11 +24,10 @@ from exactmerge.merger.publishing import Driver
 from exactmerge.merger.scheduler import Scheduler
 from exactmerge.node.config import NodeConfig, load_config
 from exactmerge.node.folder import keep_witness, load_witness, lock_folder
-from exactmerge.node.listener import Listener
 from exactmerge.node.logs import log_to_stderr
 from exactmerge.node.membership import Membership
-from exactmerge.rounds.facts import Life
 from exactmerge.node.tuning import tune_process
+from exactmerge.rounds.facts import Life
 from exactmerge.rounds.witness import Witness
 from exactmerge.store.blobs import Store
 from exactmerge.store.catalog import Catalog
@@ -38,6 +37,8 @@ from exactmerge.store.mirror import Mirror
 from exactmerge.store.peers import Peers
 from exactmerge.store.upkeep import Upkeep
 from exactmerge.store.waiting import all_of, cancel_spawned, forever, spawn
+from exactmerge.wire.listener import Listener
+from exactmerge.wire.pumps import Pumps
 
 STOP_S = 3.0  # for requests under way to finish; a cut upload resumes elsewhere
 
@@ -58,12 +59,13 @@ async def _serve(config: NodeConfig, witness: Witness) -> None:
     tls = config.tls.client_context() if config.tls else None
     ledger: Ledger = SqliteLedger(config.sqlite) if config.sqlite else EtcdLedger(config.etcd, tls)
     mirror, meters = Mirror(ledger, config.name, witness), Meters()
-    peers = Peers(config.name, mirror, config.peer_secret, tls)
+    pumps = Pumps((config.tls.ca, config.tls.certificate, config.tls.key) if config.tls else None)
+    peers = Peers(config.name, mirror, config.peer_secret, pumps)
     store = Store(config.name, mirror, Disk(config.dir, config.disk_bytes, meters.written), peers, meters)
     catalog = Catalog(store, config.cache_bytes)
     tools, membership = Tools.create(store, catalog, config.threads), Membership(config, store)
     services = Services(store, catalog, tools.threads, config.admin_token_hash, token_hash(config.peer_secret))
-    listener, runner = await _listen(config, services)
+    listener, runner = await _listen(config, pumps, services)
     history = forever(lambda: keep_history(services), 0, "keeping the figures of rounds")
     working = asyncio.ensure_future(all_of(mirror.run(), _work(membership, tools, services), history))
     stop = asyncio.get_running_loop().create_future()
@@ -83,10 +85,11 @@ async def _serve(config: NodeConfig, witness: Witness) -> None:
         await asyncio.wait([working])
         await cancel_spawned()
         await peers.close()
+        await pumps.close()
         await ledger.close()
 
 
-async def _listen(config: NodeConfig, services: Services) -> tuple[Listener, web.AppRunner]:
+async def _listen(config: NodeConfig, pumps: Pumps, services: Services) -> tuple[Listener, web.AppRunner]:
     runner = web.AppRunner(
         build_app(services),
         access_log=None,
@@ -98,8 +101,7 @@ async def _listen(config: NodeConfig, services: Services) -> tuple[Listener, web
         max_headers=limits.HTTP_HEADERS,
     )
     await runner.setup()
-    tls = config.tls.server_context() if config.tls else None
-    listener = Listener(config.host, config.port, tls, cast(web.Server, runner.server))
+    listener = Listener(config.host, config.port, pumps, cast(web.Server, runner.server))
     return listener, runner
 
 

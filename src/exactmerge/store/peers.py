@@ -2,7 +2,6 @@
 
 import asyncio
 import random
-import ssl
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable
@@ -19,6 +18,8 @@ from exactmerge.formats.api import Problem
 from exactmerge.formats.documents import decode
 from exactmerge.store.mirror import Mirror
 from exactmerge.store.waiting import spawn
+from exactmerge.wire.connector import Connector
+from exactmerge.wire.pumps import Pumps
 
 T = TypeVar("T")
 
@@ -38,12 +39,12 @@ class Transfer:
 
 
 class Peers:
-    def __init__(self, node: str, mirror: Mirror, secret: str, tls: ssl.SSLContext | None) -> None:
+    def __init__(self, node: str, mirror: Mirror, secret: str, pumps: Pumps) -> None:
         self._node, self._mirror = node, mirror
         self._avoid_until: dict[str, float] = {}
         self._busy: Counter[str] = Counter()
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, ssl=tls or True, keepalive_timeout=limits.IDLE_S - 5),
+            connector=Connector(pumps),
             headers={"Authorization": f"Bearer {secret}"},
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
             timeout=aiohttp.ClientTimeout(total=None, sock_connect=10),

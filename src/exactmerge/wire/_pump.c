@@ -1,0 +1,176 @@
+/* The pump and its TLS settings, for Python. _pump.pyi says what each function does. */
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <openssl/x509v3.h>
+#include <unistd.h>
+
+#include "pump.h"
+
+static BIO_METHOD *records;
+
+static PyObject *tls_error(const char *what) {
+    const char *reason = ERR_reason_error_string(ERR_peek_error());
+    ERR_clear_error();
+    return PyErr_Format(PyExc_OSError, "%s: %s", what, reason ? reason : "it cannot be read");
+}
+
+static void free_context(PyObject *capsule) { SSL_CTX_free(PyCapsule_GetPointer(capsule, "context")); }
+
+static PyObject *new_context(PyObject *self, PyObject *args) {
+    const char *ca, *certificate, *key, *failed = NULL;
+    if (!PyArg_ParseTuple(args, "yyy", &ca, &certificate, &key)) return NULL;
+    SSL_CTX *context = SSL_CTX_new(TLS_method());
+    if (!context || !SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) ||
+        !SSL_CTX_set_cipher_list(context, "@SECLEVEL=2:ECDHE+AESGCM:ECDHE+CHACHA20"))
+        failed = "OpenSSL";
+    else if (!SSL_CTX_load_verify_locations(context, ca, NULL)) failed = ca;
+    else if (!SSL_CTX_use_certificate_chain_file(context, certificate)) failed = certificate;
+    else if (!SSL_CTX_use_PrivateKey_file(context, key, SSL_FILETYPE_PEM) || !SSL_CTX_check_private_key(context)) failed = key;
+    if (failed) return SSL_CTX_free(context), tls_error(failed);
+    SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_CIPHER_SERVER_PREFERENCE);
+    /* Tickets are a quarter of a handshake's cost, and the clients never resume a session. */
+    SSL_CTX_set_num_tickets(context, 0);
+    SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+    SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN); /* It would verify our own chain in every handshake. */
+    return PyCapsule_New(context, "context", free_context);
+}
+
+static void free_pump(PyObject *capsule) {
+    Pump *pump = PyCapsule_GetPointer(capsule, "pump");
+    close(pump->epoll), close(pump->wake), close(pump->answers);
+    free(pump);
+}
+
+static PyObject *new_pump(PyObject *self, PyObject *unused) {
+    Pump *pump = malloc(sizeof(Pump));
+    if (!pump) return PyErr_NoMemory();
+    int flags = EFD_CLOEXEC | EFD_NONBLOCK;
+    *pump = (Pump){epoll_create1(EPOLL_CLOEXEC), eventfd(0, flags), eventfd(0, flags), PTHREAD_MUTEX_INITIALIZER};
+    struct epoll_event wake = {.events = EPOLLIN};
+    int failed = pump->answers < 0 || epoll_ctl(pump->epoll, EPOLL_CTL_ADD, pump->wake, &wake) < 0, error = errno;
+    PyObject *capsule = PyCapsule_New(pump, "pump", free_pump);
+    if (!failed) return Py_BuildValue("Ni", capsule, pump->answers);
+    Py_XDECREF(capsule);
+    return errno = error, PyErr_SetFromErrno(PyExc_OSError);
+}
+
+static PyObject *run_pump(PyObject *self, PyObject *capsule) {
+    Pump *pump = PyCapsule_GetPointer(capsule, "pump");
+    if (!pump) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    run(pump);
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
+static PyObject *stop_pump(PyObject *self, PyObject *capsule) {
+    Pump *pump = PyCapsule_GetPointer(capsule, "pump");
+    if (!pump) return NULL;
+    ask(pump, NULL);
+    Py_RETURN_NONE;
+}
+
+/* With a host, as a client that accepts no certificate but that host's. */
+static int secure(Link *link, SSL_CTX *context, const char *host) {
+    SSL *tls = link->tls = SSL_new(context);
+    BIO *bio = tls ? BIO_new(records) : NULL;
+    if (!bio) return 0;
+    BIO_set_data(bio, link);
+    SSL_set_bio(tls, bio, bio);
+    if (!host) return SSL_set_accept_state(tls), 1;
+    SSL_set_connect_state(tls);
+    SSL_set_verify(tls, SSL_VERIFY_PEER, NULL);
+    SSL_set_hostflags(tls, X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS);
+    if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls), host)) return 1;
+    ERR_clear_error();
+    return *host && *host != '.' && SSL_set1_host(tls, host) && SSL_set_tlsext_host_name(tls, host);
+}
+
+static void free_link(PyObject *capsule) {
+    Link *link = PyCapsule_GetPointer(capsule, "link");
+    SSL_free(link->tls);
+    free(link);
+}
+
+static PyObject *open_link(PyObject *self, PyObject *args) {
+    PyObject *pump_capsule, *context_capsule, *capsule;
+    const char *host;
+    int fd;
+    if (!PyArg_ParseTuple(args, "OiOz", &pump_capsule, &fd, &context_capsule, &host)) return NULL;
+    Pump *pump = PyCapsule_GetPointer(pump_capsule, "pump");
+    SSL_CTX *context = pump && context_capsule != Py_None ? PyCapsule_GetPointer(context_capsule, "context") : NULL;
+    if (PyErr_Occurred()) return NULL;
+    Link *link = malloc(sizeof(Link));
+    if (!link) return PyErr_NoMemory();
+    *link = (Link){.fd = fd, .readable = 1, .writable = 1};
+    if (!(capsule = PyCapsule_New(link, "link", free_link))) return free(link), NULL;
+    struct epoll_event events = {.events = EPOLLIN | EPOLLOUT | EPOLLET, .data.ptr = link};
+    if (context && !secure(link, context, host)) tls_error("TLS cannot begin");
+    else if (epoll_ctl(pump->epoll, EPOLL_CTL_ADD, fd, &events) < 0) PyErr_SetFromErrno(PyExc_OSError);
+    else return capsule;
+    Py_DECREF(capsule);
+    return NULL;
+}
+
+static PyObject *submit(PyObject *args, Kind kind) {
+    PyObject *pump_capsule;
+    Task *task = calloc(1, sizeof(Task));
+    if (!task) return PyErr_NoMemory();
+    Pump *pump;
+    if (!PyArg_ParseTuple(args, kind == WRITE ? "OOOy*" : "OOO", &pump_capsule, &task->owner, &task->callback, &task->source) ||
+        !(pump = PyCapsule_GetPointer(pump_capsule, "pump")) || !(task->link = PyCapsule_GetPointer(task->owner, "link")))
+        return PyBuffer_Release(&task->source), free(task), NULL;
+    task->kind = kind;
+    Py_INCREF(task->owner), Py_INCREF(task->callback);
+    ask(pump, task);
+    Py_RETURN_NONE;
+}
+
+static PyObject *read_link(PyObject *self, PyObject *args) { return submit(args, READ); }
+static PyObject *write_link(PyObject *self, PyObject *args) { return submit(args, WRITE); }
+static PyObject *close_link(PyObject *self, PyObject *args) { return submit(args, CLOSE); }
+
+static PyObject *outcome(const Task *task) {
+    if (task->error)
+        return PyObject_CallFunction(PyExc_ConnectionError, "is", task->error, task->reason ? task->reason : strerror(task->error));
+    return task->kind == READ ? PyBytes_FromStringAndSize(task->received, task->moved) : PyLong_FromSize_t(task->moved);
+}
+
+static PyObject *deliver(PyObject *self, PyObject *capsule) {
+    Pump *pump = PyCapsule_GetPointer(capsule, "pump");
+    if (!pump) return NULL;
+    Tasks done = take_answers(pump);
+    for (Task *task; (task = pop(&done)); free(task)) {
+        PyObject *result = outcome(task);
+        free(task->received);
+        PyBuffer_Release(&task->source);
+        PyObject *returned = result ? PyObject_CallFunctionObjArgs(task->callback, result, NULL) : NULL;
+        if (!returned) PyErr_WriteUnraisable(task->callback); /* The other connections must still hear theirs. */
+        Py_XDECREF(returned), Py_XDECREF(result), Py_DECREF(task->callback), Py_DECREF(task->owner);
+    }
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef methods[] = {
+    {"context", new_context, METH_VARARGS, NULL},
+    {"create", new_pump, METH_NOARGS, NULL},
+    {"run", run_pump, METH_O, NULL},
+    {"stop", stop_pump, METH_O, NULL},
+    {"open", open_link, METH_VARARGS, NULL},
+    {"read", read_link, METH_VARARGS, NULL},
+    {"write", write_link, METH_VARARGS, NULL},
+    {"close", close_link, METH_VARARGS, NULL},
+    {"deliver", deliver, METH_O, NULL},
+    {NULL, NULL, 0, NULL},
+};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_pump", .m_size = -1, .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__pump(void) {
+    records = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "records");
+    if (!records || !BIO_meth_set_read_ex(records, read_records) || !BIO_meth_set_write_ex(records, write_records) ||
+        !BIO_meth_set_ctrl(records, control_records))
+        return PyErr_NoMemory();
+    return PyModule_Create(&definition);
+}

@@ -1,0 +1,35 @@
+from collections.abc import Callable
+
+from exactmerge.formats.pack import Buffer
+
+class Context: ...
+class Pump: ...
+class Link: ...
+
+def context(ca: bytes, certificate: bytes, key: bytes, /) -> Context:
+    """TLS settings for both ends, from the paths of three PEM files."""
+
+def create() -> tuple[Pump, int]:
+    """A pump, and a descriptor that is readable while it has something to deliver."""
+
+def run(pump: Pump, /) -> None:
+    """Serve the pump's links until it is stopped, without the GIL."""
+
+def stop(pump: Pump, /) -> None: ...
+def deliver(pump: Pump, /) -> None:
+    """Call back for each read, write and close that has ended, in the order in which they did."""
+
+def open(pump: Pump, fd: int, context: Context | None, host: str | None, /) -> Link:
+    """For a connected, non-blocking socket. Keep both until `close` has called back, and ask nothing after it.
+
+    With `host`, this end is the client, and sends nothing unless the other has that host's certificate.
+    """
+
+def read(pump: Pump, link: Link, then: Callable[[bytes | ConnectionError], object], /) -> None:
+    """One at a time. It gives no bytes only at the end of the stream, or after a close."""
+
+def write(pump: Pump, link: Link, then: Callable[[int | ConnectionError], object], data: Buffer, /) -> None:
+    """The data is not copied."""
+
+def close(pump: Pump, link: Link, then: Callable[[int], object], /) -> None:
+    """Once the writes have ended."""

@@ -1,0 +1,220 @@
+/* One connection, and the reads and writes that wait on it. After it is opened, only its pump's thread touches it. */
+
+#include <errno.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/socket.h>
+
+#define READ_BYTES (512 << 10)  /* the most that one read gives */
+#define TURN_BYTES (512 << 10)  /* written before the other connections get their turn */
+#define STAGE_BYTES (128 << 10) /* of TLS records, for each system call */
+
+typedef enum { READ, WRITE, CLOSE } Kind;
+
+typedef struct Task {
+    struct Task *next;
+    Kind kind;
+    struct Link *link;
+    PyObject *owner, *callback; /* The owner keeps the link alive. */
+    Py_buffer source;           /* of a write */
+    char *received;
+    size_t moved;
+    int error;
+    const char *reason;
+} Task;
+
+typedef struct {
+    Task *first, *last;
+} Tasks;
+
+/* TLS records on their way to or from the socket. It holds no memory while it is empty. */
+typedef struct {
+    char *data;
+    size_t start, end, capacity;
+} Stage;
+
+typedef struct Link {
+    int fd;
+    SSL *tls;
+    Stage in, out;
+    Task *read, *close;
+    Tasks writes;
+    int readable, writable; /* until the socket says otherwise; epoll then sets them again */
+    int ended;              /* The other side will send no more. */
+    int error;              /* an errno, which fails every later task too */
+    const char *reason;     /* for an error of TLS; a constant */
+    int is_due;
+    struct Link *next_due;
+} Link;
+
+static void push(Tasks *tasks, Task *task) {
+    task->next = NULL;
+    *(tasks->first ? &tasks->last->next : &tasks->first) = task;
+    tasks->last = task;
+}
+
+static Task *pop(Tasks *tasks) {
+    Task *task = tasks->first;
+    if (task) tasks->first = task->next;
+    return task;
+}
+
+static size_t least(size_t one, size_t other) { return one < other ? one : other; }
+
+static void fail(Link *link, int error) {
+    if (!link->error) link->error = error;
+}
+
+static void empty(Stage *stage) {
+    free(stage->data);
+    *stage = (Stage){0};
+}
+
+/* The bytes that a system call moved. If it would have had to wait, `*ready` is cleared. */
+static size_t moved_by(Link *link, ssize_t result, int *ready) {
+    if (result >= 0) return result;
+    if (errno == EAGAIN) *ready = 0;
+    else if (errno != EINTR) fail(link, errno);
+    return 0;
+}
+
+/* Gives 0 only once the socket has nothing more for now. */
+static size_t receive(Link *link, char *into, size_t room) {
+    size_t size = 0;
+    while (!size && link->readable && !link->ended && !link->error) {
+        ssize_t result = recv(link->fd, into, room, 0);
+        link->ended = result == 0;
+        size = moved_by(link, result, &link->readable);
+    }
+    return size;
+}
+
+static size_t transmit(Link *link, const char *data, size_t size) {
+    return moved_by(link, send(link->fd, data, size, MSG_NOSIGNAL), &link->writable);
+}
+
+static void flush(Link *link) {
+    Stage *out = &link->out;
+    while (out->start < out->end && link->writable && !link->error)
+        out->start += transmit(link, out->data + out->start, out->end - out->start);
+    if (out->start == out->end) empty(out);
+}
+
+/* OpenSSL's way to the socket. Its own would make a system call or two for each record of 16 KiB. */
+static int read_records(BIO *bio, char *into, size_t room, size_t *size) {
+    Link *link = BIO_get_data(bio);
+    Stage *in = &link->in;
+    if (!in->data && link->readable) {
+        if ((in->data = malloc(STAGE_BYTES))) in->end = receive(link, in->data, STAGE_BYTES);
+        else fail(link, ENOMEM);
+    }
+    if ((*size = least(room, in->end - in->start))) memcpy(into, in->data + in->start, *size);
+    if ((in->start += *size) == in->end) empty(in);
+    BIO_clear_retry_flags(bio);
+    if (!*size) BIO_set_retry_read(bio); /* The link itself knows of an end or an error. */
+    return *size > 0;
+}
+
+static int write_records(BIO *bio, const char *data, size_t size, size_t *taken) {
+    Stage *out = &((Link *)BIO_get_data(bio))->out;
+    if (out->end + size > out->capacity) {
+        size_t capacity = out->end + size + (size < SSL3_RT_MAX_PLAIN_LENGTH ? 0 : STAGE_BYTES);
+        char *grown = realloc(out->data, capacity);
+        if (!grown) return 0;
+        out->data = grown, out->capacity = capacity;
+    }
+    memcpy(out->data + out->end, data, size);
+    out->end += *taken = size;
+    return 1;
+}
+
+static long control_records(BIO *bio, int command, long number, void *pointer) { return command == BIO_CTRL_FLUSH; }
+
+/* Notes why a call to OpenSSL moved nothing, unless it only waits for the other side. */
+static void explain(Link *link) {
+    int error = SSL_get_error(link->tls, 0);
+    if (error == SSL_ERROR_ZERO_RETURN) {
+        link->ended = 1;
+    } else if (error != SSL_ERROR_WANT_READ && !link->error) {
+        long verdict = SSL_get_verify_result(link->tls);
+        link->reason = verdict == X509_V_OK ? ERR_reason_error_string(ERR_peek_error()) : X509_verify_cert_error_string(verdict);
+        flush(link); /* The alert tells the other side why. */
+        fail(link, EPROTO);
+    }
+    ERR_clear_error();
+}
+
+static size_t read_some(Link *link, char *into, size_t room) {
+    size_t size = 0;
+    if (!link->tls) return receive(link, into, room);
+    if (!link->error && !SSL_read_ex(link->tls, into, room, &size)) explain(link);
+    return size;
+}
+
+/* Gives 0 if it has to wait. */
+static size_t write_some(Link *link, const char *data, size_t size) {
+    size_t taken = 0;
+    while (!link->tls && !taken && link->writable && !link->error) taken = transmit(link, data, size);
+    if (!link->tls || link->out.data) return taken;
+    if (!SSL_write_ex(link->tls, data, least(size, STAGE_BYTES), &taken)) {
+        explain(link);
+        if (link->ended) fail(link, ECONNRESET); /* The handshake can never end. */
+    }
+    flush(link);
+    return taken;
+}
+
+static void finish(Link *link, Task *task, int succeeded, Tasks *done) {
+    if (!succeeded) task->error = link->error, task->reason = link->reason;
+    push(done, task);
+}
+
+static void serve_read(Link *link, Tasks *done) {
+    Task *task = link->read;
+    char *block = link->close ? NULL : malloc(READ_BYTES);
+    if (!block && !link->close) fail(link, ENOMEM);
+    for (size_t size = 1; block && size && task->moved < READ_BYTES; task->moved += size)
+        size = read_some(link, block + task->moved, READ_BYTES - task->moved);
+    char *shortened = task->moved ? realloc(block, task->moved) : NULL;
+    if (task->moved) task->received = shortened ? shortened : block;
+    else free(block);
+    if (task->moved || link->ended || link->error || link->close) {
+        link->read = NULL;
+        finish(link, task, task->moved > 0, done);
+    }
+}
+
+/* Whether it stopped only to let the other connections have their turn. */
+static int serve_writes(Link *link, Tasks *done) {
+    size_t turn = 0;
+    flush(link);
+    for (Task *task; (task = link->writes.first);) {
+        size_t left = task->source.len - task->moved;
+        if (!left || link->error) {
+            finish(link, pop(&link->writes), !left, done);
+            continue;
+        }
+        if (turn >= TURN_BYTES) return 1;
+        size_t size = write_some(link, (char *)task->source.buf + task->moved, least(left, TURN_BYTES));
+        if (!size && !link->error) break;
+        task->moved += size, turn += size;
+    }
+    return 0;
+}
+
+/* Whether the link has sent all that it ever will, and has let go of its memory. */
+static int serve_close(Link *link, Tasks *done) {
+    if (link->writes.first || (link->out.data && !link->error)) return 0;
+    if (link->tls && !link->error && SSL_is_init_finished(link->tls)) {
+        SSL_shutdown(link->tls);
+        ERR_clear_error();
+        flush(link);
+    }
+    SSL_free(link->tls);
+    link->tls = NULL;
+    empty(&link->in), empty(&link->out);
+    finish(link, link->close, 1, done);
+    return 1;
+}

@@ -1,0 +1,123 @@
+"""An asyncio transport whose socket is served by a pump."""
+
+from __future__ import annotations
+
+import asyncio
+import socket
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+from exactmerge import limits
+from exactmerge.formats.pack import Buffer
+from exactmerge.wire import _pump
+
+# Of bytes not yet sent. One large write may wait behind another, so that the socket never runs dry.
+PAUSE_BYTES, RESUME_BYTES = 768 << 10, 512 << 10
+
+
+class Transport(asyncio.Transport):
+    """It does not copy what it is given to write, so that must not change afterwards."""
+
+    def __init__(
+        self,
+        pump: _pump.Pump,
+        link: _pump.Link,
+        connection: socket.socket,
+        protocol: asyncio.Protocol,
+        on_closed: Callable[[Transport], None],
+    ) -> None:
+        super().__init__()
+        self._pump, self._link, self._socket, self._on_closed = pump, link, connection, on_closed
+        self._protocol: asyncio.Protocol = protocol
+        self._unsent_bytes = 0
+        self._is_full = self._is_paused = self._is_asking = False
+        self._held: bytes | None = None  # what a read gave just after reading was paused
+        self._error: Exception | None = None
+        self._giving_up: asyncio.TimerHandle | None = None  # from the close on
+
+    def start(self) -> None:
+        self._protocol.connection_made(self)
+        self._read()
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self._socket if name == "socket" else default
+
+    def is_closing(self) -> bool:
+        return self._giving_up is not None
+
+    def pause_reading(self) -> None:
+        self._is_paused = True
+
+    def resume_reading(self) -> None:
+        self._is_paused = False
+        if self._held is None:
+            self._read()
+        else:
+            asyncio.get_running_loop().call_soon(self._received, self._held)
+            self._held, self._is_asking = None, True
+
+    def _read(self) -> None:
+        if not (self._is_asking or self._is_paused or self.is_closing()):
+            self._is_asking = True
+            _pump.read(self._pump, self._link, self._received)
+
+    def _received(self, data: bytes | ConnectionError) -> None:
+        if isinstance(data, ConnectionError):
+            self._fail(data)
+        elif self._is_paused:
+            self._held = data
+        elif not data:
+            self.close()
+        elif not self.is_closing():
+            try:
+                self._protocol.data_received(data)
+            except Exception as error:
+                self._fail(error)
+                raise
+        self._is_asking = False
+        self._read()
+
+    def get_write_buffer_size(self) -> int:
+        return self._unsent_bytes
+
+    def write(self, data: Buffer) -> None:
+        if self.is_closing():
+            return
+        self._unsent_bytes += memoryview(data).nbytes
+        _pump.write(self._pump, self._link, self._sent, data)
+        if self._unsent_bytes > PAUSE_BYTES and not self._is_full:
+            self._is_full = True
+            self._protocol.pause_writing()
+
+    def _sent(self, size: int | ConnectionError) -> None:
+        if isinstance(size, ConnectionError):
+            self._fail(size)
+            return
+        self._unsent_bytes -= size
+        if self._unsent_bytes <= RESUME_BYTES and self._is_full:
+            self._is_full = False
+            self._protocol.resume_writing()
+
+    def close(self) -> None:
+        """What was written is still sent, unless the other side takes too long over it."""
+        if not self.is_closing():
+            self._giving_up = asyncio.get_running_loop().call_later(2 * limits.IDLE_S, self.abort)
+            _pump.close(self._pump, self._link, self._closed)
+
+    def abort(self) -> None:
+        self.close()
+        with suppress(OSError):  # It fails the writes that the close is waiting for.
+            self._socket.shutdown(socket.SHUT_RDWR)
+
+    def _fail(self, error: Exception) -> None:
+        self._error = self._error or error
+        self.abort()
+
+    def _closed(self, _: int) -> None:
+        if self._giving_up:
+            self._giving_up.cancel()
+        self._socket.close()
+        self._on_closed(self)
+        protocol, self._protocol = self._protocol, asyncio.Protocol()  # They refer to each other.
+        protocol.connection_lost(self._error)
