@@ -19,6 +19,7 @@ LANES = 4
 RUN_BYTES, LONGEST_RUN_BYTES = 4 * MIB, 16 * MIB
 RUNS_LEFT = 16  # A request longer than RUN_BYTES is at most one in this many of the bytes still to ask for.
 WINDOW_BYTES = 384 * MIB
+MAP_BYTES = 16 * MIB
 REVIEW_S = 1.0
 SECOND_CHANCES = 2  # times in one request that fetching a damaged piece again counts as progress
 SLOWER = 4  # how many times slower than usual a request must be to be moved
@@ -61,6 +62,14 @@ def coalesce(spans: Iterable[Span], run_bytes: int = RUN_BYTES) -> list[list[Spa
             growing[span.path] = [span]
             runs.append(growing[span.path])
     return runs
+
+
+def _room(size: int) -> memoryview:
+    """The heap reuses pages, and touching fresh ones costs more than receiving does.
+
+    A large piece gets fresh ones either way, and a map is at least not filled first.
+    """
+    return memoryview(bytearray(size) if size < MAP_BYTES else mmap.mmap(-1, size, mmap.MAP_PRIVATE))
 
 
 class _Run:
@@ -115,8 +124,8 @@ class _Run:
             self._hasher.update(part)
             self.position += len(part)
             if self._whole and span.size:
-                if not self._buffers:  # Unlike a bytearray, a map is not filled first.
-                    self._buffers.append(memoryview(mmap.mmap(-1, span.size, mmap.MAP_PRIVATE)))
+                if not self._buffers:
+                    self._buffers.append(_room(span.size))
                 memoryview(self._buffers[0])[span.size - missing :][: len(part)] = part
             elif self._keep:
                 self._buffers.append(part)

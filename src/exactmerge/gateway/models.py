@@ -22,6 +22,7 @@ from exactmerge.store.waiting import all_of
 
 SITES_AT_ONCE = 100  # in one transaction, to stay within etcd's limit
 CHECK_S = 120.0
+CHECKS_AT_ONCE = 4  # on each node, so that it hashes one copy while it reads another
 
 routes = Routes()
 
@@ -192,9 +193,9 @@ async def check_copies(call: Call) -> list[api.CopyCheck]:
             for node in copies.holders:
                 held.setdefault(node, []).append(blob)
 
-    async def check_on(node: str) -> list[api.CopyCheck]:
+    async def check_on(node: str, blobs: list[BlobId]) -> list[api.CopyCheck]:
         checks = []
-        for blob in held[node]:
+        for blob in blobs:
             state: Literal["good", "damaged", "unreachable"] = "unreachable"
             with suppress(Unavailable):
                 if node in view.live:
@@ -203,4 +204,7 @@ async def check_copies(call: Call) -> list[api.CopyCheck]:
             checks.append(api.CopyCheck(blob.hash, node, state))
         return checks
 
-    return [check for checks in await all_of(*map(check_on, sorted(held))) for check in checks]
+    lanes = (
+        check_on(node, held[node][lane::CHECKS_AT_ONCE]) for node in sorted(held) for lane in range(CHECKS_AT_ONCE)
+    )
+    return [check for checks in await all_of(*lanes) for check in checks]
