@@ -7,32 +7,42 @@
 
 #include "pump.h"
 
+/* For TLS 1.2: those that Python's ssl module allows. */
+#define CIPHERS "@SECLEVEL=2:ECDHE+AESGCM:ECDHE+CHACHA20:ECDHE+AES:DHE+AES:!aNULL:!aDSS:!SHA1:!AESCCM"
+
 static BIO_METHOD *records;
 
-static PyObject *tls_error(const char *what) {
-    const char *reason = ERR_reason_error_string(ERR_peek_error());
+static PyObject *tls_error(const char *what, const char *more) {
+    unsigned long error = ERR_peek_error();
+    int is_errno = ERR_GET_LIB(error) == ERR_LIB_SYS;
+    const char *reason = is_errno ? strerror(ERR_GET_REASON(error)) : ERR_reason_error_string(error);
     ERR_clear_error();
-    return PyErr_Format(PyExc_OSError, "%s: %s", what, reason ? reason : "it cannot be read");
+    return PyErr_Format(PyExc_OSError, "%s%s: %s", what, more, reason ? reason : "it is not valid");
 }
 
 static void free_context(PyObject *capsule) { SSL_CTX_free(PyCapsule_GetPointer(capsule, "context")); }
 
 static PyObject *new_context(PyObject *self, PyObject *args) {
-    const char *ca, *certificate, *key, *failed = NULL;
-    if (!PyArg_ParseTuple(args, "yyy", &ca, &certificate, &key)) return NULL;
+    const char *ca, *certificate, *key;
+    unsigned long verify_flags;
+    if (!PyArg_ParseTuple(args, "yyyk", &ca, &certificate, &key, &verify_flags)) return NULL;
+    ERR_clear_error();
     SSL_CTX *context = SSL_CTX_new(TLS_method());
     if (!context || !SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) ||
-        !SSL_CTX_set_cipher_list(context, "@SECLEVEL=2:ECDHE+AESGCM:ECDHE+CHACHA20"))
-        failed = "OpenSSL";
-    else if (!SSL_CTX_load_verify_locations(context, ca, NULL)) failed = ca;
-    else if (!SSL_CTX_use_certificate_chain_file(context, certificate)) failed = certificate;
-    else if (!SSL_CTX_use_PrivateKey_file(context, key, SSL_FILETYPE_PEM) || !SSL_CTX_check_private_key(context)) failed = key;
-    if (failed) return SSL_CTX_free(context), tls_error(failed);
+        !SSL_CTX_set_cipher_list(context, CIPHERS))
+        tls_error("OpenSSL", "");
+    else if (!SSL_CTX_load_verify_locations(context, ca, NULL))
+        tls_error(ca, " as the CA's certificate in PEM form");
+    else if (!SSL_CTX_use_certificate_chain_file(context, certificate))
+        tls_error(certificate, " as this node's certificate in PEM form");
+    else if (!SSL_CTX_use_PrivateKey_file(context, key, SSL_FILETYPE_PEM) || !SSL_CTX_check_private_key(context))
+        tls_error(key, " as the key of this node's certificate in PEM form");
+    if (PyErr_Occurred()) return SSL_CTX_free(context), NULL;
+    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), verify_flags);
     SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_CIPHER_SERVER_PREFERENCE);
     /* Tickets are a quarter of a handshake's cost, and the clients never resume a session. */
     SSL_CTX_set_num_tickets(context, 0);
     SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-    SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN); /* It would verify our own chain in every handshake. */
     return PyCapsule_New(context, "context", free_context);
 }
 
@@ -78,7 +88,10 @@ static int secure(Link *link, SSL_CTX *context, const char *host) {
     if (!bio) return 0;
     BIO_set_data(bio, link);
     SSL_set_bio(tls, bio, bio);
-    if (!host) return SSL_set_accept_state(tls), 1;
+    if (!host) {
+        SSL_set_mode(tls, SSL_MODE_NO_AUTO_CHAIN); /* It would verify our own chain in every handshake. */
+        return SSL_set_accept_state(tls), 1;
+    }
     SSL_set_connect_state(tls);
     SSL_set_verify(tls, SSL_VERIFY_PEER, NULL);
     SSL_set_hostflags(tls, X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS);
@@ -106,7 +119,7 @@ static PyObject *open_link(PyObject *self, PyObject *args) {
     *link = (Link){.fd = fd, .readable = 1, .writable = 1};
     if (!(capsule = PyCapsule_New(link, "link", free_link))) return free(link), NULL;
     struct epoll_event events = {.events = EPOLLIN | EPOLLOUT | EPOLLET, .data.ptr = link};
-    if (context && !secure(link, context, host)) tls_error("TLS cannot begin");
+    if (context && !secure(link, context, host)) tls_error("TLS cannot begin with ", host ? host : "a client");
     else if (epoll_ctl(pump->epoll, EPOLL_CTL_ADD, fd, &events) < 0) PyErr_SetFromErrno(PyExc_OSError);
     else return capsule;
     Py_DECREF(capsule);
@@ -118,8 +131,10 @@ static PyObject *submit(PyObject *args, Kind kind) {
     Task *task = calloc(1, sizeof(Task));
     if (!task) return PyErr_NoMemory();
     Pump *pump;
-    if (!PyArg_ParseTuple(args, kind == WRITE ? "OOOy*" : "OOO", &pump_capsule, &task->owner, &task->callback, &task->source) ||
-        !(pump = PyCapsule_GetPointer(pump_capsule, "pump")) || !(task->link = PyCapsule_GetPointer(task->owner, "link")))
+    const char *format = kind == WRITE ? "OOOy*" : "OOO";
+    if (!PyArg_ParseTuple(args, format, &pump_capsule, &task->owner, &task->callback, &task->source) ||
+        !(pump = PyCapsule_GetPointer(pump_capsule, "pump")) ||
+        !(task->link = PyCapsule_GetPointer(task->owner, "link")))
         return PyBuffer_Release(&task->source), free(task), NULL;
     task->kind = kind;
     Py_INCREF(task->owner), Py_INCREF(task->callback);
@@ -132,8 +147,10 @@ static PyObject *write_link(PyObject *self, PyObject *args) { return submit(args
 static PyObject *close_link(PyObject *self, PyObject *args) { return submit(args, CLOSE); }
 
 static PyObject *outcome(const Task *task) {
-    if (task->error)
-        return PyObject_CallFunction(PyExc_ConnectionError, "is", task->error, task->reason ? task->reason : strerror(task->error));
+    if (task->error) {
+        const char *reason = task->reason ? task->reason : strerror(task->error);
+        return PyObject_CallFunction(PyExc_ConnectionError, "is", task->error, reason);
+    }
     return task->kind == READ ? PyBytes_FromStringAndSize(task->received, task->moved) : PyLong_FromSize_t(task->moved);
 }
 

@@ -6,8 +6,8 @@ class Context: ...
 class Pump: ...
 class Link: ...
 
-def context(ca: bytes, certificate: bytes, key: bytes, /) -> Context:
-    """TLS settings for both ends, from the paths of three PEM files."""
+def context(ca: bytes, certificate: bytes, key: bytes, verify_flags: int, /) -> Context:
+    """TLS settings for both ends, from the paths of three PEM files and an `ssl.VerifyFlags`."""
 
 def create() -> tuple[Pump, int]:
     """A pump, and a descriptor that is readable while it has something to deliver."""
@@ -29,7 +29,7 @@ def read(pump: Pump, link: Link, then: Callable[[bytes | ConnectionError], objec
     """One at a time. It gives no bytes only at the end of the stream, or after a close."""
 
 def write(pump: Pump, link: Link, then: Callable[[int | ConnectionError], object], data: Buffer, /) -> None:
-    """The data is not copied."""
+    """The data is not copied. After a write has failed, reads give what had arrived, and then fail too."""
 
 def close(pump: Pump, link: Link, then: Callable[[int], object], /) -> None:
     """Once the writes have ended."""

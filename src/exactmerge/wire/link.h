@@ -9,6 +9,7 @@
 
 #define READ_BYTES (512 << 10)  /* the most that one read gives */
 #define TURN_BYTES (512 << 10)  /* written before the other connections get their turn */
+#define TURN_IN_BYTES (1 << 20) /* of TLS records received, likewise: they need not hold any data */
 #define STAGE_BYTES (128 << 10) /* of TLS records, for each system call */
 
 typedef enum { READ, WRITE, CLOSE } Kind;
@@ -44,7 +45,9 @@ typedef struct Link {
     int readable, writable; /* until the socket says otherwise; epoll then sets them again */
     int ended;              /* The other side will send no more. */
     int error;              /* an errno, which fails every later task too */
+    int send_error;         /* It fails only writes: a reply that came before a reset can still be read. */
     const char *reason;     /* for an error of TLS; a constant */
+    size_t turn_in_bytes;
     int is_due;
     struct Link *next_due;
 } Link;
@@ -64,7 +67,7 @@ static Task *pop(Tasks *tasks) {
 static size_t least(size_t one, size_t other) { return one < other ? one : other; }
 
 static void fail(Link *link, int error) {
-    if (!link->error) link->error = error;
+    if (!link->error) link->error = link->send_error = error;
 }
 
 static void empty(Stage *stage) {
@@ -73,10 +76,10 @@ static void empty(Stage *stage) {
 }
 
 /* The bytes that a system call moved. If it would have had to wait, `*ready` is cleared. */
-static size_t moved_by(Link *link, ssize_t result, int *ready) {
+static size_t moved_by(ssize_t result, int *ready, int *error) {
     if (result >= 0) return result;
     if (errno == EAGAIN) *ready = 0;
-    else if (errno != EINTR) fail(link, errno);
+    else if (errno != EINTR) *error = errno;
     return 0;
 }
 
@@ -86,18 +89,21 @@ static size_t receive(Link *link, char *into, size_t room) {
     while (!size && link->readable && !link->ended && !link->error) {
         ssize_t result = recv(link->fd, into, room, 0);
         link->ended = result == 0;
-        size = moved_by(link, result, &link->readable);
+        size = moved_by(result, &link->readable, &link->error);
+        if (link->error) link->send_error = link->error;
     }
     return size;
 }
 
 static size_t transmit(Link *link, const char *data, size_t size) {
-    return moved_by(link, send(link->fd, data, size, MSG_NOSIGNAL), &link->writable);
+    size_t sent = moved_by(send(link->fd, data, size, MSG_NOSIGNAL), &link->writable, &link->send_error);
+    if (link->send_error) shutdown(link->fd, SHUT_RDWR); /* Whatever the error, reading now comes to an end. */
+    return sent;
 }
 
 static void flush(Link *link) {
     Stage *out = &link->out;
-    while (out->start < out->end && link->writable && !link->error)
+    while (out->start < out->end && link->writable && !link->send_error)
         out->start += transmit(link, out->data + out->start, out->end - out->start);
     if (out->start == out->end) empty(out);
 }
@@ -106,8 +112,8 @@ static void flush(Link *link) {
 static int read_records(BIO *bio, char *into, size_t room, size_t *size) {
     Link *link = BIO_get_data(bio);
     Stage *in = &link->in;
-    if (!in->data && link->readable) {
-        if ((in->data = malloc(STAGE_BYTES))) in->end = receive(link, in->data, STAGE_BYTES);
+    if (!in->data && link->readable && link->turn_in_bytes < TURN_IN_BYTES) {
+        if ((in->data = malloc(STAGE_BYTES))) link->turn_in_bytes += in->end = receive(link, in->data, STAGE_BYTES);
         else fail(link, ENOMEM);
     }
     if ((*size = least(room, in->end - in->start))) memcpy(into, in->data + in->start, *size);
@@ -119,6 +125,7 @@ static int read_records(BIO *bio, char *into, size_t room, size_t *size) {
 
 static int write_records(BIO *bio, const char *data, size_t size, size_t *taken) {
     Stage *out = &((Link *)BIO_get_data(bio))->out;
+    if (out->end + size > 4 * STAGE_BYTES) return 0; /* The other side provokes alerts, and never reads them. */
     if (out->end + size > out->capacity) {
         size_t capacity = out->end + size + (size < SSL3_RT_MAX_PLAIN_LENGTH ? 0 : STAGE_BYTES);
         char *grown = realloc(out->data, capacity);
@@ -139,7 +146,8 @@ static void explain(Link *link) {
         link->ended = 1;
     } else if (error != SSL_ERROR_WANT_READ && !link->error) {
         long verdict = SSL_get_verify_result(link->tls);
-        link->reason = verdict == X509_V_OK ? ERR_reason_error_string(ERR_peek_error()) : X509_verify_cert_error_string(verdict);
+        if (verdict == X509_V_OK) link->reason = ERR_reason_error_string(ERR_peek_error());
+        else link->reason = X509_verify_cert_error_string(verdict);
         flush(link); /* The alert tells the other side why. */
         fail(link, EPROTO);
     }
@@ -156,7 +164,7 @@ static size_t read_some(Link *link, char *into, size_t room) {
 /* Gives 0 if it has to wait. */
 static size_t write_some(Link *link, const char *data, size_t size) {
     size_t taken = 0;
-    while (!link->tls && !taken && link->writable && !link->error) taken = transmit(link, data, size);
+    while (!link->tls && !taken && link->writable && !link->send_error) taken = transmit(link, data, size);
     if (!link->tls || link->out.data) return taken;
     if (!SSL_write_ex(link->tls, data, least(size, STAGE_BYTES), &taken)) {
         explain(link);
@@ -167,7 +175,7 @@ static size_t write_some(Link *link, const char *data, size_t size) {
 }
 
 static void finish(Link *link, Task *task, int succeeded, Tasks *done) {
-    if (!succeeded) task->error = link->error, task->reason = link->reason;
+    if (!succeeded) task->error = link->send_error, task->reason = link->reason;
     push(done, task);
 }
 
@@ -192,13 +200,13 @@ static int serve_writes(Link *link, Tasks *done) {
     flush(link);
     for (Task *task; (task = link->writes.first);) {
         size_t left = task->source.len - task->moved;
-        if (!left || link->error) {
+        if (!left || link->send_error) {
             finish(link, pop(&link->writes), !left, done);
             continue;
         }
         if (turn >= TURN_BYTES) return 1;
         size_t size = write_some(link, (char *)task->source.buf + task->moved, least(left, TURN_BYTES));
-        if (!size && !link->error) break;
+        if (!size && !link->send_error) break;
         task->moved += size, turn += size;
     }
     return 0;
@@ -206,14 +214,12 @@ static int serve_writes(Link *link, Tasks *done) {
 
 /* Whether the link has sent all that it ever will, and has let go of its memory. */
 static int serve_close(Link *link, Tasks *done) {
-    if (link->writes.first || (link->out.data && !link->error)) return 0;
-    if (link->tls && !link->error && SSL_is_init_finished(link->tls)) {
-        SSL_shutdown(link->tls);
-        ERR_clear_error();
-        flush(link);
-    }
+    if (link->writes.first) return 0;
+    if (link->tls && !link->send_error && SSL_is_init_finished(link->tls)) SSL_shutdown(link->tls);
     SSL_free(link->tls);
     link->tls = NULL;
+    flush(link);
+    if (link->out.data && !link->send_error) return 0;
     empty(&link->in), empty(&link->out);
     finish(link, link->close, 1, done);
     return 1;

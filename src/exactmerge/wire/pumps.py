@@ -3,6 +3,7 @@
 import asyncio
 import os
 import socket
+import ssl
 import threading
 from itertools import cycle
 from pathlib import Path
@@ -14,14 +15,20 @@ from exactmerge.wire.transport import Transport
 MOST_THREADS = 4
 
 
+def _context(ca: Path, certificate: Path, key: Path) -> "_pump.Context":
+    # How strictly a chain is checked depends on Python's version, and must be the same as for etcd and for clients.
+    flags = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH).verify_flags
+    try:
+        return _pump.context(os.fsencode(ca), os.fsencode(certificate), os.fsencode(key), flags)
+    except OSError as error:
+        raise Refused(f"cannot use {error}") from error
+
+
 class Pumps:
     """Belongs to the running event loop. With `tls` (the CA, certificate and key) every connection uses TLS."""
 
     def __init__(self, tls: tuple[Path, Path, Path] | None) -> None:
-        try:
-            self._context = _pump.context(*map(os.fsencode, tls)) if tls else None
-        except OSError as error:
-            raise Refused(f"cannot use {error}") from error
+        self._context = _context(*tls) if tls else None
         self._loop = asyncio.get_running_loop()
         self._open: set[Transport] = set()
         self._none_open = asyncio.Event()
@@ -49,7 +56,7 @@ class Pumps:
         except OSError:
             connection.close()
             raise
-        transport = Transport(pump, link, connection, protocol, self._forget)
+        transport = Transport(pump, link, connection, protocol, host is None, self._forget)
         self._open.add(transport)
         transport.start()
 

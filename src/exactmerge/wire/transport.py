@@ -14,10 +14,16 @@ from exactmerge.wire import _pump
 
 # Of bytes not yet sent. One large write may wait behind another, so that the socket never runs dry.
 PAUSE_BYTES, RESUME_BYTES = 768 << 10, 512 << 10
+# For what was written before a close. A client closes only when it wants no answer, so it hardly waits.
+REPLY_S, REQUEST_S = 2 * limits.IDLE_S, 1.0
+LINGER_S, LINGER_READ_BYTES = 5.0, 256 << 10
 
 
 class Transport(asyncio.Transport):
-    """It does not copy what it is given to write, so that must not change afterwards."""
+    """It does not copy what it is given to write, so that must not change afterwards.
+
+    There is no half-close, as HTTP needs none: the end of the other side's stream closes this side too.
+    """
 
     def __init__(
         self,
@@ -25,11 +31,13 @@ class Transport(asyncio.Transport):
         link: _pump.Link,
         connection: socket.socket,
         protocol: asyncio.Protocol,
+        is_accepted: bool,
         on_closed: Callable[[Transport], None],
     ) -> None:
         super().__init__()
         self._pump, self._link, self._socket, self._on_closed = pump, link, connection, on_closed
         self._protocol: asyncio.Protocol = protocol
+        self._loop, self._is_accepted = asyncio.get_running_loop(), is_accepted
         self._unsent_bytes = 0
         self._is_full = self._is_paused = self._is_asking = False
         self._held: bytes | None = None  # what a read gave just after reading was paused
@@ -37,7 +45,11 @@ class Transport(asyncio.Transport):
         self._giving_up: asyncio.TimerHandle | None = None  # from the close on
 
     def start(self) -> None:
-        self._protocol.connection_made(self)
+        try:
+            self._protocol.connection_made(self)
+        except Exception as error:
+            self._fail(error)
+            raise
         self._read()
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
@@ -54,11 +66,13 @@ class Transport(asyncio.Transport):
         if self._held is None:
             self._read()
         else:
-            asyncio.get_running_loop().call_soon(self._received, self._held)
+            self._loop.call_soon(self._received, self._held)
             self._held, self._is_asking = None, True
 
     def _read(self) -> None:
-        if not (self._is_asking or self._is_paused or self.is_closing()):
+        if self._error and self._is_paused:  # No read would come to the end of the stream.
+            self.abort()
+        elif not (self._is_asking or self._is_paused or self.is_closing()):
             self._is_asking = True
             _pump.read(self._pump, self._link, self._received)
 
@@ -84,15 +98,16 @@ class Transport(asyncio.Transport):
     def write(self, data: Buffer) -> None:
         if self.is_closing():
             return
-        self._unsent_bytes += memoryview(data).nbytes
         _pump.write(self._pump, self._link, self._sent, data)
+        self._unsent_bytes += memoryview(data).nbytes
         if self._unsent_bytes > PAUSE_BYTES and not self._is_full:
             self._is_full = True
             self._protocol.pause_writing()
 
     def _sent(self, size: int | ConnectionError) -> None:
         if isinstance(size, ConnectionError):
-            self._fail(size)
+            self._error = self._error or size
+            self._read()  # The other side may have said why it stopped listening.
             return
         self._unsent_bytes -= size
         if self._unsent_bytes <= RESUME_BYTES and self._is_full:
@@ -102,22 +117,50 @@ class Transport(asyncio.Transport):
     def close(self) -> None:
         """What was written is still sent, unless the other side takes too long over it."""
         if not self.is_closing():
-            self._giving_up = asyncio.get_running_loop().call_later(2 * limits.IDLE_S, self.abort)
+            self._give_up_after(REPLY_S if self._is_accepted else REQUEST_S)
             _pump.close(self._pump, self._link, self._closed)
 
     def abort(self) -> None:
-        self.close()
-        with suppress(OSError):  # It fails the writes that the close is waiting for.
+        # It fails the writes that a close waits for, and keeps TLS from calling a cut stream complete.
+        with suppress(OSError):
             self._socket.shutdown(socket.SHUT_RDWR)
+        self.close()
+
+    def _give_up_after(self, seconds: float) -> None:
+        if self._giving_up:
+            self._giving_up.cancel()
+        self._giving_up = self._loop.call_later(seconds, self.abort)
 
     def _fail(self, error: Exception) -> None:
         self._error = self._error or error
         self.abort()
 
     def _closed(self, _: int) -> None:
-        if self._giving_up:
-            self._giving_up.cancel()
-        self._socket.close()
-        self._on_closed(self)
+        if self._is_accepted and self._discard():
+            # A closed socket answers further bytes with a reset, which would destroy the reply on its way.
+            with suppress(OSError):
+                self._socket.shutdown(socket.SHUT_WR)
+            self._give_up_after(LINGER_S)
+            self._loop.add_reader(self._socket.fileno(), self._linger)
+        else:
+            self._release()
         protocol, self._protocol = self._protocol, asyncio.Protocol()  # They refer to each other.
         protocol.connection_lost(self._error)
+
+    def _linger(self) -> None:
+        if not self._discard():
+            self._release()
+
+    def _discard(self) -> bool:
+        """Whether the other side may send more."""
+        try:
+            return bool(self._socket.recv(LINGER_READ_BYTES))
+        except OSError as error:
+            return isinstance(error, BlockingIOError)
+
+    def _release(self) -> None:
+        if self._giving_up:
+            self._giving_up.cancel()
+        self._loop.remove_reader(self._socket.fileno())
+        self._socket.close()
+        self._on_closed(self)
