@@ -44,8 +44,9 @@ test-programs:
 
 $(VENV)/.made:
 	@include=$$($(PYTHON) -c 'import ensurepip, sysconfig; print(sysconfig.get_path("include"))' 2>/dev/null) \
-	&& echo '#include <Python.h>' | gcc -E -I"$$include" - >/dev/null 2>&1 \
-	|| { echo Installing Python and a C compiler; $(APT) ca-certificates gcc libc6-dev python3-dev python3-venv; }
+	&& printf '#include <%s.h>\n' Python openssl/ssl | gcc -E -I"$$include" - >/dev/null 2>&1 \
+	|| { echo Installing Python, a C compiler and OpenSSL; \
+	$(APT) ca-certificates gcc libc6-dev libssl-dev python3-dev python3-venv; }
 	$(PYTHON) -m venv $(VENV)
 	@touch $@
 

@@ -165,7 +165,7 @@ def test_the_upload_parser_meets_any_bytes_with_a_refusal(federation):
         source = intake.Source(chunks())
         header = await source.header(name)
         upload.check_sizes(header, layout)
-        cover, *records = intake.split(await source.read(sum(header.sizes)), header, range(len(header.sizes)))
+        cover, *records = header.split(await source.read(sum(header.sizes)), range(len(header.sizes)))
         decode(cover, upload.Cover, "the cover")
         for matrix, record in enumerate(records):
             if factors := upload.parse_record(record, layout, matrix):

@@ -6,8 +6,11 @@ import numpy as np
 import pytest
 
 from exactmerge.arithmetic.head import first_head
+from exactmerge.errors import Unavailable
+from exactmerge.merger import job
 from exactmerge.merger.job import Job, Tools
 from exactmerge.rounds import admin
+from exactmerge.store.meter import Meters
 from exactmerge.store.waiting import Signal
 from tests.rounds.toy import LAYOUT, Toy
 
@@ -17,6 +20,7 @@ class Node:
 
     def __init__(self, toy):
         self.node, self.mirror, self.changed, self._toy = "a", self, Signal(), toy
+        self.meters = Meters()
 
     @property
     def view(self):
@@ -47,9 +51,32 @@ async def test_a_job_that_a_rollback_has_overtaken_records_nothing(first_choice)
     tools = Tools.create(node, node, 1)
     if first_choice:
         assert toy.commit(admin.rollback(toy.view(), "m", 3, first_choice, False, 0))
-    overtaken = Job(tools, toy.model(), LAYOUT, [0], 1 << 20)
+    overtaken = Job(tools, toy.model(), LAYOUT, [0])
     assert toy.commit(admin.rollback(toy.view(), "m", 3, 0, False, 0))
     await asyncio.wait_for(overtaken.run(), 30)
     assert not toy.model().results
-    await Job(tools, toy.model(), LAYOUT, [0], 1 << 20).run()
+    await Job(tools, toy.model(), LAYOUT, [0]).run()
+    assert list(toy.model().results) == [0]
+
+
+async def test_a_job_that_waits_for_lost_data_leaves_the_room_to_others(monkeypatch):
+    monkeypatch.setattr(job, "FINISHING_BYTES", 1)
+    toy = Toy()
+    toy.round()
+    toy.round()
+    assert toy.commit(admin.rollback(toy.view(), "m", 3, 1, False, 0))
+    node, asked = Node(toy), asyncio.Event()
+    tools, read = Tools.create(node, node, 1), node.residual
+
+    async def lost(model, version, matrix):
+        asked.set()
+        raise Unavailable("no copy can be read")
+
+    node.residual = lost
+    waiting = asyncio.create_task(Job(tools, toy.model(), LAYOUT, [0]).run())
+    await asked.wait()
+    async with tools.finishing.claim(1, 10):
+        assert not toy.model().results
+    node.residual = read
+    await asyncio.wait_for(waiting, 30)
     assert list(toy.model().results) == [0]

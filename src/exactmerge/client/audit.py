@@ -32,7 +32,6 @@ from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.formats.upload import Cover, parse_record
 from exactmerge.limits import MIB
-from exactmerge.store.intake import split
 
 TOLERANCE = 1e-6
 ROUNDING = 2.0**-48  # of the terms' sizes: what float64 can vouch for where they cancel
@@ -198,7 +197,7 @@ class _Recomputation:
             data, found = memoryview(await attempt.read("GET", path)), []
             for name in names:
                 header = Header.parse(data, name)
-                found.append(split(data[len(header.raw) :], header, parts))
+                found.append(header.split(data[len(header.raw) :], parts))
                 data = data[len(header.raw) + sum(map(len, found[-1])) :]
             return found
 

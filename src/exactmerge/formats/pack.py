@@ -103,3 +103,12 @@ class Header:
     def check(self, part: int, data: Buffer) -> None:
         if digest(data) != self.hash_of(part):
             raise Damaged(f"part {part} of blob {self.name} does not match its hash")
+
+    def split(self, data: Buffer, parts: Sequence[int]) -> list[memoryview]:
+        """The parts that lie end to end in `data`, each checked."""
+        view, found = memoryview(data), []
+        for part in parts:
+            found.append(view[: self.sizes[part]])
+            view = view[self.sizes[part] :]
+            self.check(part, found[-1])
+        return found

@@ -115,6 +115,7 @@ class Incoming:
             _ = self.model  # Refuses if it was deleted meanwhile, whatever has its name now.
             return rules.accept(view, offer, placed, time.time())
 
+        source.stand_aside()
         await services.mirror.transact(decide, "accept", wait=False)
         return Receipt(offer.model, self.site, self.round, self.name, offer.cover.examples)
 
@@ -127,7 +128,7 @@ class Incoming:
 
         def prepare(parts: range, chunks: list[bytes]) -> Sequence[Buffer]:
             data = b"".join(chunks)
-            for part, record in zip(parts, intake.split(data, header, parts), strict=True):
+            for part, record in zip(parts, header.split(data, parts), strict=True):
                 if bounds and (factors := bounds.in_doubt(part - 1, record)):
                     doubtful.append((part - 1, factors))
             return [data]

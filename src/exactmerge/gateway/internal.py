@@ -1,7 +1,5 @@
 """The routes that nodes use among themselves."""
 
-from typing import cast
-
 from aiohttp import web
 from msgspec import Struct
 
@@ -87,9 +85,8 @@ async def get_slices(call: Call) -> web.StreamResponse:
     blobs, parts = map(BlobId.parse, asked.blobs.split(",")), [int(part) for part in asked.parts.split(",") if part]
 
     def read() -> bytes:
-        found = (disk.read_parts(blob, parts, check=False) for blob in blobs)
-        # Joining bytes, unlike views of them, lets other threads run.
-        return b"".join(cast(bytes, data) for header, views in found for data in (header.raw, *(v.obj for v in views)))
+        found = (disk.read_runs(blob, parts) for blob in blobs)
+        return b"".join(data for header, runs in found for data in (header.raw, *runs))
 
     data = await disk.run(read)
     response = await call.start(len(data))

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import AsyncGenerator, Collection
+from collections.abc import AsyncGenerator, Callable, Collection
 from dataclasses import dataclass
 
 from exactmerge.formats.manifest import Receipt
@@ -24,7 +24,7 @@ class Slice:
 
 
 async def follow(
-    store: Store, name: str, number: int, matrices: Collection[int], share: float, window_bytes: int
+    store: Store, name: str, number: int, matrices: Collection[int], share: float, window_bytes: Callable[[], int]
 ) -> AsyncGenerator[list[Slice], None]:
     """Yields whatever has come, and ends once the round is closed and all its uploads have been yielded.
 
@@ -50,7 +50,7 @@ async def follow(
             raise asyncio.CancelledError  # Others have published the round, so nothing is left to do.
         counted = model.counted
         while started < len(counted) and len(waves) < WAVES:
-            sizes, room = dict[BlobId, float](), window_bytes / (WAVES + 1)
+            sizes, room = dict[BlobId, float](), window_bytes() / (WAVES + 1)
             for receipt in counted[started : started + WAVE_UPLOADS]:
                 blob = model.blob(receipt.upload)
                 sizes[blob] = share * mirror.view.blobs[blob].size

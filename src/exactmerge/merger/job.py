@@ -3,12 +3,13 @@
 import asyncio
 import logging
 import os
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import AsyncExitStack, aclosing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from functools import partial
 
 from exactmerge import failpoints
-from exactmerge.arithmetic.accumulate import Accumulator, Mean
+from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.types import Array
 from exactmerge.errors import Unavailable
@@ -26,11 +27,17 @@ from exactmerge.store.blobs import Store
 from exactmerge.store.catalog import Catalog
 from exactmerge.store.waiting import Budget, Threads, all_of, persist, spawn
 
+READ_AHEAD_BYTES = 192 * MIB
 EARLY_BYTES = 1024 * MIB
 CALM_S = 0.1
 EARLY_WAIT_S = 0.05  # for the last round's jobs to give their room back
+# More would only queue for the interpreter and all end at once, with the disk idle until then.
+MOST_FINISHERS = 8
 FINISHING_BYTES = 1536 * MIB
 FINISHING_BYTES_AN_ENTRY = 20  # the old residual, three bases and the patch, beside the sum itself
+
+Earlier = tuple[Weights, Array, Array]
+Make = Callable[[Weights, Array, Array, int], Made | None]
 
 log = logging.getLogger(__name__)
 
@@ -43,33 +50,38 @@ class Tools:
     catalog: Catalog
     threads: Threads  # one matrix each
     block_threads: Threads  # blocks of one matrix, for when the matrices are too few to use every core
+    finishers: Threads
     finishing: Budget
     early: Budget
+    summing: set["Job"] = field(default_factory=set)
 
     @classmethod
     def create(cls, store: Store, catalog: Catalog, threads: int | None) -> "Tools":
         count = threads or len(os.sched_getaffinity(0))
         finishing, early = Budget(FINISHING_BYTES, "results"), Budget(EARLY_BYTES, "early reads")
-        return cls(store, catalog, Threads(count, "merge"), Threads(count, "block"), finishing, early)
+        finishers = Threads(min(count, MOST_FINISHERS), "finish")
+        return cls(store, catalog, Threads(count, "merge"), Threads(count, "block"), finishers, finishing, early)
+
+    def window_bytes(self) -> int:
+        """One job's share of the memory for reading uploads ahead, however many models are busy."""
+        return READ_AHEAD_BYTES // max(1, len(self.summing))
 
 
 class Job:
-    def __init__(
-        self, tools: Tools, model: Model, layout: Layout, matrices: Collection[int], window_bytes: int
-    ) -> None:
+    def __init__(self, tools: Tools, model: Model, layout: Layout, matrices: Collection[int]) -> None:
         self.round = model.round
         self.matrices = set(matrices)  # those still wanted; others may remove from it at any time
-        self._tools, self._name, self._layout, self._window_bytes = tools, model.name, layout, window_bytes
+        self._tools, self._name, self._layout = tools, model.name, layout
         self._store, self._catalog, self._mirror = tools.store, tools.catalog, tools.store.mirror
-        self._read_early: dict[int, asyncio.Task[tuple[Weights, Array, Array]]] = {}
+        self._read_early: dict[int, asyncio.Task[Earlier]] = {}
 
     @property
     def _model(self) -> Model:
         return self._mirror.view.model(self._name)
 
     async def run(self) -> None:
-        if self.round.restores is not None:
-            await all_of(*(self._finish(matrix, None, []) for matrix in sorted(self.matrices)))
+        if (start := self.round.restores) is not None:
+            await all_of(*(self._finish(matrix, start, results.same_weights, []) for matrix in sorted(self.matrices)))
             return
         async with AsyncExitStack() as stack:
             await self._wait_for_calm()
@@ -77,8 +89,10 @@ class Job:
             # Beyond that, a round with no upload yet costs nothing, however many models share the cluster.
             while self._is_idle():
                 await self._mirror.changed.wait(5.0)
-            sums, uploads = await self._sum(self.matrices, precise=False)
-            await all_of(*(self._finish(matrix, sums.pop(matrix), uploads) for matrix in sorted(sums)))
+            self._tools.summing.add(self)
+            stack.callback(self._tools.summing.remove, self)
+            if doubtful := await self._merge(self.matrices, precise=False):
+                await self._merge(doubtful, precise=True)
 
     def _is_idle(self) -> bool:
         return self._model.round.open and not self._model.accepted
@@ -103,7 +117,9 @@ class Job:
             with suppress(Unavailable):
                 await stack.enter_async_context(self._tools.early.claim(size, EARLY_WAIT_S))
                 stack.callback(cancel)
-                self._read_early = {m: spawn(self._earlier(m, self.round.number - 1)) for m in self.matrices}
+                for matrix in self.matrices:
+                    read = partial(self._earlier, matrix, self.round.number - 1)
+                    self._read_early[matrix] = spawn(persist(read, "reading the previous version"))
 
     def _spread(self, matrices: int) -> Spread:
         return self._tools.block_threads.map if matrices < 2 * self._tools.threads.count else map
@@ -125,7 +141,9 @@ class Job:
         uploads: list[Receipt] = []
         sides = [spec.rows + spec.columns for spec in specs]
         share = sum(sides[matrix] for matrix in matrices) / sum(sides)
-        async with aclosing(follow(self._store, self._name, number, matrices, share, self._window_bytes)) as groups:
+        async with aclosing(
+            follow(self._store, self._name, number, matrices, share, self._tools.window_bytes)
+        ) as groups:
             async for group in groups:
                 sums = {matrix: sums[matrix] for matrix in sums if matrix in matrices}
                 work, lanes = list(sums.items()), min(len(sums), self._tools.threads.count)
@@ -135,47 +153,51 @@ class Job:
                 uploads += [item.receipt for item in group]
         return sums, uploads
 
-    async def _finish(self, matrix: int, accumulator: Accumulator | None, uploads: Sequence[Receipt]) -> None:
-        spec = self._layout.matrices[matrix]
-        async with self._tools.finishing.claim(spec.rows * spec.columns * FINISHING_BYTES_AN_ENTRY, None):
-            # After a rollback `inputs` would name that, and not what this job makes.
-            if matrix not in self.matrices or self._model.round.restores != self.round.restores:
-                return
-            inputs = self._model.inputs_of(uploads)
-            made = await (self._restored(matrix) if accumulator is None else self._merged(matrix, accumulator, uploads))
-            del accumulator
-            await persist(lambda: self._record(matrix, made, inputs), "recording a result")
+    async def _merge(self, matrices: set[int], precise: bool) -> set[int]:
+        """Returns the matrices whose sums could not be trusted, and have no result."""
+        sums, uploads = await self._sum(matrices, precise)
+        number, weight, doubtful = self.round.number, sum(receipt.examples for receipt in uploads), set()
 
-    async def _earlier(self, matrix: int, version: int) -> tuple[Weights, Array, Array]:
-        """A version's weights, the original, and the shared base that sites hold now."""
-        catalog, parent = self._catalog, self.round.number - 1
-
-        async def read() -> tuple[Weights, Array, Array]:
-            model = self._model
-            head, residual = await catalog.head(model, version, matrix), await catalog.residual(model, version, matrix)
-            original = await catalog.base(model, 0, matrix)
-            return Weights(head, residual), original, await catalog.base(model, parent, matrix) if parent else original
-
-        return await persist(read, "reading the previous version")
-
-    async def _restored(self, matrix: int) -> Made:
-        earlier = await self._earlier(matrix, self.round.restores or 0)
-        return await self._tools.threads.run(results.same_weights, *earlier, matrix)
-
-    async def _merged(self, matrix: int, accumulator: Accumulator, uploads: Sequence[Receipt]) -> Made:
-        number, weight, threads = self.round.number, sum(receipt.examples for receipt in uploads), self._tools.threads
-        averaging = threads.run(accumulator.mean, weight, self._spread(len(self.matrices)))
-        earlier = await (self._read_early.pop(matrix, None) or self._earlier(matrix, number - 1))
-        mean: Mean = await averaging
-        precise = not mean.trusted
-        if precise:
+        def make(weights: Weights, original: Array, base: Array, matrix: int) -> Made | None:
+            mean = sums.pop(matrix).mean(weight, self._spread(len(matrices)))
+            if mean.trusted or precise:
+                return results.next_version(weights, original, base, mean, precise, number, matrix)
             log.info(
                 "matrix %d of round %d has an error of %.1e, so it is redone in float64", matrix, number, mean.error
             )
-            del mean
-            sums, _ = await self._sum({matrix}, precise=True)
-            mean = await threads.run(sums.pop(matrix).mean, weight, self._spread(1))
-        return await threads.run(results.next_version, *earlier, mean, precise, number, matrix)
+            doubtful.add(matrix)
+            return None
+
+        await all_of(*(self._finish(matrix, number - 1, make, uploads) for matrix in sorted(sums)))
+        return doubtful
+
+    async def _finish(self, matrix: int, start: int, make: Make, uploads: Sequence[Receipt]) -> None:
+        """`make` is given what `_earlier` reads of version `start`."""
+        spec, read_early = self._layout.matrices[matrix], self._read_early
+        if matrix in read_early:
+            await read_early[matrix]
+
+        async def attempt() -> None:
+            async with self._tools.finishing.claim(spec.rows * spec.columns * FINISHING_BYTES_AN_ENTRY, None):
+                # After a rollback `inputs` would name that, and not what this job makes.
+                if matrix not in self.matrices or self._model.round.restores != self.round.restores:
+                    return
+                inputs = self._model.inputs_of(uploads)
+                earlier = await (read_early.pop(matrix, None) or self._earlier(matrix, start))
+                made = await self._tools.finishers.run(make, *earlier, matrix)
+                del earlier
+                if made:
+                    await persist(lambda: self._record(matrix, made, inputs), "recording a result")
+
+        # Between attempts the room is free, so a model whose data is lost holds up no other.
+        await persist(attempt, "reading the previous version")
+
+    async def _earlier(self, matrix: int, version: int) -> Earlier:
+        """A version's weights, the original, and the shared base that sites hold now."""
+        catalog, model, parent = self._catalog, self._model, self.round.number - 1
+        head, residual = await catalog.head(model, version, matrix), await catalog.residual(model, version, matrix)
+        original = await catalog.base(model, 0, matrix)
+        return Weights(head, residual), original, await catalog.base(model, parent, matrix) if parent else original
 
     async def _record(self, matrix: int, made: Made, inputs: str) -> None:
         if matrix not in self.matrices:

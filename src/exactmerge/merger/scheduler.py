@@ -12,7 +12,6 @@ from exactmerge.rounds.facts import Round
 from exactmerge.rounds.view import Model, View
 from exactmerge.store.waiting import forever, spawn
 
-READ_AHEAD_BYTES = 192 * MIB
 SLICE_BYTES = 16 * MIB  # the most of one upload that a job reads at once, unless one matrix takes more
 OVERDUE_S = 6.0  # with no new result in a closed round, after which idle nodes repeat the missing work
 FIRST_OVERDUE_S = 15.0  # the same while there is no result at all, and so no sign of how long one takes
@@ -68,9 +67,8 @@ class Scheduler:
         overdue = self._overdue(view, model, missing)
         if not self._jobs and not wanted:
             wanted = overdue
-        groups = list(_groups(layout, wanted.difference(*(job.matrices for job in self._jobs))))
-        for group in groups:
-            job = Job(self._tools, model, layout, group, READ_AHEAD_BYTES // (len(groups) + len(self._jobs) // 2))
+        for group in _groups(layout, wanted.difference(*(job.matrices for job in self._jobs))):
+            job = Job(self._tools, model, layout, group)
             self._jobs[job] = spawn(job.run())
         await self._mirror.milestone.wait(0.25 if not model.round.open else 1.0)
 

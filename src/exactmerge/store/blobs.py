@@ -61,7 +61,7 @@ class Store:
                 header = await source.header(blob.hash)
                 chunks = await source.take(sum(header.sizes[part] for part in parts))
             transfer.progress(math.inf)
-            return header, await self.disk.run(lambda: intake.split(b"".join(chunks), header, parts))
+            return header, await self.disk.run(lambda: header.split(b"".join(chunks), parts))
 
         return await self._from_a_holder(blob, fetch)
 

@@ -9,6 +9,7 @@ import shutil
 import time
 import weakref
 from collections.abc import AsyncIterator, Callable, Sequence
+from itertools import groupby
 from pathlib import Path
 from typing import TypeVar
 
@@ -58,6 +59,11 @@ class OpenFile:
                 view = view[os.write(self.fd, view) :]
 
 
+def _neighbours(parts: Sequence[int]) -> list[list[int]]:
+    """The parts, in runs that lie end to end. One read each lets go of the interpreter less often."""
+    return [[part for _, part in run] for _, run in groupby(enumerate(parts), lambda item: item[1] - item[0])]
+
+
 class Disk:
     def __init__(self, folder: Path, limit_bytes: int | None, meter: Meter) -> None:
         self.folder, self.meter, self._limit = folder, meter, limit_bytes
@@ -79,14 +85,18 @@ class Disk:
     def path(self, blob: BlobId) -> Path:
         return self.folder / "blobs" / str(blob)
 
-    def read_parts(self, blob: BlobId, parts: Sequence[int], check: bool = True) -> tuple[Header, list[memoryview]]:
-        """It blocks, so call it through `run`."""
+    def read_runs(self, blob: BlobId, parts: Sequence[int]) -> tuple[Header, list[bytes]]:
+        """The parts' bytes, unchecked, with neighbours joined. It blocks, so call it through `run`."""
         file = OpenFile(self.path(blob))
         header = file.header(blob)
-        found = [memoryview(file.read(header.offsets[part], header.sizes[part])) for part in parts]
-        for part, data in zip(parts, found, strict=True) if check else ():
-            header.check(part, data)
-        return header, found
+        spans = [(header.offsets[run[0]], header.offsets[run[-1] + 1]) for run in _neighbours(parts)]
+        return header, [file.read(start, end - start) for start, end in spans]
+
+    def read_parts(self, blob: BlobId, parts: Sequence[int]) -> tuple[Header, list[memoryview]]:
+        """Each part, checked. It blocks too."""
+        header, runs = self.read_runs(blob, parts)
+        pairs = zip(runs, _neighbours(parts), strict=True)
+        return header, [part for data, run in pairs for part in header.split(data, run)]
 
     async def run(self, work: Callable[[], T]) -> T:
         try:

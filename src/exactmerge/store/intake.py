@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 
 from aiohttp import ClientError, StreamReader
 from aiohttp.http import HttpProcessingError
@@ -52,6 +52,11 @@ class Source:
         self._chunks, self._on_slow = chunks, on_slow
         self._timer: asyncio.TimerHandle | None = None
         self.held: list[bytes] = []  # arrived and not yet taken
+
+    def stand_aside(self) -> None:
+        """For when the stream has ended, and what is left to wait for is neither the link nor the disk."""
+        if self._on_slow:
+            self._on_slow()
 
     def _watch(self, on_slow: Callable[[], None]) -> None:
         started, worked = time.monotonic(), time.thread_time()
@@ -122,16 +127,6 @@ def runs_of_parts(header: Header, first: int) -> Iterator[range]:
         if part + 1 == len(header.sizes) or header.offsets[part + 1] - header.offsets[start] >= STEP_BYTES:
             yield range(start, part + 1)
             start = part + 1
-
-
-def split(data: Buffer, header: Header, parts: Sequence[int]) -> list[memoryview]:
-    """The parts that lie end to end in `data`, each checked."""
-    view, found = memoryview(data), []
-    for part in parts:
-        found.append(view[: header.sizes[part]])
-        view = view[header.sizes[part] :]
-        header.check(part, found[-1])
-    return found
 
 
 async def keeping_the_rest(partial: Partial, source: Source, work: Awaitable[None]) -> None:

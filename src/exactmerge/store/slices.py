@@ -4,9 +4,9 @@ import math
 from collections.abc import Mapping, Sequence
 
 from exactmerge.errors import ExactMergeError
+from exactmerge.formats.pack import Header
 from exactmerge.limits import MIB
 from exactmerge.rounds.facts import BlobId
-from exactmerge.store import intake
 from exactmerge.store.blobs import Store
 from exactmerge.store.peers import Transfer
 from exactmerge.store.waiting import all_of
@@ -35,17 +35,22 @@ def _batches(store: Store, sizes: Mapping[BlobId, float]) -> list[tuple[str | No
     return batches
 
 
+def _unpack(chunks: list[bytes], blobs: Sequence[BlobId], parts: Sequence[int]) -> Slices:
+    rest, found = memoryview(b"".join(chunks)), []
+    for blob in blobs:
+        header = Header.parse(rest, blob.hash)
+        found.append(header.split(rest[len(header.raw) :], parts))
+        rest = rest[len(header.raw) + sum(map(len, found[-1])) :]
+    return found
+
+
 async def _read_batch(store: Store, node: str | None, blobs: Sequence[BlobId], parts: Sequence[int]) -> Slices:
     async def fetch(transfer: Transfer) -> Slices:
-        pending = []
         path = f"slices?parts={','.join(map(str, parts))}&blobs={','.join(map(str, blobs))}"
         async with store.peers.call(transfer.node, "GET", path) as response:
-            source = store.source(response.content, transfer)
-            for blob in blobs:
-                header = await source.header(blob.hash)
-                pending.append((header, await source.take(sum(header.sizes[part] for part in parts))))
+            chunks = await store.source(response.content, transfer).take(response.content_length or 0)
         transfer.progress(math.inf)
-        return await store.disk.run(lambda: [intake.split(b"".join(data), header, parts) for header, data in pending])
+        return await store.disk.run(lambda: _unpack(chunks, blobs, parts))
 
     try:
         if node == store.node:
