@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from safetensors import deserialize
 from safetensors.numpy import load_file, save_file
 
 from exactmerge import Refused
@@ -167,3 +168,17 @@ def test_a_value_too_large_for_float16_is_refused(tmp_path):
     checkpoint = Checkpoint(tmp_path)
     with pytest.raises(Refused, match="too large for float16"):
         rewrite(checkpoint, checkpoint.layout(None), tmp_path / "out", "float16")
+
+
+@pytest.mark.parametrize("dtype, size", [("C64", 8), ("F8_E8M0", 1), ("F8_E4M3FNUZ", 1), ("F8_E5M2FNUZ", 1)])
+def test_a_buffer_of_a_rare_dtype_travels_unchanged(tmp_path, dtype, size):
+    rows = {
+        "up.weight": {"dtype": "F32", "shape": [2, 2], "data_offsets": [0, 16]},
+        "table": {"dtype": dtype, "shape": [3], "data_offsets": [16, 16 + 3 * size]},
+    }
+    header = json.dumps(rows).encode()
+    original = len(header).to_bytes(8, "little") + header + bytes(range(16 + 3 * size))
+    (tmp_path / "model.safetensors").write_bytes(original)
+    checkpoint = Checkpoint(tmp_path)
+    rewrite(checkpoint, checkpoint.layout(None), tmp_path / "out")
+    assert dict(deserialize((tmp_path / "out/model.safetensors").read_bytes())) == dict(deserialize(original))
