@@ -78,7 +78,7 @@ class Recorder(asyncio.Protocol):
     """Our end. It keeps what it is told, and notes every call that a transport may not make."""
 
     def __init__(self):
-        self.received, self.faults = bytearray(), []
+        self.received, self.longest, self.faults = bytearray(), 0, []
         self.has_room, self.is_paused = True, False
         self.lost = asyncio.get_running_loop().create_future()
 
@@ -92,6 +92,7 @@ class Recorder(asyncio.Protocol):
     def data_received(self, data):
         self._expect(data and not self.is_paused and not self.transport.is_closing(), "data_received")
         self.received += data
+        self.longest = max(self.longest, len(data))
 
     def pause_writing(self):
         self._expect(self.has_room, "pause_writing")

@@ -208,14 +208,15 @@ async def test_a_changed_record_is_an_error_after_the_good_ones(by_hand):
     assert ours.received == b"good"
 
 
-async def test_a_flood_of_tiny_records_arrives_whole(by_hand):
+async def test_a_flood_of_tiny_records_arrives_whole_in_short_turns(by_hand):
     ours, theirs, client, outgoing = await by_hand()
-    data = random.Random(0).randbytes(150_000)  # With 22 bytes of framing each, several turns' worth.
+    data = random.Random(0).randbytes(20_000)
     for at in range(len(data)):
         client.write(data[at : at + 1])
     await asyncio.to_thread(theirs.sendall, outgoing.read())
     await until(lambda: len(ours.received) == len(data))
     assert ours.received == data
+    assert ours.longest < 1000
 
 
 @pytest.mark.parametrize("which", range(3), ids=["ca", "certificate", "key"])

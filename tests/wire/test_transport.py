@@ -101,13 +101,6 @@ async def test_a_write_longer_than_a_turn_goes_on_without_news_from_the_socket(c
     assert await asyncio.to_thread(read_all, theirs) == BULK
 
 
-async def test_records_of_one_byte_each_arrive(connect):
-    ours, theirs = await connect()
-    await asyncio.to_thread(lambda: [theirs.sendall(BULK[at : at + 1]) for at in range(20_000)])
-    await until(lambda: len(ours.received) == 20_000)
-    assert ours.received == BULK[:20_000]
-
-
 @EITHER_SIDE
 async def test_a_slow_reader_holds_back_its_own_writer_only(connect, host):
     ours, theirs = await connect(host)

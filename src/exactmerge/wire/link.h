@@ -9,7 +9,7 @@
 
 #define READ_BYTES (512 << 10)  /* the most that one read gives */
 #define TURN_BYTES (512 << 10)  /* written before the other connections get their turn */
-#define TURN_IN_BYTES (1 << 20) /* of TLS records received, likewise: they need not hold any data */
+#define TURN_READS 256          /* by OpenSSL, likewise: two for each record, which need not hold any data */
 #define STAGE_BYTES (128 << 10) /* of TLS records, for each system call */
 
 typedef enum { READ, WRITE, CLOSE } Kind;
@@ -47,7 +47,7 @@ typedef struct Link {
     int error;              /* an errno, which fails every later task too */
     int send_error;         /* It fails only writes: a reply that came before a reset can still be read. */
     const char *reason;     /* for an error of TLS; a constant */
-    size_t turn_in_bytes;
+    int turn_reads;
     int is_due;
     struct Link *next_due;
 } Link;
@@ -112,8 +112,9 @@ static void flush(Link *link) {
 static int read_records(BIO *bio, char *into, size_t room, size_t *size) {
     Link *link = BIO_get_data(bio);
     Stage *in = &link->in;
-    if (!in->data && link->readable && link->turn_in_bytes < TURN_IN_BYTES) {
-        if ((in->data = malloc(STAGE_BYTES))) link->turn_in_bytes += in->end = receive(link, in->data, STAGE_BYTES);
+    if (++link->turn_reads > TURN_READS) room = 0;
+    if (!in->data && link->readable) {
+        if ((in->data = malloc(STAGE_BYTES))) in->end = receive(link, in->data, STAGE_BYTES);
         else fail(link, ENOMEM);
     }
     if ((*size = least(room, in->end - in->start))) memcpy(into, in->data + in->start, *size);

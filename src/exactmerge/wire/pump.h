@@ -88,13 +88,13 @@ static int take_tasks(Pump *pump) {
 
 static void serve(Pump *pump, Link *link) {
     Tasks done = {0};
-    link->is_due = 0, link->turn_in_bytes = 0;
+    link->is_due = 0, link->turn_reads = 0;
     if (link->tls) ERR_clear_error(); /* The thread has one queue of errors, and another link's would fail this one. */
     if (link->read) serve_read(link, &done); /* First, since a write may be waiting for the handshake. */
     if (serve_writes(link, &done)) make_due(pump, link);
     if (link->read && link->error) serve_read(link, &done);
     if (link->close && serve_close(link, &done)) epoll_ctl(pump->epoll, EPOLL_CTL_DEL, link->fd, NULL);
-    else if (link->turn_in_bytes >= TURN_IN_BYTES) make_due(pump, link);
+    else if (link->turn_reads > TURN_READS) make_due(pump, link);
     answer(pump, &done); /* After a close, the link may be freed from here on. */
 }
 
