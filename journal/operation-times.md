@@ -44,12 +44,35 @@ anonymous map as it arrives. Commands on the wide model, in turns, medians of th
 
 A pull writes its buffers straight to a file, so the copy only costs it. Hence `download(whole=True)`, for those two.
 
+## Small things cost more than bytes
+
+These figures are from three local nodes that shared 4 cores with the client, at a load average of 7 to 27. The old and
+the new code each had a cluster and were called from Python in turns. Times are the median and the worst of 7 or 9 runs.
+
+| Operation on 135m | TLS | Wall s before | after | CPU s before | after |
+|---|---|---|---|---|---|
+| Create | no | 2.60 (3.35) | 1.55 (2.09) | 6.2 | 3.6 |
+| Create | yes | 2.77 (3.14) | 1.85 (2.32) | 7.1 | 4.9 |
+| Export | no | 1.12 (1.30) | 0.77 (0.85) | 2.1 | 1.5 |
+| Export | yes | 1.35 (1.66) | 1.05 (1.39) | 2.6 | 2.2 |
+| Audit | no | 2.31 (2.60) | 1.78 (2.03) | 5.1 | 4.1 |
+| Audit | yes | 2.61 (3.52) | 2.26 (2.60) | 5.5 | 4.8 |
+
+A profile of creation had no hot spot: hashing was 3% of the samples and BLAS another 3%. Each of the 277 chunks cost a
+request, a ledger write to make the view current, and another to record it. Now a request takes up to 24 chunks or 8 MiB
+and makes one write. An earlier guess, that listing all chunks anew for each request mattered, went with the requests.
+
+In export and audit the client's largest cost was touching the fresh map of each piece. Pieces under 16 MiB now come from
+the heap. A node also checks four copies at once, which took that part of an audit from 1.47 to 0.70 s. Two tries failed:
+
+- Huge pages for large pieces, through `numpy.empty`. Filling 134 MB took 0.013 s at first and then 0.15 to 0.53 s, where
+  a plain map always took about 0.11 s. The wide audit went from 4.7 to 5.6 s.
+- Writing a pull's fixed chunks from memory instead of reading them back: 1.23 s before and 1.36 s after.
+
 ## What is left
 
-- Creating the 135m model takes 3 to 5 s against a floor of 0.3. Its chunks each become a blob and a ledger write, and
-  with one URL a single node takes them all: its event loop used 2.9 s of CPU in 4.0 s, with no one hot spot. I guessed
-  at its listing all chunks anew for each request. That is quadratic, but costs 0.75 ms at 4,096 matrices, so the cache
-  that I wrote for it was dropped.
+- Each chunk of a new model is still a blob, with a file, two syncs and a request for its second copy. Packing the 157
+  fixed chunks of the 135m model into a few blobs would halve their number, but changes what an origin means.
 - The wide audit is still at least three times its floor. Reading every copy from disk, which must come first, took
   0.6 to 2.7 s of it.
 - On a tiny model a command is nearly all start-up: 0.7 to 1.1 s, against 0.04 to 0.3 s for the same call from Python.
