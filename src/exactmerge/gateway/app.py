@@ -30,6 +30,7 @@ from exactmerge.gateway import (
 from exactmerge.gateway.call import Access, Call, Route
 from exactmerge.gateway.services import Refusal, Services
 from exactmerge.rounds import placement
+from exactmerge.wire.transport import Transport
 
 ROUTES: list[Route] = [
     route for part in (cluster, creating, models, plain, archive, downloads, uploads, internal) for route in part.routes
@@ -97,7 +98,8 @@ async def _answer(call: Call, route: Route) -> web.StreamResponse:
         failpoints.reach("before_reply")
         await response.prepare(call.request)
         await response.write_eof()
-        failpoints.reach("after_reply")
+        if isinstance(transport := call.request.transport, Transport):
+            transport.after_sending(lambda: failpoints.reach("after_reply"))
     return response
 
 

@@ -20,11 +20,13 @@ from exactmerge.rounds import rules
 from exactmerge.rounds.view import Model
 from exactmerge.store.catalog import MANIFEST, ORIGIN, RECEIPTS, Address, Catalog, PieceCache, version_blob
 from exactmerge.store.waiting import all_of
+from exactmerge.wire.transport import PAUSE_BYTES
 
 # `private`, so that no cache hands weights to a caller whose token it has not had checked.
 IMMUTABLE = "private, max-age=31536000, immutable"
 RESEND_AFTER_S = 4.0
 WARMING_LANES = 12
+LARGE_PIECE_BYTES = 4 * limits.MIB
 
 routes = Routes()
 
@@ -119,7 +121,10 @@ async def _send(call: Call, tag: str, pieces: Sequence[Address] | memoryview, ca
             await begin()  # Only now, so that a first piece that cannot be read is an error with a cause.
             wanted = data[max(0, start - offsets[number]) : end - offsets[number]]
             sent.bytes += len(wanted)
-            await call.write(wanted)
+            # What a stalled reader leaves unsent would keep a large piece in memory after the cache has let it go.
+            copied = min(len(wanted), PAUSE_BYTES) if len(data) > LARGE_PIECE_BYTES else 0
+            await call.write(wanted[: len(wanted) - copied])
+            await call.write(bytes(wanted[len(wanted) - copied :]))
     if call.site and end == offsets[-1]:
         call.services.timings.note(call.path("model"), call.number("version"), call.path("file"), call.site)
     return await begin()

@@ -5,7 +5,7 @@ from contextlib import aclosing
 from itertools import chain
 from typing import Annotated
 
-from aiohttp import web
+from aiohttp import ClientTimeout, web
 from msgspec import Meta, Struct
 
 from exactmerge import limits
@@ -28,6 +28,8 @@ from exactmerge.store.waiting import all_of
 UPLOAD = MODEL + "/rounds/{round}/uploads/{name:[0-9a-f]+}"
 PACKS = MODEL + "/rounds/{round}/uploads/{name:[0-9a-f,]+}/pack"
 PARTS_A_READ, READS_AT_ONCE = 8, 4
+START_IDLE_S = 5.0
+START_TIMEOUT = ClientTimeout(sock_connect=START_IDLE_S, sock_read=START_IDLE_S)
 
 routes = Routes()
 
@@ -70,8 +72,8 @@ async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[byte
         node = store.peers.best([node for node, size in (await _starts(store, blob)).items() if size >= offset])
         if node is None:
             raise Unavailable("the start of this upload is gone; ask for the offset again", "resume")
-        async with store.peers.call(node, "GET", f"starts/{blob}?size={offset}") as response:
-            async for chunk in intake.body_chunks(response.content, limits.IDLE_S / 6, store.meters.received):
+        async with store.peers.call(node, "GET", f"starts/{blob}?size={offset}", timeout=START_TIMEOUT) as response:
+            async for chunk in intake.body_chunks(response.content, START_IDLE_S, store.meters.received):
                 yield chunk
     async for chunk in call.body(limits.IDLE_S, store.meters.for_sites):
         call.services.check_not_aside()

@@ -56,10 +56,10 @@ def run(config_path: Path, accept_ledger: bool = False) -> None:
 
 
 async def _serve(config: NodeConfig, witness: Witness) -> None:
+    pumps = Pumps((config.tls.ca, config.tls.certificate, config.tls.key) if config.tls else None)
     tls = config.tls.client_context() if config.tls else None
     ledger: Ledger = SqliteLedger(config.sqlite) if config.sqlite else EtcdLedger(config.etcd, tls)
     mirror, meters = Mirror(ledger, config.name, witness), Meters()
-    pumps = Pumps((config.tls.ca, config.tls.certificate, config.tls.key) if config.tls else None)
     peers = Peers(config.name, mirror, config.peer_secret, pumps)
     store = Store(config.name, mirror, Disk(config.dir, config.disk_bytes, meters.written), peers, meters)
     catalog = Catalog(store, config.cache_bytes)

@@ -104,6 +104,11 @@ class Transport(asyncio.Transport):
             self._is_full = True
             self._protocol.pause_writing()
 
+    def after_sending(self, then: Callable[[], object]) -> None:
+        """Calls back once the socket has all that was written so far."""
+        if not self.is_closing():
+            _pump.write(self._pump, self._link, lambda _: then(), b"")
+
     def _sent(self, size: int | ConnectionError) -> None:
         if isinstance(size, ConnectionError):
             self._error = self._error or size
