@@ -1,8 +1,7 @@
 """The measurements of clinic_link.sh, which makes the links and the cluster and runs this beside the node.
 
-pulls   Rounds of the benchmark's workload on matrices of 4096 x 4096. Three of its 20 sites are behind the links. Each
-        is timed from the publish until its waiting `exactmerge pull` has ended. Then each link carries the full model's
-        bytes: the last version's heads and patches again and again, fetched and hashed as in a pull, but not applied.
+pulls   Rounds of the benchmark's workload on matrices of 4096 x 4096. Some of its 20 sites are behind the links. Each
+        is timed from the publish until its waiting `exactmerge pull` has ended.
 pushes  Uploads of the full model's size, to a model of thin matrices that has the same factors and a 16th of the
         weights. Meanwhile a fourth site sends one at rank 64 over 10 Mbit/s, and its link is cut halfway. A neighbour
         with no limit on its link pushes and pulls during that and after it.
@@ -16,7 +15,6 @@ import json
 import os
 import shutil
 import subprocess
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -36,28 +34,13 @@ from exactmerge.client.versions import get_version
 from exactmerge.client.workspace import Workspace
 from exactmerge.formats.api import Policy
 
-RANKS = (4, 16, 64)  # also those of the workload's first three sites
+RANKS = (4, 16, 64)
 DOWN_MBIT, UP_MBIT, SLOW_MBIT = 100, 20, 10
 FULL_MATRICES, WIDTH, THIN_ROWS = 224, 4096, 128
 SAMPLE_S, EDGE_BYTES = 0.02, 100_000  # A flow is all but this much at each end.
 FLOOR_BYTES = 130_000_000
 NEIGHBOUR_TURNS = 5
 CUT_S = 20  # long enough for the client to give its connection up
-
-DOWNLOAD = """
-import os, sys, time
-from exactmerge.client.download import download
-from exactmerge.client.site import Site
-from exactmerge.client.versions import get_version
-
-async def drop(span, buffers): pass
-site, began = Site(os.environ["EXACTMERGE_URL"], os.environ["EXACTMERGE_TOKEN"], sys.argv[1]), time.monotonic()
-version = site.run(get_version(site.transport, "m", int(sys.argv[2])))
-pairs = list(zip(version.spans("head"), version.spans("patch")))
-spans = [span for matrix in range(int(sys.argv[3])) for span in pairs[matrix % len(pairs)]]
-site.run(download(site.transport, spans, drop))
-print(sum(span.size for span in spans), time.monotonic() - began)
-"""
 
 
 class Values:
@@ -120,7 +103,7 @@ def report(what, size, seconds, mbit, more=""):
 def pulls(args, pool):
     work = Workload(sites=20, matrices=args.matrices, width=WIDTH, residual=REFERENCE_RESIDUAL, seed=1)
     clinic = Clinic(args.net, args.folder, work.layout, work.sites)
-    admin, linked = clinic.admin, list(zip(clinic.tokens, RANKS, strict=False))
+    admin, linked = clinic.admin, list(zip(clinic.tokens, args.ranks, strict=False))
     list(pool.map(lambda site: clinic.pull("node", site[0], f"rank{site[1]}", site[1]), linked))
     uploads = blank_uploads(work, range(work.sites))
 
@@ -140,7 +123,7 @@ def pulls(args, pool):
         seconds = clinic.on(f"rank{rank}", "curl", "-sf", *options, *timed, f"{clinic.url}/v1/models/m/versions/0/base")
         report(f"curl on the link of rank {rank}", size, float(seconds), DOWN_MBIT)
 
-    list(pool.map(floor, clinic.tokens, RANKS))
+    list(pool.map(floor, clinic.tokens, args.ranks))
     for round in range(1, args.repeats + 1):
         version = admin.run(get_version(admin.transport, "m", round - 1))
         training = Training(work, round)
@@ -148,7 +131,7 @@ def pulls(args, pool):
             start = training.start(matrix, head)
             for site, records in uploads.items():
                 training.train(matrix, site, start, records[matrix])
-        stamp = Workspace(args.folder / "rank4").stamp()
+        stamp = Workspace(args.folder / f"rank{args.ranks[0]}").stamp()
         for site, token in enumerate(clinic.tokens):
             with Site(clinic.url, token, args.folder / site_name(site), progress=False) as client:
                 own = dataclasses.replace(stamp, rank=int(work.ranks[site]))
@@ -157,20 +140,13 @@ def pulls(args, pool):
         waiting = [pool.submit(follow, *site) for site in linked]
         admin.close_round("m", wait=True)
         (status,) = (status for status in admin.model_status("m").versions if status.version == round)
-        for rank, pull in zip(RANKS, waiting, strict=True):
+        for rank, pull in zip(args.ranks, waiting, strict=True):
             size, (times, carried) = pull.result()
             times -= status.published_at
             first = times[carried > np.interp(0, times, carried) + EDGE_BYTES][0]
             last = times[carried > carried[-1] - EDGE_BYTES][0]
             phases = f"; {first:.2f} s before the flow, {last - first:.2f} s in it and {times[-1] - last:.2f} s after"
             report(f"version {round} at rank {rank}", size, times[-1], DOWN_MBIT, phases)
-
-    def full_download(token, rank):
-        words = (sys.executable, "-c", DOWNLOAD, args.folder / f"rank{rank}", args.repeats, FULL_MATRICES)
-        size, seconds = map(float, clinic.on(f"rank{rank}", *words, token=token).split())
-        report(f"{FULL_MATRICES} matrices, only downloaded, on the link of rank {rank}", size, seconds, DOWN_MBIT)
-
-    list(pool.map(full_download, clinic.tokens, RANKS))
 
 
 def thin_layout():
@@ -251,7 +227,10 @@ if __name__ == "__main__":
     parser.add_argument("net", help="the start of the namespaces' names")
     parser.add_argument("folder", type=Path)
     parser.add_argument("measurement", choices=["pulls", "pushes"])
-    parser.add_argument("--matrices", type=int, default=28, help="for pulls; each takes 400 MB at the node, 300 in DIR")
+    parser.add_argument("--matrices", type=int, default=28, help="for pulls; each takes 400 MB at the node")
+    parser.add_argument(
+        "--ranks", type=int, nargs="+", choices=RANKS, default=RANKS, help="for pulls; 100 MB a matrix each"
+    )
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     {"pulls": pulls, "pushes": pushes}[arguments.measurement](arguments, ThreadPoolExecutor(8))

@@ -4,14 +4,16 @@
 #
 #   NODES=6 MBIT=1600 FAULTS="none none kill:8" benchmarks/shaped_links.sh DIR --sites 500 --matrices 21 --width 4096
 #
-# FAULTS has one word a round: none, or FAULT:WHEN. FAULT is kill, pause, link (a tenth of the rate) or leader (etcd's
-# is killed). WHEN is the seconds after the round starts, or `close`. Each fault is undone once its round is over.
+# FAULTS has one word a round: none, or FAULT:WHEN. FAULT is kill, pause, link (a tenth of the rate), disk (writes
+# at a tenth of the link's rate; it needs cgroup v1) or leader (etcd's is killed). WHEN is the seconds after the round
+# starts, or `close`. Each fault is undone once its round is over.
 # With PIN=1, each host is held to four cores of its own.
 set -euo pipefail
 NODES=${NODES:-6} MBIT=${MBIT:-1600}
 read -ra faults <<<"${FAULTS:-none none}"
 dir=$(realpath "$1") && shift && mkdir "$dir"
 net=shaped$$ load=$((NODES + 1)) victim=$NODES
+throttled=/sys/fs/cgroup/blkio/$net
 host() { echo "10.231.0.$1"; }
 on() { ip netns exec "$net-$1" "${@:2}"; }
 
@@ -21,6 +23,7 @@ finish() {
         ip netns del "$net-$n"
     done
     rm -rf "$dir"/cluster "$dir"/data-*
+    [ ! -d "$throttled" ] || { sleep 1 && rmdir "$throttled"; }
 }
 trap finish EXIT
 
@@ -37,6 +40,11 @@ start() {  # a host's number, and `node` or `ledger-member`
     disown
 }
 signal() { kill "-$1" "$(cat "$dir/node$victim.pid")"; }
+throttle() {
+    mkdir -p "$throttled"
+    echo "$(findmnt -rno MAJ:MIN -T "$dir" | head -1) $((MBIT * 12500))" >"$throttled/blkio.throttle.write_bps_device"
+    cat "$dir/node$victim.pid" >"$throttled/cgroup.procs"
+}
 leads() {
     local tls=$dir/cluster/hosts/h$1
     on "$load" curl -s --cacert "$EXACTMERGE_CA" --cert "$tls/certificate.pem" --key "$tls/key.pem" \
@@ -91,6 +99,7 @@ for round in $(seq "${#faults[@]}"); do
         kill) signal KILL ;;
         pause) signal STOP ;;
         link) shape "$victim" $((MBIT / 10)) ;;
+        disk) throttle ;;
         leader)
             for leader in 1 2 3; do leads "$leader" && break; done
             kill -KILL "$(pgrep -P "$(cat "$dir/ledger-member$leader.pid")" -x etcd)"
@@ -99,6 +108,7 @@ for round in $(seq "${#faults[@]}"); do
     await "round $round is over"
     case $fault in
         kill) start "$victim" node ;;
+        disk) signal KILL && sleep 3 && start "$victim" node ;;
         pause) signal CONT ;;
         link) shape "$victim" "$MBIT" && signal KILL && sleep 1 && start "$victim" node ;;
         leader) start "$leader" ledger-member ;;
