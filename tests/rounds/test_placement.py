@@ -3,10 +3,10 @@ from collections import Counter
 import pytest
 
 from exactmerge.errors import Refused
-from exactmerge.node.membership import lags
+from exactmerge.node.membership import is_slow, lags
 from exactmerge.rounds import admin, placement
 from exactmerge.rounds.facts import Cluster
-from exactmerge.store.meter import Pace
+from exactmerge.store.meter import Pace, Paces
 from tests.rounds.toy import Toy
 
 NODES = frozenset(f"node{number}" for number in range(64))
@@ -60,3 +60,11 @@ def test_copies_follow_the_nodes_but_never_fall_below_the_founding_number():
         toy.start(node)
         toy.stop(node)
     assert toy.view().copies == 3
+
+
+def test_a_disk_that_cannot_keep_up_is_slow_though_it_moves_a_third_of_what_the_others_do():
+    busy, crawling = Pace(320e6, 330e6, 800e6), Pace(100e6, 320e6, 4e6)
+    others = [Paces(link=busy, disk=busy)] * 5
+    assert is_slow(Paces(link=busy, disk=crawling), others)
+    assert not is_slow(Paces(link=crawling, disk=busy), others)  # as at the end of a rush of downloads
+    assert not is_slow(Paces(link=busy, disk=Pace(100e6, 320e6, 200e6)), others)

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 FIRST_PENALTY_S = 10.0
 LONGEST_PENALTY_S = 300.0
+DOWN_FOR_S = 60.0
 
 
 class Nodes:
@@ -31,14 +32,18 @@ class Nodes:
             self.spares = [url for url in others if url.startswith(scheme) and url not in self.urls]
             random.shuffle(self.spares)
 
-    def pick(self, lane: int, tried: Sequence[str], now: float) -> str:
-        """Lanes get different nodes, and keep them while all is well. `tried` failed this call, the latest last."""
+    def pick(self, lane: int, tried: Sequence[str], now: float, wary: bool = False) -> str:
+        """Lanes get different nodes, and keep them while all is well. `tried` failed this call, the latest last.
+
+        A `wary` call would be slow to notice a silent node, so it leaves it to others to give one another chance.
+        """
         if not tried and not self._avoided_until:
             return self.urls[lane % len(self.urls)]
         fresh = [url for url in (*self.urls, *self.spares) if url not in tried]
         if not fresh:
             return next(url for url in tried if url in self.urls or url in self.spares)
         well = [url for url in fresh if self._avoided_until.get(url, now) <= now]
+        well = [url for url in well if not (wary and url in self._avoided_until)] or well
         well = [url for url in well if url not in self.spares] or well
         return well[lane % len(well)] if well else min(fresh, key=self._avoided_until.__getitem__)
 
@@ -46,6 +51,12 @@ class Nodes:
         if self._avoided_until.get(url, now) <= now:  # Several requests that fail together count as one failure.
             self._penalty_s[url] = min(2 * self._penalty_s.get(url, FIRST_PENALTY_S / 2), LONGEST_PENALTY_S)
         self._avoided_until[url] = now + self._penalty_s[url]
+
+    def heed(self, down: Sequence[str], now: float) -> None:
+        """The cluster's word on which nodes are down spares each lane from finding out by silence."""
+        for url in {*self.urls, *self.spares}.intersection(down):
+            self._avoided_until[url] = max(self._avoided_until.get(url, now), now + DOWN_FOR_S)
+            self._penalty_s.setdefault(url, FIRST_PENALTY_S)
 
     def answered(self, url: str) -> None:
         self._avoided_until.pop(url, None)

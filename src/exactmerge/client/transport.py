@@ -129,7 +129,7 @@ class Transport:
         unusable: set[str] = set()
         unsure = mentioned = False
         while True:
-            url = self.nodes.pick(lane, tried, clock())
+            url = self.nodes.pick(lane, tried, clock(), wary=not probes)
             attempt = Attempt(self._open(), url, quiet_s, hold_s, probes)
             attempt.asks_for_nodes = self.nodes.asking and url in self.nodes.urls
             try:

@@ -51,9 +51,14 @@ def _spans(kind: str, path: str, pieces: Sequence[Piece]) -> list[Span]:
     return spans
 
 
+def _heeded(transport: Transport, latest: Latest) -> Latest:
+    transport.nodes.heed(latest.down, asyncio.get_running_loop().time())
+    return latest
+
+
 async def get_latest(transport: Transport, model: str, seen: int | None = None) -> Latest:
     """The newest version, which is never below `seen`."""
-    return await transport.get(route("models", model, "latest", seen=seen), Latest)
+    return _heeded(transport, await transport.get(route("models", model, "latest", seen=seen), Latest))
 
 
 async def wait_for_version(
@@ -65,7 +70,7 @@ async def wait_for_version(
     while True:
         wait_s = max(0.0, min(POLL_S, deadline - clock()))
         path = route("models", model, "latest", seen=seen, after=after, wait=f"{wait_s:.3f}")
-        latest = await transport.get(path, Latest, hold_s=wait_s, probes=False)
+        latest = _heeded(transport, await transport.get(path, Latest, hold_s=wait_s, probes=False))
         if latest.version > after or latest.resend or clock() >= deadline:
             return latest
         seen = latest.version

@@ -104,6 +104,7 @@ class Latest(Struct, frozen=True):
     receipt: Receipt | None = None  # the calling site's latest accepted upload, of any round
     resend: bool = False  # no copy of that upload can be reached, so the site should send the same bytes again
     model_id: str = ""
+    down: tuple[str, ...] = ()  # the URLs of nodes that are not worth asking just now
 
 
 class UploadState(Struct, frozen=True):

@@ -97,15 +97,19 @@ class Incoming:
         blob = self.model.blob(self.name, self.round)
         partial = await store.begin(blob, size, "upload")
         copying = spawn(store.copy_out(blob, size, "upload", partial.follow))
-        try:
+
+        async def keep_here() -> None:
             writing = self._write(partial, header, source, [header.raw, cover_part], bounds)
             await intake.keeping_the_rest(partial, source, writing)
             await partial.commit()
+
+        try:
+            await services.unless_aside(keep_here())
             if copying.done() and copying.exception():  # Nodes may have come back during a long upload.
                 copying = spawn(store.copy_out(blob, size, "upload", partial.follow))
             placed = Placed(blob, size, {store.node: store.incarnation, **await copying})
         except Unavailable as error:
-            partial.abandon(keep=error.code == "busy")
+            partial.abandon(keep=error.code == "busy" and not services.view.is_aside(store.node))
             raise
         finally:
             copying.cancel()

@@ -60,7 +60,7 @@ async def latest(call: Call) -> Latest:
         await services.mirror.milestone.wait(min(3.0, until - time.monotonic()))
         if services.mirror.problem or time.monotonic() - services.mirror.confirmed_at > 5:
             await services.mirror.sync()  # A node that is cut off must send its waiters elsewhere.
-    model = call.model
+    view, model = services.view, call.model
     if model.version < asked.seen:
         raise Unavailable(
             f"this cluster is at version {model.version}, and the caller has seen {asked.seen}; "
@@ -75,6 +75,7 @@ async def latest(call: Call) -> Latest:
         kept=sorted(model.versions),
         receipt=model.receipt(call.site) if call.site else None,
         resend=resend(),
+        down=tuple(view.members[node].url for node in view.members if node not in view.live or view.is_aside(node)),
         model_id=model.round.model_id,
     )
 

@@ -1,8 +1,11 @@
 """What every handler can reach."""
 
+import asyncio
 import time
 from collections import Counter, deque
+from collections.abc import Coroutine
 from dataclasses import dataclass, field
+from typing import Any
 
 import psutil
 from msgspec import Struct
@@ -76,6 +79,17 @@ class Services:
     def check_not_aside(self) -> None:
         if self.view.is_aside(self.store.node):
             raise Unavailable(f"node {self.store.node} is slow just now; another will be quicker", "busy")
+
+    async def unless_aside(self, work: Coroutine[Any, Any, None]) -> None:
+        """For work that waits on this node's disk, which may be why it steps aside."""
+        task = asyncio.create_task(work)
+        try:
+            while not (await asyncio.wait([task], timeout=0.25))[0]:
+                self.check_not_aside()
+            task.result()
+        finally:
+            task.cancel()
+            await asyncio.gather(task, return_exceptions=True)
 
     def usage(self) -> Usage:
         process, meters, disk = psutil.Process(), self.store.meters, self.store.disk

@@ -6,7 +6,7 @@ import random
 import secrets
 import statistics
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 
 from exactmerge.errors import Refused, Unavailable
@@ -25,18 +25,26 @@ BEAT_S = 0.5
 SLOW_FOR_S = 60.0
 SLOW_AFTER_LOOKS = 3
 PEERS_COMPARED = 5
+# The others' peak is only what the round asks of them, which can be far less than their disks could do.
+DISK_LESS, DISK_SLOWER = 2, 32
 BRISK_BYTES_PER_S = 100e6  # While the others move less than this, no node is holding the round up.
 
 log = logging.getLogger(__name__)
 
 
-def lags(own: Pace, others: Sequence[Pace]) -> bool:
+def lags(own: Pace, others: Sequence[Pace], less: int = 4, slower: int = 4) -> bool:
     """Whether this node's transfers crawl while it moves far less than the others. A busy node has only the first."""
     speeds = [pace.each for pace in others if pace.each]
     if own.each is None or len(speeds) < 2:
         return False
     usual_peak = statistics.median(pace.peak for pace in others)
-    return usual_peak > BRISK_BYTES_PER_S and own.total < usual_peak / 4 and own.each < statistics.median(speeds) / 4
+    moves_less = usual_peak > BRISK_BYTES_PER_S and own.total < usual_peak / less
+    return moves_less and own.each < statistics.median(speeds) / slower
+
+
+def is_slow(own: Paces, others: Collection[Paces]) -> bool:
+    links, disks = [pace.link for pace in others], [pace.disk for pace in others]
+    return lags(own.link, links) or lags(own.disk, disks, DISK_LESS, DISK_SLOWER)
 
 
 class Membership:
@@ -116,8 +124,7 @@ class Membership:
             return
         compared = random.sample(others, min(PEERS_COMPARED, len(others)))
         paces = (await self._store.peers.ask_all("GET", "paces", Paces, compared)).values()
-        slow = lags(own.link, [pace.link for pace in paces]) or lags(own.disk, [pace.disk for pace in paces])
-        self._slow_looks = self._slow_looks + 1 if slow else 0
+        self._slow_looks = self._slow_looks + 1 if is_slow(own, paces) else 0
         if self._slow_looks >= SLOW_AFTER_LOOKS:
             log.warning(
                 "stepping aside for %.0f s, since this node is slow: %s against %s", SLOW_FOR_S, own, list(paces)

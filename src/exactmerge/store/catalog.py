@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from typing import Any, TypeVar
@@ -79,15 +79,22 @@ class PieceCache:
             self._used_bytes -= address.size
 
     def _make_room(self, size: int) -> bool:
-        if self._used_bytes + size > self.limit_bytes:
-            self.forget(lambda _: self._used_bytes + size > self.limit_bytes)
+        short, going = self._used_bytes + size - self.limit_bytes, []
+        for address in self._idle() if short > 0 else ():
+            going.append(address)
+            if (short := short - address.size) <= 0:
+                break
+        for address in going:
+            self._drop(address)
         return self._used_bytes + size <= self.limit_bytes or not self._pieces
 
-    def forget(self, unwanted: Callable[[BlobId], bool]) -> None:
+    def _idle(self) -> Iterator[Address]:
         """Least recently used first."""
-        for address, cached in list(self._pieces.items()):
-            if not cached.readers and cached.data.done() and unwanted(address.blob):
-                self._drop(address)
+        return (address for address, cached in self._pieces.items() if not cached.readers and cached.data.done())
+
+    def forget(self, unwanted: Callable[[BlobId], bool]) -> None:
+        for address in [address for address in self._idle() if unwanted(address.blob)]:
+            self._drop(address)
 
 
 class Catalog:

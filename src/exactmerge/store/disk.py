@@ -199,7 +199,8 @@ class Partial:
             then()
             return time.monotonic() - started
 
-        seconds = await self._disk.run(work)
+        with self._disk.meter.timing(self.written - self._synced):
+            seconds = await self._disk.run(work)
         self._disk.meter.bytes += self.written - self._synced
         self._disk.meter.sample(self.written - self._synced, seconds)
         self._synced = self.written

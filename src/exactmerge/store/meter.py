@@ -3,10 +3,13 @@
 import statistics
 import time
 from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from msgspec import Struct
 
 WINDOW_S = 2.0
+DRAGS_S = 1.0
 PEAK_LASTS_S = 30.0
 FEWEST_SAMPLES = 3
 SMALLEST_SAMPLE = 256 << 10  # A smaller transfer measures latency, not speed.
@@ -33,10 +36,21 @@ class Meter:
         self._marks: deque[tuple[float, int]] = deque([(time.monotonic(), 0)])
         self._totals: deque[tuple[float, float]] = deque()
         self._samples: deque[tuple[float, float]] = deque(maxlen=256)
+        self._under_way: list[tuple[float, int]] = []
 
     def sample(self, size: int, seconds: float) -> None:
         if size >= SMALLEST_SAMPLE and seconds > 0:
             self._samples.append((time.monotonic(), size / seconds))
+
+    @contextmanager
+    def timing(self, size: int) -> Iterator[None]:
+        """For a transfer that shows no progress until its end. One that drags on is a sample even before that."""
+        transfer = (time.monotonic(), size)
+        self._under_way.append(transfer)
+        try:
+            yield
+        finally:
+            self._under_way.remove(transfer)
 
     def pace(self) -> Pace:
         """Call it at least once a second."""
@@ -52,6 +66,7 @@ class Meter:
         while self._totals[0][0] < now - PEAK_LASTS_S:
             self._totals.popleft()
         speeds = [speed for at, speed in self._samples if at > now - WINDOW_S]
+        speeds += [size / (now - at) for at, size in self._under_way if at < now - DRAGS_S and size >= SMALLEST_SAMPLE]
         return Pace(total, self._totals[0][1], statistics.median(speeds) if len(speeds) >= FEWEST_SAMPLES else None)
 
 
@@ -62,5 +77,6 @@ class Meters:
 
     def paces(self) -> Paces:
         received, sent = self.received.pace(), self.sent.pace()
-        link = Pace(max(received.total, sent.total), max(received.peak, sent.peak), received.each)
+        # Socket buffers take bytes faster than the link does, so only what was received shows its peak.
+        link = Pace(max(received.total, sent.total), received.peak, received.each)
         return Paces(link, self.written.pace())
