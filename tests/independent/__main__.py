@@ -7,12 +7,14 @@ import pickle
 import subprocess
 import sys
 import tempfile
-import time
+import threading
+from functools import partial
 from pathlib import Path
 
 from tests.independent import judge
 from tests.independent.hosts import ISOLATE
 from tests.independent.load import Load
+from tests.independent.steering import hold, note_faults
 from tests.independent.storm import storm
 from tests.independent.walk import walk
 
@@ -26,14 +28,9 @@ def report(events):
 def remote(args):
     load = Load(args.dir, args.url.split(","), args.token, args.ca, args.sites, args.seed)
 
-    def on_phase(phase):
-        hold = args.dir / "hold"
-        while hold.exists() and hold.read_text().strip() == phase:
-            print(f"holding at '{phase}'; remove {hold} to go on", flush=True)
-            time.sleep(1)
-
-    load.on_phase = on_phase
+    load.on_phase = partial(hold, load)
     load.start()
+    threading.Thread(target=note_faults, args=(load,), daemon=True).start()
     load.until((args.dir / "stop").exists, args.seconds)
     return report(load.finish())
 

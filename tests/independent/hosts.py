@@ -78,7 +78,7 @@ class Host:
     """Its programs are restarted a second after they exit, as the service files ask."""
 
     def __init__(self, folder, letter, number):
-        self.letter, self.name, self.address = letter, f"{letter}.example.org", f"10.77.0.{number}"
+        self.letter, self.name, self.address = letter, f"{letter}.example.org", f"192.0.2.{number}"
         self.url, self.folder = f"https://{self.name}:7420", folder / letter
         self.settings = self.folder / "etc"
         self.disk = Disk(folder / "images" / letter, self.folder / "disk")
@@ -191,12 +191,12 @@ def build(folder, letters, spare=""):
     for mount in ("/run", folder / "images"):
         run("mount", "-t", "tmpfs", "none", mount)
     run("ip", "link", "add", "name", "hub", "type", "bridge")
-    run("ip", "address", "add", "10.77.0.1/24", "dev", "hub")
+    run("ip", "address", "add", "192.0.2.1/24", "dev", "hub")
     for device in ("lo", "hub"):
         run("ip", "link", "set", "dev", device, "up")
     Disk(folder / "images" / "proof", folder / "proof").prove_cut()
     hosts = [Host(folder, letter, 11 + i) for i, letter in enumerate(letters + spare)]
-    names = ["127.0.0.1 localhost", f"10.77.0.1 {PUBLIC_NAME}", *(f"{host.address} {host.name}" for host in hosts)]
+    names = ["127.0.0.1 localhost", f"192.0.2.1 {PUBLIC_NAME}", *(f"{host.address} {host.name}" for host in hosts)]
     (folder / "names").write_text("\n".join(names) + "\n")
     run("mount", "--bind", folder / "names", Path("/etc/hosts"))
     cluster = folder / "cluster"

@@ -203,6 +203,8 @@ class Load:
         time.sleep(rng.uniform(0, 1))
         if rng.random() < 0.08:
             self.until(lambda: self.closed > start.version, 3)
+        if len(self.acknowledged.get(start.version + 1, ())) >= self.sites // 2:
+            self.on_phase("rest to upload")
         outcome = "unknown"
         while outcome == "unknown" and not self.stopping.is_set():
             outcome = self.push(who, site, start, examples)
@@ -274,6 +276,7 @@ class Load:
             number = self.examined + 1
             self.until(lambda n=number: len(self.acknowledged.get(n, ())) >= MIN_SITES or self.stopping.is_set())
             self.until(lambda n=number: len(self.acknowledged.get(n, ())) >= self.sites * 0.7, 1.5)
+            self.on_phase("about to close")
             last = self.stopping.is_set()
             if last:
                 # The last round needs its minimum, so that what it has acknowledged is counted.
