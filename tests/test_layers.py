@@ -8,7 +8,7 @@ import pytest
 import exactmerge
 
 PACKAGE = Path(exactmerge.__file__).parent
-LAYERS = "errors limits failpoints durable arithmetic formats codec checkpoints ledger rounds wire store merger gateway node deploy client train bench demo cli"  # noqa: E501
+LAYERS = "errors limits failpoints durable loops arithmetic formats codec checkpoints ledger rounds wire store merger gateway node deploy client train bench demo cli"  # noqa: E501
 ORDER = LAYERS.split()
 WITHOUT_IO = {"arithmetic", "codec", "formats", "rounds"}
 IO = {"os", "asyncio", "aiohttp", "socket", "pathlib", "time", "sqlite3", "subprocess", "shutil"}

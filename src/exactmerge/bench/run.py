@@ -14,7 +14,6 @@ from contextlib import contextmanager
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
-import uvloop
 from threadpoolctl import threadpool_limits
 
 from exactmerge.bench import baseline_http, loader, meeting, puller
@@ -25,6 +24,7 @@ from exactmerge.bench.plan import Access, Plan
 from exactmerge.deploy import local
 from exactmerge.deploy.local_plan import LedgerKind
 from exactmerge.errors import ExactMergeError
+from exactmerge.loops import new_loop
 
 log = logging.getLogger(__name__)
 
@@ -95,7 +95,8 @@ def _member(plan: Plan, access: Access, member: int, coordinator: Address, folde
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The part's own process ends its members.
     logging.getLogger("exactmerge.client").setLevel(logging.ERROR)
     try:
-        uvloop.run(attend())
+        with asyncio.Runner(loop_factory=new_loop) as runner:
+            runner.run(attend())
     except ExactMergeError as error:
         if speaks:
             print(f"exactmerge: {error}", file=sys.stderr)

@@ -11,12 +11,11 @@ from collections.abc import Coroutine, Iterator
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
-import uvloop
-
 from exactmerge.client.addresses import Urls
 from exactmerge.client.download import Progress
 from exactmerge.client.transport import PATIENCE_S, Transport, route
 from exactmerge.formats.api import Identity
+from exactmerge.loops import new_loop
 
 T = TypeVar("T")
 
@@ -27,7 +26,7 @@ _starting = threading.Lock()
 
 @functools.cache
 def _start_loop(_process: int) -> asyncio.AbstractEventLoop:
-    loop = uvloop.new_event_loop()
+    loop = new_loop()
     threading.Thread(target=loop.run_forever, name=THREAD_NAME, daemon=True).start()
     return loop
 

@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import cast
 
 import threadpoolctl
-import uvloop
 from aiohttp import web
 
 from exactmerge import limits
@@ -19,6 +18,7 @@ from exactmerge.gateway.services import Services
 from exactmerge.ledger.etcd import EtcdLedger
 from exactmerge.ledger.interface import Ledger
 from exactmerge.ledger.sqlite import SqliteLedger
+from exactmerge.loops import new_loop
 from exactmerge.merger.job import Tools
 from exactmerge.merger.publishing import Driver
 from exactmerge.merger.scheduler import Scheduler
@@ -51,8 +51,8 @@ def run(config_path: Path, accept_ledger: bool = False) -> None:
     log_to_stderr(config.name)
     tune_process()
     # The merger has threads of its own, and BLAS gives the same bytes only for the same number of threads.
-    with lock_folder(config.dir), threadpoolctl.threadpool_limits(1):
-        uvloop.run(_serve(config, Witness() if accept_ledger else load_witness(config.dir)))
+    with lock_folder(config.dir), threadpoolctl.threadpool_limits(1), asyncio.Runner(loop_factory=new_loop) as runner:
+        runner.run(_serve(config, Witness() if accept_ledger else load_witness(config.dir)))
 
 
 async def _serve(config: NodeConfig, witness: Witness) -> None:

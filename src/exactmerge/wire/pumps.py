@@ -13,6 +13,8 @@ from exactmerge.wire import _pump
 from exactmerge.wire.transport import Transport
 
 MOST_THREADS = 4
+# In the kernel, for each socket. With its default of megabytes, a thousand downloads use up all that TCP may have.
+UNSENT_BYTES = 256 << 10
 
 
 def _context(ca: Path, certificate: Path, key: Path) -> "_pump.Context":
@@ -52,6 +54,7 @@ class Pumps:
         try:
             connection.setblocking(False)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
             link = _pump.open(pump, connection.fileno(), self._context, host)
         except OSError:
             connection.close()
