@@ -119,7 +119,8 @@ class Incoming:
             _ = self.model  # Refuses if it was deleted meanwhile, whatever has its name now.
             return rules.accept(view, offer, placed, time.time())
 
-        source.stand_aside()
+        if source.turn:  # What is left to wait for is neither the link nor the disk.
+            source.turn.end()
         await services.mirror.transact(decide, "accept", wait=False)
         return Receipt(offer.model, self.site, self.round, self.name, offer.cover.examples)
 

@@ -18,11 +18,10 @@ from exactmerge.rounds.view import View
 from exactmerge.store.blobs import Store
 from exactmerge.store.catalog import Catalog
 from exactmerge.store.mirror import Mirror
+from exactmerge.store.turns import PLACES
 from exactmerge.store.waiting import Budget, Threads
 
 UPLOAD_BUFFER_BYTES = 512 * MIB
-# In a rush, a few uploads at full speed let the merge begin at once. One that its own link holds back does not count.
-FAST_UPLOADS = 12
 BULK_BUFFER_BYTES = 512 * MIB
 CURRENT_FOR_S = 30.0  # A node that has been out of touch for longer may have missed a revoked token.
 
@@ -44,7 +43,7 @@ class Services:
     peer_secret_hash: str
     stopping: bool = False
     uploads: Budget = field(default_factory=lambda: Budget(UPLOAD_BUFFER_BYTES, "uploads"))
-    fast_uploads: Budget = field(default_factory=lambda: Budget(FAST_UPLOADS, "uploads"))
+    fast_uploads: Budget = field(default_factory=lambda: Budget(PLACES, "uploads"))
     bulk: Budget = field(default_factory=lambda: Budget(BULK_BUFFER_BYTES, "large requests", 1000))
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
     refusals: deque[Refusal] = field(default_factory=lambda: deque(maxlen=200))

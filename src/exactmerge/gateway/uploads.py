@@ -23,6 +23,7 @@ from exactmerge.store import intake
 from exactmerge.store.blobs import Store
 from exactmerge.store.disk import STEP_BYTES, OpenFile
 from exactmerge.store.intake import Source
+from exactmerge.store.turns import Turn, places_for
 from exactmerge.store.waiting import all_of
 
 UPLOAD = MODEL + "/rounds/{round}/uploads/{name:[0-9a-f]+}"
@@ -93,13 +94,14 @@ async def put_upload(call: Call) -> Receipt:
     services.store.check_quorum()
     services.check_not_aside()
     async with (
-        services.fast_uploads.claim(1, limits.QUEUE_S) as stand_aside,
+        services.fast_uploads.claim(places_for(size), limits.QUEUE_S) as make_way,
         services.uploads.claim(buffer_bytes(layout, size), limits.QUEUE_S),
     ):
         incoming.check_room()
+        turn = Turn(places_for(size), make_way, services.store.meters.received)
         async with aclosing(_resumed(call, blob, offset)) as chunks:
             try:
-                return await incoming.accept(Source(chunks, stand_aside), size)
+                return await incoming.accept(Source(chunks, turn), size)
             except (Damaged, BadPrefix) as error:
                 if not offset:
                     raise

@@ -12,7 +12,7 @@ from exactmerge.store.blobs import Store
 from exactmerge.store.slices import read_slices
 from exactmerge.store.waiting import persist, spawn
 
-WAVES = 3
+WAVES = 5
 GATHER_S = 0.25  # While the round is open, a wave that is not full waits this long for more uploads.
 WAVE_UPLOADS = 256
 

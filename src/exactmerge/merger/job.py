@@ -27,7 +27,7 @@ from exactmerge.store.blobs import Store
 from exactmerge.store.catalog import Catalog
 from exactmerge.store.waiting import Budget, Threads, all_of, persist, spawn
 
-READ_AHEAD_BYTES = 192 * MIB
+READ_AHEAD_BYTES = 384 * MIB
 EARLY_BYTES = 1024 * MIB
 CALM_S = 0.1
 EARLY_WAIT_S = 0.05  # for the last round's jobs to give their room back

@@ -229,7 +229,7 @@ class Store:
     def _is_whole(self, blob: BlobId) -> bool:
         try:
             file = OpenFile(self.disk.path(blob))
-            os.posix_fadvise(file.fd, 0, 0, os.POSIX_FADV_DONTNEED)  # Test the disk, not the page cache.
+            file.uncache()  # Test the disk, not the page cache.
             header = file.header(blob)
             checker = intake.Checker(header)
             for offset in range(len(header.raw), header.total_size, STEP_BYTES):

@@ -29,6 +29,9 @@ STEP_BYTES = 2 * MIB
 SYNC_EVERY_BYTES = 32 * MIB  # so that the disk works while a large blob arrives, and the last sync is short
 USUAL_HEADER_BYTES = 16 << 10
 KEEP_FREE_BYTES = 1 * MIB
+# Of the newest blobs, left in the page cache for the mergers. The rest is let go, so that the next writes reuse its
+# pages: on a VM that hands free memory back to its host, fresh ones cost more than all else that a write does.
+WARM_BYTES = 1024 * MIB
 
 
 class OpenFile:
@@ -43,6 +46,9 @@ class OpenFile:
         if len(data) != size:
             raise Damaged("a stored blob is cut short")
         return data
+
+    def uncache(self) -> None:
+        os.posix_fadvise(self.fd, 0, 0, os.POSIX_FADV_DONTNEED)
 
     def header(self, blob: BlobId) -> Header:
         try:
@@ -70,6 +76,8 @@ class Disk:
         self.threads = Threads(48, "disk")  # Many, because most of them are waiting for a sync.
         self.blobs: dict[BlobId, int] = {}
         self.arriving: set[Partial] = set()
+        self._warm: dict[BlobId, int] = {}  # oldest first
+        self._warm_bytes = 0
         self.cut: dict[Path, tuple[BlobId, int]] = {}
         shutil.rmtree(folder / "forms", ignore_errors=True)  # Adapters that were being converted.
         for name in ("blobs", "partial", "forms"):
@@ -87,10 +95,15 @@ class Disk:
 
     def read_runs(self, blob: BlobId, parts: Sequence[int]) -> tuple[Header, list[bytes]]:
         """The parts' bytes, unchecked, with neighbours joined. It blocks, so call it through `run`."""
-        file = OpenFile(self.path(blob))
+        file, is_cold = OpenFile(self.path(blob)), blob not in self._warm
+        if is_cold:
+            os.posix_fadvise(file.fd, 0, 0, os.POSIX_FADV_RANDOM)
         header = file.header(blob)
         spans = [(header.offsets[run[0]], header.offsets[run[-1] + 1]) for run in _neighbours(parts)]
-        return header, [file.read(start, end - start) for start, end in spans]
+        runs = [file.read(start, end - start) for start, end in spans]
+        if is_cold:
+            file.uncache()
+        return header, runs
 
     def read_parts(self, blob: BlobId, parts: Sequence[int]) -> tuple[Header, list[memoryview]]:
         """Each part, checked. It blocks too."""
@@ -129,9 +142,15 @@ class Disk:
     def add(self, blob: BlobId, size: int) -> None:
         self._stored_bytes += size - self.blobs.get(blob, 0)
         self.blobs[blob] = size
+        self._warm_bytes += size - self._warm.pop(blob, 0)
+        self._warm[blob] = size
+        while self._warm_bytes > WARM_BYTES and (oldest := next(iter(self._warm))) != blob:
+            self._warm_bytes -= self._warm.pop(oldest)
+            self.threads.submit(lambda path: OpenFile(path).uncache(), self.path(oldest))
 
     async def delete(self, blob: BlobId) -> None:
         self._stored_bytes -= self.blobs.pop(blob, 0)
+        self._warm_bytes -= self._warm.pop(blob, 0)
         await self.run(lambda: self.path(blob).unlink(missing_ok=True))
 
     async def discard_cut(self, unwanted: Callable[[BlobId], bool]) -> None:

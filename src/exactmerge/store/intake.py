@@ -14,9 +14,7 @@ from exactmerge.formats import pack
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.store.disk import STEP_BYTES, Partial
 from exactmerge.store.meter import Meter
-
-SLOW_S = 0.2
-BUSY_SHARE = 0.5
+from exactmerge.store.turns import Turn
 
 
 class Cut(Unavailable):
@@ -46,34 +44,16 @@ async def body_chunks(body: StreamReader, idle_s: float, *meters: Meter) -> Asyn
 
 
 class Source:
-    """A stream that is read in exact amounts. `on_slow` is called if one read keeps the node waiting."""
+    """A stream that is read in exact amounts."""
 
-    def __init__(self, chunks: AsyncIterator[bytes], on_slow: Callable[[], None] | None = None) -> None:
-        self._chunks, self._on_slow = chunks, on_slow
-        self._timer: asyncio.TimerHandle | None = None
+    def __init__(self, chunks: AsyncIterator[bytes], turn: Turn | None = None) -> None:
+        self._chunks, self.turn = chunks, turn
         self.held: list[bytes] = []  # arrived and not yet taken
-
-    def stand_aside(self) -> None:
-        """For when the stream has ended, and what is left to wait for is neither the link nor the disk."""
-        if self._on_slow:
-            self._on_slow()
-
-    def _watch(self, on_slow: Callable[[], None]) -> None:
-        started, worked = time.monotonic(), time.thread_time()
-
-        def look() -> None:
-            # While the event loop has no time to read, every stream looks slow.
-            if time.thread_time() - worked < BUSY_SHARE * (time.monotonic() - started):
-                on_slow()
-            else:
-                self._watch(on_slow)
-
-        self._timer = asyncio.get_running_loop().call_later(SLOW_S, look)
 
     async def take(self, size: int) -> list[bytes]:
         have = sum(map(len, self.held))
-        if self._on_slow and have < size:
-            self._watch(self._on_slow)
+        if self.turn and have < size:
+            self.turn.watch(lambda: sum(map(len, self.held)))
         try:
             while have < size:
                 chunk = await anext(self._chunks, None)
@@ -82,8 +62,8 @@ class Source:
                 self.held.append(chunk)
                 have += len(chunk)
         finally:
-            if self._timer:
-                self._timer.cancel()
+            if self.turn:
+                self.turn.stop_watching()
         taken, self.held = self.held, []
         if have > size:
             last = taken.pop()

@@ -65,9 +65,13 @@ class Meter:
         self._totals.append((now, total))
         while self._totals[0][0] < now - PEAK_LASTS_S:
             self._totals.popleft()
+        return Pace(total, self._totals[0][1], self.each())
+
+    def each(self) -> float | None:
+        now = time.monotonic()
         speeds = [speed for at, speed in self._samples if at > now - WINDOW_S]
         speeds += [size / (now - at) for at, size in self._under_way if at < now - DRAGS_S and size >= SMALLEST_SAMPLE]
-        return Pace(total, self._totals[0][1], statistics.median(speeds) if len(speeds) >= FEWEST_SAMPLES else None)
+        return statistics.median(speeds) if len(speeds) >= FEWEST_SAMPLES else None
 
 
 class Meters:
