@@ -44,6 +44,14 @@ The last column names the function in `judge.py`, or the operator's walk. A dash
 | 27 | The same ledger gives the same bytes; every merge is probed | arithmetic | - |
 | 28 | A power cut at a site leaves one whole version; cut transfers resume | sites | - |
 | 29 | Access by route, retention, limits, drains, and PEFT's own loading | security, operating, adapters | - |
+| 30 | Hosts can be restarted one at a time during a round | operating | walk |
+| 31 | A deletion is one write: tokens end, the name is free, and each node erases its files, also one that was down | operating, security | - |
+| 32 | A deletion needs the model's id, so a repeat cannot reach a later model; a backup can bring the model back | operating, http | - |
+| 33 | A ledger grows from 1 member to 3, or 3 to 5, while rounds go on, and then survives 1 or 2 losses | ledger | - |
+| 34 | A cluster of one or two nodes rises to three copies as nodes join | ledger | - |
+| 35 | A member's replaced data is set aside, and releases of etcd that can lose a write are refused | ledger | - |
+| 36 | A backup that is cut leaves the one before, and never replaces a newer state or another cluster's | operating | - |
+| 37 | A busy node holds an upload for at most 20 s, then says that it is busy | architecture | - |
 
 ## How
 
@@ -84,6 +92,41 @@ The faults were all found by following the manual:
 | The shipped haproxy file did not start. | `maxconn 20000` needs 40,110 open files. Its own test overrode that on the command line. | The line and the override are gone. |
 | With TLS, 4,193 of the 4,525 lines in a member's log were one warning. | etcd warns at every call through its gateway. | etcd logs only errors. |
 | The manual left out steps. | Installing the command and haproxy; the balancer and `nodes forget` after a change of name; a wrong port in one example. | Added. |
+
+## On separate VMs
+
+`remote` ran on a sixth VM against five of 2 cores each, with TLS and etcd 3.4.23. A cut there kills the programs and drops
+the disk's unsynced writes. Two things in the check had to be mended first. Its hold at "uploading" stopped the sites but
+not the close, so a cut would have missed that phase. It also knew of no faults, so promises 10 and 16 went untried.
+
+| Fault | What the nodes' status said before it | To two more versions, s |
+|---|---|---|
+| Power cut of all | round open, 6 uploads | 4.9 |
+| The same | version just published, 12 blobs short of a copy | 4.3 |
+| The same | round closed, 2 of 8 matrices recorded | 4.6 |
+| Power cut of the ledger's leader | round open, 6 uploads | 2.6 |
+| The same | version just published, 5 blobs short of a copy | 3.0 |
+| The same | round closed, some matrices recorded | 4.3 |
+| The leader's host is cut off both ways; hears nobody; is heard by nobody | | 6.5; 7.6; 7.6 |
+| Three sides, none with a majority | round open, 7 uploads | 2.0 |
+| The leader's host is paused past its lease | | 10.8 |
+| Two ledger hosts are paused | round open, 6 uploads | 2.9 |
+| The leader's VM is destroyed, and later replaced by an empty one | round open, 6 uploads | 8.6 |
+| Power cut of another member, so that the replacement must vote | round open, 7 uploads | 2.7 |
+| Power cut of all under full load, and one member's disk is emptied | | 6.1 |
+
+Times run with the fault in force, or from the healing where there was no quorum. They start seconds late, so they show
+that rounds go on and are no measure of failover. A cut came up to 45 s after its phase was reached, where `local` strikes
+at once. Every verdict held, over 129 rounds, 1,150 acknowledged and 1,171 refused uploads, 20,125 answers about the
+newest version, and 823 distinct pulls. The worst start was 0.62 units.
+
+The operator's walk on three VMs behind haproxy found what the local one could not, since that kills its nodes outright:
+
+| Fault | Evidence | Mend |
+|---|---|---|
+| A node that is told to stop may never end. | In a restart after a host had been replaced, a node still ran two minutes after SIGTERM. It served nothing and held its data folder, so its successor was refused. | Open. |
+| The manual's restart waited only for `/ready`. | A node is ready while its own host's member is still away, so restarting the next host could cost the quorum. | It also waits for `serving as voter`. |
+| The manual left out `libssl-dev`. | A node's native module is built against it. | Added. |
 
 ## Tests that their authors changed
 
