@@ -1,5 +1,7 @@
 """The routes that nodes use among themselves."""
 
+from contextlib import nullcontext
+
 from aiohttp import web
 from msgspec import Struct
 
@@ -13,6 +15,7 @@ from exactmerge.rounds.facts import BlobId, BlobKind
 from exactmerge.store.disk import OpenFile, Span
 from exactmerge.store.intake import Source
 from exactmerge.store.meter import Paces
+from exactmerge.store.turns import Turn
 
 COPY_IDLE_S = 300.0  # A copy comes only as fast as the site sends, and in large steps.
 
@@ -26,6 +29,10 @@ class PartsQuery(Struct):
 class SlicesQuery(Struct):
     blobs: str
     parts: str
+
+
+class OptionalQuery(Struct):
+    optional: bool = False  # whether the caller can take "busy" for an answer
 
 
 class KindQuery(Struct):
@@ -64,6 +71,8 @@ async def _send(call: Call, file: OpenFile, spans: list[Span]) -> web.StreamResp
 async def get_blob(call: Call) -> web.StreamResponse:
     """A blob's header and some of its parts. The reader checks them."""
     store, blob = call.services.store, blob_in_path(call)
+    if call.query(OptionalQuery).optional and store.is_busy():
+        raise Unavailable("the node is busy with sites", "busy")
 
     def find() -> tuple[OpenFile, Header]:
         file = OpenFile(store.disk.path(blob))
@@ -98,8 +107,11 @@ async def get_slices(call: Call) -> web.StreamResponse:
 async def put_blob(call: Call) -> int:
     """Hold a copy. Answers, once it is synced, with this node's incarnation."""
     store = call.services.store
-    partial = await store.begin(blob_in_path(call), call.length(limits.MODEL_BYTES), call.query(KindQuery).kind)
-    await store.take_in(partial, Source(call.body(COPY_IDLE_S, store.meters.for_sites)))
+    places = 1 if call.query(OptionalQuery).optional else 0
+    async with call.services.large_copies.claim(places, 0) if places else nullcontext(lambda: None) as make_way:
+        partial = await store.begin(blob_in_path(call), call.length(limits.MODEL_BYTES), call.query(KindQuery).kind)
+        turn = Turn(places, make_way, store.meters.received) if places else None
+        await store.take_in(partial, Source(call.body(COPY_IDLE_S, store.meters.for_sites), turn))
     return store.incarnation
 
 

@@ -18,7 +18,7 @@ from exactmerge.rounds.view import View
 from exactmerge.store.blobs import Store
 from exactmerge.store.catalog import Catalog
 from exactmerge.store.mirror import Mirror
-from exactmerge.store.turns import PLACES
+from exactmerge.store.turns import LARGE_COPIES, PLACES
 from exactmerge.store.waiting import Budget, Threads
 
 UPLOAD_BUFFER_BYTES = 512 * MIB
@@ -44,6 +44,7 @@ class Services:
     stopping: bool = False
     uploads: Budget = field(default_factory=lambda: Budget(UPLOAD_BUFFER_BYTES, "uploads"))
     fast_uploads: Budget = field(default_factory=lambda: Budget(PLACES, "uploads"))
+    large_copies: Budget = field(default_factory=lambda: Budget(LARGE_COPIES, "copies"))
     bulk: Budget = field(default_factory=lambda: Budget(BULK_BUFFER_BYTES, "large requests", 1000))
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
     refusals: deque[Refusal] = field(default_factory=lambda: deque(maxlen=200))

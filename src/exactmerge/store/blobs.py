@@ -26,11 +26,14 @@ from exactmerge.store.intake import Source
 from exactmerge.store.meter import SMALLEST_SAMPLE, Meters
 from exactmerge.store.mirror import Mirror
 from exactmerge.store.peers import Peers, Transfer
+from exactmerge.store.turns import is_large
 from exactmerge.store.waiting import spawn
 
 T = TypeVar("T")
 
 SYNC_PATIENCE_S = 6.0  # for a peer's last sync, during which no progress shows
+BUSY_BYTES_PER_S = 16 * limits.MIB  # of work for sites, which background work yields to
+OPTIONAL_TRIES = 3
 SEND_BYTES = limits.MIB // 2
 
 log = logging.getLogger(__name__)
@@ -121,6 +124,9 @@ class Store:
             view = self.mirror.view
             return placement.in_other_zones(view, view.live - {self.node}, [*own, *in_use])
 
+        # A large upload's copy looks for a peer with room, so that slow ones get fewer.
+        optional_tries = min(OPTIONAL_TRIES, len(candidates(())) // 3) if kind == "upload" and is_large(size) else 0
+
         async def body(transfer: Transfer) -> AsyncIterator[memoryview]:
             transfer.progress(math.inf)  # Waiting for the source is not the peer's fault.
             async for chunk in chunks():
@@ -132,8 +138,11 @@ class Store:
             transfer.progress(SYNC_PATIENCE_S)
 
         async def send(transfer: Transfer) -> int:
+            nonlocal optional_tries
+            optional_tries -= 1
+            path = f"blobs/{blob}?kind={kind}&optional={optional_tries >= 0}"
             options = {"data": body(transfer), "headers": {"Content-Length": str(size)}, "expect100": size > STEP_BYTES}
-            async with self.peers.call(transfer.node, "PUT", f"blobs/{blob}?kind={kind}", **options) as response:
+            async with self.peers.call(transfer.node, "PUT", path, **options) as response:
                 return decode(await response.read(), int, "a peer's answer")
 
         favourite = None
@@ -182,14 +191,17 @@ class Store:
         finally:
             partial.abandon(keep=False)
 
-    async def copy_here(self, blob: BlobId) -> None:
-        """Become one of a blob's holders."""
+    def is_busy(self) -> bool:
+        return self.meters.for_sites.pace().total > BUSY_BYTES_PER_S
+
+    async def copy_here(self, blob: BlobId, can_wait: bool = False) -> None:
+        """Become one of a blob's holders. With `can_wait`, a holder that is busy may say so."""
         copies = self.mirror.view.blobs.get(blob)
         if copies is None:
             return
 
         async def fetch(transfer: Transfer) -> None:
-            async with self.peers.call(transfer.node, "GET", f"blobs/{blob}") as response:
+            async with self.peers.call(transfer.node, "GET", f"blobs/{blob}?optional={can_wait}") as response:
                 partial = await self.begin(blob, copies.size, copies.kind)
                 source = self.source(response.content, transfer)
                 await self.take_in(partial, source, lambda: transfer.progress(SYNC_PATIENCE_S))

@@ -4,18 +4,29 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from exactmerge.limits import MIB
+from exactmerge import limits
 from exactmerge.store.meter import Meter
 
 PLACES = 12
-LARGE_BYTES = 32 * MIB
+LARGE_COPIES = 7  # A node has room for one more of these than it sends out.
+LARGE_BYTES = 32 * limits.MIB
 SLOW_S = 0.2  # for one read, in one place
 BUSY_SHARE = 0.5
+SHORTEST_QUEUE_S, RETRIES_PER_S = 2.0, 10
+
+
+def is_large(size: int) -> bool:
+    return size > LARGE_BYTES
 
 
 def places_for(size: int) -> int:
     """A node gets few large uploads, and nothing of them is merged until the first has ended."""
-    return 2 if size > LARGE_BYTES else 1
+    return 2 if is_large(size) else 1
+
+
+def queue_s(waiting: int, nodes: int) -> float:
+    """How long an upload waits before it is sent to try another node, which may have ended its own share by then."""
+    return min(limits.QUEUE_S, max(SHORTEST_QUEUE_S, waiting / RETRIES_PER_S)) if nodes > 1 else limits.QUEUE_S
 
 
 class Turn:

@@ -15,8 +15,8 @@ from exactmerge.rounds.view import View
 from exactmerge.store.blobs import Store
 from exactmerge.store.waiting import all_of, forever, spawn
 
-BUSY_BYTES_PER_S = 16 * MIB  # of work for sites, above which copies beyond a quorum wait...
-PUT_OFF_S = 120.0  # ...but no longer than this
+PUT_OFF_S = 120.0  # the longest that a copy beyond a quorum waits for a calm moment
+CALM_S = 2.0  # after an upload is accepted anywhere, or a holder says that it is busy
 RETURN_S = 10.0  # for a holder that is down to come back, before a copy beyond a quorum is replaced
 BLIP_S = 2.0  # the same for any copy
 NEXT_IN_LINE_S = 10.0  # for a node to make its copy, before the next one tries too
@@ -36,6 +36,7 @@ class Upkeep:
         self._retry_at: dict[BlobId, float] = {}
         self._orphans_since: dict[BlobId, float] = {}
         self._swept = -1
+        self._accepted, self._calm_at = 0, 0.0
 
     async def run(self) -> None:
         await all_of(
@@ -47,12 +48,16 @@ class Upkeep:
             forever(self._compact, 0, "compaction"),
         )
 
-    def _busy(self) -> bool:
-        return self._store.meters.for_sites.pace().total > BUSY_BYTES_PER_S
+    def _is_calm(self, view: View, now: float) -> bool:
+        """A node that has ended its own share of a rush must not load the links of those that have not."""
+        accepted = sum(len(model.accepted) for model in view.models.values())
+        if accepted != self._accepted:
+            self._accepted, self._calm_at = accepted, max(self._calm_at, now + CALM_S)
+        return now >= self._calm_at and not self._store.is_busy()
 
     def _copies_due(self, view: View, now: float) -> list[BlobId]:
         """The copies that this node should make now, the most urgent first."""
-        busy, models = self._busy(), {model.round.model_id: model for model in view.models.values()}
+        busy, models = not self._is_calm(view, now), {model.round.model_id: model for model in view.models.values()}
         short, due, mine = {}, {}, []
         for blob, copies in view.blobs.items():
             holders = placement.lasting_holders(view, copies)
@@ -98,9 +103,16 @@ class Upkeep:
     async def _copy(self, blob: BlobId) -> None:
         try:
             if blob in self._mirror.view.blobs and placement.is_short(self._mirror.view, blob):
-                await self._store.copy_here(blob)
-        except Unavailable:
+                now, view = time.monotonic(), self._mirror.view
+                can_wait = (
+                    len(view.live_holders(blob)) >= view.quorum and now < self._short_since.get(blob, 0) + PUT_OFF_S
+                )
+                if not can_wait or now >= self._calm_at:
+                    await self._store.copy_here(blob, can_wait)
+        except Unavailable as error:
             self._retry_at[blob] = time.monotonic() + 1
+            if error.code == "busy":
+                self._calm_at = time.monotonic() + CALM_S
         finally:
             del self._copying[blob]
 
@@ -174,7 +186,7 @@ class Upkeep:
         for blob in sorted(self._disk.blobs, key=lambda blob: str(blob) in present):
             # Each read waits its turn beforehand, so that uploads are usually gone before they are reached.
             await asyncio.sleep(self._disk.blobs.get(blob, 0) / SCRUB_BYTES_PER_S * (str(blob) in present))
-            while self._busy():
+            while self._store.is_busy():
                 await asyncio.sleep(1)
             if blob in self._disk.blobs:
                 await asyncio.shield(self._store.check(blob))

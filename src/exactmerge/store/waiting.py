@@ -48,6 +48,10 @@ class Budget:
         self._what, self._most_waiting = what, most_waiting
         self._queue: deque[tuple[int, asyncio.Future[None]]] = deque()
 
+    @property
+    def waiting(self) -> int:
+        return len(self._queue)
+
     @asynccontextmanager
     async def claim(self, amount: int, timeout_s: float | None) -> AsyncIterator[Callable[[], None]]:
         """Yields a function that gives the amount back early."""
