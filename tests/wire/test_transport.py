@@ -15,7 +15,9 @@ import psutil
 import pytest
 
 from exactmerge.limits import MIB
+from exactmerge.loops import new_loop
 from exactmerge.wire import transport
+from exactmerge.wire.pumps import Pumps
 from tests.wire.ends import PATIENCE_S, Recorder, read_all, reset, socket_pair, their_context, until
 
 BULK = random.Random(0).randbytes(6 * MIB)
@@ -222,6 +224,20 @@ async def test_a_client_that_never_closes_is_let_go(connect, monkeypatch):
     ours, _ = await connect()
     ours.transport.close()
     await until(lambda: ours.transport.get_extra_info("socket").fileno() < 0)
+
+
+def test_a_client_that_resets_after_our_close_is_let_go_on_a_nodes_own_kind_of_loop():
+    async def run():
+        pumps, ours, (mine, theirs) = Pumps(None), Recorder(), socket_pair()
+        pumps.serve(mine, ours)
+        ours.transport.close()
+        await ours.outcome()
+        reset(theirs)
+        await until(lambda: mine.fileno() < 0)
+        await pumps.close()
+
+    with asyncio.Runner(loop_factory=new_loop) as runner:
+        runner.run(run())
 
 
 async def test_abort_drops_what_is_unsent_and_lets_go_of_it(connect):

@@ -16,7 +16,7 @@ from exactmerge.wire import _pump
 PAUSE_BYTES, RESUME_BYTES = 768 << 10, 512 << 10
 # For what was written before a close. A client closes only when it wants no answer, so it hardly waits.
 REPLY_S, REQUEST_S = 2 * limits.IDLE_S, 1.0
-LINGER_S, LINGER_READ_BYTES = 5.0, 256 << 10
+LINGER_S, LINGER_STEP_S, LINGER_READ_BYTES = 5.0, 0.02, 1 << 20
 
 
 class Transport(asyncio.Transport):
@@ -146,14 +146,17 @@ class Transport(asyncio.Transport):
             with suppress(OSError):
                 self._socket.shutdown(socket.SHUT_WR)
             self._give_up_after(LINGER_S)
-            self._loop.add_reader(self._socket.fileno(), self._linger)
+            self._loop.call_later(LINGER_STEP_S, self._linger)
         else:
             self._release()
         protocol, self._protocol = self._protocol, asyncio.Protocol()  # They refer to each other.
         protocol.connection_lost(self._error)
 
     def _linger(self) -> None:
-        if not self._discard():
+        """By the clock, since uvloop drops a reader without calling it when its socket is reset."""
+        if self._discard():
+            self._loop.call_later(LINGER_STEP_S, self._linger)
+        else:
             self._release()
 
     def _discard(self) -> bool:
@@ -166,6 +169,5 @@ class Transport(asyncio.Transport):
     def _release(self) -> None:
         if self._giving_up:
             self._giving_up.cancel()
-        self._loop.remove_reader(self._socket.fileno())
         self._socket.close()
         self._on_closed(self)
