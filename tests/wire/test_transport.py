@@ -232,6 +232,7 @@ def test_a_client_that_resets_after_our_close_is_let_go_on_a_nodes_own_kind_of_l
         pumps.serve(mine, ours)
         ours.transport.close()
         await ours.outcome()
+        theirs.sendall(b"goodbye")
         reset(theirs)
         await until(lambda: mine.fileno() < 0)
         await pumps.close()
