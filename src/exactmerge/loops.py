@@ -7,10 +7,9 @@ import uvloop
 
 
 def _report(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    # uvloop calls it fatal if it cannot say goodbye on a TLS connection that is already closed. Nothing is lost by it.
-    if not (
-        context["message"] == "Fatal error on SSL protocol" and "handler is closed" in str(context.get("exception"))
-    ):
+    # uvloop and aiohttp each raise an alarm over a write to a connection that has closed. Its user is told anyway.
+    error = str(context.get("exception"))
+    if not ("the handler is closed" in error or error == "Cannot write to closing transport"):
         loop.default_exception_handler(context)
 
 
