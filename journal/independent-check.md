@@ -45,9 +45,9 @@ The last column names the function in `judge.py`, or the operator's walk. A dash
 | 28 | A power cut at a site leaves one whole version; cut transfers resume | sites | - |
 | 29 | Access by route, retention, limits, drains, and PEFT's own loading | security, operating, adapters | - |
 | 30 | Hosts can be restarted one at a time during a round | operating | walk |
-| 31 | A deletion is one write: tokens end, the name is free, and each node erases its files, also one that was down | operating, security | - |
-| 32 | A deletion needs the model's id, so a repeat cannot reach a later model; a backup can bring the model back | operating, http | - |
-| 33 | A ledger grows from 1 member to 3, or 3 to 5, while rounds go on, and then survives 1 or 2 losses | ledger | - |
+| 31 | A deletion is one write: tokens end, the name is free, and each node erases its files, also one that was down | operating, security | walk on VMs |
+| 32 | A deletion needs the model's id, so a repeat cannot reach a later model; a backup can bring the model back | operating, http | walk on VMs: the id only |
+| 33 | A ledger grows from 1 member to 3, or 3 to 5, while rounds go on, and then survives 1 or 2 losses | ledger | walk on VMs: 3 to 5 only |
 | 34 | A cluster of one or two nodes rises to three copies as nodes join | ledger | - |
 | 35 | A member's replaced data is set aside, and releases of etcd that can lose a write are refused | ledger | - |
 | 36 | A backup that is cut leaves the one before, and never replaces a newer state or another cluster's | operating | - |
@@ -124,9 +124,21 @@ The operator's walk on three VMs behind haproxy found what the local one could n
 
 | Fault | Evidence | Mend |
 |---|---|---|
-| A node that is told to stop may never end. | In a restart after a host had been replaced, a node still ran two minutes after SIGTERM. It served nothing and held its data folder, so its successor was refused. | Open. |
+| A node that is told to stop may never end. | In a restart after a host had been replaced, a node still ran two minutes after SIGTERM. It served nothing and held its data folder, so its successor was refused. | The other side reset a connection just after the node had closed it, as haproxy's checks do. Such a connection was never released, so descriptors leaked and the stop waited for ever. It is released now. |
 | The manual's restart waited only for `/ready`. | A node is ready while its own host's member is still away, so restarting the next host could cost the quorum. | It also waits for `serving as voter`. |
 | The manual left out `libssl-dev`. | A node's native module is built against it. | Added. |
+| The manual assumed a node on every host. | A host given by `--ledger-host` has no `node.toml`. | It says to leave that unit out. |
+
+With the stop mended, the whole walk held, once. Each round was compared with the oracle.
+
+| Step | Seen |
+|---|---|
+| A host loses power in mid-round, and is replaced under a new name | The round closed without it. Every blob regained three copies. |
+| Five restarts by SIGTERM behind haproxy, each in an open round | Nodes ended in 0.12 to 0.22 s and members in at most 1.3 s. Both served again within 3.7 s. |
+| Open descriptors, with a check from haproxy each second | 22 to 37 in every reading of nodes up to 91 s old, with no rise with age. |
+| Audit, rollback, backup, and a restore on emptied hosts | The same 5 hashes. The open round went on with its upload and the old tokens. |
+| The ledger grows from 3 to 5 in an open round, and two of the first three hosts lose power | That round and the next were published without them. |
+| A model is deleted while a host is down | Nothing went without the id. An old token was refused, and a repeat spared a new model of that name. No file was left, and the host that was down had erased its 61 when looked at 15 s after its return. |
 
 ## Tests that their authors changed
 

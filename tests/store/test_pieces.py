@@ -1,6 +1,6 @@
 import asyncio
 import os
-import time
+from itertools import accumulate
 
 import pytest
 
@@ -62,25 +62,35 @@ async def test_a_budget_refuses_in_time_and_gets_everything_back():
 
 
 @pytest.mark.parametrize(
-    ("loop_is_busy", "peers_bytes_per_s", "makes_way"),
-    [(False, None, True), (False, 1e9, True), (True, None, False), (False, 1.0, False)],
+    ("own_mb_per_s", "node_mb_per_s", "loop_share", "peers_mb_per_s", "makes_way"),
+    [
+        ([2.5], 15, 0.1, None, True),  # a clinic, on an idle node
+        ([50], 60, 0.1, None, False),
+        ([2.5], 15, 0.9, None, False),  # The loop has no time to read.
+        ([2.5], 40, 0.1, 4, False),  # The node's own link is slow.
+        ([2.5] * 10, 300, 0.3, 40, True),  # a clinic, on a busy node
+        ([2.5] * 3, 300, 0.3, 40, False),
+        ([20] * 8 + [0, 0], 300, 0.3, 40, False),  # a lost packet
+    ],
 )
-async def test_an_upload_makes_way_only_if_its_own_link_is_why_it_is_slow(
-    loop_is_busy, peers_bytes_per_s, makes_way, monkeypatch
+def test_an_upload_makes_way_only_if_its_own_link_is_why_it_is_slow(
+    own_mb_per_s, node_mb_per_s, loop_share, peers_mb_per_s, makes_way
 ):
-    monkeypatch.setattr(turns, "SLOW_S", 0.02)
-    monkeypatch.setattr(turns.time, "thread_time", time.monotonic if loop_is_busy else lambda: 0.0)
-    called, received = [], Meter()
-    for _ in range(3 if peers_bytes_per_s else 0):
-        received.sample(1 << 20, (1 << 20) / peers_bytes_per_s)
+    totals = enumerate(accumulate(own_mb_per_s, initial=0))
+    looks = [turns.Look(at, at * loop_share, own * 1e6, at * node_mb_per_s * 1e6) for at, own in totals]
+    assert turns.is_held_back(looks, peers_mb_per_s and peers_mb_per_s * 1e6) == makes_way
+
+
+async def test_a_stream_that_keeps_an_idle_node_waiting_gives_up_its_turn(monkeypatch):
+    monkeypatch.setattr(turns, "LOOK_S", 0.01)
+    monkeypatch.setattr(turns.time, "thread_time", lambda: 0.0)
+    ended = asyncio.Event()
 
     async def chunks():
-        for _ in range(100):
-            await asyncio.sleep(0.001)
-            yield b"x"
+        await asyncio.wait_for(ended.wait(), 10)
+        yield b"late"
 
-    assert await Source(chunks(), turns.Turn(1, lambda: called.append(True), received)).read(100) == b"x" * 100
-    assert called == [True] * makes_way
+    assert await Source(chunks(), turns.Turn(ended.set, Meter())).read(4) == b"late"
 
 
 async def test_only_the_newest_blobs_stay_cached_and_all_read_back_whole(tmp_path, monkeypatch):

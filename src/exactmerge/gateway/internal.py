@@ -1,6 +1,6 @@
 """The routes that nodes use among themselves."""
 
-from contextlib import nullcontext
+from contextlib import AsyncExitStack
 
 from aiohttp import web
 from msgspec import Struct
@@ -107,10 +107,12 @@ async def get_slices(call: Call) -> web.StreamResponse:
 async def put_blob(call: Call) -> int:
     """Hold a copy. Answers, once it is synced, with this node's incarnation."""
     store = call.services.store
-    places = 1 if call.query(OptionalQuery).optional else 0
-    async with call.services.large_copies.claim(places, 0) if places else nullcontext(lambda: None) as make_way:
+    async with AsyncExitStack() as stack:
+        turn = None
+        if call.query(OptionalQuery).optional:
+            make_way = await stack.enter_async_context(call.services.large_copies.claim(1, 0))
+            turn = stack.enter_context(Turn(make_way, store.meters.received))
         partial = await store.begin(blob_in_path(call), call.length(limits.MODEL_BYTES), call.query(KindQuery).kind)
-        turn = Turn(places, make_way, store.meters.received) if places else None
         await store.take_in(partial, Source(call.body(COPY_IDLE_S, store.meters.for_sites), turn))
     return store.incarnation
 

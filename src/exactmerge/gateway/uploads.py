@@ -99,10 +99,10 @@ async def put_upload(call: Call) -> Receipt:
         services.uploads.claim(buffer_bytes(layout, size), limits.QUEUE_S),
     ):
         incoming.check_room()
-        turn = Turn(places_for(size), make_way, services.store.meters.received)
         async with aclosing(_resumed(call, blob, offset)) as chunks:
             try:
-                return await incoming.accept(Source(chunks, turn), size)
+                with Turn(make_way, services.store.meters.received) as turn:
+                    return await incoming.accept(Source(chunks, turn), size)
             except (Damaged, BadPrefix) as error:
                 if not offset:
                     raise

@@ -52,8 +52,8 @@ class Source:
 
     async def take(self, size: int) -> list[bytes]:
         have = sum(map(len, self.held))
-        if self.turn and have < size:
-            self.turn.watch(lambda: sum(map(len, self.held)))
+        if self.turn:
+            self.turn.is_waiting = True
         try:
             while have < size:
                 chunk = await anext(self._chunks, None)
@@ -61,9 +61,11 @@ class Source:
                     raise Cut("the body is cut short")
                 self.held.append(chunk)
                 have += len(chunk)
+                if self.turn:
+                    self.turn.bytes += len(chunk)
         finally:
             if self.turn:
-                self.turn.stop_watching()
+                self.turn.is_waiting = False
         taken, self.held = self.held, []
         if have > size:
             last = taken.pop()

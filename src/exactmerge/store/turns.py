@@ -1,8 +1,11 @@
 """In a rush, a few uploads at full speed let the merge begin at once. One that its own link holds back makes way."""
 
 import asyncio
+import math
 import time
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, Self
 
 from exactmerge import limits
 from exactmerge.store.meter import Meter
@@ -10,7 +13,8 @@ from exactmerge.store.meter import Meter
 PLACES = 12
 LARGE_COPIES = 7  # A node has room for one more of these than it sends out.
 LARGE_BYTES = 32 * limits.MIB
-SLOW_S = 0.2  # for one read, in one place
+LOOK_S, LOOKS = 0.2, 10
+BRISK_BYTES_PER_S = 100e6
 BUSY_SHARE = 0.5
 SHORTEST_QUEUE_S, RETRIES_PER_S = 2.0, 10
 
@@ -29,28 +33,52 @@ def queue_s(waiting: int, nodes: int) -> float:
     return min(limits.QUEUE_S, max(SHORTEST_QUEUE_S, waiting / RETRIES_PER_S)) if nodes > 1 else limits.QUEUE_S
 
 
+class Look(NamedTuple):
+    at: float
+    loop_cpu_s: float
+    own_bytes: int
+    node_bytes: int
+
+
+def is_held_back(looks: Sequence[Look], peers_bytes_per_s: float | None) -> bool:
+    """Whether a stream's own link is why it is slow.
+
+    While the event loop has no time to read, or the node's link is full, every stream is slow. Letting more in would
+    slow them further, until all were in. So a busy node judges only over a long stretch, and against its peers.
+    """
+
+    def rates(since: Look) -> list[float]:
+        return [(now - then) / (looks[-1].at - since.at) for now, then in zip(looks[-1][1:], since[1:], strict=True)]
+
+    if len(looks) < 2:
+        return False
+    busy_share, own, node = rates(looks[-2])
+    if busy_share < BUSY_SHARE and node < BRISK_BYTES_PER_S:
+        return own < min(BRISK_BYTES_PER_S / PLACES, (peers_bytes_per_s or math.inf) / 4)
+    return len(looks) > LOOKS and rates(looks[0])[1] < (peers_bytes_per_s or 0) / 4
+
+
 class Turn:
-    """One upload's hold on its places. `received` knows how fast transfers from other nodes are going."""
+    """One upload's hold on its places. `received` counts all that the node takes in."""
 
-    def __init__(self, places: int, end: Callable[[], None], received: Meter) -> None:
-        self.end, self._slow_s, self._received = end, SLOW_S / places, received
-        self._timer: asyncio.TimerHandle | None = None
+    def __init__(self, end: Callable[[], None], received: Meter) -> None:
+        self._end, self._received, self._loop = end, received, asyncio.get_running_loop()
+        self.bytes, self.is_waiting = 0, False  # kept up by the reader
+        self._looks: deque[Look] = deque(maxlen=LOOKS + 1)
+        self._look()
 
-    def watch(self, arrived: Callable[[], int]) -> None:
-        """For as long as one read keeps the node waiting."""
-        started, worked, before = time.monotonic(), time.thread_time(), arrived()
+    def __enter__(self) -> Self:
+        return self
 
-        def look() -> None:
-            # While the event loop has no time to read, or the node's own link is full, every stream looks slow.
-            waited_s, others = time.monotonic() - started, self._received.each()
-            lags = others is None or (arrived() - before) / waited_s < others / 4
-            if lags and time.thread_time() - worked < BUSY_SHARE * waited_s:
-                self.end()
-            else:
-                self.watch(arrived)
+    def __exit__(self, *_: object) -> None:
+        self.end()
 
-        self._timer = asyncio.get_running_loop().call_later(self._slow_s, look)
+    def end(self) -> None:
+        self._timer.cancel()
+        self._end()
 
-    def stop_watching(self) -> None:
-        if self._timer:
-            self._timer.cancel()
+    def _look(self) -> None:
+        self._timer = self._loop.call_later(LOOK_S, self._look)
+        self._looks.append(Look(time.monotonic(), time.thread_time(), self.bytes, self._received.bytes))
+        if self.is_waiting and is_held_back(self._looks, self._received.each()):
+            self.end()
