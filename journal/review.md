@@ -27,6 +27,8 @@ Each test fails on the code as it was.
 | A form that dripped was never dropped | It needs 4 KiB in 30 s, like any body | `ops/test_limits.py` |
 | Turnaround missed an upload's wait | The client says how long ago it first tried | `ops/test_corners.py` |
 | An audit made a request for each upload and group of matrices | A request takes up to 64 uploads, or 64 MiB at the largest rank | `ops/test_audit.py` |
+| A job kept its room for finishing while it waited for a lost blob, and so held up other models | It gives the room back between attempts | `rounds/test_job.py` |
+| Reading ahead was bounded for each model | The node's jobs share one bound | |
 | A node paused in a SQLite commit stalled all the others | A child process holds the lock; see [the ledger's clients](ledger-clients.md) | `ledger/test_sqlite.py` |
 | A form reserved none of the disk | It holds twice its length, as an upload would, and may be no longer than the model allows | `ops/test_corners.py` |
 | No command deleted a model | `model delete` does; see below | `ops/test_deleting.py`, `rounds/test_deleting.py`, `faults/test_deletion.py` |
@@ -40,22 +42,13 @@ own keys may be absent, an enrolment and the first figures of a round: either wo
 enrolment would have let its token into the next model of that name. The key holds a count, since a restore brings the
 same id back, and one deletion must not excuse every later loss. A request keeps to the model that it first saw.
 
-## Against the libraries
-
-| Library | Checked | Outcome |
-|---|---|---|
-| aiohttp | The source of its automatic retry, in 3.14.0 and 3.14.5 | 3.14.0 repeats a cut `PUT` with the rest of a half-read stream, which a node would refuse as no pack. 3.14.5 does not, and is now the least allowed. |
-| PEFT 0.22 | Every field of `LoraConfig`, the pattern lookup, the scale, and the source of the `orthogonal`, `mica` and `nora` starts | No mismatch. Three fields that are not listed are refused when set. |
-| etcd | Transaction limits, range guards, paging at one revision, watch fragments, compaction, which errors hide a write | No mismatch. Read against its known behaviour, not its source; only 3.4.23 was run. |
-| safetensors | Header size, offsets, gaps, alignment, metadata | No mismatch with the format, read the same way. |
+## Written twice
 
 Syncing a path was written three times, and the durable replacement of a file twice; both are now in `durable.py`.
 Two unused names went. The other look-alikes that a search for duplicates gave are unrelated records of a like shape.
 
-## Left as they are
+What was read against the libraries is in [libraries](libraries.md).
 
-- The ledger of a cluster founded with one member does not grow. It takes a backup and a restore.
-- Memory for reading uploads ahead is bounded for each model, not for the node. A node caches 64 documents, about 20 active
-  models' worth.
-- A job keeps its share of the finishing budget while it waits for a lost blob, so a model with lost data can delay
-  the others' rounds.
+## Left as it is
+
+A node caches 64 documents, about 20 active models' worth.
