@@ -140,6 +140,19 @@ With the stop mended, the whole walk held, once. Each round was compared with th
 | The ledger grows from 3 to 5 in an open round, and two of the first three hosts lose power | That round and the next were published without them. |
 | A model is deleted while a host is down | Nothing went without the id. An old token was refused, and a repeat spared a new model of that name. No file was left, and the host that was down had erased its 61 when looked at 15 s after its return. |
 
+### The control held, and should not have
+
+With `fsync` turned off in the nodes, all five VMs lost power while a round had 6 uploads. Every verdict held, over 42 rounds
+and 395 acknowledged uploads. It was run once.
+
+The cut did drop unsynced data. The two hosts without a ledger member lost their whole blob folder, and the other three
+found their `witness.json` damaged. But those three kept 20 to 25 blobs each, and none was reported damaged.
+
+Traced on one machine, a node of the control made no sync call, but called `posix_fadvise(DONTNEED)` 58 times for 60 blobs.
+On Linux that starts writing the file out, and etcd's next `fsync` on the same file system would commit its size and name.
+That is the likely cause, and has not been shown by a run without the call. Until a control breaks there, the runs on
+separate VMs are no evidence that the nodes sync. The local control above is older than that call.
+
 ## Tests that their authors changed
 
 | Change | As strict? |
