@@ -151,7 +151,7 @@ found their `witness.json` damaged. But those three kept 20 to 25 blobs each, an
 Traced on one machine, a node of the control made no sync call, but called `posix_fadvise(DONTNEED)` 58 times for 60 blobs.
 On Linux that starts writing the file out, and etcd's next `fsync` on the same file system would commit its size and name.
 That is the likely cause, and has not been shown by a run without the call. Until a control breaks there, the runs on
-separate VMs are no evidence that the nodes sync. The local control above is older than that call.
+separate VMs are no evidence that the nodes sync. The local control above ran when only a check of a copy made that call.
 
 ## Tests that their authors changed
 
