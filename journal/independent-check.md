@@ -148,10 +148,12 @@ and 395 acknowledged uploads. It was run once.
 The cut did drop unsynced data. The two hosts without a ledger member lost their whole blob folder, and the other three
 found their `witness.json` damaged. But those three kept 20 to 25 blobs each, and none was reported damaged.
 
-Traced on one machine, a node of the control made no sync call, but called `posix_fadvise(DONTNEED)` 58 times for 60 blobs.
-On Linux that starts writing the file out, and etcd's next `fsync` on the same file system would commit its size and name.
-That is the likely cause, and has not been shown by a run without the call. Until a control breaks there, the runs on
-separate VMs are no evidence that the nodes sync. The local control above ran when only a check of a copy made that call.
+Traced on one machine, a node of the control made no sync call, but within seconds called `posix_fadvise(DONTNEED)` 58 times
+for 60 blobs. A check of a copy, as in the scrub, does that so as to read the disk. On Linux it starts writing the file
+out, and etcd's next `fsync` on the same file system would commit its size and name. A cut on the VMs comes seconds after
+the last upload, which is time to scrub so small a model, whereas `local` strikes at once. That is the likely cause, and has
+not been shown by a run without the call. Until a control breaks there, the runs on separate VMs are no evidence that the
+nodes sync.
 
 ## Tests that their authors changed
 
