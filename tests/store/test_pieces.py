@@ -110,3 +110,21 @@ async def test_only_the_newest_blobs_stay_cached_and_all_read_back_whole(tmp_pat
     for number, blob in enumerate(blobs):
         assert store.read_parts(blob, [2, 0, 1])[1] == [b"other", bytes([number]) * 40, b""]
     assert len(let_go) == 4
+
+
+async def test_a_budget_serves_by_priority_and_forgets_those_that_gave_up():
+    budget, served = Budget(1, "things"), []
+
+    async def use(name, priority):
+        async with budget.claim(1, 10, priority):
+            served.append(name)
+
+    async with budget.claim(1, None):
+        users = [asyncio.create_task(use(*item)) for item in [("a", 0), ("b", 5), ("c", 0), ("d", 9), ("e", 5)]]
+        await asyncio.sleep(0)
+        with pytest.raises(Unavailable):
+            async with budget.claim(1, 0.01):
+                pass
+        assert budget.waiting == 5
+    await asyncio.gather(*users)
+    assert served == list("dbeac")

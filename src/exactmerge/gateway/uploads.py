@@ -23,7 +23,7 @@ from exactmerge.store import intake
 from exactmerge.store.blobs import Store
 from exactmerge.store.disk import STEP_BYTES, OpenFile
 from exactmerge.store.intake import Source
-from exactmerge.store.turns import Turn, places_for, queue_s
+from exactmerge.store.turns import Turn, places_for, priority_of, queue_s
 from exactmerge.store.waiting import all_of
 
 UPLOAD = MODEL + "/rounds/{round}/uploads/{name:[0-9a-f]+}"
@@ -95,7 +95,7 @@ async def put_upload(call: Call) -> Receipt:
     services.check_not_aside()
     wait_s = queue_s(services.fast_uploads.waiting, len(services.view.fit))
     async with (
-        services.fast_uploads.claim(places_for(size), wait_s) as make_way,
+        services.fast_uploads.claim(places_for(size), wait_s, priority_of(size)) as make_way,
         services.uploads.claim(buffer_bytes(layout, size), limits.QUEUE_S),
     ):
         incoming.check_room()

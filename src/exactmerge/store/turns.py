@@ -28,6 +28,11 @@ def places_for(size: int) -> int:
     return 2 if is_large(size) else 1
 
 
+def priority_of(size: int) -> int:
+    """The largest go first. One that began last would keep the round open long after the links had fallen idle."""
+    return size if is_large(size) else 0
+
+
 def queue_s(waiting: int, nodes: int) -> float:
     """How long an upload waits before it is sent to try another node, which may have ended its own share by then."""
     return min(limits.QUEUE_S, max(SHORTEST_QUEUE_S, waiting / RETRIES_PER_S)) if nodes > 1 else limits.QUEUE_S

@@ -2,12 +2,13 @@
 
 import asyncio
 import logging
+from bisect import insort
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
 from functools import partial
-from typing import Any, ParamSpec, TypeVar
+from typing import Any, NamedTuple, ParamSpec, TypeVar
 
 from exactmerge.errors import ExactMergeError, Unavailable
 
@@ -40,32 +41,41 @@ class Signal:
         return bool(condition())
 
 
+class _Claim(NamedTuple):
+    amount: int
+    granted: "asyncio.Future[None]"
+    priority: int
+
+
 class Budget:
-    """Lends out a fixed amount, first come first served. A claim larger than all of it takes all of it."""
+    """Lends out a fixed amount, by priority and then in turn. A claim larger than all of it takes all of it."""
 
     def __init__(self, total: int, what: str, most_waiting: int = 20_000) -> None:
         self._total = self._free = total
         self._what, self._most_waiting = what, most_waiting
-        self._queue: deque[tuple[int, asyncio.Future[None]]] = deque()
+        self._queue: deque[_Claim] = deque()
 
     @property
     def waiting(self) -> int:
         return len(self._queue)
 
     @asynccontextmanager
-    async def claim(self, amount: int, timeout_s: float | None) -> AsyncIterator[Callable[[], None]]:
+    async def claim(self, amount: int, timeout_s: float | None, priority: int = 0) -> AsyncIterator[Callable[[], None]]:
         """Yields a function that gives the amount back early."""
         amount = min(amount, self._total)
         if len(self._queue) >= self._most_waiting:
             raise self._busy()
         granted = asyncio.get_running_loop().create_future()
-        self._queue.append((amount, granted))
+        claim = _Claim(amount, granted, priority)
+        insort(self._queue, claim, key=lambda other: -other.priority)
         self._grant()
 
         def give_back() -> None:
             nonlocal amount
             if not granted.cancel() and not granted.cancelled():
                 self._free, amount = self._free + amount, 0
+            elif claim in self._queue:
+                self._queue.remove(claim)
             self._grant()
 
         try:
@@ -82,8 +92,8 @@ class Budget:
         return Unavailable(f"the node has no room for more {self._what} just now", "busy")
 
     def _grant(self) -> None:
-        while self._queue and (self._queue[0][1].cancelled() or self._queue[0][0] <= self._free):
-            amount, granted = self._queue.popleft()
+        while self._queue and (self._queue[0].granted.cancelled() or self._queue[0].amount <= self._free):
+            amount, granted, _ = self._queue.popleft()
             if not granted.cancelled():
                 self._free -= amount
                 granted.set_result(None)
