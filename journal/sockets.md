@@ -1,0 +1,50 @@
+# Sockets and TLS on native threads
+
+## The problem
+
+Four nodes of four cores behind 480 MB/s links took in a rush at 1.8 times its floor. A profile showed the event loop's
+thread 82% busy while the process used under two of its four cores. A quarter of the loop's time was in libcrypto,
+and most of the rest in system calls and copies.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Another asyncio transport (aiofastnet) | Measured in [rush](rush.md): about a fifth less, and still on the loop. It needed half. |
+| Kernel TLS | The kernel had none. |
+| Python's `ssl` on threads | Not built. It lets go of the interpreter's lock for each record of 16 KiB. On 12 threads a hash of 23 µs took 33 µs of wall time for each, so handoffs alone would be about 2 s a GB. |
+| A TLS proxy beside each node | Not built. The loop would keep its plain sockets, and every byte would cross the kernel twice more. |
+| Mergers in processes of their own | Not built. It takes only two of the five passes of each byte off the loop. |
+| **A native thread with epoll and OpenSSL, under an asyncio transport** | Shipped, as `wire/`. |
+
+On one machine, 1,000 sites and 14 matrices of 4096 x 4096, round 2 of one run each:
+
+| | Turnaround p99 | Times its floor | Acknowledgement p99 | CPU a node |
+|---|---|---|---|---|
+| uvloop's transports | 45.2 s | 1.44 | 22.3 s | 67 s |
+| `wire/` | 39.2 s | 1.25 | 15.7 s | 86 s |
+
+It costs CPU, for the handoffs between threads. Without TLS it gains nothing: the stand-in with 1,000 sites took 6.9 s
+before and 7.2 s after. Plain connections use it all the same, so that there is one path and every test runs it.
+
+The price is that a node needs OpenSSL's headers to install. We considered loading the library at run time, with
+declarations of our own, and preferred the ordinary link. Sites do not need the module.
+
+## What went wrong
+
+- A review before first use found seven faults. The worst were a reply lost to our own reset, an aborted stream that
+  TLS called complete, and a stream of key updates that held a thread for 1.8 s.
+- The mend for the first had a fault of its own, which only haproxy's checks on real hosts reached. When a socket is
+  reset, uvloop calls its reader once and then drops it. If data came before the reset, the socket was never closed,
+  and the node could not stop. The tests had run on asyncio's own loop. Our first test for it passed on the broken code,
+  because it sent no data before the reset.
+
+## Memory
+
+In a pilot, 27% of a node's CPU went to clearing fresh pages, and buffers were mapped and unmapped under the
+interpreter's lock. Each of some 100 threads also had a heap of its own. One heap that keeps its pages (`node/tuning.py`),
+together with holding early reads back until the downloads end, took the pilot from 1.35 s to about 1.05 s, and its
+peak memory from 2.0 to 1.3 GB.
+
+What is left of the pilot is handoffs. Making a head takes 19 ms alone, of which 2 ms hold the lock, but 41 ms when eight
+threads do it: each of its many small array calls may have to sleep and be woken.
