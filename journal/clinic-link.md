@@ -46,7 +46,8 @@ at both ends three runs gave 93.0 to 93.3%.
 ## What is left
 
 The slow finish and the last matrices cost 2 to 4 s whatever the size. So whole pulls of 56 matrices use only 67 to 83%
-of the link, and the full model should use about 88%. That is an estimate: the disk did not hold the full model.
+of the link. We estimated 88% for the full model, and then measured 85.5 to 87.1% with one site at a time. Two sites
+that shared one disk got 77%: they ended 8 s after their last byte, not 2 s.
 Handing a weak lane's last bytes to the strong lane sooner is the next thing to try.
 
 Uploads needed no change, being one request. At rank 4 the command's 0.6 s of imports is what brings it down to 85%.

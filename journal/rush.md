@@ -21,19 +21,20 @@ Shared evenly, all uploads end together and the merge starts only then. A small 
 slow clinics block everyone. So an upload gives up its place as soon as one read keeps the node waiting for 0.2 s.
 Taking uploads in turn made the waves of slices small again, so a wave now gathers for up to 0.25 s while the round is open.
 
+That rule did not last on separate machines; see [the full size](full-size.md).
+
 ## TLS in Python
 
 We feared that TLS on one event loop would cap a node. CPU seconds for each GB, on the loaded machine:
 
 | Transport | Send | Receive | Send, no TLS | Receive, no TLS |
 |---|---|---|---|---|
-| uvloop (shipped) | 1.45 | 1.90 | 0.64 | 0.98 |
+| uvloop | 1.45 | 1.90 | 0.64 | 0.98 |
 | uvloop, malloc keeping its pages | 1.41 | 1.56 | 0.65 | 0.97 |
 | aiofastnet | 1.32 | 1.51 | 0.69 | 0.87 |
 
 Neither was worth a dependency or a call into glibc, and the kernel had no TLS of its own to try. Behind 200 MB/s
-links, downloads ran at 1.07x their floor. At 480 MB/s the loop is near its limit, and it is the first thing to watch on
-real machines.
+links, downloads ran at 1.07x their floor. At 480 MB/s the loop was the limit, which led to [native threads](sockets.md).
 
 Pieces are served as views of the cache's memory. `sendfile` cannot be used under TLS, and a cache on disk would have
 to be checked again on every read.

@@ -13,8 +13,8 @@ to its merger and a little parity elsewhere.
 a core). It leaves out the ledger, the products and the third copy. Every node learns of a fault 3 s after it begins.
 
 Eight servers in network namespaces on one shared 32-core VM, each behind 100 MB/s both ways; 240 sites, 28 matrices of
-4096 x 4096, so 0.44 GB of uploads a server; rows of 6 + 2. Healthy cases ran twice and faults once. Separate machines
-could not be had, and neither scheme has run on 64 servers.
+4096 x 4096, so 0.44 GB of uploads a server; rows of 6 + 2. Healthy cases ran twice and faults once. Stripes have not run
+on separate machines.
 
 | Case | Scheme | Acknowledgement p99 | All slices at their mergers | GB in a node | GB written a node |
 |---|---|---|---|---|---|

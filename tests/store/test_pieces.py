@@ -1,5 +1,6 @@
 import asyncio
 import os
+import time
 from itertools import accumulate
 
 import pytest
@@ -81,16 +82,19 @@ def test_an_upload_makes_way_only_if_its_own_link_is_why_it_is_slow(
     assert turns.is_held_back(looks, peers_mb_per_s and peers_mb_per_s * 1e6) == makes_way
 
 
-async def test_a_stream_that_keeps_an_idle_node_waiting_gives_up_its_turn(monkeypatch):
+@pytest.mark.parametrize("loop_is_busy", [False, True])
+async def test_a_stream_is_called_slow_only_if_the_node_had_time_to_read_it(loop_is_busy, monkeypatch):
     monkeypatch.setattr(turns, "LOOK_S", 0.01)
-    monkeypatch.setattr(turns.time, "thread_time", lambda: 0.0)
-    ended = asyncio.Event()
+    monkeypatch.setattr(turns.time, "thread_time", time.monotonic if loop_is_busy else lambda: 0.0)
+    called = []
 
     async def chunks():
-        await asyncio.wait_for(ended.wait(), 10)
+        await asyncio.sleep(0.1)
         yield b"late"
 
-    assert await Source(chunks(), turns.Turn(ended.set, Meter())).read(4) == b"late"
+    with turns.Turn(lambda: called.append(True), Meter()) as turn:
+        assert await Source(chunks(), turn).read(4) == b"late"
+        assert (called, turn.bytes, turn.is_waiting) == ([] if loop_is_busy else [True], 4, False)
 
 
 async def test_only_the_newest_blobs_stay_cached_and_all_read_back_whole(tmp_path, monkeypatch):
