@@ -12,11 +12,11 @@ from exactmerge.limits import MIB
 from exactmerge.rounds import placement, retention
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.view import View
-from exactmerge.store.blobs import Store
+from exactmerge.store.blobs import BUSY_BYTES_PER_S, Store
 from exactmerge.store.waiting import all_of, forever, spawn
 
 PUT_OFF_S = 120.0  # the longest that a copy beyond a quorum waits for a calm moment
-CALM_S = 2.0  # after an upload is accepted anywhere, or a holder says that it is busy
+CALM_S = 2.0  # after a burst of uploads anywhere, or after a holder says that it is busy
 RETURN_S = 10.0  # for a holder that is down to come back, before a copy beyond a quorum is replaced
 BLIP_S = 2.0  # the same for any copy
 NEXT_IN_LINE_S = 10.0  # for a node to make its copy, before the next one tries too
@@ -36,7 +36,8 @@ class Upkeep:
         self._retry_at: dict[BlobId, float] = {}
         self._orphans_since: dict[BlobId, float] = {}
         self._swept = -1
-        self._accepted, self._calm_at = 0, 0.0
+        self._uploaded = (0.0, 0)  # when this node last looked, and the bytes of all uploads then
+        self._calm_at = 0.0
 
     async def run(self) -> None:
         await all_of(
@@ -50,9 +51,10 @@ class Upkeep:
 
     def _is_calm(self, view: View, now: float) -> bool:
         """A node that has ended its own share of a rush must not load the links of those that have not."""
-        accepted = sum(len(model.accepted) for model in view.models.values())
-        if accepted != self._accepted:
-            self._accepted, self._calm_at = accepted, max(self._calm_at, now + CALM_S)
+        uploaded = sum(copies.size for copies in view.blobs.values() if copies.kind == "upload")
+        (then, before), self._uploaded = self._uploaded, (now, uploaded)
+        if uploaded - before > BUSY_BYTES_PER_S * (now - then):
+            self._calm_at = now + CALM_S
         return now >= self._calm_at and not self._store.is_busy()
 
     def _copies_due(self, view: View, now: float) -> list[BlobId]:
