@@ -39,6 +39,9 @@ def local(args):
     # Small matrices gain nothing from threads, and nothing inside the namespaces may go through a proxy.
     environment = {key: value for key, value in os.environ.items() if not key.lower().endswith("_proxy")}
     environment["OPENBLAS_NUM_THREADS"] = "1"
+    # Last on the path, so that the control's own sitecustomize is found first.
+    paths = [environment.get("PYTHONPATH"), str(Path(__file__).parent / "strict")]
+    environment["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
     processes = []
     for part in [args.only] if args.only else ["faults", "walk"]:
         command = [sys.executable, "-m", "tests.independent", "inside", part, "--seed", str(args.seed)]
