@@ -78,6 +78,7 @@ These are not separate machines. They share a kernel and a clock, and their disk
 | Seed 1, before the recovery was mended | 40 | 361 | 37 | 1.5e-7 | 0.60 | held; the walk failed |
 | Seed 1, after all the mends below | 39 | 353 | 37 | 1.3e-7 | 0.60 | held, and so did the walk's 9 steps |
 | Seed 1, repeated after the last change to the code | 39 | 344 | 37 | 1.4e-7 | 0.60 | held, and so did the walk |
+| Seed 1, at 83c0575 | 39 | 353 | 42 | 1.5e-7 | 0.61 | held, and so did the walk |
 | Seed 1, with nodes that never sync | 18 | 164 | 17 | 1.4e-7 | 0.60 | broken, as it must be |
 
 The last is `PYTHONPATH=journal/code/unsynced python -m tests.independent local --only faults`. It lost an acknowledged
@@ -151,9 +152,33 @@ found their `witness.json` damaged. But those three kept 20 to 25 blobs each, an
 Traced on one machine, a node of the control made no sync call, but within seconds called `posix_fadvise(DONTNEED)` 58 times
 for 60 blobs. A check of a copy, as in the scrub, does that so as to read the disk. On Linux it starts writing the file
 out, and etcd's next `fsync` on the same file system would commit its size and name. A cut on the VMs comes seconds after
-the last upload, which is time to scrub so small a model, whereas `local` strikes at once. That is the likely cause, and has
-not been shown by a run without the call. Until a control breaks there, the runs on separate VMs are no evidence that the
-nodes sync.
+the last upload, which is time to scrub so small a model, whereas `local` strikes at once. So that run was no evidence that the nodes sync.
+
+### A stricter check, and what it found
+
+`tests/independent/strict` now turns `posix_fadvise` off in the nodes, and so does the control. Each cut follows its phase
+within a few seconds. Both changes were made at once, so the runs do not say which of them mattered. The code was 83c0575.
+
+| After a cut of all five VMs in round 4 | Blob files | Empty | Then |
+|---|---|---|---|
+| Nodes that never sync | 100, and two hosts had none | 100 | All 7 accepted uploads were lost, and all 73 blobs. The round stood still. |
+| Nodes that sync | 165 | 0 | Two more versions within 5.1 s |
+
+The control was ended there, on the cluster's own status, before the judge's deadlines had passed.
+
+The 15 faults were then repeated with `fsync` on, once. Thirteen verdicts held, over 174 rounds, 1,588 acknowledged and 1,048
+refused uploads, 16,998 answers about the newest version and 1,051 distinct pulls. One broke: a site with a valid token was
+refused 195 times, until the run ended.
+
+| Time, s | Event |
+|---|---|
+| 301.7 | The host of the ledger's leader is paused. |
+| 302.0 to 307.0 | The admin revokes a token. The call takes 5 s, as when the client gives up on one node and asks another. |
+| 307.0 to 310.3 | The admin issues a new token, revokes it, and issues another, which works. |
+| 315.3 | The host is about to wake. Within a second the admin log gains a revocation that no call stands for. |
+
+A revocation does not name the token that it ends. The request that waited in the paused node was therefore applied a second
+time, after three later changes.
 
 ## Tests that their authors changed
 
