@@ -6,6 +6,7 @@ import functools
 import logging
 import os
 import random
+import secrets
 import ssl
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -19,6 +20,7 @@ from exactmerge.client.addresses import Urls, parse_urls
 from exactmerge.client.attempt import Attempt, Postponed, Unusable
 from exactmerge.client.nodes import Nodes
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
+from exactmerge.formats.api import REQUEST_HEADER
 from exactmerge.formats.documents import decode, encode
 
 T = TypeVar("T")
@@ -185,7 +187,8 @@ class Transport:
 
     async def ask(self, method: str, path: str, kind: type[T], body: object = None, hold_s: float = 0.0) -> T:
         """A request that may change something and is safe to repeat. An empty answer reads as None."""
-        data, headers = (None, None) if body is None else (encode(body), JSON)
+        data = None if body is None else encode(body)
+        headers = {REQUEST_HEADER: secrets.token_hex(16), **(JSON if data else {})}
 
         async def action(attempt: Attempt) -> T:
             content = None if data is None else aiohttp.BytesPayload(data)

@@ -10,6 +10,7 @@ from exactmerge.formats.manifest import Receipt
 
 # Sent empty, it asks a node for its own URL and then those of a few others, with commas between.
 NODES_HEADER = "Exactmerge-Nodes"
+REQUEST_HEADER = "Idempotency-Key"  # the same in every attempt of one call
 
 Positive = Annotated[int, Meta(ge=1, le=limits.EXAMPLES)]
 Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]

@@ -7,6 +7,7 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Action, ClusterStatus, Identity, Usage
 from exactmerge.formats.names import named_in
 from exactmerge.gateway.call import Access, Call, Routes
+from exactmerge.gateway.changing import change
 from exactmerge.gateway.models import status_of
 from exactmerge.rounds import admin, status
 
@@ -66,10 +67,10 @@ async def admin_log(call: Call) -> list[Action]:
 async def drain(call: Call) -> None:
     """PUT moves a node's work and copies to the others; DELETE puts it back in service."""
     draining = call.request.method == "PUT"
-    await call.services.mirror.transact(lambda view: admin.set_drain(view, call.path("node"), draining, time.time()))
+    await change(call, lambda view: admin.set_drain(view, call.path("node"), draining, time.time()))
 
 
 @routes.add("DELETE", "/v1/nodes/{node}", Access.ADMIN)
 async def forget_node(call: Call) -> None:
     """Remove a node that is down or drained."""
-    await call.services.mirror.transact(lambda view: admin.forget_node(view, call.path("node"), time.time()))
+    await change(call, lambda view: admin.forget_node(view, call.path("node"), time.time()))

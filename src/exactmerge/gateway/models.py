@@ -13,6 +13,7 @@ from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats import api
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
 from exactmerge.gateway.call import MODEL, Access, Call, Routes, Wait
+from exactmerge.gateway.changing import change
 from exactmerge.gateway.services import Services
 from exactmerge.ledger.interface import Transaction
 from exactmerge.rounds import admin, rules, status
@@ -67,7 +68,7 @@ async def set_policy(call: Call) -> api.Policy:
     except msgspec.ValidationError as error:
         raise Refused(f"the policy is not valid: {str(error)[:300]}") from error
     changes = {field: getattr(checked, field) for field in given}
-    await call.services.mirror.transact(lambda view: admin.set_policy(view, call.path("model"), changes, time.time()))
+    await change(call, lambda view: admin.set_policy(view, call.path("model"), changes, time.time()), changes)
     return call.model.policy
 
 
@@ -111,7 +112,7 @@ async def rotate_token(call: Call) -> api.Enrolled:
     """Replace a site's token. This also lets a revoked site back in."""
     name, site = call.model.name, check_site_name(call.path("site"))
     token, hashed = _token(name, site, (await call.json(api.NewToken)).token_hash)
-    await call.services.mirror.transact(lambda view: admin.set_token(view, name, site, hashed, time.time()))
+    await change(call, lambda view: admin.set_token(view, name, site, hashed, time.time()), hashed)
     return api.Enrolled(site, token)
 
 
@@ -119,14 +120,14 @@ async def rotate_token(call: Call) -> api.Enrolled:
 async def revoke_token(call: Call) -> None:
     """Shut a site out. An upload that is already accepted still counts."""
     name, site = call.model.name, check_site_name(call.path("site"))
-    await call.services.mirror.transact(lambda view: admin.set_token(view, name, site, None, time.time()))
+    await change(call, lambda view: admin.set_token(view, name, site, None, time.time()))
 
 
 @routes.add("PUT", MODEL + "/sites/{site}/cap", Access.ADMIN, body=api.SiteCap)
 async def cap_site(call: Call) -> None:
     """Set the most examples that one site may claim, in place of the model's `max_examples`."""
     name, site, cap = call.model.name, check_site_name(call.path("site")), (await call.json(api.SiteCap)).max_examples
-    await call.services.mirror.transact(lambda view: admin.set_cap(view, name, site, cap, time.time()))
+    await change(call, lambda view: admin.set_cap(view, name, site, cap, time.time()), cap)
 
 
 async def _closed(call: Call, number: int, wait_s: float) -> api.Closed:
@@ -179,7 +180,7 @@ async def rollback(call: Call) -> api.Closed:
 async def pin(call: Call) -> None:
     """PUT keeps a version for ever; DELETE lets it expire."""
     name, number, pinned = call.model.name, call.number("version"), call.request.method == "PUT"
-    await call.services.mirror.transact(lambda view: admin.set_pin(view, name, number, pinned, time.time()))
+    await change(call, lambda view: admin.set_pin(view, name, number, pinned, time.time()))
 
 
 @routes.add("POST", MODEL + "/versions/{version}/check", Access.ADMIN, answer=list[api.CopyCheck])

@@ -1,7 +1,7 @@
 """What an admin may change. Each change and its line in the log are one transaction."""
 
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import asdict, replace
 
@@ -11,7 +11,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.ledger.interface import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds import placement, rules
-from exactmerge.rounds.facts import Enrolment, Placed, Recorded, Round, blob_prefix
+from exactmerge.rounds.facts import Enrolment, Outcome, Placed, Recorded, Round, blob_prefix
 from exactmerge.rounds.view import Model, View
 
 CHUNKS_AT_ONCE = 24  # in one transaction, to stay within etcd's limit
@@ -22,6 +22,18 @@ def logged(transaction: Transaction | None, now: float, action: str, detail: str
         return None
     line = Put(f"log/{secrets.token_hex(8)}", encode(Action(now, action, detail)))
     return Transaction(transaction.guards, (*transaction.writes, line))
+
+
+def once(view: View, request: str, decide: Callable[[View], Transaction | None]) -> Transaction | None:
+    """The change and its outcome in one write, so that a late twin of the request cannot undo what came after it."""
+    if request in view.outcomes:
+        return None
+    try:
+        transaction, outcome = decide(view) or Transaction((), ()), Outcome()
+    except Refused as refusal:
+        transaction, outcome = Transaction((), ()), Outcome(str(refusal), refusal.code)
+    key = f"outcome/{request}"
+    return Transaction((*transaction.guards, Is(key, 0)), (*transaction.writes, Put(key, encode(outcome))))
 
 
 def _set(view: View, key: str, value: bytes | None, *relied_on: str) -> Transaction | None:

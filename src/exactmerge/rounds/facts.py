@@ -16,6 +16,7 @@ blob/MODELID.ROUND/KIND/HASH    Copies
 history/MODEL                   figures of the last rounds; see history.py
 deleted/MODELID                 how often it was deleted, since a restore can bring it back
 log/ID                          Action
+outcome/REQUEST                 Outcome
 """
 
 from collections.abc import Mapping
@@ -150,3 +151,10 @@ class Placed:
     blob: BlobId
     size: int
     holders: Mapping[str, int]
+
+
+class Outcome(Struct, frozen=True):
+    """How an admin's request ended."""
+
+    refusal: str | None = None
+    code: str | None = None

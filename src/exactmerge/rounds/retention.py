@@ -60,10 +60,12 @@ def collect(view: View, name: str) -> Transaction | None:
 
 
 def trim_log(view: View) -> Transaction | None:
-    if len(view.log) <= LOG_LINES:
-        return None
-    oldest = sorted(view.log, key=lambda line: view.revision_of(f"log/{line}"))[:-LOG_LINES]
-    return Transaction((), tuple(Delete(f"log/{line}") for line in oldest[:AT_ONCE]))
+    """And the outcomes of the admin's requests likewise."""
+    for table, names in (("log", view.log), ("outcome", view.outcomes)):
+        if len(names) > LOG_LINES:
+            oldest = sorted((f"{table}/{name}" for name in names), key=view.revision_of)[:-LOG_LINES]
+            return Transaction((), tuple(map(Delete, oldest[:AT_ONCE])))
+    return None
 
 
 def is_settled(view: View, blob: BlobId) -> bool:

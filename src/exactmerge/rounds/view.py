@@ -21,6 +21,7 @@ from exactmerge.rounds.facts import (
     Entry,
     Life,
     Member,
+    Outcome,
     Presence,
     Recorded,
     Round,
@@ -143,6 +144,7 @@ class View:
     gone: frozenset[str] = frozenset()  # ids of the models that are deleted and not restored
     blobs: dict[BlobId, Copies] = field(default_factory=dict)
     log: dict[str, Action] = field(default_factory=dict)
+    outcomes: dict[str, Outcome] = field(default_factory=dict)
     raw: dict[str, Change] = field(default_factory=dict)
 
     @classmethod
@@ -228,6 +230,8 @@ class View:
             _update(self.presence, rest, value, Presence)
         elif table == "drain":
             _mark(self.draining, rest, value)
+        elif table == "outcome":
+            _update(self.outcomes, rest, value, Outcome)
         elif table == "log":
             _update(self.log, rest, value, Action)
         elif table == "cluster":

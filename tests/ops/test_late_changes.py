@@ -1,0 +1,67 @@
+"""An admin's request that reaches a node after its twin has been answered, and later changes have been made."""
+
+import json
+import os
+import signal
+import time
+
+from exactmerge import Admin
+from exactmerge.formats.api import REQUEST_HEADER
+from tests.client.federation import Federation
+from tests.ops.tools import connect, request
+
+
+def asker(federation):
+    cluster = federation.cluster
+
+    def ask(method, path, key=None, body=None, token=cluster.admin_token):
+        headers = {REQUEST_HEADER: key} if key else {}
+        path = f"/v1/models/{federation.model}/{path}"
+        return request(cluster.url, method, path, token, body and json.dumps(body), headers, cluster.ca)
+
+    return ask
+
+
+def test_a_late_twin_changes_nothing_whatever_the_first_one_did(federation):
+    ask, admin, model = asker(federation), federation.admin, federation.model
+    assert ask("DELETE", "sites/a/token", "refused").status == 404
+    admin.add_site(model, "a")
+    assert ask("DELETE", "sites/a/token", "done").status == 204
+    assert ask("DELETE", "sites/a/token", "needless").status == 204
+    token = admin.rotate_token(model, "a")
+    assert [ask("DELETE", "sites/a/token", key).status for key in ("refused", "done", "needless")] == [404, 204, 204]
+    assert ask("GET", "latest", token=token).status == 200
+
+    assert ask("PATCH", "policy", "policy", {"min_sites": 2}).json["min_sites"] == 2
+    assert ask("PATCH", "policy", None, {"min_sites": 3}).json["min_sites"] == 3
+    assert ask("PATCH", "policy", "policy", {"min_sites": 2}).json["min_sites"] == 3
+
+
+def test_a_token_that_the_node_makes_works_even_if_the_key_was_used_before(federation):
+    ask = asker(federation)
+    federation.admin.add_site(federation.model, "a")
+    for _ in range(2):
+        assert ask("GET", "latest", token=ask("POST", "sites/a/token", "same").json["token"]).status == 200
+
+
+def test_a_paused_node_does_not_revoke_a_token_that_was_issued_while_it_slept(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3)
+    federation, sleeper = Federation(cluster, tmp_path), cluster.nodes[-1]
+    model = federation.model
+    federation.admin.add_site(model, "a")
+    path = f"/v1/models/{model}/sites/a/token"
+    os.kill(sleeper.pid, signal.SIGSTOP)
+    try:
+        with connect(sleeper.url, cluster.ca) as link:  # as curl would, which then gives up
+            link.sendall(
+                f"DELETE {path} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {cluster.admin_token}\r\n\r\n".encode()
+            )
+        with Admin([sleeper.url, cluster.nodes[0].url], cluster.admin_token) as admin:
+            admin.transport.nodes.urls = [sleeper.url, cluster.nodes[0].url]
+            admin.revoke_token(model, "a")
+            token = admin.rotate_token(model, "a")
+    finally:
+        os.kill(sleeper.pid, signal.SIGCONT)
+    until_s = time.monotonic() + 3
+    while time.monotonic() < until_s:
+        assert request(cluster.nodes[0].url, "GET", f"/v1/models/{model}/latest", token).status == 200
