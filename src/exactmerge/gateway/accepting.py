@@ -109,7 +109,7 @@ class Incoming:
                 copying = spawn(store.copy_out(blob, size, "upload", partial.follow))
             placed = Placed(blob, size, {store.node: store.incarnation, **await copying})
         except Unavailable as error:
-            partial.abandon(keep=error.code == "busy" and not services.view.is_aside(store.node))
+            partial.abandon(keep=error.code == "busy" and not store.is_aside())
             raise
         finally:
             copying.cancel()

@@ -77,7 +77,7 @@ class Services:
             raise Unavailable(f"node {self.store.node} is not ready: {self.problem()}", "not_ready")
 
     def check_not_aside(self) -> None:
-        if self.view.is_aside(self.store.node):
+        if self.store.is_aside():
             raise Unavailable(f"node {self.store.node} is slow just now; another will be quicker", "busy")
 
     async def unless_aside(self, work: Coroutine[Any, Any, None]) -> None:

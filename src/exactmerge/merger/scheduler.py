@@ -58,6 +58,8 @@ class Scheduler:
         missing = {matrix for matrix in range(len(layout.matrices)) if not rules.has_result(view, model, matrix)}
         costs = tuple(spec.rows * spec.columns for spec in layout.matrices)
         wanted = placement.matrices_of(view, self._name, costs, self._node) & missing
+        if self._tools.store.is_aside():
+            wanted = set()
         for job, task in list(self._jobs.items()):
             # After the close a sum is too near its end to give up because its first owner has come back.
             job.matrices &= wanted if model.round.open else missing

@@ -137,7 +137,7 @@ async def _tend_models(tools: Tools, services: Services) -> None:
                         tasks.create_task(Scheduler(tools, name).run()),
                         tasks.create_task(forever(Driver(store, catalog, name).step, 0, "moving the round on")),
                     ]
-                elif model.version > versions.get(name, 0) and not view.is_aside(store.node):
+                elif model.version > versions.get(name, 0) and not store.is_aside():
                     spawn(warm(catalog, model))
                 if model.version >= 0:
                     versions[name] = model.version

@@ -51,7 +51,6 @@ class Membership:
     def __init__(self, config: NodeConfig, store: Store) -> None:
         self._config, self._store, self._mirror, self._name = config, store, store.mirror, config.name
         self._lease: int | None = None
-        self._slow_until = 0.0
         self._slow_looks = self._unheard_looks = 0
         self._behind = 0  # a revision that the ledger had at the last beat and the view had not
 
@@ -89,7 +88,7 @@ class Membership:
         revision = await mirror.ledger.renew(self._lease) if self._lease else None
         if revision is None:
             self._lease = await mirror.ledger.grant(LEASE_S)
-        presence = Presence(self._store.incarnation, started < self._slow_until or self._unheard_looks >= 2)
+        presence = Presence(self._store.incarnation, started < self._store.slow_until or self._unheard_looks >= 2)
         if revision is None or mirror.view.presence.get(self._name) != presence:
             alive = Put(f"alive/{self._name}", encode(presence), self._lease or 0)
             await mirror.ledger.commit(Transaction((Is(f"node/{self._name}", self._store.incarnation),), (alive,)))
@@ -119,7 +118,7 @@ class Membership:
         own, view = self._store.meters.paces(), self._mirror.view
         others = sorted(view.fit - {self._name})
         can_be_spared = len(others) >= max(view.copies, 0.75 * len(view.live))
-        if not can_be_spared or not (own.link.each or own.disk.each) or time.monotonic() < self._slow_until:
+        if not can_be_spared or not (own.link.each or own.disk.each) or time.monotonic() < self._store.slow_until:
             self._slow_looks = 0
             return
         compared = random.sample(others, min(PEERS_COMPARED, len(others)))
@@ -129,4 +128,4 @@ class Membership:
             log.warning(
                 "stepping aside for %.0f s, since this node is slow: %s against %s", SLOW_FOR_S, own, list(paces)
             )
-            self._slow_until = time.monotonic() + SLOW_FOR_S
+            self._store.slow_until = time.monotonic() + SLOW_FOR_S

@@ -43,6 +43,7 @@ class Store:
     def __init__(self, node: str, mirror: Mirror, disk: Disk, peers: Peers, meters: Meters) -> None:
         self.node, self.mirror, self.disk, self.peers, self.meters = node, mirror, disk, peers, meters
         self.incarnation = 0  # until the node has compared its disk with the ledger
+        self.slow_until = 0.0
         self._sent = (0, 0)  # a round, and how many of its results this node has copied out
         self._checks: dict[BlobId, asyncio.Task[bool]] = {}
 
@@ -190,6 +191,12 @@ class Store:
             await partial.commit()
         finally:
             partial.abandon(keep=False)
+
+    def is_aside(self) -> bool:
+        """By its own verdict too: a slow link may carry no word to or from the ledger until it is relieved."""
+        view = self.mirror.view
+        knows_it = time.monotonic() < self.slow_until and len(view.fit - {self.node}) >= view.quorum
+        return knows_it or view.is_aside(self.node)
 
     def is_busy(self) -> bool:
         return self.meters.for_sites.pace().total > BUSY_BYTES_PER_S
