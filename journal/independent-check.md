@@ -79,9 +79,11 @@ These are not separate machines. They share a kernel and a clock, and their disk
 | Seed 1, after all the mends below | 39 | 353 | 37 | 1.3e-7 | 0.60 | held, and so did the walk's 9 steps |
 | Seed 1, repeated after the last change to the code | 39 | 344 | 37 | 1.4e-7 | 0.60 | held, and so did the walk |
 | Seed 1, at 83c0575 | 39 | 353 | 42 | 1.5e-7 | 0.61 | held, and so did the walk |
+| Seed 1, at 468b6eb | 39 | 351 | 39 | 1.4e-7 | 0.60 | held, and so did the walk, run apart |
 | Seed 1, with nodes that never sync | 18 | 164 | 17 | 1.4e-7 | 0.60 | broken, as it must be |
+| The same, at 468b6eb | 19 | 176 | 27 | 1.5e-7 | 0.60 | broken, as it must be |
 
-The last is `PYTHONPATH=journal/code/unsynced python -m tests.independent local --only faults`. It lost an acknowledged
+The last two are `PYTHONPATH=journal/code/unsynced python -m tests.independent local --only faults`. Each lost an acknowledged
 upload at the first cut of all hosts. In seed 2 every pull and export once stood still for 18 s and then ended together,
 while the nodes answered at once. The clients' shared disk is the likely cause, but that was not shown.
 
@@ -179,6 +181,33 @@ refused 195 times, until the run ended.
 
 A revocation does not name the token that it ends. The request that waited in the paused node was therefore applied a second
 time, after three later changes.
+
+### After the mend
+
+Since 468b6eb each call of the admin's client carries an `Idempotency-Key`, which the ledger records with the outcome.
+A node also drops such a change if its caller has hung up. The check was repeated on that commit, unchanged, once.
+
+All 14 verdicts held through the 15 faults, over 130 rounds, 1,196 acknowledged and 914 refused uploads, 15,622 answers about
+the newest version and 830 distinct pulls. The worst start was 0.63 units. The admin log has 71 revocations and 71 new
+tokens, for 71 calls of each. The operator's walk was not repeated on the VMs.
+
+This time the control ran to its verdict. All five VMs lost power while round 2 had 6 uploads. Two hosts came back with no
+data folder, and all 71 blob files of the others were empty. Four verdicts broke, and the first named all 6 uploads as lost.
+
+No admin's call was held up by either pause of the real run, so its passing says little about the mend. One pause was
+therefore aimed, on a new cluster of the same VMs under load. Four revocations were sent to the paused node and repeated
+at another. Each site then got a new token, and the node woke.
+
+| The revocation that waited in the paused node | The new token |
+|---|---|
+| From the Python client, which turned to another node after 5 s | works |
+| With a key, on a connection left open | works |
+| With no key, on a connection that the caller closed | works |
+| With no key, on a connection left open | is revoked |
+
+The last row shows that the trial can see the fault, and is what remains of it. The node cannot tell that request from
+a new one, so a caller that repeats a change by plain HTTP must send the key. `tests/ops/test_late_changes.py` keeps the case on one
+machine. Two of its three tests fail on the commit before the mend.
 
 ## Tests that their authors changed
 
