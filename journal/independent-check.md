@@ -80,6 +80,7 @@ These are not separate machines. They share a kernel and a clock, and their disk
 | Seed 1, repeated after the last change to the code | 39 | 344 | 37 | 1.4e-7 | 0.60 | held, and so did the walk |
 | Seed 1, at 83c0575 | 39 | 353 | 42 | 1.5e-7 | 0.61 | held, and so did the walk |
 | Seed 1, at 468b6eb | 39 | 351 | 39 | 1.4e-7 | 0.60 | held, and so did the walk, run apart |
+| Seed 1, at 31a1e0f | 41 | 364 | 41 | 1.5e-7 | 0.60 | held, and so did the walk |
 | Seed 1, with nodes that never sync | 18 | 164 | 17 | 1.4e-7 | 0.60 | broken, as it must be |
 | The same, at 468b6eb | 19 | 176 | 27 | 1.5e-7 | 0.60 | broken, as it must be |
 
@@ -208,6 +209,18 @@ at another. Each site then got a new token, and the node woke.
 The last row shows that the trial can see the fault, and is what remains of it. The node cannot tell that request from
 a new one, so a caller that repeats a change by plain HTTP must send the key. `tests/ops/test_late_changes.py` keeps the case on one
 machine. Two of its three tests fail on the commit before the mend.
+
+### On the final source
+
+One change followed, 31a1e0f, which lets a slow node step aside before the ledger knows. The check was repeated on that
+source, unchanged, once on one machine and once on the separate VMs, with the strict set-up and `fsync` on.
+
+On the VMs all 14 verdicts held through the 15 faults, over 149 rounds, 1,379 acknowledged and 1,002 refused uploads, 15,636
+answers about the newest version and 965 distinct pulls. None of the 22 uploads begun without a quorum was acknowledged. The
+worst merge error was 1.5e-7 and the worst start 0.62 units. Two more versions came within 8.7 s each time, timed as above.
+
+Neither control was repeated, nor was the operator's walk on the VMs. No fault here slows a disk, so the run shows that the
+change broke no promise under these faults, and not that it works.
 
 ## Tests that their authors changed
 
