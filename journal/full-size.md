@@ -58,13 +58,21 @@ Downloads run at 1.05 to 1.09 times their floor. The miss is all before the publ
   sends 640 MB of results to their second holders. Four fifths of that is the float64 residual, which no site needs.
   Publishing before it has its second copy would save about 4 s, but a version would then not be durable when published.
 
+## A slow link
+
+At full size a node with a tenth of its link added 75 s, where the emulation had shown 7 s. It found itself slow after
+10 s. But stepping aside went through the ledger, and its full link carried neither its own write nor the news of it. So
+it went on taking uploads and reading slices, which kept the link full. It now acts on its own verdict at once. With that
+change on the slow node, the fault added 31 s, on a cluster that had lost two other nodes by then. We did not trace what
+is left. The likely part is uploads whose two copies include that node, and whose slices are asked of it.
+
 ## Faults that the emulation showed first
 
 Six nodes in network namespaces, behind 200 MB/s links, with a healthy round of 34 s.
 
 | Fault | Added at first | Cause | Mend |
 |---|---|---|---|
-| A disk at 20 MB/s | 19.5 s | It was noticed after 18 s. Its syncs gave no sample until they ended, and it still wrote nearly a quarter of what the others did. Then it kept the uploads that were waiting on it. | Syncs under way count as samples, the rule for disks is looser in total and stricter in speed, and a node that steps aside sends its uploads elsewhere. |
+| A disk at 20 MB/s | 19.5 s | It was noticed after 18 s. Its syncs gave no sample until they ended, and it still wrote nearly a quarter of what the others did. Then it kept the uploads that were waiting on it. | Syncs under way count as samples, the rule for disks is looser in total and stricter in speed, and a node that steps aside sends its uploads elsewhere. Not measured again there; at full size a slow disk added 11 s. |
 | A node paused at the close | 20.5 s | Each site found the node by silence, and again once its penalty had run out. | The answer about the newest version names the nodes that are down. It then added 11.0 s. |
 
 Our first looser rule applied to links too, and made a healthy node step aside at the end of a rush of downloads. Two more
