@@ -48,3 +48,14 @@ peak memory from 2.0 to 1.3 GB.
 
 What is left of the pilot is handoffs. Making a head takes 19 ms alone, of which 2 ms hold the lock, but 41 ms when eight
 threads do it: each of its many small array calls may have to sleep and be woken.
+
+So at most 8 matrices are finished at once. We expected that to start the disk sooner, but the gain is within the noise.
+Three runs in turns on a second machine, each the median of five rounds:
+
+| Pilot, turnaround p99 | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 8 at once (shipped) | 0.91 s | 0.75 s | 0.87 s |
+| As many as there are cores (24) | 0.82 s | 0.85 s | 0.87 s |
+| The baseline, plus what our syncs need | 0.83 s | 0.86 s | 0.76 s |
+
+One socket thread a node in place of four made no clear difference to the stand-in either: 6.9 s against 7.2 s.
