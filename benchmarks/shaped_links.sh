@@ -7,7 +7,7 @@
 # FAULTS has one word a round: none, or FAULT:WHEN. FAULT is kill, pause, link (a tenth of the rate), disk (writes
 # at a tenth of the link's rate; it needs cgroup v1) or leader (etcd's is killed). WHEN is the seconds after the round
 # starts, or `close`. Each fault is undone once its round is over.
-# With PIN=1, each host is held to four cores of its own.
+# With PIN=1, each host is held to four cores of its own. With UNEVEN=40, the links run from 40% under MBIT to 40% over.
 set -euo pipefail
 NODES=${NODES:-6} MBIT=${MBIT:-1600}
 read -ra faults <<<"${FAULTS:-none none}"
@@ -28,8 +28,9 @@ finish() {
 trap finish EXIT
 
 shape() {
-    on "$1" tc qdisc replace dev eth0 root tbf rate "$2mbit" burst 1m latency 20ms
-    on switch tc qdisc replace dev "port$1" root tbf rate "$2mbit" burst 1m latency 20ms
+    local mbit=$(($2 + $2 * ${UNEVEN:-0} * (2 * $1 - NODES - 1) / NODES / 100))
+    on "$1" tc qdisc replace dev eth0 root tbf rate "${mbit}mbit" burst 1m latency 20ms
+    on switch tc qdisc replace dev "port$1" root tbf rate "${mbit}mbit" burst 1m latency 20ms
 }
 start() {  # a host's number, and `node` or `ledger-member`
     local config="$dir/cluster/hosts/h$1/${2%-member}.toml"

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from exactmerge.arithmetic.head import advance, first_head, norm_bound, starting_factors
+from exactmerge.arithmetic.head import advance, first_head, norm_bound, residual_step, starting_factors
 from exactmerge.arithmetic.types import BFLOAT16, Head
 from tests.arithmetic import twin
 from tests.arithmetic.twin import product, random_head, size, trained, wide
@@ -42,6 +42,27 @@ def test_advancing_loses_nothing_and_keeps_the_rows_orthonormal(shape, kind, sca
     following, rest = advance(head, residual, update, 2)
     assert_publishable(following, shape, head.rank)
     assert size(rest + product(following) - expected) <= 1e-14 * (size(expected) + scale)
+
+
+@pytest.mark.parametrize("shape", [(70, 66), (9, 1000)])
+@pytest.mark.parametrize("scale", [1e-9, 1e-3, 1.0, 1e6])
+def test_the_residuals_grid_costs_a_tenth_of_the_promise_at_most(shape, scale):
+    rng = np.random.default_rng(3)
+    head, residual = random_head(rng, shape, norm=1.0), rng.standard_normal(shape)
+    update = scale * rng.standard_normal(shape)
+    expected, norm = residual + product(head) + update, size(update)
+    step = residual_step(norm, update.size)
+
+    following, rest = advance(head, residual, update, 2, step)
+    assert 0.5e-7 * norm < step / 2 * rest.size**0.5 <= 1e-7 * norm
+    assert np.abs(rest + product(following) - expected).max() <= step / 2 + 1e-15 * np.abs(expected).max()
+    within_reach = np.abs(rest) < step * 2**51
+    assert not (rest[within_reach] % step).any()
+
+
+@pytest.mark.parametrize("norm", [0.0, 1e-300, 1e300, np.inf, np.nan])
+def test_an_extreme_update_leaves_the_residual_unrounded(norm):
+    assert residual_step(norm, 100) == 0
 
 
 def test_a_low_rank_update_goes_into_the_head_in_order():

@@ -96,6 +96,23 @@ async def test_a_paused_node_is_left_and_then_avoided(serve, paused_url):
     assert asked == [paused_url, well, well]
 
 
+async def test_a_busy_node_spares_the_client_those_that_are_down(serve, paused_url):
+    async def busy(request):
+        body = {"outcome": "unavailable", "code": "busy", "message": "full", "down": [paused_url, "http://unknown"]}
+        return web.json_response(body, status=503)
+
+    urls, asked = [await serve(busy), paused_url, await serve(in_turn(200))], []
+
+    async def action(attempt):
+        asked.append(attempt.url)
+        return await attempt.read("GET", "/v1/x")
+
+    async with Transport(urls, "token") as transport:
+        transport.nodes.urls = urls
+        assert await transport.call(action) == b"1"
+    assert asked == [urls[0], urls[2]]
+
+
 @pytest.mark.parametrize("direct, spare_status", [(True, 200), (False, 200), (True, (401, "unauthorized"))])
 async def test_spares_stand_in_only_for_a_node_of_their_own_cluster(serve, direct, spare_status):
     spare, answers = await serve(in_turn(spare_status)), [503, 200, 200]
@@ -240,6 +257,17 @@ async def test_a_trickling_node_loses_its_request_and_no_byte_is_sent_twice(serv
     assert await fetched([await serve(slow), await serve(quick)], spans_of(SIZES)) == FILE
     assert slow.sent < 1 << 20
     assert slow.sent + quick.sent < len(FILE) + (1 << 19)
+
+
+async def test_a_lagging_lane_moves_to_a_node_that_is_not_in_use(serve, monkeypatch):
+    monkeypatch.setattr(downloading, "coalesce", lambda spans: [[span] for span in spans])
+    servers = [FileServer(pause_s=pause_s) for pause_s in (0.2, 0.02, 0.02, 0.02)]
+    urls = [await serve(server) for server in servers]
+    async with Transport(urls, "token") as transport:
+        transport.nodes.urls = urls
+        await download(transport, spans_of([1 << 17] * 192), lanes=2)
+    assert servers[0].sent <= 2 << 17 and servers[2].sent + servers[3].sent > 0
+    assert sum(server.sent for server in servers) == len(FILE)
 
 
 async def test_a_download_gets_past_a_paused_node_with_a_small_window(serve, paused_url, monkeypatch):

@@ -7,9 +7,12 @@ import pytest
 
 from exactmerge.arithmetic.head import first_head
 from exactmerge.errors import Unavailable
+from exactmerge.formats.manifest import Piece
+from exactmerge.formats.pack import digest
 from exactmerge.merger import job
 from exactmerge.merger.job import Job, Tools
 from exactmerge.rounds import admin
+from exactmerge.rounds.facts import Member
 from exactmerge.store.meter import Meters
 from exactmerge.store.waiting import Signal
 from tests.rounds.toy import LAYOUT, Toy
@@ -57,6 +60,20 @@ async def test_a_job_that_a_rollback_has_overtaken_records_nothing(first_choice)
     assert not toy.model().results
     await Job(tools, toy.model(), LAYOUT, [0]).run()
     assert list(toy.model().results) == [0]
+
+
+@pytest.mark.parametrize("level", [1, 2])
+async def test_a_residual_is_packed_only_if_every_member_can_read_that(level):
+    toy = Toy()
+    toy.round()
+    toy.round()
+    toy.put("node/absent", Member("http://absent", "absent", level))
+    assert toy.commit(admin.rollback(toy.view(), "m", 3, 1, False, 0))
+    node = Node(toy)
+    await Job(Tools.create(node, node, 1), toy.model(), LAYOUT, [0]).run()
+    result = toy.model().results[0].result
+    assert result.residual == Piece(128, digest(np.ones((4, 4)).tobytes()))
+    assert bool(result.packed_bytes) == (level == 2)
 
 
 async def test_a_job_that_waits_for_lost_data_leaves_the_room_to_others(monkeypatch):

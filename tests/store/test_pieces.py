@@ -1,7 +1,7 @@
 import asyncio
 import os
 import time
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
 import pytest
 
@@ -114,6 +114,19 @@ async def test_only_the_newest_blobs_stay_cached_and_all_read_back_whole(tmp_pat
     for number, blob in enumerate(blobs):
         assert store.read_parts(blob, [2, 0, 1])[1] == [b"other", bytes([number]) * 40, b""]
     assert len(let_go) == 4
+
+
+async def test_a_cold_blob_leaves_the_cache_as_it_is_written(tmp_path, monkeypatch):
+    monkeypatch.setattr(disk, "COLD_SYNC_BYTES", 100)
+    let_go = []
+    monkeypatch.setattr(disk.OpenFile, "uncache", lambda file: let_go.append(os.fstat(file.fd).st_size))
+    store, parts = disk.Disk(tmp_path, None, Meter()), [os.urandom(950), b"", b"other"]
+    header = Header.of(parts)
+    partial = await store.begin(BlobId("m", 1, header.name), header.total_size, 0, is_cold=True)
+    await partial.extend([header.raw, *parts])
+    await partial.commit()
+    assert let_go[-1] == header.total_size and all(b - a < 200 for a, b in pairwise([0, *let_go]))
+    assert store.read_parts(partial.blob, [0, 1, 2])[1] == parts
 
 
 async def test_a_budget_serves_by_priority_and_forgets_those_that_gave_up():

@@ -186,13 +186,14 @@ static PyObject *multiply(PyObject *self, PyObject *args) {
 static PyObject *add_product(PyObject *self, PyObject *args) {
     Py_buffer buffers[4], *total = buffers + 2, *plus = buffers + 3;
     Panels factors;
-    double scale, sum;
-    if (!PyArg_ParseTuple(args, PANELS "w*dz*", PANELS_INTO(factors, buffers), total, &scale, plus)) return NULL;
+    double scale, step, sum;
+    if (!PyArg_ParseTuple(args, PANELS "w*dz*d", PANELS_INTO(factors, buffers), total, &scale, plus, &step))
+        return NULL;
     if (!take_panels(&factors, buffers, buffers + 1, F64) || !holds(total, factors.rows * factors.columns, F64) ||
         (plus->buf && plus->len != total->len))
         return finish(buffers, 4, 0);
     Py_BEGIN_ALLOW_THREADS
-    sum = kernels->add_product(&factors, total->buf, scale, plus->buf);
+    sum = kernels->add_product(&factors, total->buf, scale, plus->buf, step);
     Py_END_ALLOW_THREADS
     release(buffers, 4);
     return PyFloat_FromDouble(sum);

@@ -24,6 +24,7 @@ class Mean:
     norm: float  # of the update
     error: float  # as the probes measured it, relative to the norm; 1 if no digit is right
     trusted: bool  # If not, sum the same sites again with `precise`.
+    precise: bool = False
 
 
 class Accumulator:
@@ -55,7 +56,7 @@ class Accumulator:
     def mean(self, total_weight: int, spread: Spread = map) -> Mean:
         """End the sum. `total_weight` includes the sites that left this matrix out."""
         if self._batch is None:
-            return Mean(np.zeros(self._shape), 0.0, 0.0, True)
+            return Mean(np.zeros(self._shape), 0.0, 0.0, True, self._precise)
         total = self._multiply(self._batch, spread)
         images, drift = self._batch.images, self._batch.drift
         self._batch, self._total = None, None
@@ -71,7 +72,8 @@ class Accumulator:
         norm, missed = (math.hypot(*part) for part in zip(*spread(finish, self._tasks), strict=True))
         error = missed / norm if missed < norm < math.inf else 0.0 if missed == norm == 0 else 1.0
         # Where updates cancel beyond float64's digits, its rounding is the limit: nothing better is left to try.
-        return Mean(total, norm, error, math.isfinite(norm) if self._precise else error <= TRUSTED_ERROR)
+        trusted = math.isfinite(norm) if self._precise else error <= TRUSTED_ERROR
+        return Mean(total, norm, error, trusted, self._precise)
 
     def _probes(self) -> Float64Matrix:
         """For a standard normal x, the mean of |E x|^2 is the square of E's Frobenius norm."""

@@ -17,6 +17,9 @@ WIDEST_NORM = 1e30  # Beyond this or its inverse the SVD would leave float32's r
 # shares of what the head leaves to the residual anyway, and of the head itself.
 GRID_OF_REST = 1 / 4
 GRID_OF_HEAD = 1 / 16
+# The residual has a grid too, which more than halves what must be copied before a publish. Its error is at most this
+# share of the round's own update, a tenth of the promise, and so cannot outgrow that over the rounds.
+GRID_OF_UPDATE = 1e-7
 
 
 def first_head(rows: int, columns: int, rank: int, seed: int) -> Head:
@@ -25,8 +28,19 @@ def first_head(rows: int, columns: int, rank: int, seed: int) -> Head:
     return Head(np.zeros((rows, rank), BFLOAT16), a.astype(BFLOAT16))
 
 
-def advance(head: Head, residual: Float64Matrix | None, update: Float64Matrix, seed: int) -> tuple[Head, Float64Matrix]:
-    """The next head and residual, whose sum is `head + residual + update`. The residual takes over update's memory."""
+def residual_step(update_norm: float, entries: int) -> float:
+    """The coarsest power of two to which a residual may be rounded, in a round whose mean update has this norm."""
+    largest = 2 * GRID_OF_UPDATE * update_norm / math.sqrt(entries)
+    return math.ldexp(0.5, math.frexp(largest)[1]) if 1 / WIDEST_NORM < update_norm < WIDEST_NORM else 0.0
+
+
+def advance(
+    head: Head, residual: Float64Matrix | None, update: Float64Matrix, seed: int, step: float = 0.0
+) -> tuple[Head, Float64Matrix]:
+    """The next head and residual, whose sum is `head + residual + update`. The residual takes over update's memory.
+
+    With a `step`, the residual is rounded to its multiples.
+    """
     update = np.ascontiguousarray(update)
     if not (update[0].any() or update.any()):
         # Nobody trained this matrix. Rounding its head anew would only give the sites a patch to fetch.
@@ -41,7 +55,7 @@ def advance(head: Head, residual: Float64Matrix | None, update: Float64Matrix, s
     else:
         following = Head(np.zeros_like(head.b), head.a)
     # Against the head as published, so neither the approximate SVD nor the rounding costs any exactness.
-    add_product(update, -following.b.astype(np.float32), following.a, plus=residual)
+    add_product(update, -following.b.astype(np.float32), following.a, plus=residual, step=step)
     return following, update
 
 

@@ -66,7 +66,7 @@ typedef struct {
     void (*narrow)(const Narrowing *job, const char *change, Size first, Size count);
     void (*stack)(const Panels *panels, const Site *site);
     void (*multiply)(const Panels *panels, Size depth, Size first_row, Size last_row, double *total, int keep);
-    double (*add_product)(const Panels *factors, double *total, double scale, const char *plus);
+    double (*add_product)(const Panels *factors, double *total, double scale, const char *plus, double step);
     void (*fold)(const Panels *tail, const Narrowing *job);
 } Kernels;
 

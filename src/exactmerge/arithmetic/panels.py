@@ -53,9 +53,12 @@ def in_panels(factor: Array, side: int, dtype: DTypeLike = np.float32) -> Array:
 
 
 def add_product(
-    total: Float64Matrix, b: Array, a: Array, scale: float = 1.0, plus: Float64Matrix | None = None
+    total: Float64Matrix, b: Array, a: Array, scale: float = 1.0, plus: Float64Matrix | None = None, step: float = 0.0
 ) -> float:
-    """Set `total` to `(total + b @ a) * scale + plus` in one float64 pass, and return its Frobenius norm."""
+    """Set `total` to `(total + b @ a) * scale + plus` in one float64 pass, and return its Frobenius norm.
+
+    A `step` is a power of two, to whose multiples the result is rounded.
+    """
     left, right = in_panels(b, PANEL_ROWS, np.float64), in_panels(a.T, PANEL_COLUMNS, np.float64)
     plus = None if plus is None else np.ascontiguousarray(plus)
-    return math.sqrt(_kernels.add_product(Panels(left, right, len(b), a.shape[1], len(a)), total, scale, plus))
+    return math.sqrt(_kernels.add_product(Panels(left, right, len(b), a.shape[1], len(a)), total, scale, plus, step))

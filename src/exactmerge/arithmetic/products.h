@@ -102,23 +102,27 @@ TARGET INLINE void OWN(wide_tile)(const double *left, const double *right, Size 
 
 /* Returns the squares of the line's new values, lane by lane. */
 TARGET INLINE Doubles OWN(add_line)(double *line, const double *product, double scale, const AnyDouble *plus,
-                                    Size width) {
+                                    double lift, Size width) {
     Doubles squares = {0};
     Size j = 0;
     for (; j + LANES <= width; j += LANES) {
         Doubles value = (AT(Doubles, line + j) + AT(Doubles, product + j)) * scale + AT(Doubles, plus + j);
+        value = value + lift - lift;
         AT(Doubles, line + j) = value;
         squares += value * value;
     }
     for (; j < width; j++) {
-        line[j] = (line[j] + product[j]) * scale + plus[j];
+        line[j] = (line[j] + product[j]) * scale + plus[j] + lift - lift;
         squares[0] += line[j] * line[j];
     }
     return squares;
 }
 
-/* total = (total + left right) * scale + plus, in float64 and in one pass. Returns the sum of its squares. */
-TARGET static double OWN(add_product)(const Panels *factors, double *total, double scale, const char *plus) {
+/* total = (total + left right) * scale + plus, in float64 and in one pass. Returns the sum of its squares.
+   It is rounded to multiples of `step`, which is a power of two or else 0. */
+TARGET static double OWN(add_product)(const Panels *factors, double *total, double scale, const char *plus,
+                                      double step) {
+    const double lift = 0x1.8p52 * step; /* A sum with this has its last place at `step`. */
     const Size columns = factors->columns, depth = factors->capacity;
     const double *left = factors->left, *right = factors->right;
     double tile[PANEL_ROWS][PANEL_COLUMNS] __attribute__((aligned(64)));
@@ -136,7 +140,7 @@ TARGET static double OWN(add_product)(const Panels *factors, double *total, doub
                 OWN(wide_tile)(left + row * depth, right + column * depth, depth, tile);
                 for (Size i = 0; i < rows; i++) {
                     const AnyDouble *extra = plus ? (const AnyDouble *)plus + corner + i * columns : ZEROS;
-                    squares += OWN(add_line)(total + corner + i * columns, tile[i], scale, extra, width);
+                    squares += OWN(add_line)(total + corner + i * columns, tile[i], scale, extra, lift, width);
                 }
             }
     return OWN(sum_of)(squares);

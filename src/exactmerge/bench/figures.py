@@ -156,7 +156,8 @@ def round_figures(
         # In a spread, the uploads and their products are over when the clock starts.
         rush = plan.arrivals == "rush"
         products = 2.0 * int(workload.ranks.sum()) * weights
-        results = sum(sizes.values())
+        stored = sum(result.packed_bytes or result.residual.size for result in record.manifest.matrices)
+        results = sum(sizes.values()) - sizes["residual"] + stored
         floor = floor_times(floors, record.after.copies, uploads * rush, results, products * rush, downloads, dense)
     if 0 < plan.dense < plan.sites and downloads:
         scaled = version.published_at - trained_at + (ended_at - version.published_at) * dense / downloads

@@ -26,6 +26,7 @@ class Postponed(Unavailable):
     """A node's own answer that it cannot serve the request now."""
 
     retry_after_s = 0.0
+    down: tuple[str, ...] = ()
 
 
 class Attempt:
@@ -132,6 +133,7 @@ async def _error_in(response: aiohttp.ClientResponse) -> ExactMergeError:
     if problem.code == Damaged.code:
         return Damaged(problem.message)
     error = Postponed(problem.message, problem.code)
+    error.down = problem.down
     with contextlib.suppress(ValueError):
         error.retry_after_s = max(0.0, float(response.headers.get("Retry-After", 0)))
     return error

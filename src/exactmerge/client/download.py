@@ -23,6 +23,7 @@ MAP_BYTES = 16 * MIB
 REVIEW_S = 1.0
 SECOND_CHANCES = 2  # times in one request that fetching a damaged piece again counts as progress
 SLOWER = 4  # how many times slower than usual a request must be to be moved
+LAGGING = 0.8  # of the usual rate; a lane that is slower than this takes its next request to another node
 
 
 class Span(NamedTuple):
@@ -142,8 +143,9 @@ class _Run:
 
 
 class _Download:
-    def __init__(self, transport: Transport, runs: Iterable[_Run], receive: Receiver | None) -> None:
+    def __init__(self, transport: Transport, runs: Iterable[_Run], receive: Receiver | None, lanes: int) -> None:
         self._transport, self._receive = transport, receive
+        self._unused_lanes = iter(range(lanes, len(transport.nodes.urls)))
         self._waiting = deque(runs)
         self._active: dict[_Run, int] = {}  # oldest first, with the bytes handed out before it
         self._handed_out = 0
@@ -152,7 +154,10 @@ class _Download:
         self._moved_on = asyncio.Event()
 
     async def lane(self, number: int) -> None:
-        """Lanes take a request whenever they finish one, so a slow node gets few."""
+        """Lanes take a request whenever they finish one, so a slow node gets few.
+
+        That evens out only this site's nodes. Leaving the slower of them for untried ones evens out the cluster.
+        """
         clock = asyncio.get_running_loop().time
         while self._waiting:
             # Receivers may hold pieces until their fellows come, so running far ahead would cost memory.
@@ -167,6 +172,8 @@ class _Download:
             self._handed_out += run.size
             await self._transport.call(run.fetch, lane=number)
             self._rates.append(run.size / max(clock() - began_at, 1e-3))
+            if len(self._rates) > 2 and self._rates[-1] < LAGGING * statistics.median(self._rates):
+                number = next(self._unused_lanes, number)
             del self._active[run]
             self._moved_on.set()
             if self._receive:
@@ -205,7 +212,7 @@ async def download(
     With `whole`, each piece comes as one buffer, in half the memory that joining it afterwards would take.
     """
     runs = [_Run(run, receive is not None, progress, whole) for run in coalesce(spans)]
-    job = _Download(transport, runs, receive)
+    job = _Download(transport, runs, receive, lanes)
     lanes = min(lanes, len(runs))
     del runs
     if lanes <= 1:

@@ -131,7 +131,8 @@ class Transport:
         unusable: set[str] = set()
         unsure = mentioned = False
         while True:
-            url = self.nodes.pick(lane, tried, clock(), wary=not probes)
+            began_at = clock()
+            url = self.nodes.pick(lane, tried, began_at, wary=not probes)
             attempt = Attempt(self._open(), url, quiet_s, hold_s, probes)
             attempt.asks_for_nodes = self.nodes.asking and url in self.nodes.urls
             try:
@@ -161,6 +162,8 @@ class Transport:
             tried = [*(other for other in tried if other != url), url]
             if failure.code != "resume":
                 self.nodes.avoid(url, now)
+            if isinstance(failure, Postponed):
+                self.nodes.heed(failure.down, now)
             if isinstance(failure, Unusable):
                 unusable.add(url)
                 if unusable.issuperset(self.nodes.urls):
@@ -177,7 +180,9 @@ class Transport:
             if len(tried) >= min(3, len(self.nodes)):
                 backoff_s = min(2 * backoff_s, LONGEST_BACKOFF_S)
                 asked_s = failure.retry_after_s if isinstance(failure, Postponed) else 0.0
-                await asyncio.sleep(min(max(backoff_s, asked_s) * random.uniform(0.2, 1.0), left_s))
+                # Time in a node's queue has spaced the attempts already, and by now another node may be idle.
+                queued_s = now - began_at if failure.code == "busy" else 0.0
+                await asyncio.sleep(min(max(backoff_s, asked_s) * random.uniform(0.2, 1.0) - queued_s, left_s))
 
     async def get(self, path: str, kind: type[T], hold_s: float = 0.0, probes: bool = True) -> T:
         async def action(attempt: Attempt) -> T:

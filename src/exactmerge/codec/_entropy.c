@@ -3,6 +3,7 @@
 #include <Python.h>
 
 #include "factor.h"
+#include "grid.h"
 #include "steps.h"
 
 #define MOST_ENTRIES ((Py_ssize_t)1 << 30) /* Counts are 32 bits wide. */
@@ -108,7 +109,49 @@ static PyObject *py_decode_factor(PyObject *module, PyObject *args) {
     return result;
 }
 
+static PyObject *py_packed_bound(PyObject *module, PyObject *count) {
+    size_t values = PyLong_AsSize_t(count);
+    return PyErr_Occurred() ? NULL : PyLong_FromSize_t(grid_bound(values));
+}
+
+static bool holds_doubles(const Py_buffer *values) {
+    return set_shape(&(Model){0}, values, 1, values->len / sizeof(double), sizeof(double));
+}
+
+static PyObject *py_pack_values(PyObject *module, PyObject *args) {
+    Py_buffer values, out;
+    if (!PyArg_ParseTuple(args, "y*w*", &values, &out)) return NULL;
+    PyObject *result = NULL;
+    if ((size_t)out.len < grid_bound(values.len / sizeof(double))) {
+        PyErr_SetString(PyExc_ValueError, "Expected room for packed_bound bytes.");
+    } else if (holds_doubles(&values)) {
+        PyThreadState *thread = PyEval_SaveThread();
+        size_t size = pack_grid(values.buf, values.len / sizeof(double), out.buf);
+        PyEval_RestoreThread(thread);
+        result = PyLong_FromSize_t(size);
+    }
+    PyBuffer_Release(&values), PyBuffer_Release(&out);
+    return result;
+}
+
+static PyObject *py_unpack_values(PyObject *module, PyObject *args) {
+    Py_buffer stream, values;
+    if (!PyArg_ParseTuple(args, "y*w*", &stream, &values)) return NULL;
+    PyObject *result = NULL;
+    if (holds_doubles(&values)) {
+        PyThreadState *thread = PyEval_SaveThread();
+        bool whole = unpack_grid(stream.buf, stream.len, values.buf, values.len / sizeof(double));
+        PyEval_RestoreThread(thread);
+        result = PyBool_FromLong(whole);
+    }
+    PyBuffer_Release(&stream), PyBuffer_Release(&values);
+    return result;
+}
+
 static PyMethodDef methods[] = {
+    {"packed_bound", py_packed_bound, METH_O, NULL},
+    {"pack_values", py_pack_values, METH_VARARGS, NULL},
+    {"unpack_values", py_unpack_values, METH_VARARGS, NULL},
     {"encode_steps", py_encode_steps, METH_VARARGS, NULL},
     {"decode_steps", py_decode_steps, METH_VARARGS, NULL},
     {"encode_factor", py_encode_factor, METH_VARARGS, NULL},

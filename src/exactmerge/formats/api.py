@@ -21,12 +21,13 @@ class Request(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A misspelt field is refused, never ignored."""
 
 
-class Problem(Struct, frozen=True):
+class Problem(Struct, frozen=True, omit_defaults=True):
     """The body of every error. `outcome` picks the Python exception."""
 
     outcome: Literal["refused", "unavailable", "error"]
     code: str
     message: str
+    down: tuple[str, ...] = ()  # for a site that is sent elsewhere: the URLs of the nodes that are not worth trying
 
 
 class Identity(Struct, frozen=True):

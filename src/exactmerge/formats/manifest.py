@@ -33,6 +33,7 @@ class Result(Struct, frozen=True):
     update_norm: float = 0.0  # of the round's mean update
     error: float = 0.0  # measured by the probes, relative to update_norm
     precise: bool = False  # whether the sum had to be redone in float64
+    packed_bytes: int = 0  # of the residual in its pack, if it is coded there by codec.residual
 
     def piece(self, kind: Kind) -> Piece:
         piece: Piece = getattr(self, kind)

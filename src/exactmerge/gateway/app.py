@@ -53,9 +53,9 @@ def _json(value: object, status: int = 200) -> web.Response:
     return web.Response(body=encode(value), status=status, content_type="application/json", headers=headers)
 
 
-def _problem(error: ExactMergeError) -> web.Response:
+def _problem(error: ExactMergeError, down: tuple[str, ...] = ()) -> web.Response:
     if isinstance(error, Unavailable):
-        response = _json(Problem("unavailable", error.code, str(error)), 503)
+        response = _json(Problem("unavailable", error.code, str(error), down), 503)
         response.headers["Retry-After"] = "1"
         return response
     refused = isinstance(error, Refused)
@@ -115,7 +115,7 @@ def _failure(call: Call, route: Route, error: Exception) -> web.StreamResponse:
     if isinstance(error, Refused) and call.site and route.access is Access.SITE:
         call.services.refusals.append(Refusal(time.time(), call.path("model"), call.site, error.code, str(error)))
         log.info("refused an upload of site %r: %s", call.site, error)
-    return _problem(error)
+    return _problem(error, call.services.down() if call.site and error.code == "busy" else ())
 
 
 def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:

@@ -60,7 +60,7 @@ async def latest(call: Call) -> Latest:
         await services.mirror.milestone.wait(min(3.0, until - time.monotonic()))
         if services.mirror.problem or time.monotonic() - services.mirror.confirmed_at > 5:
             await services.mirror.sync()  # A node that is cut off must send its waiters elsewhere.
-    view, model = services.view, call.model
+    model = call.model
     if model.version < asked.seen:
         raise Unavailable(
             f"this cluster is at version {model.version}, and the caller has seen {asked.seen}; "
@@ -75,7 +75,7 @@ async def latest(call: Call) -> Latest:
         kept=sorted(model.versions),
         receipt=model.receipt(call.site) if call.site else None,
         resend=resend(),
-        down=tuple(view.members[node].url for node in view.members if node not in view.live or view.is_aside(node)),
+        down=services.down(),
         model_id=model.round.model_id,
     )
 
@@ -186,7 +186,7 @@ async def warm(catalog: Catalog, model: Model) -> None:
 
     version = model.version
     catalog.updates.forget(lambda blob: blob.model_id == model.round.model_id and blob.round < version)
-    wanted = [*await catalog.addresses(model, version, "head"), *await catalog.addresses(model, version, "patch")]
+    files = [await catalog.addresses(model, version, "head"), await catalog.addresses(model, version, "patch")]
+    wanted = [address for pieces in files for address in random.sample(pieces, len(pieces))]
     if sum(address.size for address in wanted) <= catalog.updates.limit_bytes:
-        random.shuffle(wanted)
         await all_of(*(fetch(wanted[lane::WARMING_LANES]) for lane in range(WARMING_LANES)))

@@ -72,6 +72,11 @@ class Services:
             return f"no storage quorum: fewer than {self.view.quorum} nodes are up"
         return None
 
+    def down(self) -> tuple[str, ...]:
+        """The URLs that sites should keep away from."""
+        view = self.view
+        return tuple(view.members[node].url for node in view.members if node not in view.live or view.is_aside(node))
+
     def check_serving(self) -> None:
         if self.stopping or not self.store.incarnation or time.monotonic() - self.mirror.confirmed_at > CURRENT_FOR_S:
             raise Unavailable(f"node {self.store.node} is not ready: {self.problem()}", "not_ready")

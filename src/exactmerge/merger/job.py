@@ -33,11 +33,12 @@ CALM_S = 0.1
 EARLY_WAIT_S = 0.05  # for the last round's jobs to give their room back
 # More would only queue for the interpreter and all end at once, with the disk idle until then.
 MOST_FINISHERS = 8
+NICENESS = 5  # Products can catch up in any idle moment, and a link that waits for a core cannot.
 FINISHING_BYTES = 1536 * MIB
 FINISHING_BYTES_AN_ENTRY = 20  # the old residual, three bases and the patch, beside the sum itself
 
 Earlier = tuple[Weights, Array, Array]
-Make = Callable[[Weights, Array, Array, int], Made | None]
+Make = Callable[[Weights, Array, Array, int, bool], Made | None]
 
 log = logging.getLogger(__name__)
 
@@ -60,7 +61,8 @@ class Tools:
         count = threads or len(os.sched_getaffinity(0))
         finishing, early = Budget(FINISHING_BYTES, "results"), Budget(EARLY_BYTES, "early reads")
         finishers = Threads(min(count, MOST_FINISHERS), "finish")
-        return cls(store, catalog, Threads(count, "merge"), Threads(count, "block"), finishers, finishing, early)
+        summers, block_threads = Threads(count, "merge", NICENESS), Threads(count, "block", NICENESS)
+        return cls(store, catalog, summers, block_threads, finishers, finishing, early)
 
     def window_bytes(self) -> int:
         """One job's share of the memory for reading uploads ahead, however many models are busy."""
@@ -158,10 +160,10 @@ class Job:
         sums, uploads = await self._sum(matrices, precise)
         number, weight, doubtful = self.round.number, sum(receipt.examples for receipt in uploads), set()
 
-        def make(weights: Weights, original: Array, base: Array, matrix: int) -> Made | None:
+        def make(weights: Weights, original: Array, base: Array, matrix: int, packs: bool) -> Made | None:
             mean = sums.pop(matrix).mean(weight, self._spread(len(matrices)))
             if mean.trusted or precise:
-                return results.next_version(weights, original, base, mean, precise, number, matrix)
+                return results.next_version(weights, original, base, mean, number, matrix, packs)
             log.info(
                 "matrix %d of round %d has an error of %.1e, so it is redone in float64", matrix, number, mean.error
             )
@@ -184,7 +186,7 @@ class Job:
                     return
                 inputs = self._model.inputs_of(uploads)
                 earlier = await (read_early.pop(matrix, None) or self._earlier(matrix, start))
-                made = await self._tools.finishers.run(make, *earlier, matrix)
+                made = await self._tools.finishers.run(make, *earlier, matrix, self._mirror.view.all_reach(2))
                 del earlier
                 if made:
                     await persist(lambda: self._record(matrix, made, inputs), "recording a result")

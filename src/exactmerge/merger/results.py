@@ -6,13 +6,14 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from exactmerge.arithmetic.accumulate import Mean
-from exactmerge.arithmetic.head import advance, first_head, norm_bound
+from exactmerge.arithmetic.head import advance, first_head, norm_bound, residual_step
 from exactmerge.arithmetic.rounding import shared_base
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head, raw_bytes
 from exactmerge.codec.head import encode_head
 from exactmerge.codec.patch import encode_patch
+from exactmerge.codec.residual import pack_residual
 from exactmerge.formats.manifest import Piece, Result
-from exactmerge.formats.pack import Buffer, Header
+from exactmerge.formats.pack import Buffer, Header, digest
 
 
 @dataclass(frozen=True)
@@ -37,12 +38,17 @@ def seed_for(number: int, matrix: int) -> int:
     return zlib.crc32(f"{number}/{matrix}".encode())
 
 
-def _make(weights: Weights, patch: bytes, base: Array) -> Made:
-    residual_bytes = b"" if weights.residual is None else raw_bytes(weights.residual)
-    parts: list[Buffer] = [encode_head(weights.head), patch, raw_bytes(base), residual_bytes]
+def _make(weights: Weights, patch: bytes, base: Array, packs: bool = False) -> Made:
+    """With `packs`, the residual is stored packed. The result still describes it as it is served."""
+    plain = b"" if weights.residual is None else raw_bytes(weights.residual)
+    packed = pack_residual(weights.residual) if packs and weights.residual is not None else None
+    parts: list[Buffer] = [encode_head(weights.head), patch, raw_bytes(base), packed or plain]
     header = Header.of(parts)
     head, coded, shared, residual = (Piece(size, header.hash_of(part)) for part, size in enumerate(header.sizes))
-    return Made(Result(header.name, head, coded, shared, residual, norm_bound(weights.head)), header, parts)
+    result = Result(header.name, head, coded, shared, residual, norm_bound(weights.head))
+    if packed:
+        result = replace(result, residual=Piece(len(plain), digest(plain)), packed_bytes=len(packed))
+    return Made(result, header, parts)
 
 
 def first_version(original: Array, rank: int, matrix: int) -> Made:
@@ -50,14 +56,16 @@ def first_version(original: Array, rank: int, matrix: int) -> Made:
     return _make(Weights(head, None), b"", original)
 
 
-def same_weights(weights: Weights, original: Array, previous_base: Array, matrix: int) -> Made:
+def same_weights(weights: Weights, original: Array, previous_base: Array, matrix: int, packs: bool) -> Made:
     base = shared_base(original, weights.residual, matrix)
-    return _make(weights, encode_patch(previous_base, base, matrix), base)
+    return _make(weights, encode_patch(previous_base, base, matrix), base, packs)
 
 
 def next_version(
-    previous: Weights, original: Array, previous_base: Array, mean: Mean, precise: bool, number: int, matrix: int
+    previous: Weights, original: Array, previous_base: Array, mean: Mean, number: int, matrix: int, packs: bool
 ) -> Made:
-    weights = Weights(*advance(previous.head, previous.residual, mean.update, seed_for(number, matrix)))
-    made = same_weights(weights, original, previous_base, matrix)
-    return Made(replace(made.result, update_norm=mean.norm, error=mean.error, precise=precise), made.header, made.parts)
+    step = residual_step(mean.norm, mean.update.size)
+    weights = Weights(*advance(previous.head, previous.residual, mean.update, seed_for(number, matrix), step))
+    made = same_weights(weights, original, previous_base, matrix, packs)
+    result = replace(made.result, update_norm=mean.norm, error=mean.error, precise=mean.precise)
+    return Made(result, made.header, made.parts)

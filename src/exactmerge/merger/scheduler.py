@@ -60,6 +60,10 @@ class Scheduler:
         wanted = placement.matrices_of(view, self._name, costs, self._node) & missing
         if self._tools.store.is_aside():
             wanted = set()
+        elif model.accepted and self._node in view.fit:
+            # A node that comes back may well be slow again, and its stand-ins would then have to start over.
+            stood_in = sorted({matrix for job in self._jobs for matrix in job.matrices} & missing - wanted)
+            wanted |= set(stood_in[: 1 + len(wanted) // 2])
         for job, task in list(self._jobs.items()):
             # After the close a sum is too near its end to give up because its first owner has come back.
             job.matrices &= wanted if model.round.open else missing

@@ -30,7 +30,9 @@ from exactmerge.formats.manifest import Fixed, Result
 
 BlobKind = Literal["upload", "version"]
 COPIES = 3
-LEVEL = 1  # From 1 on, a node can follow the deletion of a model, and takes several chunks in a request.
+# From 1 on, a node can follow the deletion of a model, and takes several chunks in a request.
+# From 2 on, it reads packed residuals.
+LEVEL = 2
 
 
 class Cluster(Document, frozen=True):

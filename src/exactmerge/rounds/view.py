@@ -192,6 +192,10 @@ class View:
         """The live nodes whose release is too old for something."""
         return sorted(node for node in self.live if self.members[node].level < level)
 
+    def all_reach(self, level: int) -> bool:
+        """Whether every node has a release that is new enough, even one that is down just now."""
+        return all(member.level >= level for member in self.members.values())
+
     def life(self, model: Model) -> Life:
         return Life(model.round.model_id, self.deletions.get(model.round.model_id, 0))
 

@@ -108,7 +108,7 @@ class Store:
         # An idle model, or one whose creation was given up, must not keep the others' uploads out.
         merging = (model for model in view.models.values() if model.accepted or model.round.model_id == blob.model_id)
         spare = share * sum(model.round.version_bytes for model in merging) if kind == "upload" else 0
-        return await self.disk.begin(blob, size, int(spare))
+        return await self.disk.begin(blob, size, int(spare), is_cold=kind == "version" and is_large(size))
 
     def check_quorum(self) -> None:
         view = self.mirror.view
@@ -176,7 +176,7 @@ class Store:
     async def _write_here(self, blob: BlobId, size: int, buffers: Sequence[Buffer]) -> None:
         partial = await self.begin(blob, size, "version")
         try:
-            await partial.append(lambda: buffers)
+            await partial.extend(buffers)
             await partial.commit()
         finally:
             partial.abandon(keep=False)

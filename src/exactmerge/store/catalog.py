@@ -9,8 +9,9 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head
+from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head, raw_bytes
 from exactmerge.codec.head import decode_head
+from exactmerge.codec.residual import unpack_residual
 from exactmerge.errors import Unavailable
 from exactmerge.formats.documents import decode
 from exactmerge.formats.layout import Layout
@@ -31,12 +32,19 @@ ROOM_WAIT_S = 10.0
 class Address:
     blob: BlobId
     part: int
-    size: int
+    size: int  # as it is served
+
+
+async def _read(store: Store, address: Address) -> memoryview:
+    (data,) = await store.read(address.blob, [address.part])
+    if len(data) == address.size:
+        return data
+    return await store.disk.run(lambda: raw_bytes(unpack_residual(data, address.size // 8)))
 
 
 @dataclass
 class _Cached:
-    data: "asyncio.Task[list[memoryview]]"
+    data: "asyncio.Task[memoryview]"
     readers: int = 0
 
 
@@ -62,14 +70,14 @@ class PieceCache:
         self._pieces.move_to_end(address)
         cached.readers += 1
         try:
-            yield (cached.data.result() if cached.data.done() else await asyncio.shield(cached.data))[0]
+            yield cached.data.result() if cached.data.done() else await asyncio.shield(cached.data)
         finally:
             cached.readers -= 1
             self._released.fire()
 
-    async def _fill(self, address: Address) -> list[memoryview]:
+    async def _fill(self, address: Address) -> memoryview:
         try:
-            return await self._store.read(address.blob, [address.part])
+            return await _read(self._store, address)
         except BaseException:
             self._drop(address)
             raise
@@ -153,8 +161,7 @@ class Catalog:
 
     async def base(self, model: Model, version: int, matrix: int) -> Array:
         spec = (await self.layout(model)).matrices[matrix]
-        address = await self._address(model, version, matrix, "base")
-        (data,) = await self._store.read(address.blob, [address.part])
+        data = await _read(self._store, await self._address(model, version, matrix, "base"))
         return np.frombuffer(data, FLOATS[spec.dtype]).reshape(spec.rows, spec.columns)
 
     async def residual(self, model: Model, version: int, matrix: int) -> Float64Matrix | None:
@@ -162,8 +169,7 @@ class Catalog:
         address = await self._address(model, version, matrix, "residual")
         if not address.size:
             return None
-        (data,) = await self._store.read(address.blob, [address.part])
-        return np.frombuffer(data, np.float64).reshape(spec.rows, spec.columns)
+        return np.frombuffer(await _read(self._store, address), np.float64).reshape(spec.rows, spec.columns)
 
 
 def version_blob(model: Model, version: int) -> BlobId:

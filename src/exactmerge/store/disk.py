@@ -32,6 +32,7 @@ KEEP_FREE_BYTES = 1 * MIB
 # Of the newest blobs, left in the page cache for the mergers. The rest is let go, so that the next writes reuse its
 # pages: on a VM that hands free memory back to its host, fresh ones cost more than all else that a write does.
 WARM_BYTES = 1024 * MIB
+COLD_SYNC_BYTES = 8 * MIB  # A blob that nobody reads soon is let go as it is written, so it reuses its own pages.
 
 
 class OpenFile:
@@ -129,19 +130,21 @@ class Disk:
         free = shutil.disk_usage(self.folder).free - promised - KEEP_FREE_BYTES
         return max(0, free if self._limit is None else min(free, self._limit - self.used_bytes))
 
-    async def begin(self, blob: BlobId, size: int, spare_bytes: int) -> "Partial":
+    async def begin(self, blob: BlobId, size: int, spare_bytes: int, is_cold: bool = False) -> "Partial":
         """Room for one blob, such that `spare_bytes` stay free."""
         if self.free_bytes < size + spare_bytes:
             await self.discard_cut(lambda _: True)  # They only save a site some time.
             if self.free_bytes < size + spare_bytes:
                 raise Unavailable(f"a node's disk is too full for {size} more bytes", "disk_full")
-        partial = Partial(self, blob, size)
+        partial = Partial(self, blob, size, is_cold)
         self.arriving.add(partial)
         return partial
 
-    def add(self, blob: BlobId, size: int) -> None:
+    def add(self, blob: BlobId, size: int, is_cold: bool) -> None:
         self._stored_bytes += size - self.blobs.get(blob, 0)
         self.blobs[blob] = size
+        if is_cold:
+            return
         self._warm_bytes += size - self._warm.pop(blob, 0)
         self._warm[blob] = size
         while self._warm_bytes > WARM_BYTES and (oldest := next(iter(self._warm))) != blob:
@@ -187,8 +190,8 @@ class Disk:
 class Partial:
     """One blob on its way to the disk. Others may read along while it grows."""
 
-    def __init__(self, disk: Disk, blob: BlobId, size: int) -> None:
-        self.blob, self.size, self.written = blob, size, 0
+    def __init__(self, disk: Disk, blob: BlobId, size: int, is_cold: bool) -> None:
+        self.blob, self.size, self.written, self._is_cold = blob, size, 0, is_cold
         self.path = disk.folder / "partial" / f"{blob}.{secrets.token_hex(4)}"
         self._disk, self._synced, self._grew = disk, 0, Signal()
         self._file: OpenFile | None = None
@@ -207,14 +210,25 @@ class Partial:
         self._file, size = await self._disk.run(work)
         self.written += size
         self._grew.fire()
-        if self.written - self._synced >= SYNC_EVERY_BYTES and self.written < self.size:
+        every_bytes = COLD_SYNC_BYTES if self._is_cold else SYNC_EVERY_BYTES
+        if self.written - self._synced >= every_bytes and self.written < self.size:
             await self._sync(lambda: None)
+
+    async def extend(self, buffers: Sequence[Buffer]) -> None:
+        """Write what is already in memory."""
+        if not self._is_cold:
+            return await self.append(lambda: buffers)
+        for buffer in buffers:
+            for offset in range(0, len(buffer), COLD_SYNC_BYTES):
+                await self.append(lambda: [memoryview(buffer)[offset : offset + COLD_SYNC_BYTES]])  # noqa: B023
 
     async def _sync(self, then: Callable[[], None]) -> None:
         def work() -> float:
             started = time.monotonic()
             if self._file:
                 os.fdatasync(self._file.fd)
+                if self._is_cold:
+                    self._file.uncache()
             then()
             return time.monotonic() - started
 
@@ -240,7 +254,7 @@ class Partial:
         await self._sync(rename)
         failpoints.reach("after_blob_sync")
         self._disk.arriving.discard(self)
-        self._disk.add(self.blob, self.size)
+        self._disk.add(self.blob, self.size, self._is_cold)
 
     def abandon(self, keep: bool) -> None:
         """Does nothing after a commit. With `keep`, a later attempt can resume from what arrived."""

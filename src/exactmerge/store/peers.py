@@ -2,8 +2,9 @@
 
 import asyncio
 import random
+import statistics
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
@@ -26,6 +27,7 @@ T = TypeVar("T")
 STALL_S = 2.5  # without progress, after which another node is tried as well
 AVOID_S = 10.0
 ASK_S = 2.0
+CRAWL_S, CRAWL_TIMES = 1.0, 4  # A small read is given up once it has taken this long, and so many times the usual.
 
 
 @dataclass
@@ -38,11 +40,17 @@ class Transfer:
         self.stalls_at = time.monotonic() + patience_s
 
 
+def is_crawling(taken_s: float, others_s: Collection[float]) -> bool:
+    """Judged against like reads from other nodes, since under load all are slow."""
+    return taken_s > CRAWL_S and len(others_s) >= 8 and taken_s > CRAWL_TIMES * statistics.median(others_s)
+
+
 class Peers:
     def __init__(self, node: str, mirror: Mirror, secret: str, pumps: Pumps) -> None:
         self._node, self._mirror = node, mirror
         self._avoid_until: dict[str, float] = {}
         self._busy: Counter[str] = Counter()
+        self._reads: deque[tuple[str, float]] = deque(maxlen=64)  # the latest through `once`: the node, and seconds
         self._session = aiohttp.ClientSession(
             connector=Connector(pumps),
             headers={"Authorization": f"Bearer {secret}"},
@@ -158,15 +166,23 @@ class Peers:
                 task.cancel()
 
     async def once(self, node: str, attempt: Callable[[Transfer], Awaitable[T]]) -> T:
-        """Run `attempt` with one node, and give up as soon as another would be brought in."""
+        """Run a read of a few megabytes with one node. Give up if another would be brought in, or if it crawls.
+
+        Every merger needs such a read from every holder, in order, so one slow link would hold them all up.
+        """
         transfer = Transfer(node)
         task = spawn(self._counted(attempt, transfer))
         try:
             while not (await asyncio.wait([task], timeout=0.25))[0]:
                 if not self._moving({task: transfer}):
                     raise Unavailable(f"node {node} has stalled")
+                others_s = [seconds for other, seconds in self._reads if other != node]
+                if is_crawling(time.monotonic() - transfer.began_at, others_s):
+                    self.avoid(node)
+                    raise Unavailable(f"node {node} is slow")
             return task.result()
         finally:
+            self._reads.append((node, time.monotonic() - transfer.began_at))
             task.cancel()
 
     def _moving(self, running: dict["asyncio.Task[T]", Transfer]) -> list[str]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 from bisect import insort
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
@@ -100,8 +101,8 @@ class Budget:
 
 
 class Threads(ThreadPoolExecutor):
-    def __init__(self, count: int, name: str) -> None:
-        super().__init__(count, name)
+    def __init__(self, count: int, name: str, niceness: int = 0) -> None:
+        super().__init__(count, name, partial(os.nice, niceness))  # On Linux that concerns only the one thread.
         self.count = count
 
     def run(self, function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> "asyncio.Future[T]":

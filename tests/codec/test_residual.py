@@ -1,0 +1,62 @@
+import numpy as np
+import pytest
+
+from exactmerge.codec.residual import pack_residual, unpack_residual
+from exactmerge.errors import Damaged
+
+
+def on_grid(shape, bits, exponent=-40):
+    most = 2 ** (bits - 1) - 1
+    return np.ldexp(np.random.default_rng(bits).integers(-most, most, shape, endpoint=True).astype(float), exponent)
+
+
+def assert_round_trip(values):
+    packed = pack_residual(values)
+    assert unpack_residual(packed, values.size).tobytes() == values.tobytes()
+    return len(packed)
+
+
+@pytest.mark.parametrize("bits", [2, 7, 8, 9, 27, 33, 52])
+@pytest.mark.parametrize("exponent", [-970, -40, 0, 972])
+@pytest.mark.parametrize("shape", [(4, 5), (1, 1024), (3, 1023), (41, 25)])
+def test_values_on_a_grid_take_the_bits_that_they_need(shape, exponent, bits):
+    values = on_grid(shape, bits, exponent)
+    assert assert_round_trip(values) <= values.size * bits / 8 + 4 * (values.size // 1024 + 1) + 9
+
+
+@pytest.mark.parametrize("odd", [-0.0, np.nan, np.inf, -np.inf, 5e-324, 1e-300, 0.1, 2.0**40, np.finfo(float).max])
+def test_a_value_that_fits_no_grid_keeps_its_bits_and_costs_only_its_run(odd):
+    values = on_grid((8, 1024), 16)
+    values[3, 7] = odd
+    assert assert_round_trip(values) < 7 * 2048 + 8192 + 64
+
+
+@pytest.mark.parametrize("exponent", [-1022, -1000])
+def test_the_smallest_normal_values_survive(exponent):
+    assert_round_trip(on_grid((3, 1023), 9, exponent))
+
+
+def test_zeros_take_almost_nothing():
+    assert assert_round_trip(np.zeros((64, 1024))) == 1 + 64 * 3 + 8
+
+
+@pytest.mark.parametrize("shape", [(1, 1), (50, 50)])
+def test_values_that_would_not_shrink_are_not_packed(shape):
+    assert pack_residual(np.random.default_rng(0).standard_normal(shape)) is None
+
+
+def test_the_format_stays_as_released():
+    values = np.array([[0.75, -0.25, 0.0, 0.5, -0.75]])
+    stream = bytes.fromhex("01" + "03fd03" + "1f1d" + "00" * 8)
+    assert bytes(pack_residual(values)) == stream
+    assert unpack_residual(stream, 5).tolist() == values[0].tolist()
+
+
+def test_a_stream_of_the_wrong_length_or_version_is_refused():
+    packed = bytes(pack_residual(on_grid((3, 700), 5)))
+    for wrong in (*(packed[:size] for size in range(len(packed))), packed + b"\0", b"\2" + packed[1:]):
+        with pytest.raises(Damaged):
+            unpack_residual(wrong, 2100)
+    for entries in (2000, 2200):
+        with pytest.raises(Damaged):
+            unpack_residual(packed, entries)
