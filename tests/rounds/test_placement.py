@@ -45,6 +45,12 @@ def test_a_crawling_node_lags_and_a_busy_or_idle_one_does_not():
     assert not lags(Pace(1e6, 1e6, 1e5), [Pace(5e6, 5e6, 20e6)] * 3)
 
 
+def test_a_slow_link_is_noticed_while_the_others_transfers_crawl_too():
+    idle, own = Pace(0, 0, None), Pace(26e6, 230e6, 1e6)
+    assert is_slow(Paces(own, idle), [Paces(Pace(220e6, 240e6, 3e6), idle)] * 5)
+    assert not is_slow(Paces(own, idle), [Paces(Pace(30e6, 240e6, 3e6), idle)] * 5)  # as at the end of a rush
+
+
 def test_copies_follow_the_nodes_but_never_fall_below_the_founding_number():
     toy = Toy("abc")
     toy.stop("c")

@@ -69,6 +69,7 @@ async def test_a_budget_refuses_in_time_and_gets_everything_back():
         ([50], 60, 0.1, None, False),
         ([2.5], 15, 0.9, None, False),  # The loop has no time to read.
         ([2.5], 40, 0.1, 4, False),  # The node's own link is slow.
+        ([8, 0], 80, 0.1, 8, False),  # a lost packet, on a node whose modest link is full
         ([2.5] * 10, 300, 0.3, 40, True),  # a clinic, on a busy node
         ([2.5] * 3, 300, 0.3, 40, False),
         ([20] * 8 + [0, 0], 300, 0.3, 40, False),  # a lost packet

@@ -98,16 +98,17 @@ class Incoming:
         partial = await store.begin(blob, size, "upload")
         copying = spawn(store.copy_out(blob, size, "upload", partial.follow))
 
-        async def keep_here() -> None:
+        async def place() -> Placed:
+            nonlocal copying
             writing = self._write(partial, header, source, [header.raw, cover_part], bounds)
             await intake.keeping_the_rest(partial, source, writing)
             await partial.commit()
-
-        try:
-            await services.unless_aside(keep_here())
             if copying.done() and copying.exception():  # Nodes may have come back during a long upload.
                 copying = spawn(store.copy_out(blob, size, "upload", partial.follow))
-            placed = Placed(blob, size, {store.node: store.incarnation, **await copying})
+            return Placed(blob, size, {store.node: store.incarnation, **await copying})
+
+        try:
+            placed = await services.unless_aside(place())
         except Unavailable as error:
             partial.abandon(keep=error.code == "busy" and not store.is_aside())
             raise

@@ -1,11 +1,12 @@
 """What every handler can reach."""
 
 import asyncio
+import sys
 import time
 from collections import Counter, deque
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, TypeVar
 
 import psutil
 from msgspec import Struct
@@ -15,11 +16,13 @@ from exactmerge.formats.api import Usage
 from exactmerge.gateway.timings import Timings
 from exactmerge.limits import MIB
 from exactmerge.rounds.view import View
+from exactmerge.store import turns
 from exactmerge.store.blobs import Store
 from exactmerge.store.catalog import Catalog
 from exactmerge.store.mirror import Mirror
-from exactmerge.store.turns import LARGE_COPIES, PLACES
-from exactmerge.store.waiting import Budget, Threads
+from exactmerge.store.waiting import Budget, Threads, all_of, spawn
+
+T = TypeVar("T")
 
 UPLOAD_BUFFER_BYTES = 512 * MIB
 BULK_BUFFER_BYTES = 512 * MIB
@@ -43,8 +46,8 @@ class Services:
     peer_secret_hash: str
     stopping: bool = False
     uploads: Budget = field(default_factory=lambda: Budget(UPLOAD_BUFFER_BYTES, "uploads"))
-    fast_uploads: Budget = field(default_factory=lambda: Budget(PLACES, "uploads"))
-    large_copies: Budget = field(default_factory=lambda: Budget(LARGE_COPIES, "copies"))
+    fast_uploads: Budget = field(default_factory=lambda: Budget(turns.PLACES, "uploads"))
+    large_copies: Budget = field(default_factory=lambda: Budget(turns.LARGE_COPIES, "copies"))
     bulk: Budget = field(default_factory=lambda: Budget(BULK_BUFFER_BYTES, "large requests", 1000))
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
     refusals: deque[Refusal] = field(default_factory=lambda: deque(maxlen=200))
@@ -85,16 +88,36 @@ class Services:
         if self.store.is_aside():
             raise Unavailable(f"node {self.store.node} is slow just now; another will be quicker", "busy")
 
-    async def unless_aside(self, work: Coroutine[Any, Any, None]) -> None:
-        """For work that waits on this node's disk, which may be why it steps aside."""
+    async def unless_aside(self, work: Coroutine[Any, Any, T]) -> T:
+        """For work that waits on this node's disk or link, which may be why it steps aside."""
         task = asyncio.create_task(work)
         try:
             while not (await asyncio.wait([task], timeout=0.25))[0]:
                 self.check_not_aside()
-            task.result()
+            return task.result()
         finally:
             task.cancel()
             await asyncio.gather(task, return_exceptions=True)
+
+    async def make_way_for_merging(self, behind_bytes: Callable[[], float], steps: int) -> None:
+        """Leave some of the uploads to other nodes for as long as this node's merge is so many steps behind."""
+
+        def is_behind() -> bool:
+            return len(self.view.fit) > self.view.quorum and behind_bytes() > steps * turns.BEHIND_BYTES
+
+        async def hold(budget: Budget, amount: int) -> None:
+            async with budget.claim(amount, None, priority=sys.maxsize):
+                await asyncio.Event().wait()
+
+        if is_behind():
+            holding = spawn(
+                all_of(hold(self.fast_uploads, turns.BEHIND_PLACES), hold(self.large_copies, turns.BEHIND_COPIES))
+            )
+            try:
+                while is_behind():
+                    await asyncio.sleep(turns.LOOK_S)
+            finally:
+                holding.cancel()
 
     def usage(self) -> Usage:
         process, meters, disk = psutil.Process(), self.store.meters, self.store.disk

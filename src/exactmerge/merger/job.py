@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import statistics
 from collections.abc import Callable, Collection, Sequence
 from contextlib import AsyncExitStack, aclosing, suppress
 from dataclasses import dataclass, field
@@ -30,6 +31,7 @@ from exactmerge.store.waiting import Budget, Threads, all_of, persist, spawn
 READ_AHEAD_BYTES = 384 * MIB
 EARLY_BYTES = 1024 * MIB
 CALM_S = 0.1
+SIZES_SAMPLED = 64
 EARLY_WAIT_S = 0.05  # for the last round's jobs to give their room back
 # More would only queue for the interpreter and all end at once, with the disk idle until then.
 MOST_FINISHERS = 8
@@ -68,6 +70,9 @@ class Tools:
         """One job's share of the memory for reading uploads ahead, however many models are busy."""
         return READ_AHEAD_BYTES // max(1, len(self.summing))
 
+    def behind_bytes(self) -> float:
+        return sum(job.behind_bytes() for job in self.summing)
+
 
 class Job:
     def __init__(self, tools: Tools, model: Model, layout: Layout, matrices: Collection[int]) -> None:
@@ -76,6 +81,7 @@ class Job:
         self._tools, self._name, self._layout = tools, model.name, layout
         self._store, self._catalog, self._mirror = tools.store, tools.catalog, tools.store.mirror
         self._read_early: dict[int, asyncio.Task[Earlier]] = {}
+        self._summed: list[Receipt] = []
 
     @property
     def _model(self) -> Model:
@@ -95,6 +101,21 @@ class Job:
             stack.callback(self._tools.summing.remove, self)
             if doubtful := await self._merge(self.matrices, precise=False):
                 await self._merge(doubtful, precise=True)
+
+    def behind_bytes(self) -> float:
+        """About how much of the accepted uploads this job has still to add."""
+        view = self._mirror.view
+        model = view.models.get(self._name)
+        if model is None or model.round != self.round:
+            return 0
+        waiting = model.counted[len(self._summed) :]
+        sizes = [view.blobs[model.blob(receipt.upload)].size for receipt in waiting[:SIZES_SAMPLED]]
+        return self._share(self.matrices) * len(waiting) * statistics.fmean(sizes or [0])
+
+    def _share(self, matrices: Collection[int]) -> float:
+        """Of an upload's bytes."""
+        sides = [spec.rows + spec.columns for spec in self._layout.matrices]
+        return sum(sides[matrix] for matrix in matrices) / sum(sides)
 
     def _is_idle(self) -> bool:
         return self._model.round.open and not self._model.accepted
@@ -140,9 +161,8 @@ class Job:
                         accumulator.add(factors, item.receipt.examples, spread)
 
         sums = dict(await all_of(*map(start, sorted(matrices))))
-        uploads: list[Receipt] = []
-        sides = [spec.rows + spec.columns for spec in specs]
-        share = sum(sides[matrix] for matrix in matrices) / sum(sides)
+        uploads = self._summed = []
+        share = self._share(matrices)
         async with aclosing(
             follow(self._store, self._name, number, matrices, share, self._tools.window_bytes)
         ) as groups:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import signal
+from functools import partial
 from pathlib import Path
 from typing import cast
 
@@ -35,6 +36,7 @@ from exactmerge.store.disk import Disk
 from exactmerge.store.meter import Meters
 from exactmerge.store.mirror import Mirror
 from exactmerge.store.peers import Peers
+from exactmerge.store.turns import BEHIND_STEPS, LOOK_S
 from exactmerge.store.upkeep import Upkeep
 from exactmerge.store.waiting import all_of, cancel_spawned, forever, spawn
 from exactmerge.wire.listener import Listener
@@ -113,6 +115,10 @@ async def _work(membership: Membership, tools: Tools, services: Services) -> Non
         forever(membership.check_reach, 0.25, "checking this node's reach"),
         forever(membership.compare_pace, 0.5, "comparing this node's pace"),
         forever(lambda: keep_witness(tools.store), 1, "saving what this node has seen"),
+        *(
+            forever(partial(services.make_way_for_merging, tools.behind_bytes, steps), LOOK_S, "making way for merging")
+            for steps in range(1, BEHIND_STEPS + 1)
+        ),
         Upkeep(tools.store).run(),
         _tend_models(tools, services),
     )

@@ -44,7 +44,9 @@ def lags(own: Pace, others: Sequence[Pace], less: int = 4, slower: int = 4) -> b
 
 def is_slow(own: Paces, others: Collection[Paces]) -> bool:
     links, disks = [pace.link for pace in others], [pace.disk for pace in others]
-    return lags(own.link, links) or lags(own.disk, disks, DISK_LESS, DISK_SLOWER)
+    # While the others' links are full their transfers crawl too, so a smaller gap tells.
+    just_now = [Pace(pace.total, pace.total, pace.each) for pace in links]
+    return lags(own.link, links) or lags(own.link, just_now, slower=2) or lags(own.disk, disks, DISK_LESS, DISK_SLOWER)
 
 
 class Membership:

@@ -23,7 +23,7 @@ from exactmerge.rounds.view import View
 from exactmerge.store import intake
 from exactmerge.store.disk import STEP_BYTES, Disk, OpenFile, Partial
 from exactmerge.store.intake import Source
-from exactmerge.store.meter import SMALLEST_SAMPLE, Meters
+from exactmerge.store.meter import SMALLEST_SAMPLE, Meters, is_worth_repeating
 from exactmerge.store.mirror import Mirror
 from exactmerge.store.peers import Peers, Transfer
 from exactmerge.store.turns import is_large
@@ -35,6 +35,7 @@ SYNC_PATIENCE_S = 6.0  # for a peer's last sync, during which no progress shows
 BUSY_BYTES_PER_S = 16 * limits.MIB  # of work for sites, which background work yields to
 OPTIONAL_TRIES = 3
 SEND_BYTES = limits.MIB // 2
+LOOK_S = 1.0  # over which the pace of a copy is judged
 
 log = logging.getLogger(__name__)
 
@@ -92,7 +93,7 @@ class Store:
             async for chunk in intake.body_chunks(body, limits.IDLE_S, self.meters.received):
                 transfer.progress()
                 if (size := size + len(chunk)) >= sampled + SMALLEST_SAMPLE:  # A crawling transfer may never end.
-                    self.meters.received.sample(sampled := size, time.monotonic() - transfer.began_at)
+                    self.meters.received.sample(sampled := size, time.monotonic() - transfer.began_at, transfer.node)
                 yield chunk
 
         return Source(chunks())
@@ -128,13 +129,24 @@ class Store:
         # A large upload's copy looks for a peer with room, so that slow ones get fewer.
         optional_tries = min(OPTIONAL_TRIES, len(candidates(())) // 3) if kind == "upload" and is_large(size) else 0
 
+        repeats = 1 if is_large(size) and len(candidates(())) > 1 else 0
+
         async def body(transfer: Transfer) -> AsyncIterator[memoryview]:
+            nonlocal repeats
+            sent, looked = 0, (time.monotonic(), 0)
             transfer.progress(math.inf)  # Waiting for the source is not the peer's fault.
             async for chunk in chunks():
                 for offset in range(0, len(chunk), SEND_BYTES):
                     transfer.progress()
-                    yield memoryview(chunk)[offset : offset + SEND_BYTES]
-                self.meters.sent.bytes += len(chunk)
+                    yield (step := memoryview(chunk)[offset : offset + SEND_BYTES])
+                    self.meters.sent.bytes += len(step)
+                    sent, now = sent + len(step), time.monotonic()
+                    if blob not in self.disk.blobs:  # Until then the pace may be the site's.
+                        looked = (now, sent)
+                    elif repeats and now > looked[0] + LOOK_S:
+                        rate, looked = (sent - looked[1]) / (now - looked[0]), (now, sent)
+                        if is_worth_repeating(size, size - sent, rate, self.meters.sent.pace()):
+                            repeats, transfer.is_outpaced = 0, True
                 transfer.progress(math.inf)
             transfer.progress(SYNC_PATIENCE_S)
 

@@ -2,7 +2,7 @@
 
 import statistics
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -23,6 +23,12 @@ class Pace(Struct, frozen=True):
     each: float | None  # the median of single transfers, if there were a few
 
 
+def is_worth_repeating(size: int, left: int, bytes_per_s: float, link: Pace) -> bool:
+    """Whether sending all of a blob to another node would be far quicker than the rest of a copy that is under way."""
+    has_room = link.total < link.peak / 2
+    return has_room and left > bytes_per_s * (1 + 2 * size / (link.peak - link.total))
+
+
 class Paces(Struct, frozen=True):
     link: Pace
     disk: Pace
@@ -35,12 +41,12 @@ class Meter:
         self.bytes = 0
         self._marks: deque[tuple[float, int]] = deque([(time.monotonic(), 0)])
         self._totals: deque[tuple[float, float]] = deque()
-        self._samples: deque[tuple[float, float]] = deque(maxlen=256)
+        self._samples: deque[tuple[float, float, str]] = deque(maxlen=256)
         self._under_way: list[tuple[float, int]] = []
 
-    def sample(self, size: int, seconds: float) -> None:
+    def sample(self, size: int, seconds: float, source: str = "") -> None:
         if size >= SMALLEST_SAMPLE and seconds > 0:
-            self._samples.append((time.monotonic(), size / seconds))
+            self._samples.append((time.monotonic(), size / seconds, source))
 
     @contextmanager
     def timing(self, size: int) -> Iterator[None]:
@@ -67,9 +73,17 @@ class Meter:
             self._totals.popleft()
         return Pace(total, self._totals[0][1], self.each())
 
+    def each_source(self) -> float | None:
+        """Like `each`, but every source has one say, so that a single slow one cannot make this node seem slow."""
+        since, speeds = time.monotonic() - WINDOW_S, defaultdict[str, list[float]](list)
+        for at, speed, source in self._samples:
+            if at > since:
+                speeds[source].append(speed)
+        return statistics.median(map(statistics.median, speeds.values())) if len(speeds) >= FEWEST_SAMPLES else None
+
     def each(self) -> float | None:
         now = time.monotonic()
-        speeds = [speed for at, speed in self._samples if at > now - WINDOW_S]
+        speeds = [speed for at, speed, _ in self._samples if at > now - WINDOW_S]
         speeds += [size / (now - at) for at, size in self._under_way if at < now - DRAGS_S and size >= SMALLEST_SAMPLE]
         return statistics.median(speeds) if len(speeds) >= FEWEST_SAMPLES else None
 
@@ -82,5 +96,5 @@ class Meters:
     def paces(self) -> Paces:
         received, sent = self.received.pace(), self.sent.pace()
         # Socket buffers take bytes faster than the link does, so only what was received shows its peak.
-        link = Pace(max(received.total, sent.total), received.peak, received.each)
+        link = Pace(max(received.total, sent.total), received.peak, self.received.each_source())
         return Paces(link, self.written.pace())

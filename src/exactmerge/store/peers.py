@@ -35,6 +35,7 @@ class Transfer:
     node: str
     began_at: float = field(default_factory=time.monotonic)
     stalls_at: float = field(default_factory=lambda: time.monotonic() + STALL_S)
+    is_outpaced: bool = False  # It goes on, but beside another.
 
     def progress(self, patience_s: float = STALL_S) -> None:
         self.stalls_at = time.monotonic() + patience_s
@@ -128,8 +129,8 @@ class Peers:
     ) -> dict[str, T]:
         """Run `attempt` with as many nodes as it takes for `need` of them to succeed.
 
-        `candidates` is told which nodes are in use. Only a stall brings in an extra node, never mere slowness:
-        under load everything is slow, and doubling the work would make that worse.
+        `candidates` is told which nodes are in use. Only a stall or the attempt's own word brings in an extra node,
+        never mere slowness: under load everything is slow, and doubling the work would make that worse.
         """
         done: dict[str, T] = {}
         running: dict[asyncio.Task[T], Transfer] = {}
@@ -194,7 +195,7 @@ class Peers:
                 self.avoid(transfer.node)
                 if late_s > limits.IDLE_S / 2 or transfer.node not in view.live:
                     task.cancel()
-            elif transfer.node in view.live and not view.presence[transfer.node].slow:
+            elif transfer.node in view.live and not (view.presence[transfer.node].slow or transfer.is_outpaced):
                 moving.append(transfer.node)
         return moving
 

@@ -17,6 +17,9 @@ LOOK_S, LOOKS = 0.2, 10
 BRISK_BYTES_PER_S = 100e6
 BUSY_SHARE = 0.5
 SHORTEST_QUEUE_S, RETRIES_PER_S = 1.0, 10
+# Only this node can read its slices, while any node can take an upload. So for each such amount that its merge is
+# behind, it gives up these places for uploads and for copies.
+BEHIND_BYTES, BEHIND_STEPS, BEHIND_PLACES, BEHIND_COPIES = 256 * limits.MIB, 2, 4, 2
 
 
 def is_large(size: int) -> bool:
@@ -58,8 +61,9 @@ def is_held_back(looks: Sequence[Look], peers_bytes_per_s: float | None) -> bool
     if len(looks) < 2:
         return False
     busy_share, own, node = rates(looks[-2])
-    if busy_share < BUSY_SHARE and node < BRISK_BYTES_PER_S:
-        return own < min(BRISK_BYTES_PER_S / PLACES, (peers_bytes_per_s or math.inf) / 4)
+    fair = BRISK_BYTES_PER_S / PLACES
+    if busy_share < BUSY_SHARE and node < BRISK_BYTES_PER_S and (peers_bytes_per_s or math.inf) / 4 > fair:
+        return own < fair
     return len(looks) > LOOKS and rates(looks[0])[1] < (peers_bytes_per_s or 0) / 4
 
 
