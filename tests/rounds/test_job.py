@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 
 from exactmerge.arithmetic.head import first_head
-from exactmerge.errors import Unavailable
+from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.manifest import Piece
 from exactmerge.formats.pack import digest
 from exactmerge.merger import job
 from exactmerge.merger.job import Job, Tools
-from exactmerge.rounds import admin
+from exactmerge.rounds import admin, backup
 from exactmerge.rounds.facts import Member
 from exactmerge.store.meter import Meters
 from exactmerge.store.waiting import Signal
@@ -62,12 +62,29 @@ async def test_a_job_that_a_rollback_has_overtaken_records_nothing(first_choice)
     assert list(toy.model().results) == [0]
 
 
+def test_a_backup_is_restored_only_on_a_ledger_that_is_as_new():
+    old, new = Toy(), Toy()
+    assert new.commit(admin.raise_format(new.view()))
+    (from_old,), (from_new,) = (backup.snapshot(toy.view(), 0).models for toy in (old, new))
+    assert (from_old.format, from_new.format) == (1, 2)
+    for toy in (old, new):
+        toy.keys = {key: change for key, change in toy.keys.items() if key.startswith(("cluster", "node/", "alive/"))}
+    assert backup.begin(new.view(), from_old) and backup.begin(new.view(), from_new)
+    with pytest.raises(Refused, match="upgrade"):
+        backup.begin(old.view(), from_new)
+
+
 @pytest.mark.parametrize("level", [1, 2])
 async def test_a_residual_is_packed_only_if_every_member_can_read_that(level):
     toy = Toy()
     toy.round()
     toy.round()
+    raising = admin.raise_format(toy.view())
     toy.put("node/absent", Member("http://absent", "absent", level))
+    assert not toy.commit(raising)
+    if raising := admin.raise_format(toy.view()):
+        assert toy.commit(raising)
+    assert toy.view().format == level and admin.raise_format(toy.view()) is None
     assert toy.commit(admin.rollback(toy.view(), "m", 3, 1, False, 0))
     node = Node(toy)
     await Job(Tools.create(node, node, 1), toy.model(), LAYOUT, [0]).run()

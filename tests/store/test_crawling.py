@@ -42,6 +42,16 @@ async def test_a_slow_read_is_waited_for_if_the_others_were_slow_too(peers):
     assert await peers.once("c", taking(1)) == "c"
 
 
+async def test_reads_that_failed_at_once_make_no_other_node_seem_slow(peers):
+    async def fail(transfer):
+        raise Unavailable("down")
+
+    for _ in range(10):
+        with pytest.raises(Unavailable, match="down"):
+            await peers.once("b", fail)
+    assert await peers.once("c", taking(0.6)) == "c"
+
+
 async def test_a_node_is_not_judged_against_itself(peers):
     for _ in range(8):
         await peers.once("c", taking(0))

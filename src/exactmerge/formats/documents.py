@@ -1,6 +1,6 @@
 """JSON documents: the one place that turns bytes from outside into checked structures."""
 
-from typing import TypeVar
+from typing import ClassVar, TypeVar
 
 import msgspec
 
@@ -15,10 +15,12 @@ class Document(msgspec.Struct, frozen=True, kw_only=True):
     """A stored document. It states its format, so that a later release can tell how to read it."""
 
     format: int = FORMAT
+    NEWEST: ClassVar[int] = FORMAT
 
     def __post_init__(self) -> None:
-        if self.format != FORMAT:
-            raise ValueError(f"it has format {self.format} and this release reads format {FORMAT}; upgrade exactmerge")
+        if not FORMAT <= self.format <= self.NEWEST:
+            reads = f"this release reads format {self.NEWEST}"
+            raise ValueError(f"it has format {self.format} and {reads}; upgrade exactmerge")
 
 
 def encode(value: object) -> bytes:

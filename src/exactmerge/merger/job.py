@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import statistics
+import time
 from collections.abc import Callable, Collection, Sequence
 from contextlib import AsyncExitStack, aclosing, suppress
 from dataclasses import dataclass, field
@@ -32,6 +33,7 @@ READ_AHEAD_BYTES = 384 * MIB
 EARLY_BYTES = 1024 * MIB
 CALM_S = 0.1
 SIZES_SAMPLED = 64
+STUCK_S = 15.0
 EARLY_WAIT_S = 0.05  # for the last round's jobs to give their room back
 # More would only queue for the interpreter and all end at once, with the disk idle until then.
 MOST_FINISHERS = 8
@@ -82,6 +84,7 @@ class Job:
         self._store, self._catalog, self._mirror = tools.store, tools.catalog, tools.store.mirror
         self._read_early: dict[int, asyncio.Task[Earlier]] = {}
         self._summed: list[Receipt] = []
+        self._summed_at = time.monotonic()
 
     @property
     def _model(self) -> Model:
@@ -103,10 +106,10 @@ class Job:
                 await self._merge(doubtful, precise=True)
 
     def behind_bytes(self) -> float:
-        """About how much of the accepted uploads this job has still to add."""
+        """About how much of the accepted uploads this job has still to add. Making way would not help a stuck one."""
         view = self._mirror.view
         model = view.models.get(self._name)
-        if model is None or model.round != self.round:
+        if model is None or model.round != self.round or time.monotonic() > self._summed_at + STUCK_S:
             return 0
         waiting = model.counted[len(self._summed) :]
         sizes = [view.blobs[model.blob(receipt.upload)].size for receipt in waiting[:SIZES_SAMPLED]]
@@ -162,6 +165,7 @@ class Job:
 
         sums = dict(await all_of(*map(start, sorted(matrices))))
         uploads = self._summed = []
+        self._summed_at = time.monotonic()
         share = self._share(matrices)
         async with aclosing(
             follow(self._store, self._name, number, matrices, share, self._tools.window_bytes)
@@ -173,6 +177,7 @@ class Job:
                 spread = self._spread(len(sums)) if large else map
                 await all_of(*(self._tools.threads.run(add, work[lane::lanes], group, spread) for lane in range(lanes)))
                 uploads += [item.receipt for item in group]
+                self._summed_at = time.monotonic()
         return sums, uploads
 
     async def _merge(self, matrices: set[int], precise: bool) -> set[int]:
@@ -206,7 +211,7 @@ class Job:
                     return
                 inputs = self._model.inputs_of(uploads)
                 earlier = await (read_early.pop(matrix, None) or self._earlier(matrix, start))
-                made = await self._tools.finishers.run(make, *earlier, matrix, self._mirror.view.all_reach(2))
+                made = await self._tools.finishers.run(make, *earlier, matrix, self._mirror.view.format >= 2)
                 del earlier
                 if made:
                     await persist(lambda: self._record(matrix, made, inputs), "recording a result")

@@ -13,6 +13,7 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.ledger.interface import Delete, Is, Put, Transaction
 from exactmerge.node.config import NodeConfig
+from exactmerge.rounds import admin
 from exactmerge.rounds.facts import LEVEL, Cluster, Member, Presence
 from exactmerge.rounds.view import View
 from exactmerge.store.blobs import Store
@@ -61,7 +62,7 @@ class Membership:
         config, key = self._config, f"node/{self._name}"
 
         def found(view: View) -> Transaction | None:
-            cluster = Cluster(secrets.token_hex(8), config.copies)
+            cluster = Cluster(secrets.token_hex(8), config.copies, format=Cluster.NEWEST)
             return None if view.cluster else Transaction((Is("cluster", 0),), (Put("cluster", encode(cluster)),))
 
         await persist(lambda: self._mirror.transact(found), "reading the ledger")
@@ -99,6 +100,10 @@ class Membership:
         elif not mirror.problem:
             mirror.confirmed_at = max(mirror.confirmed_at, started - BEAT_S)
         self._behind = revision or 0
+
+    async def raise_format(self) -> None:
+        if not self._mirror.problem and admin.raise_format(self._mirror.view):
+            await self._mirror.transact(admin.raise_format)
 
     async def leave(self) -> None:
         """Lets the others take over at once, rather than when the lease ends."""

@@ -243,3 +243,11 @@ def forget_node(view: View, node: str, now: float) -> Transaction | None:
         raise Refused(f"node {node} is running and holds needed copies; drain it first", "conflict")
     writes = tuple(Delete(f"{table}/{node}") for table in ("node", "alive", "drain", "beat"))
     return logged(Transaction((view.unchanged(f"node/{node}"),), writes), now, "forget_node", node)
+
+
+def raise_format(view: View) -> Transaction | None:
+    """Once every node can read format 2, even one that is down. Older releases then refuse the ledger."""
+    if view.cluster is None or view.format >= 2 or any(member.level < 2 for member in view.members.values()):
+        return None
+    guards = (view.unchanged("cluster"), NotWritten("node/", view.revision))
+    return Transaction(guards, (Put("cluster", encode(replace(view.cluster, format=2))),))

@@ -5,6 +5,7 @@ no site can use it. The write that ends the restore moves the model to its old r
 """
 
 from collections.abc import Iterator, Sequence
+from typing import ClassVar
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -16,7 +17,7 @@ from exactmerge.formats.names import check_name, check_site_name
 from exactmerge.formats.pack import digest
 from exactmerge.ledger.interface import Put, Transaction
 from exactmerge.rounds import admin, history, rules
-from exactmerge.rounds.facts import BlobId, BlobKind, Enrolment, Entry, Placed, Round, Version
+from exactmerge.rounds.facts import BlobId, BlobKind, Cluster, Enrolment, Entry, Placed, Round, Version
 from exactmerge.rounds.view import Model, View
 
 AT_ONCE = 40  # facts in one transaction; lines of the log can be long
@@ -30,6 +31,7 @@ class SavedBlob(Struct, frozen=True):
 
 
 class SavedModel(Document, frozen=True):
+    NEWEST: ClassVar[int] = Cluster.NEWEST  # It has the format of the ledger that it was read from.
     name: str
     revision: int  # of the ledger that it was read from
     round: Round
@@ -79,6 +81,7 @@ def _saved(view: View, model: Model) -> SavedModel:
     ]
     order = sorted(model.entries, key=lambda site: view.revision_of(f"entry/{model.name}/{site}"))
     return SavedModel(
+        format=view.format,
         name=model.name,
         revision=view.revision,
         round=model.round,
@@ -120,6 +123,8 @@ def is_restored(view: View, saved: SavedModel) -> bool:
 
 def begin(view: View, saved: SavedModel) -> Transaction | None:
     model, key = view.models.get(saved.name), f"model/{saved.name}"
+    if saved.format > view.format:
+        raise Refused("the backup is from a newer release than some nodes have; upgrade or forget those", "conflict")
     if is_restored(view, saved) or (model and model.round == _placeholder(saved)):
         return None
     writes = (Put(key, encode(_placeholder(saved))), *(admin.leftovers(model) if model else ()))

@@ -21,7 +21,7 @@ outcome/REQUEST                 Outcome
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Literal, NamedTuple
+from typing import ClassVar, Literal, NamedTuple
 
 from msgspec import Struct
 
@@ -31,13 +31,14 @@ from exactmerge.formats.manifest import Fixed, Result
 BlobKind = Literal["upload", "version"]
 COPIES = 3
 # From 1 on, a node can follow the deletion of a model, and takes several chunks in a request.
-# From 2 on, it reads packed residuals.
+# From 2 on, it reads a ledger of format 2.
 LEVEL = 2
 
 
 class Cluster(Document, frozen=True):
-    """Its format is that of the whole ledger."""
+    """Its format is that of the whole ledger. From 2 on, versions may hold packed residuals."""
 
+    NEWEST: ClassVar[int] = 2
     id: str
     copies: int  # the fewest that it keeps; with more nodes than that it keeps more, up to COPIES
 

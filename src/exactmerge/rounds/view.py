@@ -160,6 +160,10 @@ class View:
         return max(self.cluster.copies, min(COPIES, nodes)) if self.cluster else COPIES
 
     @property
+    def format(self) -> int:
+        return self.cluster.format if self.cluster else 0
+
+    @property
     def quorum(self) -> int:
         return self.copies // 2 + 1
 
@@ -191,10 +195,6 @@ class View:
     def below_level(self, level: int) -> list[str]:
         """The live nodes whose release is too old for something."""
         return sorted(node for node in self.live if self.members[node].level < level)
-
-    def all_reach(self, level: int) -> bool:
-        """Whether every node has a release that is new enough, even one that is down just now."""
-        return all(member.level >= level for member in self.members.values())
 
     def life(self, model: Model) -> Life:
         return Life(model.round.model_id, self.deletions.get(model.round.model_id, 0))

@@ -179,11 +179,15 @@ class Peers:
                     raise Unavailable(f"node {node} has stalled")
                 others_s = [seconds for other, seconds in self._reads if other != node]
                 if is_crawling(time.monotonic() - transfer.began_at, others_s):
-                    self.avoid(node)
-                    raise Unavailable(f"node {node} is slow")
-            return task.result()
-        finally:
+                    break
+            result = [task.result()] if task.done() else []
+            # A failure is no sample: it comes at once, and would make every other node seem slow.
             self._reads.append((node, time.monotonic() - transfer.began_at))
+            if not result:
+                self.avoid(node)
+                raise Unavailable(f"node {node} is slow")
+            return result[0]
+        finally:
             task.cancel()
 
     def _moving(self, running: dict["asyncio.Task[T]", Transfer]) -> list[str]:

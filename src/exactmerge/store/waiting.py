@@ -100,9 +100,15 @@ class Budget:
                 granted.set_result(None)
 
 
+def _be_nice(niceness: int) -> None:
+    """On Linux this concerns only the calling thread. It may have inherited as much from the one that started it."""
+    if (more := niceness - os.nice(0)) > 0:
+        os.nice(more)
+
+
 class Threads(ThreadPoolExecutor):
     def __init__(self, count: int, name: str, niceness: int = 0) -> None:
-        super().__init__(count, name, partial(os.nice, niceness))  # On Linux that concerns only the one thread.
+        super().__init__(count, name, partial(_be_nice, niceness) if niceness else None)
         self.count = count
 
     def run(self, function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> "asyncio.Future[T]":
