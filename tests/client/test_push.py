@@ -2,6 +2,7 @@ import json
 import os
 import shutil
 import signal
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -11,6 +12,7 @@ from safetensors.numpy import load_file, save_file
 from exactmerge import Admin, ExactMergeError, Refused, Unavailable
 from exactmerge.arithmetic.types import Factors
 from tests.client.federation import CONFIG, WEIGHTS, Federation, weights, with_adapter
+from tests.faults.cluster import wait_until
 
 
 def kept(site):
@@ -138,7 +140,14 @@ def test_a_cut_upload_resumes_through_another_node(cluster, tmp_path, link):
     trained = federation.train(federation.site().pull(rank=256), step=1e-5)
     size = (trained / WEIGHTS).stat().st_size
     first, second = link(federation.urls[0]), link(federation.urls[1])
-    first.rule = lambda direction, data: data if first.bytes["up"] < 0.8 * size else None
+
+    def cut(direction, data):
+        if first.bytes["up"] < 0.8 * size:
+            return data
+        # Socket buffers can hold most of this upload, and what a node has not read is no start to resume from.
+        wait_until(lambda: any(path.stat().st_size > 0.5 * size for path in Path(cluster.dir).rglob("partial/*")), 10)
+
+    first.rule = cut
     second.rule = lambda direction, data: data if first.bytes["up"] >= 0.8 * size else None
     assert federation.site(urls=[first.url, second.url]).push(trained, examples=1).round == 1
     assert second.bytes["up"] < 0.6 * size
