@@ -222,6 +222,66 @@ worst merge error was 1.5e-7 and the worst start 0.62 units. Two more versions c
 Neither control was repeated, nor was the operator's walk on the VMs. No fault here slows a disk, so the run shows that the
 change broke no promise under these faults, and not that it works.
 
+## Release 0.3.0
+
+Each run was made once, at c2a66b3, on one machine of 32 cores where other runs kept the load average near 20. None broke one of
+the six promises. The 500 rounds failed their limit on memory. Neither the VMs nor the control without `fsync` were repeated.
+
+| Run | Faults | Versions | Acknowledged | Worst merge error | Worst start, in units | Verdict |
+|---|---|---|---|---|---|---|
+| `local`, seed 1 | 15 | 39 | 344 | 1.5e-7 | 0.60 | held, and so did the walk |
+| `schedules`, seeds 100 to 111 | 1,176 | 1,731 | 6,317 | 1.5e-7 | 0.62 | held |
+| `schedules --lasting`, seeds 4 and 5 | 18 | 52 | 204 | 1.1e-7 | 0.63 | held |
+| `rounds` | 40 | 500 | 2,276 | 1.4e-7 | 0.60 | failed: memory grew 1.108 times, and may grow 1.1 |
+| Large blobs | 12 | 37 | 313 | 1.5e-7 | 0.58 | held |
+| Upgrade from 0.2.0 | 7 | 37 | 335 | 1.5e-7 | 0.60 | held |
+
+The last two used the hosts, load and verdicts of `local`, through scripts that are not in the repository.
+
+**Large blobs.** Ten sites sent uploads of up to 92 MB, most over 32 MiB, for four matrices of 8 to 17 million entries. Hosts
+were killed, paused and emptied. Links were slowed to 40 or 80 Mbit/s, and one disk and all merges by added sleeps. All hosts
+lost power three times, once with a result partly written. The nodes logged 502 cold writes, 9 repeated copies and 20 reads given
+up as slow, and made way for a merge 9 times. A separate dense oracle checked each float64 export. No round's own step was
+off by more than 1.7e-7 of its update. Only one upload began without a quorum, so this says little about promise 10.
+
+**Upgrade.** Five hosts changed release one at a time under load. No residual was packed until the last had. A node that then
+went back to 0.2.0 exited with "upgrade exactmerge", and rounds went on without it.
+
+The list above lacked these promises:
+
+| | Promise | Stated in | Checked by |
+|---|---|---|---|
+| 38 | Hosts can be upgraded one at a time, and a node refuses a newer format | operating, architecture | upgrade |
+| 39 | The residual's grid costs at most 1e-7 of a round's update, and its packing is lossless | `head.py`, `residual.py` | large blobs: only the whole error |
+| 40 | A slow node steps aside, and its work goes to others | architecture | large blobs |
+| 41 | Memory, disk and ledger stay within their limits over 500 rounds | promises | `rounds` |
+| 42 | A repeated change with an `Idempotency-Key` takes effect once | http | the aimed pause above |
+| 43 | Patches and heads are lossless for any bits | patches | - |
+| 44 | An export appears whole; a pull spares open files and sets changed ones aside | python, sites | - |
+| 45 | Copies lie in different zones | architecture | - |
+| 46 | Tokens are stored only as hashes, TLS is required beyond loopback, and a cache refuses what the cluster would | security, deployment | - |
+
+### Why memory grew
+
+The node's heap fragments. What `malloc` has handed out stays near 17 MB, while the free space between those blocks grows.
+A packed residual has another size in each round, and glibc's per-thread cache keeps freed blocks from joining their
+neighbours. Taking away either stops it. Each row is one run of `rounds` with a probe in the node, read near round 370.
+
+| Nodes | Resident, MB | In use, MB | Free inside the heap, MB |
+|---|---|---|---|
+| 0.2.0 | 82.9 | 16.9 | 2.2 |
+| 0.3.0 | 89.4 | 17.3 | 8.5 |
+| Without the mergers' niceness | 88.4 | 17.1 | 8.3 |
+| With a full collection every 2 s | 87.6 | 16.6 | 10.4 |
+| With `malloc_trim` every 15 s | 86.4 | 17.4 | 9.4 |
+| Without packing | 84.9 | 17.4 | 4.1 |
+| Packing, but storing the plain values | 83.9 | 17.2 | 4.0 |
+| Packing, padded to a fixed size | 83.2 | 16.9 | 4.2 |
+| With `GLIBC_TUNABLES=glibc.malloc.tcache_count=0` | 83.9 | 17.2 | 1.6 |
+
+The growth slows, but was not seen to end: 93, 100 and 105 MB at rounds 500, 1,000 and 1,500, where 0.2.0 had 85, 87 and 92.
+That run of 0.3.0 failed the limit too, at 1.105. Growth with large matrices was not measured.
+
 ## Tests that their authors changed
 
 | Change | As strict? |
