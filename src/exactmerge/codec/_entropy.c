@@ -140,9 +140,9 @@ static PyObject *py_unpack_values(PyObject *module, PyObject *args) {
     PyObject *result = NULL;
     if (holds_doubles(&values)) {
         PyThreadState *thread = PyEval_SaveThread();
-        bool whole = unpack_grid(stream.buf, stream.len, values.buf, values.len / sizeof(double));
+        size_t size = unpack_grid(stream.buf, stream.len, values.buf, values.len / sizeof(double));
         PyEval_RestoreThread(thread);
-        result = PyBool_FromLong(whole);
+        result = PyLong_FromSize_t(size);
     }
     PyBuffer_Release(&stream), PyBuffer_Release(&values);
     return result;

@@ -72,13 +72,15 @@ static size_t pack_grid(const double *values, size_t count, uint8_t *out) {
     return end + GRID_SLACK - out;
 }
 
-static bool unpack_grid(const uint8_t *stream, size_t size, double *values, size_t total) {
+/* Returns the size that pack_grid had, or 0 if the stream does not begin with so many values. */
+static size_t unpack_grid(const uint8_t *stream, size_t size, double *values, size_t total) {
+    const uint8_t *const start = stream;
     for (size_t first = 0; first < total; first += GRID_RUN) {
         const size_t count = total - first < GRID_RUN ? total - first : GRID_RUN;
-        if (size < GRID_RUN_HEADER) return false;
+        if (size < GRID_RUN_HEADER) return 0;
         const int width = stream[0], exponent = stream[1] | stream[2] << 8;
         const size_t length = GRID_RUN_HEADER + run_bytes(count, width);
-        if (size < length + GRID_SLACK || exponent > 2046 || (width > GRID_WIDEST && width != GRID_PLAIN)) return false;
+        if (size < length + GRID_SLACK || exponent > 2046 || (width > GRID_WIDEST && width != GRID_PLAIN)) return 0;
         if (width == GRID_PLAIN) {
             memcpy(values + first, stream + GRID_RUN_HEADER, 8 * count);
         } else {
@@ -93,5 +95,5 @@ static bool unpack_grid(const uint8_t *stream, size_t size, double *values, size
         }
         stream += length, size -= length;
     }
-    return size == GRID_SLACK;
+    return stream - start + GRID_SLACK;
 }
