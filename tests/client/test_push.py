@@ -144,7 +144,7 @@ def test_a_cut_upload_resumes_through_another_node(cluster, tmp_path, link):
     def cut(direction, data):
         if first.bytes["up"] < 0.8 * size:
             return data
-        # Socket buffers can hold most of this upload, and what a node has not read is no start to resume from.
+        # Buffers can hold most of this upload, and what a node has not yet written is no start to resume from.
         wait_until(lambda: any(path.stat().st_size > 0.5 * size for path in Path(cluster.dir).rglob("partial/*")), 10)
 
     first.rule = cut

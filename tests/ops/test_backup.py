@@ -2,6 +2,7 @@ import json
 import stat
 
 import pytest
+from msgspec.structs import force_setattr
 
 from exactmerge import Admin, Refused, Site, Unavailable
 from exactmerge.client import backup
@@ -151,3 +152,14 @@ def test_nothing_is_overwritten(federation, start_cluster):
     (folder / "backup.json").write_text(json.dumps(json.loads(index) | {"format": 2}))
     with pytest.raises(Refused, match="upgrade exactmerge"):
         verify(folder)
+
+
+def test_a_restore_whose_model_the_nodes_refuse_leaves_no_line_in_the_log(federation, start_cluster, monkeypatch):
+    folder, other = federation.folder / "backup", admin_of(start_cluster(nodes=1))
+    back_up(federation.admin, folder)
+    saved = backup._checked(folder)
+    force_setattr(saved.models[0], "format", 3)
+    monkeypatch.setattr(backup, "_checked", lambda _: saved)
+    with pytest.raises(Refused, match="upgrade exactmerge"):
+        restore(other, folder)
+    assert saved.log and not other.log()

@@ -114,3 +114,10 @@ async def test_a_job_that_waits_for_lost_data_leaves_the_room_to_others(monkeypa
     node.residual = read
     await asyncio.wait_for(waiting, 30)
     assert list(toy.model().results) == [0]
+
+
+def test_a_ledger_of_a_later_format_asks_for_an_upgrade():
+    toy = Toy()
+    toy.put("cluster", {"format": 3, "id": "later", "copies": 3})
+    with pytest.raises(Refused, match=r"ledger.*format 3.*upgrade exactmerge"):
+        toy.view()

@@ -9,6 +9,7 @@ import msgspec
 
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.api import Action, Policy
+from exactmerge.formats.documents import decode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import digest
 from exactmerge.ledger.interface import Change, Is, Snapshot
@@ -239,7 +240,7 @@ class View:
         elif table == "log":
             _update(self.log, rest, value, Action)
         elif table == "cluster":
-            self.cluster = None if value is None else msgspec.json.decode(value, type=Cluster)
+            self.cluster = None if value is None else decode(value, Cluster, "the ledger")
         elif table == "deleted":
             _update(self.deletions, rest, value, int)
         elif table == "model" and value is None:
