@@ -47,24 +47,67 @@ undone. A busy node now compares 2 s of an upload with its transfers from peers,
 **Order.** The last uploads to end had then begun at 20 to 45 s and taken 20 to 40 s, which only the largest do. Putting
 those first trades the median acknowledgement for the tail. Sites wait for the publish in any case.
 
-## What is left
+That left 137, 136 and 134 s, or 1.31 to 1.34 times the floor, as release 0.2.0. Downloads ran at 1.05 to 1.09 times their
+floor, and the miss was all before the publish, 67 s against 37 s.
 
-Downloads run at 1.05 to 1.09 times their floor. The miss is all before the publish, 67 s against 37 s.
+## Before the publish
 
-- Uploads are accepted at about 40 a second, which is 220 MB/s into each node. The floor's 326 MB/s is measured with the
-  cores free for the tunnels. In a rush they also do TLS, hashing, the disk and the products, and the slower machines had
-  under a fifth of their time idle.
-- Nothing of the finish can overlap the uploads: 1 s of arithmetic, and then 4 to 6 s in which a node with four matrices
-  sends 640 MB of results to their second holders. Four fifths of that is the float64 residual, which no site needs.
-  Publishing before it has its second copy would save about 4 s, but a version would then not be durable when published.
+The floor's rate is measured with the cores free for the tunnels. In a rush they also do TLS, hashing, the disk and the
+products. On four VMs with 1,000 sites, a node's time was 22% products, 19% tunnel, 17% kernel, 8% Python, 6% TLS and 19% idle.
+
+| Tried on those | Outcome |
+|---|---|
+| [A packed residual](packed-residual.md) | Shipped: about 1.5 s off the time after the close |
+| Products at a lower priority than the links | Shipped: the close came at 21.3 to 22.3 s instead of 23.5, and the publish 0.4 s longer after it |
+| Waking a reader only for larger reads (`SO_RCVLOWAT`) | No gain |
+| CUBIC in place of BBR | 26.5 s against 26.3 |
+| Batches of 512 or 1,024 components | No gain |
+| 24 places for uploads instead of 12 | 24.6 s against 26.3, one run each. Not shipped: four nodes get only small uploads, and at full size it was letting in too many that had hurt. |
+
+Namespaces whose links differed by 35% either way then showed what even machines hide. The slow nodes took the most uploads,
+66 against 20, because they judged every stream to be held back by its own link. Their merges fell behind, and the publish came
+10 to 22 s after the close. Only its owner can read a matrix's slices, while any node can take an upload. So a node now gives
+up places for uploads as its merge falls behind, and the shares came out even.
+
+## Sixty-four servers, on faster links
+
+The next cluster got 522 and 710 MB/s, so its floor was 46 s. It took 74, 78 and 85 s. **That is quicker, and further from the
+floor**: 1.62 to 1.84 times. We had expected about 1.27. We did not run 0.2.0 on these machines, so the two sets of figures do not
+show how much the changes gained. The earlier ratio owed much to slow links, behind which stragglers had time to catch up.
+
+Each machine's counters, read every 2 s, divide the round of 78 s like this:
+
+| Seconds | What happened | Floor |
+|---|---|---|
+| 0 to 29 | 97% of the uploads were accepted. Nodes took in 330 to 420 MB/s, with 0.7 of 4 cores idle. | 21 |
+| 29 to 36 | Most nodes were idle. Two or three were still flat out, and the last uploads, mostly of 235 and 470 MB, came in. | |
+| 36 to 44 | The others had their results by 40 s. The slowest node, with three matrices, read slices until then. | 1 |
+| 44 to 68 | Sites downloaded, at about 690 MB/s a node with half its cores idle. The median load machine ended. | 23.5 |
+| 68 to 78 | The slowest load machine went on at 490 MB/s. In later rounds another got 360 MB/s, and took 45 s. | |
+
+- The slowest node measured 244 MB/s and 408 GFLOPS, under half the mean. That is not slow enough to step aside, which takes moving
+  under a quarter of what the others do. Its own slices take it most of the round.
+- Giving up places comes too late for it. The largest uploads go first, so it has taken its share of them before any merge can
+  be behind. It would have to know its speed from the round before, and be dealt fewer matrices and places. That is the
+  next thing to build, and could save up to 10 s. Eight nodes cannot show it, since their uploads are small and their machines were even.
+- The last row is the benchmark's, not the cluster's: real sites do not share a machine with 30 others. We report it as measured.
+- Without both kinds of straggler the round would take about 57 s, which is the goal. So even then there is no room to spare.
 
 ## A slow link
 
 At full size a node with a tenth of its link added 75 s, where the emulation had shown 7 s. It found itself slow after
 10 s. But stepping aside went through the ledger, and its full link carried neither its own write nor the news of it. So
 it went on taking uploads and reading slices, which kept the link full. It now acts on its own verdict at once. With that
-change on the slow node, the fault added 31 s, on a cluster that had lost two other nodes by then. We did not trace what
-is left. The likely part is uploads whose two copies include that node, and whose slices are asked of it.
+change on the slow node, the fault added 31 s, on a cluster that had lost two other nodes by then.
+
+Namespaces showed the rest. Every merger reads its slices in the ledger's order, so one crawling holder held them all up. A read
+that takes four times the usual now goes to the other holder, a large copy that is far behind gets one rival, and an upload that
+waits for its copy leaves a node that steps aside. At full size the fault then added 7 s, and nothing before the publish. By chance
+it hit one of the three slow nodes, whose stepping aside may have helped the round, so take that as a best case. On 12 uneven
+namespaces it added 8 s.
+
+At first "the usual" had no age, so the quick reads that ended one round condemned the first reads of the next: 31 of 32 in
+a mock. Only the last 10 s count now. The full-size rounds ran before that change, and before packed residuals were padded.
 
 ## Faults that the emulation showed first
 
