@@ -282,6 +282,23 @@ neighbours. Taking away either stops it. Each row is one run of `rounds` with a 
 The growth slows, but was not seen to end: 93, 100 and 105 MB at rounds 500, 1,000 and 1,500, where 0.2.0 had 85, 87 and 92.
 That run of 0.3.0 failed the limit too, at 1.105. Growth with large matrices was not measured.
 
+### With the residual padded
+
+Since a69c5ea a packed residual is padded to coarse sizes. All runs but the upgrade were repeated at b57f385, unchanged, once
+each, side by side at a load average near 19. Memory grew 1.046 times, to about 85 MB. No run went past 500 rounds.
+
+| Run | Faults | Versions | Acknowledged | Worst merge error | Worst start, in units | Verdict |
+|---|---|---|---|---|---|---|
+| `local`, seed 1 | 15 | 39 | 338 | 1.6e-7 | 0.61 | held, and so did the walk |
+| `schedules`, seeds 100 to 111 | 1,172 | 1,589 | 5,222 | 1.6e-7 | 0.62 | held |
+| `schedules --lasting`, seeds 4 and 5 | 18 | 50 | 174 | 1.0e-7 | 0.61 | held |
+| `rounds` | 40 | 500 | 2,315 | 1.5e-7 | 0.61 | held |
+| Large blobs | 12 | 37 | 328 | 1.6e-7 | 0.58 | held; promise 10 went untried |
+
+With large blobs no read was given up as slow, against 20 before. While one host sent at 40 Mbit/s, two rounds took 34 and 22 s
+from close to publish, against 9 s each. The likely cause is d2cfa9f: a read is judged only against 8 or more from the last
+10 s, and these rounds have few reads and lie 20 s apart. No run isolated that change.
+
 ## Tests that their authors changed
 
 | Change | As strict? |
@@ -290,4 +307,5 @@ That run of 0.3.0 failed the limit too, at 1.105. Growth with large matrices was
 | An unanswered close was allowed to raise the base error, and later was not | Looser for 16 minutes, then as strict as before. |
 | Five kinds of fault count only if they act, and so may be absent from a schedule | The counts are more honest, but the test would pass if those five never acted. A new test demands that each does. |
 | The ledger's growth is judged without the admin log | Fair only if the log is trimmed, which no test showed. One does now. |
+| Sizes in `test_residual.py` are taken without trailing zeros, and shape (4, 5) became (4, 7) | Nearly. Two bounds are looser, by 1 and 8 bytes, and a new test fixes the padding. At 52 bits the old shape pads to exactly the plain size and must stay unpacked, which no test at b57f385 shows. |
 | Other edits to `tests/faults/` before this check | Additions, or mends of the harness. No limit, seed or deadline was eased. |
