@@ -52,14 +52,6 @@ async def test_reads_that_failed_at_once_make_no_other_node_seem_slow(peers):
     assert await peers.once("c", taking(0.6)) == "c"
 
 
-async def test_a_read_is_not_judged_against_those_of_an_earlier_round(peers, monkeypatch):
-    monkeypatch.setattr(peering, "USUAL_FOR_S", 0.05)
-    for _ in range(8):
-        await peers.once("b", taking(0))
-    await asyncio.sleep(0.1)
-    assert await peers.once("c", taking(0.6)) == "c"
-
-
 async def test_a_node_is_not_judged_against_itself(peers):
     for _ in range(8):
         await peers.once("c", taking(0))

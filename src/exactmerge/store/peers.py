@@ -8,7 +8,7 @@ from collections import Counter, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 import aiohttp
 from yarl import URL
@@ -28,7 +28,6 @@ STALL_S = 2.5  # without progress, after which another node is tried as well
 AVOID_S = 10.0
 ASK_S = 2.0
 CRAWL_S, CRAWL_TIMES = 1.0, 4  # A small read is given up once it has taken this long, and so many times the usual.
-USUAL_FOR_S = 10.0  # The quick reads that ended the last round say nothing about a new rush.
 
 
 @dataclass
@@ -42,12 +41,6 @@ class Transfer:
         self.stalls_at = time.monotonic() + patience_s
 
 
-class Read(NamedTuple):
-    node: str
-    began_at: float
-    ended_at: float
-
-
 def is_crawling(taken_s: float, others_s: Collection[float]) -> bool:
     """Judged against like reads from other nodes, since under load all are slow."""
     return taken_s > CRAWL_S and len(others_s) >= 8 and taken_s > CRAWL_TIMES * statistics.median(others_s)
@@ -58,7 +51,7 @@ class Peers:
         self._node, self._mirror = node, mirror
         self._avoid_until: dict[str, float] = {}
         self._busy: Counter[str] = Counter()
-        self._reads: deque[Read] = deque(maxlen=64)  # the latest through `once`
+        self._reads: deque[tuple[str, float]] = deque(maxlen=64)  # the latest through `once`: the node, and seconds
         self._session = aiohttp.ClientSession(
             connector=Connector(pumps),
             headers={"Authorization": f"Bearer {secret}"},
@@ -184,13 +177,12 @@ class Peers:
             while not (await asyncio.wait([task], timeout=0.25))[0]:
                 if not self._moving({task: transfer}):
                     raise Unavailable(f"node {node} has stalled")
-                recent = (read for read in self._reads if read.ended_at > transfer.began_at - USUAL_FOR_S)
-                others_s = [read.ended_at - read.began_at for read in recent if read.node != node]
+                others_s = [seconds for other, seconds in self._reads if other != node]
                 if is_crawling(time.monotonic() - transfer.began_at, others_s):
                     break
             result = [task.result()] if task.done() else []
             # A failure is no sample: it comes at once, and would make every other node seem slow.
-            self._reads.append(Read(node, transfer.began_at, time.monotonic()))
+            self._reads.append((node, time.monotonic() - transfer.began_at))
             if not result:
                 self.avoid(node)
                 raise Unavailable(f"node {node} is slow")
