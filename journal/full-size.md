@@ -106,8 +106,9 @@ waits for its copy leaves a node that steps aside. At full size the fault then a
 it hit one of the three slow nodes, whose stepping aside may have helped the round, so take that as a best case. On 12 uneven
 namespaces it added 8 s.
 
-At first "the usual" had no age, so the quick reads that ended one round condemned the first reads of the next: 31 of 32 in
-a mock. Only the last 10 s count now. The full-size rounds ran before that change, and before packed residuals were padded.
+"The usual" is the last 64 reads, however old. So the quick reads that end one round can condemn the first of a rush: 31 of 32
+in a mock, each after a second. We tried counting only the last 10 s, and took that back. Rounds with few reads then had nothing
+to compare with, and a holder at 40 Mbit/s took their time from close to publish from 9 s to 22 and 34 s.
 
 ## Faults that the emulation showed first
 

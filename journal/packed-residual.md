@@ -34,6 +34,7 @@ that the upgrade cannot be undone, and that old `backup` commands stop working.
 **The size.** The 500 rounds failed their limit on memory, at 1.108 against 1.1. We had thought of packed sizes as harmless,
 but a new one in each round fragmented the heap; [the independent check](independent-check.md#why-memory-grew) has the
 experiments. Turning off glibc's per-thread cache also cures it, but only from the environment, before the process starts.
-So the size is padded to steps of a byte an entry, or 1 MiB. The growth was then 1.049.
+So the size is padded to steps of a byte an entry, or 1 MiB. The growth was then 1.049. The full-size rounds ran
+before this, which adds about 0.5 MB to each of their 224 results.
 
 **The small case.** On the pilot it gains nothing: 1.17 s against 1.13 s by the medians of five, which is inside their range.

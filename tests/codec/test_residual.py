@@ -28,7 +28,7 @@ def test_values_on_a_grid_take_the_bits_that_they_need(shape, exponent, bits):
 def test_a_value_that_fits_no_grid_keeps_its_bits_and_costs_only_its_run(odd):
     values = on_grid((8, 1024), 16)
     values[3, 7] = odd
-    assert assert_round_trip(values) < 7 * 2048 + 8192 + 64
+    assert assert_round_trip(values) < 7 * 2048 + 8192 + 56
 
 
 @pytest.mark.parametrize("exponent", [-1022, -1000])
@@ -37,7 +37,7 @@ def test_the_smallest_normal_values_survive(exponent):
 
 
 def test_zeros_take_almost_nothing():
-    assert assert_round_trip(np.zeros((64, 1024))) <= 1 + 64 * 3
+    assert assert_round_trip(np.zeros((64, 1024))) == 64 * 3  # Its last byte is a zero too.
 
 
 def test_the_size_goes_up_by_a_byte_an_entry_or_by_a_mebibyte():
@@ -48,6 +48,10 @@ def test_the_size_goes_up_by_a_byte_an_entry_or_by_a_mebibyte():
 @pytest.mark.parametrize("shape", [(1, 1), (50, 50)])
 def test_values_that_would_not_shrink_are_not_packed(shape):
     assert pack_residual(np.random.default_rng(0).standard_normal(shape)) is None
+
+
+def test_values_whose_padding_would_give_them_the_plain_size_are_not_packed():
+    assert pack_residual(on_grid((4, 5), 52)) is None
 
 
 def test_the_format_stays_as_released():
@@ -62,6 +66,8 @@ def test_a_stream_of_the_wrong_length_or_version_is_refused():
     for wrong in (*(packed[:size] for size in range(len(packed))), packed + b"\0", b"\2" + packed[1:]):
         with pytest.raises(Damaged):
             unpack_residual(wrong, 2100)
+    with pytest.raises(Damaged):
+        unpack_residual(packed[:1] + b"\xff" * 2099, 2100)
     for entries in (2000, 2200):
         with pytest.raises(Damaged):
             unpack_residual(packed, entries)

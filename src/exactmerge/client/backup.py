@@ -239,11 +239,15 @@ def restore(admin: Admin, source: str | Path) -> Summary:
         manifest = model.versions[model.version].manifest
         if model.name in present and all(kept.manifest != manifest for kept in present[model.name].versions):
             raise Refused(f"this cluster already has another model {model.name}; restore on a new one", "conflict")
-    # Nodes may refuse a model's format, so that comes before anything that would stay.
-    path = route("restore", "models")
-    missing = [admin.run(transport.ask("POST", path, list[SavedBlob], model)) for model in backup.models]
+
+    def begin(model: SavedModel) -> list[SavedBlob]:
+        return admin.run(transport.ask("POST", route("restore", "models"), list[SavedBlob], model))
+
+    if backup.models:  # Nodes may refuse the models' format, so that comes before anything that would stay.
+        begin(backup.models[0])
     admin.run(transport.ask("POST", route("restore", "log"), object, backup.log, WORK_S))
-    for model, wanted in zip(backup.models, missing, strict=True):
+    for model in backup.models:
+        wanted = begin(model)
         with admin.progress_bar(model.name, sum(blob.size for blob in wanted)) as bar:
             admin.run(_send(transport, folder, model, wanted, bar))
         admin.run(transport.ask("POST", route("restore", "models", "finish"), object, model, WORK_S))

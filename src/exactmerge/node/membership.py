@@ -104,7 +104,8 @@ class Membership:
     async def raise_format(self) -> None:
         if not self._mirror.problem and admin.raise_format(self._mirror.view):
             await self._mirror.transact(admin.raise_format)
-            log.info("the ledger has format %d; older releases refuse it", self._mirror.view.format)
+            if self._mirror.view.format == Cluster.NEWEST:
+                log.info("the ledger has format %d; older releases refuse it", Cluster.NEWEST)
 
     async def leave(self) -> None:
         """Lets the others take over at once, rather than when the lease ends."""
