@@ -299,6 +299,22 @@ With large blobs no read was given up as slow, against 20 before. While one host
 from close to publish, against 9 s each. The likely cause is d2cfa9f: a read is judged only against 8 or more from the last
 10 s, and these rounds have few reads and lie 20 s apart. No run isolated that change.
 
+### With the ageing of reads taken back
+
+b8ac448 reverts d2cfa9f. The same runs were repeated at 306a452, unchanged, once each, side by side at a load average near 24.
+Memory grew 1.053 times.
+
+| Run | Faults | Versions | Acknowledged | Worst merge error | Worst start, in units | Verdict |
+|---|---|---|---|---|---|---|
+| `local`, seed 1 | 15 | 39 | 340 | 1.6e-7 | 0.61 | held, and so did the walk |
+| `schedules`, seeds 100 to 111 | 1,174 | 1,494 | 4,916 | 1.6e-7 | 0.63 | held |
+| `schedules --lasting`, seeds 4 and 5 | 18 | 49 | 174 | 9.2e-8 | 0.62 | held |
+| `rounds` | 40 | 500 | 2,321 | 1.1e-7 | 0.61 | held |
+| Large blobs | 12 | 37 | 324 | 1.6e-7 | 0.58 | held; promise 10 went untried |
+
+Slow reads are given up again: 18 with large blobs, each while a link was slowed. With the host at 40 Mbit/s, the two rounds took
+10 and 9 s from close to publish. They held 6 and 7 uploads, where those of 34 and 22 s held 9 each.
+
 ## Tests that their authors changed
 
 | Change | As strict? |
@@ -307,5 +323,5 @@ from close to publish, against 9 s each. The likely cause is d2cfa9f: a read is 
 | An unanswered close was allowed to raise the base error, and later was not | Looser for 16 minutes, then as strict as before. |
 | Five kinds of fault count only if they act, and so may be absent from a schedule | The counts are more honest, but the test would pass if those five never acted. A new test demands that each does. |
 | The ledger's growth is judged without the admin log | Fair only if the log is trimmed, which no test showed. One does now. |
-| Sizes in `test_residual.py` are taken without trailing zeros, and shape (4, 5) became (4, 7) | Nearly. Two bounds are looser, by 1 and 8 bytes, and a new test fixes the padding. At 52 bits the old shape pads to exactly the plain size and must stay unpacked, which no test at b57f385 shows. |
+| Sizes in `test_residual.py` are taken without trailing zeros, and shape (4, 5) became (4, 7) | Yes, since 306a452. Two bounds that had been loosened by 1 and 8 bytes are tight again. At 52 bits the old shape pads to exactly the plain size and must stay unpacked, and a test now fails if it is packed. |
 | Other edits to `tests/faults/` before this check | Additions, or mends of the harness. No limit, seed or deadline was eased. |
