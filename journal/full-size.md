@@ -48,7 +48,9 @@ undone. A busy node now compares 2 s of an upload with its transfers from peers,
 those first trades the median acknowledgement for the tail. Sites wait for the publish in any case.
 
 That left 137, 136 and 134 s, or 1.31 to 1.34 times the floor, as release 0.2.0. Downloads ran at 1.05 to 1.09 times their
-floor, and the miss was all before the publish, 67 s against 37 s.
+floor, and the miss was all before the publish, 67 s against 37 s. A paused node added 11 s, a slow disk 11, the loss of etcd's
+leader 7, and a lost node 8 at the peak or 21 just after the close. The dense base took 6.9 times as long at the floors, and 10
+times scaled up from 64 sites.
 
 ## Before the publish
 
