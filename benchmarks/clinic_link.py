@@ -27,11 +27,11 @@ from exactmerge.arithmetic.types import BFLOAT16
 from exactmerge.bench.readback import read_heads
 from exactmerge.bench.workload import BASE_RMS, CONFIG, REFERENCE_RESIDUAL, Training, Workload, blank_uploads, site_name
 from exactmerge.checkpoints.starting import ADAPTER_CONFIG, ADAPTER_WEIGHTS, adapter_file
-from exactmerge.client.admin import Admin
-from exactmerge.client.creating import create_model
-from exactmerge.client.site import Site
-from exactmerge.client.versions import get_version
-from exactmerge.client.workspace import Workspace
+from exactmerge.client.admin.admin import Admin
+from exactmerge.client.admin.creating import create_model
+from exactmerge.client.http.versions import get_version
+from exactmerge.client.site.site import Site
+from exactmerge.client.site.workspace import Workspace
 from exactmerge.formats.api import Policy
 
 RANKS = (4, 16, 64)

@@ -34,9 +34,9 @@ from threadpoolctl import threadpool_limits
 
 from exactmerge import Admin, Site
 from exactmerge.arithmetic.types import BFLOAT16
-from exactmerge.client.audit import audit
+from exactmerge.client.admin.audit import audit
 from exactmerge.deploy import local
-from exactmerge.node.config import load_config
+from exactmerge.server.node.config import load_config
 
 RANK, SCALE = 32, 2
 WEIGHT_RMS, UPDATE_RMS = 0.02, 1e-3  # An update must stand well clear of bfloat16's rounding to be checked.

@@ -21,7 +21,7 @@ import torch
 import transformers
 from threadpoolctl import threadpool_limits
 
-from exactmerge.client.creating import base_folder
+from exactmerge.client.admin.creating import base_folder
 from exactmerge.train import steps
 from examples.clinic_notes import CLINICS, held_out_notes, training_notes
 from examples.methods import METHODS, shares, wide

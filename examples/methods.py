@@ -17,7 +17,7 @@ from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.deploy.local import down, up
-from exactmerge.merger.results import seed_for
+from exactmerge.server.merger.results import seed_for
 from exactmerge.train import Learner
 from exactmerge.train.live import LiveModel, Lora
 from examples.clinic_notes import CLINICS, Clinic

@@ -8,14 +8,15 @@ import pytest
 import exactmerge
 
 PACKAGE = Path(exactmerge.__file__).parent
-LAYERS = "errors limits failpoints durable loops arithmetic formats codec checkpoints ledger rounds wire store merger gateway node deploy client train bench demo cli"  # noqa: E501
+LAYERS = "errors limits failpoints durable loops arithmetic formats codec checkpoints rounds wire server.ledger server.store server.merger server.gateway server.node deploy client train bench demo cli"  # noqa: E501
 ORDER = LAYERS.split()
 WITHOUT_IO = {"arithmetic", "codec", "formats", "rounds"}
 IO = {"os", "asyncio", "aiohttp", "socket", "pathlib", "time", "sqlite3", "subprocess", "shutil"}
 
 
 def imports(layer):
-    for path in [*PACKAGE.glob(f"{layer}.py"), *PACKAGE.glob(f"{layer}/**/*.py")]:
+    place = layer.replace(".", "/")
+    for path in [*PACKAGE.glob(f"{place}.py"), *PACKAGE.glob(f"{place}/**/*.py")]:
         for node in ast.walk(ast.parse(path.read_text())):
             if isinstance(node, ast.Import):
                 yield from (alias.name.split(".") for alias in node.names)
@@ -24,12 +25,15 @@ def imports(layer):
 
 
 def test_every_part_has_its_place():
-    assert {path.stem for path in PACKAGE.iterdir() if not path.name.startswith(("_", "py."))} == set(ORDER)
+    def parts(folder):
+        return {path.stem for path in folder.iterdir() if not path.name.startswith(("_", "py."))}
+
+    assert parts(PACKAGE) - {"server"} | {f"server.{part}" for part in parts(PACKAGE / "server")} == set(ORDER)
 
 
 @pytest.mark.parametrize("layer", ORDER)
 def test_imports_run_one_way(layer):
-    used = {name[1] for name in imports(layer) if name[0] == "exactmerge" and name[1:]}
+    used = {".".join(name[1:end]) for name in imports(layer) if name[0] == "exactmerge" for end in (2, 3)}
     assert not used & set(ORDER[ORDER.index(layer) + 1 :])
 
 

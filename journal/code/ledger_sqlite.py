@@ -11,9 +11,9 @@ import time
 from contextlib import nullcontext
 from pathlib import Path
 
-from exactmerge.ledger import sqlite
-from exactmerge.ledger.interface import Is, Put, Transaction
-from exactmerge.ledger.sqlite_writer import Writer
+from exactmerge.rounds.ledger import Is, Put, Transaction
+from exactmerge.server.ledger import sqlite
+from exactmerge.server.ledger.sqlite_writer import Writer
 
 SECONDS = 3.0
 

@@ -15,8 +15,8 @@ from msgspec import Struct
 
 from exactmerge.arithmetic.types import BFLOAT16, Array, raw_bytes
 from exactmerge.checkpoints.tensorfile import TensorFile, header_for
-from exactmerge.client.admin import Admin
-from exactmerge.client.site import Site
+from exactmerge.client.admin.admin import Admin
+from exactmerge.client.site.site import Site
 from exactmerge.deploy.local import down, up
 from exactmerge.formats.layout import Tensor
 

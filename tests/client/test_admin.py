@@ -7,7 +7,7 @@ import pytest
 from safetensors.numpy import load_file
 
 from exactmerge import Admin, ExactMergeError, Refused, Site, Unavailable
-from exactmerge.client.exporting import Export
+from exactmerge.client.admin.exporting import Export
 from tests.client.federation import Federation, contents, distance, weights, with_adapter
 
 BASES = Path(__file__).parents[1] / "fixtures" / "adapters" / "bases"

@@ -1,6 +1,6 @@
 """Which node a client asks next."""
 
-from exactmerge.client.nodes import DOWN_FOR_S, FIRST_PENALTY_S, Nodes
+from exactmerge.client.http.nodes import DOWN_FOR_S, FIRST_PENALTY_S, Nodes
 
 URLS = ["http://a", "http://b", "http://c"]
 

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from exactmerge import ExactMergeError, Refused, Site, Unavailable
-from exactmerge.client.history import History
+from exactmerge.client.site.history import History
 from tests.client.federation import WEIGHTS, Federation, contents, distance, pull_until_killed, weights, with_adapter
 
 ONE_UNIT = 2.0**-7  # in the last place of bfloat16
@@ -84,7 +84,7 @@ def test_a_kill_at_any_step_leaves_one_whole_version(federation):
     new = held(federation.site(folder="new").pull(rank=4))
     found = []
     processes = multiprocessing.get_context("forkserver")
-    processes.set_forkserver_preload(["exactmerge.client.site", "exactmerge.client.admin"])
+    processes.set_forkserver_preload(["exactmerge.client.site.site", "exactmerge.client.admin.admin"])
 
     def pull_with_kill(step):
         folder = federation.folder / f"killed-{step}"

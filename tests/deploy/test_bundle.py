@@ -18,9 +18,9 @@ from exactmerge.deploy.member_config import load_member_config
 from exactmerge.deploy.ports import take_ports
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.names import token_matches
-from exactmerge.ledger.etcd import EtcdLedger
-from exactmerge.ledger.interface import Put, Transaction
-from exactmerge.node.config import load_config
+from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.server.ledger.etcd import EtcdLedger
+from exactmerge.server.node.config import load_config
 from tests.ledger.members import eventually
 
 

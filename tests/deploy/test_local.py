@@ -17,7 +17,7 @@ from exactmerge.deploy import processes
 from exactmerge.deploy.local import down, up
 from exactmerge.deploy.ports import take_ports
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
-from exactmerge.node.config import load_config
+from exactmerge.server.node.config import load_config
 from tests.client.federation import Federation
 from tests.ledger.members import eventually
 

@@ -18,7 +18,7 @@ import psutil
 from exactmerge.deploy.local_plan import member_text, node_text, revise
 from exactmerge.errors import Damaged
 from exactmerge.formats.pack import Header
-from exactmerge.ledger.etcd_wire import ROOT as LEDGER_ROOT
+from exactmerge.server.ledger.etcd_wire import ROOT as LEDGER_ROOT
 from tests.faults.network import Endpoint
 
 ROOT = Path(__file__).resolve().parents[2]

@@ -90,7 +90,7 @@ def main(config: Path, patch: str | None, accept_ledger: bool) -> None:
     skew_clock(folder / "skew")  # before the node's modules can take their own reference to the clock
     failpoints.hooks.append(Trap(folder))
 
-    from exactmerge.node.main import run
+    from exactmerge.server.node.main import run
 
     if patch:
         from tests.faults import patches

@@ -6,12 +6,12 @@ import time
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused
-from exactmerge.gateway import downloads
-from exactmerge.merger import job
 from exactmerge.rounds import placement, rules
 from exactmerge.rounds.view import Model
-from exactmerge.store.blobs import Store
-from exactmerge.store.waiting import spawn
+from exactmerge.server.gateway import downloads
+from exactmerge.server.merger import job
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.waiting import spawn
 
 
 def acknowledge_before_the_copy() -> None:

@@ -6,8 +6,8 @@ import numpy as np
 
 from exactmerge import Refused, Unavailable
 from exactmerge.arithmetic.types import Factors
-from exactmerge.client.transport import Transport
-from exactmerge.client.uploading import send_upload
+from exactmerge.client.http.transport import Transport
+from exactmerge.client.http.uploading import send_upload
 from exactmerge.formats.upload import Cover, upload_buffers
 from tests.faults.cluster import Cluster
 from tests.faults.model import Adapter

@@ -19,8 +19,8 @@ from exactmerge.deploy.member_config import load_member_config
 from exactmerge.deploy.ports import take_ports
 from exactmerge.durable import write_private
 from exactmerge.errors import Unavailable
-from exactmerge.ledger.etcd import EtcdLedger
-from exactmerge.ledger.interface import Put, Transaction
+from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.server.ledger.etcd import EtcdLedger
 
 
 def eventually(condition, timeout_s=60):

@@ -7,9 +7,9 @@ from contextlib import aclosing
 import pytest
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.ledger import etcd
-from exactmerge.ledger.interface import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Transaction
-from exactmerge.ledger.sqlite import SqliteLedger
+from exactmerge.rounds.ledger import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Transaction
+from exactmerge.server.ledger import etcd
+from exactmerge.server.ledger.sqlite import SqliteLedger
 from tests.ledger.members import Members
 
 

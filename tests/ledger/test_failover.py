@@ -7,8 +7,8 @@ from urllib.parse import urlsplit
 import pytest
 
 from exactmerge.errors import Unavailable
-from exactmerge.ledger.etcd import EtcdLedger
-from exactmerge.ledger.interface import Is, Put, Transaction
+from exactmerge.rounds.ledger import Is, Put, Transaction
+from exactmerge.server.ledger.etcd import EtcdLedger
 from tests.ledger.members import Members
 
 

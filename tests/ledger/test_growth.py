@@ -17,7 +17,7 @@ HELD = """
 import os, sys
 from exactmerge import failpoints
 from exactmerge.cli.main import main
-from exactmerge.ledger.etcd_gateway import CallFailed
+from exactmerge.server.ledger.etcd_gateway import CallFailed
 go = sys.argv.pop(1)
 def hold(step):
     if step == "before_member_promoted" and not os.path.exists(go):

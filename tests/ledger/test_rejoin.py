@@ -15,7 +15,7 @@ from exactmerge.deploy.member_data import Data
 from exactmerge.deploy.member_log import read_log
 from exactmerge.deploy.member_recovery import require_tools
 from exactmerge.errors import Unavailable
-from exactmerge.ledger.interface import Put, Transaction
+from exactmerge.rounds.ledger import Put, Transaction
 from tests.ledger.members import Scene, eventually
 
 # Runs the command, and dies at the step that its first argument names.

@@ -13,15 +13,15 @@ import psutil
 import pytest
 
 from exactmerge.errors import ExactMergeError, Unavailable
-from exactmerge.ledger import sqlite
-from exactmerge.ledger.interface import Put, Transaction
-from exactmerge.ledger.sqlite import SqliteLedger
+from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.server.ledger import sqlite
+from exactmerge.server.ledger.sqlite import SqliteLedger
 
 # Commits pairs of keys for ever, and prints each acknowledgement.
 WRITER = """
 import asyncio, itertools, os, pathlib, sys
-from exactmerge.ledger.interface import Put, Transaction
-from exactmerge.ledger.sqlite import SqliteLedger
+from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.server.ledger.sqlite import SqliteLedger
 
 async def write(ledger, name):
     for key in (f"{name}.{i}" for i in itertools.count()):

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from exactmerge.gateway.app import ROUTES
+from exactmerge.server.gateway.app import ROUTES
 from tests.client.federation import Federation
 from tests.ops.tools import connect, logs_of, request
 

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from exactmerge.client import audit as auditing
-from exactmerge.client.audit import audit
+from exactmerge.client.admin import audit as auditing
+from exactmerge.client.admin.audit import audit
 from tests.client.federation import Federation
 from tests.ops.tools import until
 

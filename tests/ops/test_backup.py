@@ -5,9 +5,9 @@ import pytest
 from msgspec.structs import force_setattr
 
 from exactmerge import Admin, Refused, Site, Unavailable
-from exactmerge.client import backup
-from exactmerge.client.audit import audit
-from exactmerge.client.backup import back_up, restore, verify
+from exactmerge.client.admin import backup
+from exactmerge.client.admin.audit import audit
+from exactmerge.client.admin.backup import back_up, restore, verify
 from tests.client.federation import Federation, contents
 from tests.ops.tools import logs_of, until
 

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
 
-from exactmerge.client.check import check
+from exactmerge.client.site.check import check
 from exactmerge.deploy.ports import take_ports
 from tests.client.federation import WEIGHTS, Federation
 

@@ -8,7 +8,7 @@ from safetensors.numpy import load_file, save_file
 
 from exactmerge import Admin
 from exactmerge.checkpoints.base import Checkpoint
-from exactmerge.client.creating import BATCH_BYTES, batches
+from exactmerge.client.admin.creating import BATCH_BYTES, batches
 from exactmerge.formats.api import NewModel
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import CHUNK_BYTES, Chunk

@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 
 from exactmerge import Admin, ExactMergeError, Refused
-from exactmerge.client.audit import audit
-from exactmerge.client.backup import back_up, restore
+from exactmerge.client.admin.audit import audit
+from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.formats.api import NewModel
 from exactmerge.formats.documents import encode
 from tests.client.federation import Federation, distance, make_base, weights

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from exactmerge import Refused, Site
-from exactmerge.client.audit import audit
+from exactmerge.client.admin.audit import audit
 from exactmerge.deploy import processes
 from tests.client.federation import Federation, weights
 from tests.ops.proxies import example, haproxy, nginx

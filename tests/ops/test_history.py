@@ -1,10 +1,10 @@
 from prometheus_client.parser import text_string_to_metric_families
 
 from exactmerge.formats.documents import encode
-from exactmerge.ledger.interface import Change
 from exactmerge.rounds import history
 from exactmerge.rounds.facts import Version
 from exactmerge.rounds.history import Turnaround
+from exactmerge.rounds.ledger import Change
 from exactmerge.rounds.view import View
 from tests.ops.tools import request, until
 

@@ -4,7 +4,7 @@ import re
 import subprocess
 
 from exactmerge import Admin
-from exactmerge.gateway.app import ROUTES
+from exactmerge.server.gateway.app import ROUTES
 from tests.client.federation import make_base
 from tests.ops.tools import ROOT, request
 

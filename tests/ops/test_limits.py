@@ -15,14 +15,14 @@ import pytest
 
 from exactmerge import limits
 from exactmerge.arithmetic.bounds import check_factors
-from exactmerge.client.audit import audit
+from exactmerge.client.admin.audit import audit
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats import upload
 from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import BadPrefix, Header, digest
-from exactmerge.gateway.app import ROUTES
-from exactmerge.gateway.call import Access
-from exactmerge.store import intake
+from exactmerge.server.gateway.app import ROUTES
+from exactmerge.server.gateway.call import Access
+from exactmerge.server.store import intake
 from tests.client.federation import Federation
 from tests.ops.tools import connect, fresh_factors, layout_of, logs_of, packed_upload, request
 

@@ -10,10 +10,10 @@ from types import SimpleNamespace
 import pytest
 
 from exactmerge.errors import Unavailable
-from exactmerge.gateway.services import Services
 from exactmerge.rounds.view import View
-from exactmerge.store.blobs import Store
-from exactmerge.store.turns import LARGE_COPIES
+from exactmerge.server.gateway.services import Services
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.turns import LARGE_COPIES
 from tests.ops.tools import connect
 
 

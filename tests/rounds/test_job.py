@@ -9,12 +9,12 @@ from exactmerge.arithmetic.head import first_head
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.manifest import Piece
 from exactmerge.formats.pack import digest
-from exactmerge.merger import job
-from exactmerge.merger.job import Job, Tools
 from exactmerge.rounds import admin, backup
 from exactmerge.rounds.facts import Member
-from exactmerge.store.meter import Meters
-from exactmerge.store.waiting import Signal
+from exactmerge.server.merger import job
+from exactmerge.server.merger.job import Job, Tools
+from exactmerge.server.store.meter import Meters
+from exactmerge.server.store.waiting import Signal
 from tests.rounds.toy import LAYOUT, Toy
 
 

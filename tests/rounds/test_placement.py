@@ -3,10 +3,10 @@ from collections import Counter
 import pytest
 
 from exactmerge.errors import Refused
-from exactmerge.node.membership import is_slow, lags
 from exactmerge.rounds import admin, placement
 from exactmerge.rounds.facts import Cluster
-from exactmerge.store.meter import Pace, Paces
+from exactmerge.server.node.membership import is_slow, lags
+from exactmerge.server.store.meter import Pace, Paces
 from tests.rounds.toy import Toy
 
 NODES = frozenset(f"node{number}" for number in range(64))

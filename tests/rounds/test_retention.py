@@ -1,7 +1,7 @@
 """The admin log stays bounded."""
 
-from exactmerge.ledger.interface import Transaction
 from exactmerge.rounds import admin, retention
+from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.retention import AT_ONCE, LOG_LINES
 from tests.rounds.toy import Toy
 

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from exactmerge.merger import scheduler
 from exactmerge.rounds import placement
+from exactmerge.server.merger import scheduler
 from tests.rounds.toy import LAYOUT, Toy
 
 MATRICES = 12

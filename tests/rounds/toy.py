@@ -5,9 +5,9 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout, Matrix, Tensor
 from exactmerge.formats.manifest import Manifest, Piece, Result
 from exactmerge.formats.upload import Cover
-from exactmerge.ledger.interface import Change, Is, Put, Snapshot, Transaction
 from exactmerge.rounds import admin, rules
 from exactmerge.rounds.facts import LEVEL, BlobId, Cluster, Enrolment, Member, Placed, Presence, Recorded
+from exactmerge.rounds.ledger import Change, Is, Put, Snapshot, Transaction
 from exactmerge.rounds.view import View
 
 LAYOUT = Layout(

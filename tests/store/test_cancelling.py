@@ -7,8 +7,8 @@ import pytest
 
 from exactmerge import durable
 from exactmerge.rounds.facts import BlobId
-from exactmerge.store.disk import Disk
-from exactmerge.store.meter import Meters
+from exactmerge.server.store.disk import Disk
+from exactmerge.server.store.meter import Meters
 
 
 @pytest.mark.parametrize("step", ["append", "commit"])

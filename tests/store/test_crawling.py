@@ -6,9 +6,9 @@ from types import SimpleNamespace
 import pytest
 
 from exactmerge.errors import Unavailable
-from exactmerge.store import peers as peering
-from exactmerge.store.meter import Meter, Pace, is_worth_repeating
-from exactmerge.store.peers import Peers
+from exactmerge.server.store import peers as peering
+from exactmerge.server.store.meter import Meter, Pace, is_worth_repeating
+from exactmerge.server.store.peers import Peers
 from tests.rounds.toy import Toy
 
 

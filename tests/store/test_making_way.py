@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 
 from exactmerge.errors import Unavailable
-from exactmerge.gateway.services import Services
-from exactmerge.store import turns
+from exactmerge.server.gateway.services import Services
+from exactmerge.server.store import turns
 from tests.rounds.toy import Toy
 
 

@@ -8,10 +8,10 @@ import pytest
 from exactmerge.errors import Damaged, Unavailable
 from exactmerge.formats.pack import Header
 from exactmerge.rounds.facts import BlobId
-from exactmerge.store import disk, turns
-from exactmerge.store.intake import Checker, Cut, Source
-from exactmerge.store.meter import Meter
-from exactmerge.store.waiting import Budget
+from exactmerge.server.store import disk, turns
+from exactmerge.server.store.intake import Checker, Cut, Source
+from exactmerge.server.store.meter import Meter
+from exactmerge.server.store.waiting import Budget
 
 PARTS = [b"", os.urandom(50), b"", b"", os.urandom(7), b""]
 

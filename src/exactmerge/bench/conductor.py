@@ -18,8 +18,8 @@ from exactmerge.bench.model import Model
 from exactmerge.bench.plan import Access, Plan
 from exactmerge.bench.records import Findings, Load, Pull, RoundRecord, Setup, VersionId
 from exactmerge.bench.text import report_text
-from exactmerge.client.transport import Transport
-from exactmerge.client.versions import get_version
+from exactmerge.client.http.transport import Transport
+from exactmerge.client.http.versions import get_version
 from exactmerge.errors import ExactMergeError
 from exactmerge.formats.documents import encode
 

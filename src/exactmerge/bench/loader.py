@@ -15,10 +15,10 @@ from exactmerge.bench.readback import read_heads, read_residual
 from exactmerge.bench.records import Findings, Load, Rows, Setup, SiteRun, VersionId
 from exactmerge.bench.sites import LoadSite
 from exactmerge.bench.workload import CONFIG, Training, blank_uploads, share_out, site_name
-from exactmerge.client.download import together
-from exactmerge.client.transport import Transport, route
-from exactmerge.client.uploading import HOLD_S, Body
-from exactmerge.client.versions import Version, get_version
+from exactmerge.client.http.download import together
+from exactmerge.client.http.transport import Transport, route
+from exactmerge.client.http.uploading import HOLD_S, Body
+from exactmerge.client.http.versions import Version, get_version
 from exactmerge.formats.pack import Buffer, digest
 from exactmerge.formats.upload import Cover
 

@@ -9,8 +9,8 @@ from exactmerge import limits
 from exactmerge.bench.plan import Access, Plan
 from exactmerge.bench.records import VersionId
 from exactmerge.bench.workload import Workload, site_name
-from exactmerge.client.transport import Transport, route
-from exactmerge.client.versions import get_latest, get_origin, get_version, wait_for_version
+from exactmerge.client.http.transport import Transport, route
+from exactmerge.client.http.versions import get_latest, get_origin, get_version, wait_for_version
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats import api
 from exactmerge.formats.manifest import Receipts

@@ -9,8 +9,8 @@ from msgspec import Struct
 
 from exactmerge import limits
 from exactmerge.bench.workload import HEAD_RANK, Workload, site_name
-from exactmerge.client.download import LANES
-from exactmerge.client.transport import Transport
+from exactmerge.client.http.download import LANES
+from exactmerge.client.http.transport import Transport
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import encode

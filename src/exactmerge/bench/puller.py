@@ -11,9 +11,9 @@ from exactmerge.bench.meeting import Link
 from exactmerge.bench.plan import Access, Plan
 from exactmerge.bench.records import Pull, Setup, VersionId
 from exactmerge.bench.workload import RANKS, site_name
-from exactmerge.client.download import together
-from exactmerge.client.site import Site
-from exactmerge.client.versions import wait_for_version
+from exactmerge.client.http.download import together
+from exactmerge.client.http.versions import wait_for_version
+from exactmerge.client.site.site import Site
 from exactmerge.errors import Unavailable
 
 MEMORY_SAMPLE_S = 0.05

@@ -4,10 +4,10 @@ import numpy as np
 
 from exactmerge.arithmetic.types import Float64Matrix, Head
 from exactmerge.bench.workload import HEAD_RANK
-from exactmerge.client.attempt import Attempt
-from exactmerge.client.download import Span, download
-from exactmerge.client.transport import Transport
-from exactmerge.client.versions import Version
+from exactmerge.client.http.attempt import Attempt
+from exactmerge.client.http.download import Span, download
+from exactmerge.client.http.transport import Transport
+from exactmerge.client.http.versions import Version
 from exactmerge.codec.head import decode_head
 from exactmerge.errors import Unavailable
 from exactmerge.formats.pack import Buffer

@@ -9,10 +9,10 @@ from exactmerge.arithmetic.types import Factors
 from exactmerge.bench.meeting import sleep_until
 from exactmerge.bench.plan import Plan
 from exactmerge.bench.records import Call, CallKind, Outcome, SiteRun, VersionId
-from exactmerge.client.download import download
-from exactmerge.client.transport import Transport
-from exactmerge.client.uploading import send_upload
-from exactmerge.client.versions import get_version, wait_for_version
+from exactmerge.client.http.download import download
+from exactmerge.client.http.transport import Transport
+from exactmerge.client.http.uploading import send_upload
+from exactmerge.client.http.versions import get_version, wait_for_version
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.pack import Buffer

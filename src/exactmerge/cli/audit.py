@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 from exactmerge.cli.common import EXIT_ERROR, Commands, add_command, open_admin, show, spare_blas_threads, table
 
 if TYPE_CHECKING:
-    from exactmerge.client.audit import Audit
+    from exactmerge.client.admin.audit import Audit
 
 EXIT_CODES = {"passed": 0, "failed": EXIT_ERROR, "incomplete": 5}
 
@@ -41,7 +41,7 @@ def _text(audit: "Audit") -> str:
 
 def _audit(args: argparse.Namespace) -> int:
     spare_blas_threads()
-    from exactmerge.client.audit import audit
+    from exactmerge.client.admin.audit import audit
 
     result = audit(open_admin(args), args.model, args.version)
     show(args, result, _text(result))

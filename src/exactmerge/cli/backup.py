@@ -7,7 +7,7 @@ from exactmerge.cli.common import Commands, add_command, open_admin, show, table
 from exactmerge.cli.status import moment
 
 if TYPE_CHECKING:
-    from exactmerge.client.backup import Summary
+    from exactmerge.client.admin.backup import Summary
 
 
 def register(commands: Commands) -> None:
@@ -27,13 +27,13 @@ def _show(args: argparse.Namespace, summary: "Summary", done: str) -> None:
 
 
 def _backup(args: argparse.Namespace) -> None:
-    from exactmerge.client.backup import back_up
+    from exactmerge.client.admin.backup import back_up
 
     _show(args, back_up(open_admin(args), args.out), "Backed up to")
 
 
 def _restore(args: argparse.Namespace) -> None:
-    from exactmerge.client.backup import restore, verify
+    from exactmerge.client.admin.backup import restore, verify
 
     if args.check:
         _show(args, verify(args.folder), "Nothing is wrong with")

@@ -14,7 +14,7 @@ def register(commands: Commands) -> None:
 
 def _check(args: argparse.Namespace) -> int:
     spare_blas_threads()
-    from exactmerge.client.check import check
+    from exactmerge.client.site.check import check
 
     findings = list(check(*connection(args), args.folder, args.adapter))
     passed = all(finding.state != "failed" for finding in findings)

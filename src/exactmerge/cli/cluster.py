@@ -130,8 +130,8 @@ def _down(args: argparse.Namespace) -> None:
 
 def _node(args: argparse.Namespace) -> None:
     from exactmerge.deploy.owners import require_same_user
-    from exactmerge.node.config import load_config
-    from exactmerge.node.main import run
+    from exactmerge.server.node.config import load_config
+    from exactmerge.server.node.main import run
 
     if args.accept_ledger:
         require_same_user(load_config(args.config).dir)

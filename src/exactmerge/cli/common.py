@@ -11,8 +11,8 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
 from exactmerge.errors import Refused, Unavailable
 
 if TYPE_CHECKING:
-    from exactmerge.client.admin import Admin
-    from exactmerge.client.site import Site
+    from exactmerge.client.admin.admin import Admin
+    from exactmerge.client.site.site import Site
 
 Commands: TypeAlias = "argparse._SubParsersAction[Any]"
 # A command returns its exit code, or None for success.
@@ -91,7 +91,7 @@ def _saved_login() -> Connection | None:
 
 def connection(args: argparse.Namespace) -> Connection:
     """Each setting from its option, else the environment, else the saved login."""
-    from exactmerge.client.addresses import parse_urls
+    from exactmerge.client.http.addresses import parse_urls
 
     url, token, ca = (
         getattr(args, name) or os.environ.get(f"EXACTMERGE_{name.upper()}") for name in Connection._fields
@@ -108,7 +108,7 @@ def connection(args: argparse.Namespace) -> Connection:
 
 
 def open_admin(args: argparse.Namespace) -> "Admin":
-    from exactmerge.client.admin import Admin
+    from exactmerge.client.admin.admin import Admin
 
     url, token, ca = connection(args)
     return Admin(url, token, ca=ca, patience_s=args.patience, progress=sys.stderr.isatty())
@@ -116,7 +116,7 @@ def open_admin(args: argparse.Namespace) -> "Admin":
 
 def open_site(args: argparse.Namespace, folder: str | Path) -> "Site":
     spare_blas_threads()
-    from exactmerge.client.site import Site
+    from exactmerge.client.site.site import Site
 
     url, token, ca = connection(args)
     return Site(url, token, folder, ca=ca, patience_s=args.patience, progress=sys.stderr.isatty())

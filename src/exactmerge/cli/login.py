@@ -18,7 +18,7 @@ def _login(args: argparse.Namespace) -> None:
     import getpass
     import tempfile
 
-    from exactmerge.client.blocking import Client
+    from exactmerge.client.http.blocking import Client
 
     if not (args.token or os.environ.get("EXACTMERGE_TOKEN")) and (args.url or os.environ.get("EXACTMERGE_URL")):
         # Asking keeps the token out of the shell's history and the process list.

@@ -12,7 +12,7 @@ from exactmerge.cli.common import Commands, add_command, names, open_site
 from exactmerge.errors import Refused
 
 if TYPE_CHECKING:
-    from exactmerge.client.site import Site
+    from exactmerge.client.site.site import Site
     from exactmerge.train.records import Record
 
 

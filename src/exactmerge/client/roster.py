@@ -12,8 +12,8 @@ from msgspec import Struct
 
 from exactmerge import limits
 from exactmerge.client import files
-from exactmerge.client.admin import Admin
-from exactmerge.client.transport import route
+from exactmerge.client.admin.admin import Admin
+from exactmerge.client.http.transport import route
 from exactmerge.errors import Refused, quote
 from exactmerge.formats import api
 from exactmerge.formats.names import check_name, check_site_name, named_in, new_site_token, token_hash

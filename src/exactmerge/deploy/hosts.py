@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.names import check_name
-from exactmerge.node.config import is_loopback
+from exactmerge.server.node.config import is_loopback
 
 NODE_PORT = 7420
 MEMBER_PORT = 7479  # Not etcd's usual port, which Debian's own etcd service takes.

@@ -25,8 +25,8 @@ from exactmerge.deploy.local_plan import HOST, LedgerKind, Plan, member_text, no
 from exactmerge.deploy.member_config import require_etcd
 from exactmerge.durable import write_private
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
-from exactmerge.ledger.etcd_wire import Failure
-from exactmerge.node.config import Tls
+from exactmerge.server.ledger.etcd_wire import Failure
+from exactmerge.server.node.config import Tls
 
 READY_S = 90.0  # The longest wait for one more process to become ready
 STALE_LEDGER_S = 5.0  # A node that refuses the ledger for this long is not merely reading a stale member.

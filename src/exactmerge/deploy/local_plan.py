@@ -14,7 +14,7 @@ from exactmerge.deploy.ports import take_ports
 from exactmerge.durable import write_private
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.names import new_secret, token_hash
-from exactmerge.node.config import NodeConfig
+from exactmerge.server.node.config import NodeConfig
 
 PLAN_FILE = "cluster.json"
 HOST = "127.0.0.1"

@@ -19,8 +19,8 @@ from exactmerge.deploy.member_upkeep import Upkeep
 from exactmerge.deploy.owners import require_access, require_same_user
 from exactmerge.deploy.ports import require_free
 from exactmerge.errors import ExactMergeError, Refused
-from exactmerge.ledger.etcd_gateway import CallFailed
-from exactmerge.ledger.etcd_wire import Reply
+from exactmerge.server.ledger.etcd_gateway import CallFailed
+from exactmerge.server.ledger.etcd_wire import Reply
 
 POLL_S = 0.05
 STOP_S = 3.0

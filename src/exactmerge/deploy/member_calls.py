@@ -13,9 +13,9 @@ from msgspec import Struct, field
 
 from exactmerge.deploy.member_config import MemberConfig, Seat
 from exactmerge.deploy.member_rules import Enrolled, Standing
-from exactmerge.ledger import etcd_wire as wire
-from exactmerge.ledger.etcd_gateway import CallFailed, Gateway
-from exactmerge.ledger.interface import Transaction
+from exactmerge.rounds.ledger import Transaction
+from exactmerge.server.ledger import etcd_wire as wire
+from exactmerge.server.ledger.etcd_gateway import CallFailed, Gateway
 
 CALL_S = 2.0
 SLOW_CALL_S = 60.0

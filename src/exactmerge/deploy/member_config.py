@@ -17,7 +17,7 @@ from exactmerge.deploy.member_rules import Start
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.names import check_name
 from exactmerge.limits import MIB
-from exactmerge.node.config import Tls, is_loopback
+from exactmerge.server.node.config import Tls, is_loopback
 
 ON_ARM = {"ETCD_UNSUPPORTED_ARCH": "arm64"}  # 3.4 runs there only when told to.
 # With TLS, etcd warns at every call through its gateway, which would bury all else.

@@ -11,10 +11,10 @@ from exactmerge import failpoints
 from exactmerge.deploy.member_calls import SLOW_CALL_S, Calls
 from exactmerge.deploy.member_config import MemberConfig
 from exactmerge.errors import Unavailable
-from exactmerge.ledger import etcd_wire as wire
-from exactmerge.ledger.etcd import EtcdLedger
-from exactmerge.ledger.etcd_gateway import CallFailed
-from exactmerge.ledger.interface import Snapshot
+from exactmerge.rounds.ledger import Snapshot
+from exactmerge.server.ledger import etcd_wire as wire
+from exactmerge.server.ledger.etcd import EtcdLedger
+from exactmerge.server.ledger.etcd_gateway import CallFailed
 
 UPKEEP_S = 2.0
 COMPARE_S = 300.0

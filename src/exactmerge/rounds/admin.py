@@ -9,9 +9,9 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.api import Action, Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
-from exactmerge.ledger.interface import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds import placement, rules
 from exactmerge.rounds.facts import Enrolment, Outcome, Placed, Recorded, Round, blob_prefix
+from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
 
 CHUNKS_AT_ONCE = 24  # in one transaction, to stay within etcd's limit

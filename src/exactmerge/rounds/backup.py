@@ -15,9 +15,9 @@ from exactmerge.formats.api import Action, Digest, Policy
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.names import check_name, check_site_name
 from exactmerge.formats.pack import digest
-from exactmerge.ledger.interface import Put, Transaction
 from exactmerge.rounds import admin, history, rules
 from exactmerge.rounds.facts import BlobId, BlobKind, Cluster, Enrolment, Entry, Placed, Round, Version
+from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
 
 AT_ONCE = 40  # facts in one transaction; lines of the log can be long

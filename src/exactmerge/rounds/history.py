@@ -7,8 +7,8 @@ import msgspec
 from msgspec import Struct
 
 from exactmerge.formats.documents import encode
-from exactmerge.ledger.interface import Put, Transaction
 from exactmerge.rounds.facts import Version
+from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import View
 
 ROUNDS = 200

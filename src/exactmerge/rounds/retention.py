@@ -5,9 +5,9 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from exactmerge.formats.documents import encode
-from exactmerge.ledger.interface import Delete, Guard, Is, Put, Transaction, Write
 from exactmerge.rounds import placement
 from exactmerge.rounds.facts import BlobId, blob_prefix
+from exactmerge.rounds.ledger import Delete, Guard, Is, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
 
 LOG_LINES = 10_000

@@ -14,8 +14,8 @@ from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.upload import Cover
-from exactmerge.ledger.interface import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.facts import BlobKind, Copies, Entry, Placed, Recorded, Round, Version, blob_prefix
+from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
 
 RECENT_ADAPTERS = 8

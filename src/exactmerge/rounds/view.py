@@ -12,7 +12,6 @@ from exactmerge.formats.api import Action, Policy
 from exactmerge.formats.documents import decode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import digest
-from exactmerge.ledger.interface import Change, Is, Snapshot
 from exactmerge.rounds.facts import (
     COPIES,
     BlobId,
@@ -28,6 +27,7 @@ from exactmerge.rounds.facts import (
     Round,
     Version,
 )
+from exactmerge.rounds.ledger import Change, Is, Snapshot
 
 K = TypeVar("K")
 V = TypeVar("V")

@@ -12,9 +12,9 @@ from transformers import AutoModel, AutoModelForCausalLM, AutoModelForSeq2SeqLM,
 
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.client.folding import Scaling
-from exactmerge.client.site import Site
-from exactmerge.client.unfolded import Unfolded
+from exactmerge.client.site.folding import Scaling
+from exactmerge.client.site.site import Site
+from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.units import whole_number
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.manifest import Receipt

@@ -1,0 +1,1 @@
+"""An admin's side: models, sites, rounds, audits and backups."""

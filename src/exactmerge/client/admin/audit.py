@@ -1,0 +1,306 @@
+"""Checks a version against the uploads that it was made from.
+
+The arithmetic is the plain definition in float64. It shares no code with the mergers, or it would share their bugs.
+"""
+
+import asyncio
+import math
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import Executor
+from typing import Literal
+
+import numpy as np
+from ml_dtypes import finfo
+from msgspec import Struct
+
+from exactmerge.arithmetic.blocks import row_blocks
+from exactmerge.arithmetic.types import Array, Factors, Float64Matrix
+from exactmerge.client.admin.admin import Admin
+from exactmerge.client.blas import one_blas_thread
+from exactmerge.client.http.attempt import Attempt
+from exactmerge.client.http.download import Progress, Span, download, together
+from exactmerge.client.http.transport import Transport, route
+from exactmerge.client.http.versions import Version, get_origin, get_version
+from exactmerge.client.site.pulling import as_head, as_matrix
+from exactmerge.client.workers import jobs_at_once, workers
+from exactmerge.codec.patch import apply_patch
+from exactmerge.errors import Damaged, Refused, quote
+from exactmerge.formats.api import CopyCheck
+from exactmerge.formats.documents import decode
+from exactmerge.formats.layout import Layout
+from exactmerge.formats.manifest import Receipt, Receipts
+from exactmerge.formats.pack import Buffer, Header
+from exactmerge.formats.upload import Cover, parse_record
+from exactmerge.limits import MIB
+
+TOLERANCE = 1e-6
+ROUNDING = 2.0**-48  # of the terms' sizes: what float64 can vouch for where they cancel
+GROUP_BYTES = 256 * MIB  # of sums, stacked factors and pieces in a group, unless one matrix needs more
+GROUPS_AT_ONCE = 3  # so that some are fetched while others are computed
+BLOCK_ENTRIES = 1 << 18
+PIECE_BYTES = 24  # for each entry: two residuals and four bases
+STACK_COLUMNS = 512
+REQUEST_BYTES = 64 * MIB  # if all its uploads have the largest rank
+UPLOADS_AT_ONCE, MATRICES_AT_ONCE = 64, 256  # So many fit in one URL.
+
+
+class MatrixCheck(Struct, frozen=True):
+    module: str
+    update_norm: float  # of the exact mean update
+    error: float  # the norm of the difference from it, relative to update_norm unless that is 0
+    exact: bool
+
+
+class Counted(Struct, frozen=True):
+    site: str
+    examples: int
+    weight: float  # its share of the mean
+    upload: str
+
+
+class Audit(Struct, frozen=True):
+    model: str
+    version: int
+    manifest: str
+    verdict: Literal["passed", "failed", "incomplete"]
+    problems: list[str]
+    not_recomputed: str | None  # why the weights could not be checked
+    restores: int | None
+    counted: list[Counted]
+    dropped: list[Receipt]
+    copies: list[CopyCheck]
+    matrices: list[MatrixCheck]
+
+
+def _norm(matrix: Float64Matrix) -> float:
+    return float(np.linalg.norm(matrix))
+
+
+class _Sum:
+    """For one matrix: the weighted sum of `scale * b @ a`, and the weight that started from each head component."""
+
+    def __init__(self, layout: Layout, matrix: int) -> None:
+        self._total: Float64Matrix | None = None  # of the factors that no longer fitted the stacks
+        self.started = np.zeros(layout.head_rank(matrix))
+        self.magnitude = 0.0
+        self._left: list[Float64Matrix] = []
+        self._right: list[Float64Matrix] = []
+
+    def add(self, factors: Factors, weight: float) -> None:
+        self._left.append(weight * factors.scale * factors.b.astype(np.float64))
+        self._right.append(factors.a.astype(np.float64))
+        self.started[: factors.start_rank] += weight
+        self.magnitude += float(np.linalg.norm(self._left[-1], axis=0) @ np.linalg.norm(self._right[-1], axis=1))
+        if sum(map(len, self._right)) >= STACK_COLUMNS:
+            product = np.hstack(self._left) @ np.vstack(self._right)
+            self._total = product if self._total is None else np.add(self._total, product, out=self._total)
+            self._left, self._right = [], []
+
+    def updates(self, b: Float64Matrix, a: Float64Matrix) -> Iterator[tuple[slice, Float64Matrix]]:
+        """The mean update since the head `b @ a`, a few rows at a time, so that they stay in the cache."""
+        left, right = np.hstack([*self._left, -b * self.started]), np.vstack([*self._right, a])
+        for rows in row_blocks((len(b), a.shape[1]), BLOCK_ENTRIES):
+            update = left[rows] @ right
+            if self._total is not None:
+                update += self._total[rows]
+            yield rows, update
+
+
+def _groups(layout: Layout) -> Iterator[range]:
+    start, size = 0, 0
+    for matrix, spec in enumerate(layout.matrices):
+        needed = 8 * (spec.rows * spec.columns + STACK_COLUMNS * (spec.rows + spec.columns))
+        needed += PIECE_BYTES * spec.rows * spec.columns
+        if size and (size + needed > GROUP_BYTES or matrix - start == MATRICES_AT_ONCE):
+            yield range(start, matrix)
+            start, size = matrix, 0
+        size += needed
+    yield range(start, len(layout.matrices))
+
+
+class _Recomputation:
+    """`before` is the version whose weights, plus the mean of the uploads, `version` must have."""
+
+    def __init__(self, transport: Transport, layout: Layout, first: Version, before: Version, version: Version) -> None:
+        self._transport, self._layout = transport, layout
+        self._version = version
+        self._spans = {
+            "original": first.spans("base"),
+            "old head": before.spans("head"),
+            "old residual": before.spans("residual"),
+            "head": version.spans("head"),
+            "residual": version.spans("residual"),
+            "base": version.spans("base"),
+        }
+        if before.digest == version.manifest.parent:
+            self._spans |= {"old base": before.spans("base"), "patch": version.spans("patch")}
+        self.problems: list[str] = []
+        self.matrices: list[MatrixCheck] = []
+
+    async def run(self, counted: Sequence[Counted], progress: Progress | None) -> None:
+        groups, found = _groups(self._layout), dict[int, tuple[MatrixCheck, list[str]]]()
+
+        async def compare(matrix: int, summed: _Sum, pieces: Mapping[Span, Buffer]) -> None:
+            found[matrix] = await asyncio.get_running_loop().run_in_executor(
+                pool, self._compare, matrix, summed, pieces
+            )
+            if progress:
+                progress(self._layout.matrices[matrix].size)
+
+        async def check(group: range) -> None:
+            sums, pieces = {matrix: _Sum(self._layout, matrix) for matrix in group}, dict[Span, Buffer]()
+
+            async def receive(span: Span, buffers: list[Buffer]) -> None:
+                pieces[span] = buffers.pop()
+
+            wanted = dict.fromkeys(spans[matrix] for spans in self._spans.values() for matrix in group)
+            fetching = download(self._transport, wanted, receive, whole=True)
+            await together([fetching, self._add_all(counted, sums, pool)])
+            await together(compare(matrix, sums.pop(matrix), pieces) for matrix in group)
+
+        async def lane() -> None:
+            for group in groups:
+                await check(group)
+
+        largest = max(spec.rows * spec.columns for spec in self._layout.matrices)
+        async with workers(PIECE_BYTES * largest) as pool:
+            await together(lane() for _ in range(min(GROUPS_AT_ONCE, jobs_at_once(PIECE_BYTES * largest))))
+        for _, (outcome, problems) in sorted(found.items()):
+            self.matrices.append(outcome)
+            self.problems += problems
+
+    async def _add_all(self, counted: Sequence[Counted], sums: dict[int, _Sum], pool: Executor) -> None:
+        sides = sum(self._layout.matrices[matrix].rows + self._layout.matrices[matrix].columns for matrix in sums)
+        at_once = max(1, min(UPLOADS_AT_ONCE, REQUEST_BYTES // (4 * self._layout.max_rank * sides)))
+        for start in range(0, len(counted), at_once):
+            await self._add(counted[start : start + at_once], sums, pool)
+
+    async def _add(self, uploads: Sequence[Counted], sums: dict[int, _Sum], pool: Executor) -> None:
+        found = await self._parts([upload.upload for upload in uploads], [0, *(1 + matrix for matrix in sums)])
+
+        def add() -> None:
+            for upload, (text, *records) in zip(uploads, found, strict=True):
+                cover, parent = decode(text, Cover, "an upload's cover"), self._version.manifest.parent
+                if (cover.site, cover.examples, cover.manifest) != (upload.site, upload.examples, parent):
+                    self.problems.append(f"the upload of {quote(upload.site)} does not match its receipt or its start")
+                for (matrix, total), record in zip(sums.items(), records, strict=True):
+                    if factors := parse_record(record, self._layout, matrix):
+                        total.add(factors, upload.weight)
+
+        await asyncio.get_running_loop().run_in_executor(pool, add)
+
+    async def _parts(self, names: list[str], parts: list[int]) -> list[list[memoryview]]:
+        where = ("models", self._version.manifest.model, "rounds", self._version.number, "uploads", ",".join(names))
+        path = route(*where, "pack", parts=",".join(map(str, parts)))
+
+        async def fetch(attempt: Attempt) -> list[list[memoryview]]:
+            data, found = memoryview(await attempt.read("GET", path)), []
+            for name in names:
+                header = Header.parse(data, name)
+                found.append(header.split(data[len(header.raw) :], parts))
+                data = data[len(header.raw) + sum(map(len, found[-1])) :]
+            return found
+
+        return await self._transport.call(fetch)
+
+    def _compare(self, matrix: int, summed: _Sum, pieces: Mapping[Span, Buffer]) -> tuple[MatrixCheck, list[str]]:
+        spec = self._layout.matrices[matrix]
+        data = {name: pieces[spans[matrix]] for name, spans in self._spans.items()}
+
+        def weights(head_data: Buffer, rest: Buffer) -> tuple[Float64Matrix, Float64Matrix, Float64Matrix]:
+            head, shape = as_head(head_data, self._layout, matrix), (spec.rows, spec.columns)
+            residual = np.frombuffer(rest).reshape(shape) if len(rest) else np.broadcast_to(0.0, shape)
+            return residual, head.b.astype(np.float64), head.a.astype(np.float64)
+
+        old_residual, old_b, old_a = weights(data["old head"], data["old residual"])
+        residual, b, a = weights(data["head"], data["residual"])
+        original, shared = as_matrix(data["original"], spec), as_matrix(data["base"], spec)
+        left, right, blocks = np.hstack([old_b, -b]), np.vstack([old_a, a]), []
+        for rows, difference in summed.updates(old_b, old_a):
+            norms = [_norm(difference), _norm(old_residual[rows])]
+            difference += old_residual[rows]
+            difference -= residual[rows]
+            difference += left[rows] @ right
+            # What sites download must be those same weights.
+            unrounded = original[rows].astype(np.float64)
+            unrounded += residual[rows]
+            norms += [_norm(difference), _norm(unrounded)]
+            unrounded -= shared[rows].astype(np.float64)
+            blocks.append([*norms, _norm(unrounded)])
+        update_norm, old_norm, error, base_norm, base_error = (math.hypot(*each) for each in zip(*blocks, strict=True))
+
+        magnitude = summed.magnitude + old_norm + float(np.linalg.norm(old_b, axis=0).sum())
+        exact, problems = error <= TOLERANCE * update_norm + ROUNDING * magnitude, []
+        if not exact:
+            problems.append(f"{spec.module} is off by {error:.3g}, where the exact mean update is {update_norm:.3g}")
+        limits = finfo(shared.dtype)  # type: ignore[no-untyped-call]
+        if not base_error <= float(limits.eps) * base_norm + float(limits.smallest_subnormal) * shared.size**0.5:
+            problems.append(f"{spec.module}: the base that sites get is not the merged weights, rounded")
+        if "patch" in data and not _leads_to(as_matrix(data["old base"], spec), data["patch"], shared):
+            problems.append(f"{spec.module}: the patch does not lead to the base")
+        return MatrixCheck(spec.module, update_norm, error / (update_norm or 1.0), exact), problems
+
+
+def _leads_to(old: Array, patch: Buffer, new: Array) -> bool:
+    try:
+        return np.array_equal(apply_patch(old, patch).view(np.uint8), new.view(np.uint8))
+    except Damaged:
+        return False
+
+
+def _paper_problems(version: Version, receipts: Receipts, copies: list[CopyCheck]) -> Iterator[str]:
+    manifest, counted = version.manifest, receipts.counted
+    if (manifest.sites, manifest.examples) != (len(counted), sum(receipt.examples for receipt in counted)):
+        yield "the manifest's totals do not match the receipts"
+    if len({receipt.site for receipt in counted}) != len(counted):
+        yield "a site is counted twice"
+    if any(receipt.round != version.number for receipt in counted):
+        yield "an upload of another round is counted"
+    for copy in copies:
+        if copy.state == "damaged":
+            yield f"the copy of blob {copy.blob} on {copy.node} was damaged; the cluster is replacing it"
+
+
+def audit(admin: Admin, model: str, version: int | None = None) -> Audit:
+    transport, status = admin.transport, admin.model_status(model)
+    kept = {item.version: item for item in status.versions}
+    number = status.version if version is None else version
+    if number is None or number not in kept:
+        raise Refused(f"model {model} has no version {number}; it keeps {', '.join(map(str, kept))}", "not_found")
+
+    def load(wanted: int) -> Version:
+        return admin.run(get_version(transport, model, wanted, kept[wanted].manifest))
+
+    copies = admin.check_copies(model, number)  # First, since any read repairs the damage that it meets.
+    audited = load(number)
+    receipts = admin.run(transport.get(route("models", model, "versions", number, "receipts"), Receipts))
+    total = sum(receipt.examples for receipt in receipts.counted)
+    counted = [Counted(item.site, item.examples, item.examples / total, item.upload) for item in receipts.counted]
+    problems, restores = list(_paper_problems(audited, receipts, copies)), audited.manifest.restores
+    if number - 1 in kept and audited.manifest.parent != kept[number - 1].manifest:
+        problems.append(f"its parent is not version {number - 1}")
+
+    before, obstacle, matrices = max(0, number - 1) if restores is None else restores, None, []
+    if before not in kept:
+        obstacle = f"version {before}, which it was made from, is no longer kept (keep_versions)"
+    elif counted and not kept[number].uploads_kept:
+        obstacle = "its uploads have been deleted (keep_uploads)"
+    else:
+        layout = admin.run(get_origin(transport, audited.manifest)).layout
+        job = _Recomputation(transport, layout, load(0), load(before), audited)
+        with admin.progress_bar("audit", sum(spec.size for spec in layout.matrices)) as bar, one_blas_thread():
+            admin.run(job.run(counted, bar))
+        problems, matrices = list(dict.fromkeys(problems + job.problems)), job.matrices
+    return Audit(
+        model=model,
+        version=number,
+        manifest=audited.digest,
+        verdict="failed" if problems else "incomplete" if obstacle else "passed",
+        problems=problems,
+        not_recomputed=obstacle,
+        restores=restores,
+        counted=counted,
+        dropped=list(receipts.dropped),
+        copies=copies,
+        matrices=matrices,
+    )

@@ -1,0 +1,84 @@
+"""Uploads a base checkpoint as version 0 of a new model."""
+
+import asyncio
+import secrets
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from exactmerge.checkpoints.base import Checkpoint
+from exactmerge.client.http.attempt import Attempt
+from exactmerge.client.http.download import Progress, together
+from exactmerge.client.http.transport import Transport, route
+from exactmerge.client.http.uploading import Body
+from exactmerge.errors import ExactMergeError, Refused, quote
+from exactmerge.formats.api import Draft, ModelStatus, NewModel, Policy
+from exactmerge.formats.layout import Chunk, Layout
+from exactmerge.formats.pack import digest
+from exactmerge.limits import MIB
+
+LANES = 8
+BATCH_BYTES = 8 * MIB
+STORING_S = 120.0  # for which a node may be silent while it makes a chunk or the first version durable
+HUB_FILES = ["*.safetensors", "*.json", "*.jinja", "*.model", "*.tiktoken", "*.txt"]
+
+
+def base_folder(base: str | Path) -> Path:
+    """A folder as it is; otherwise the download of the model of that name on the Hugging Face Hub."""
+    folder = Path(base).expanduser()
+    name = str(base)
+    if folder.exists():
+        return folder
+    if isinstance(base, Path) or name.count("/") > 1 or name.startswith((".", "/", "~")) or name.endswith("/"):
+        raise Refused(f"there is no folder {quote(name)}; give a checkpoint's folder or a model's name on the hub")
+    try:
+        from huggingface_hub import snapshot_download
+    except ImportError:
+        raise Refused(
+            f"there is no folder {quote(name)}; if that is a model's name on the hub, `pip install huggingface_hub`"
+        ) from None
+    try:
+        return Path(snapshot_download(name, allow_patterns=HUB_FILES, ignore_patterns=["*/*", "consolidated*"]))
+    except Exception as error:  # The library passes on the errors of whichever HTTP client it uses.
+        cause = str(error).strip().partition("\n")[0]
+        raise Refused(f"there is no folder {quote(name)}, and the hub did not give that model: {cause}") from error
+
+
+def batches(chunks: Sequence[Chunk], most: int) -> Iterator[range]:
+    """The numbers of the chunks that share each request. A request costs a node more than a few megabytes do."""
+    first = size = 0
+    for number, chunk in enumerate(chunks):
+        if number > first and (number - first == most or size + chunk.size > BATCH_BYTES):
+            yield range(first, number)
+            first, size = number, 0
+        size += chunk.size
+    yield range(first, len(chunks))
+
+
+async def create_model(
+    transport: Transport, name: str, checkpoint: Checkpoint, layout: Layout, policy: Policy, progress: Progress | None
+) -> ModelStatus:
+    request = NewModel(name=name, layout=layout, policy=policy, id=secrets.token_hex(8))
+    draft = await transport.ask("POST", route("models"), Draft, request)
+    if draft.chunks != layout.chunks():
+        raise ExactMergeError("the cluster cuts checkpoints differently; install the release that it runs")
+    waiting = batches(draft.chunks, draft.together)
+
+    def prepare(numbers: range) -> tuple[Body, str]:
+        buffers = [checkpoint.read(draft.chunks[number]) for number in numbers]
+        return Body(buffers, progress), digest(*buffers)
+
+    async def send(numbers: range, lane: int) -> None:
+        body, body_hash = await asyncio.to_thread(prepare, numbers)
+        path = route("models", name, "chunks", numbers.start, count=len(numbers), id=draft.id, hash=body_hash)
+
+        async def action(attempt: Attempt) -> None:
+            await body.put(attempt, path)
+
+        await transport.call(action, hold_s=STORING_S, lane=lane)
+
+    async def work(lane: int) -> None:
+        for numbers in waiting:
+            await send(numbers, lane)
+
+    await together(work(lane) for lane in range(LANES))
+    return await transport.ask("POST", route("models", name, "ready", id=draft.id), ModelStatus, hold_s=STORING_S)

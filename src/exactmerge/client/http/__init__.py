@@ -1,0 +1,1 @@
+"""Requests to a cluster, as both a site and an admin make them."""

@@ -1,0 +1,220 @@
+"""Requests to a cluster, repeated at other nodes until one gives an answer that can be trusted."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import os
+import random
+import secrets
+import ssl
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Self, TypeVar
+from urllib.parse import quote, urlencode
+
+import aiohttp
+
+from exactmerge import limits
+from exactmerge.client.http.addresses import Urls, parse_urls
+from exactmerge.client.http.attempt import Attempt, Postponed, Unusable
+from exactmerge.client.http.nodes import Nodes
+from exactmerge.errors import ExactMergeError, Refused, Unavailable
+from exactmerge.formats.api import REQUEST_HEADER
+from exactmerge.formats.documents import decode, encode
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+PATIENCE_S = 30.0
+BUSY_PATIENCE = 20  # A cluster that says it is busy is working through a rush, which is worth this many times the wait.
+QUIET_S = 2.5
+FIRST_BACKOFF_S, LONGEST_BACKOFF_S = 0.05, 2.0
+MENTION_AFTER_S = 5.0
+# Refusals that speak only of the present. They cannot tell whether an earlier attempt took effect, or still will.
+INCONCLUSIVE = frozenset({"unauthorized", "forbidden", "not_found", "too_few_sites"})
+# A node gives these answers before it does anything.
+WITHOUT_EFFECT = frozenset({"busy", "not_ready", "behind"})
+JSON = {"Content-Type": "application/json"}
+
+
+def route(*segments: object, **query: object) -> str:
+    """A path under /v1/. Segments may be any text, and options that are None are left out."""
+    path = "/v1/" + "/".join(quote(str(segment), safe="") for segment in segments)
+    options = {name: value for name, value in query.items() if value is not None}
+    return f"{path}?{urlencode(options)}" if options else path
+
+
+def parse(data: bytes, kind: type[T]) -> T:
+    try:
+        return decode(data, kind, "the answer")
+    except Refused as error:
+        raise Unusable(f"{error}; check that the URL is that of an exactmerge cluster") from error
+
+
+def in_doubt(refusal: Refused) -> ExactMergeError:
+    """What a refusal means after an attempt whose fate is unknown."""
+    if refusal.code not in INCONCLUSIVE:
+        return refusal
+    message = f"{refusal}. An earlier attempt got no clear answer, so it may have taken effect"
+    if refusal.code == "too_few_sites":  # That passes, so a repeat can still settle it.
+        return Unavailable(message, "unknown")
+    return ExactMergeError(f"{message}; an admin can check", "unknown")
+
+
+@functools.lru_cache(maxsize=16)
+def _tls_context(ca: str, _changed_ns: int) -> ssl.SSLContext:
+    return ssl.create_default_context(cafile=ca)
+
+
+class Transport:
+    """One client's connections. It belongs to the event loop that first uses it.
+
+    `first` picks the URL to begin with, which is otherwise random.
+    """
+
+    def __init__(
+        self,
+        urls: Urls,
+        token: str,
+        ca: str | Path | None = None,
+        patience_s: float = PATIENCE_S,
+        first: int | None = None,
+    ) -> None:
+        self.nodes = Nodes(parse_urls(urls), first)
+        self.patience_s = patience_s
+        self.token = token.strip()
+        if not (0 < len(self.token) < limits.HTTP_LINE_BYTES // 2 and all("!" <= c <= "~" for c in self.token)):
+            raise Refused("that is not a token: a token is one word of ASCII; copy it again", "unauthorized")
+        try:
+            self._tls = _tls_context(os.path.abspath(ca), os.stat(ca).st_mtime_ns) if ca else None
+        except OSError as error:
+            raise Refused(f"cannot use {ca} as the cluster's CA certificate: {error}") from error
+        self._session: aiohttp.ClientSession | None = None
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        session, self._session = self._session, None
+        if session is not None:
+            await session.close()
+
+    def _open(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(limit=0, ssl=self._tls or True, keepalive_timeout=limits.IDLE_S / 2),
+                headers={"Authorization": f"Bearer {self.token}", "Accept-Encoding": "identity"},
+                timeout=aiohttp.ClientTimeout(total=None),
+                cookie_jar=aiohttp.DummyCookieJar(),
+                read_bufsize=1 << 18,
+            )
+        return self._session
+
+    async def call(
+        self,
+        action: Callable[[Attempt], Awaitable[T]],
+        *,
+        writes: bool = False,
+        hold_s: float = 0.0,
+        probes: bool = True,
+        lane: int = 0,
+    ) -> T:
+        """Run `action` against one node after another, until it succeeds or `patience_s` pass without progress."""
+        clock = asyncio.get_running_loop().time
+        stuck_at = alive_at = 0.0
+        quiet_s, backoff_s = QUIET_S, FIRST_BACKOFF_S
+        tried: list[str] = []
+        unusable: set[str] = set()
+        unsure = mentioned = False
+        while True:
+            began_at = clock()
+            url = self.nodes.pick(lane, tried, began_at, wary=not probes)
+            attempt = Attempt(self._open(), url, quiet_s, hold_s, probes)
+            attempt.asks_for_nodes = self.nodes.asking and url in self.nodes.urls
+            try:
+                result = await action(attempt)
+            except Refused as refusal:
+                if refusal.code != "unauthorized" or url in self.nodes.urls:
+                    raise (in_doubt(refusal) if unsure else refusal) from None
+                failure: ExactMergeError = Unusable(str(refusal))  # A spare's address may be another cluster's by now.
+            except (Unavailable, Unusable, aiohttp.ClientError, OSError) as error:
+                failure = _explain(error)
+                unsent = isinstance(error, aiohttp.ClientConnectorError) or failure.code in WITHOUT_EFFECT
+                unsure = unsure or (writes and not unsent)
+                if isinstance(error, TimeoutError):  # If every node seems silent, the link or the load is the cause.
+                    quiet_s = min(1.5 * quiet_s, limits.IDLE_S / 2)
+            else:
+                self.nodes.answered(url)
+                if attempt.asks_for_nodes and attempt.nodes_named:
+                    self.nodes.asking = False
+                    with contextlib.suppress(Refused):
+                        self.nodes.learn(parse_urls(attempt.nodes_named))
+                return result
+
+            now = clock()
+            if attempt.advanced or not tried:  # One long attempt must not use up the time that is meant for retries.
+                stuck_at = alive_at = now
+                backoff_s = FIRST_BACKOFF_S
+            tried = [*(other for other in tried if other != url), url]
+            if failure.code != "resume":
+                self.nodes.avoid(url, now)
+            if isinstance(failure, Postponed):
+                self.nodes.heed(failure.down, now)
+            if isinstance(failure, Unusable):
+                unusable.add(url)
+                if unusable.issuperset(self.nodes.urls):
+                    raise ExactMergeError(f"{url}: {failure}", failure.code) from None
+            if failure.code == "busy":
+                alive_at = now
+            left_s = min(alive_at + self.patience_s, stuck_at + BUSY_PATIENCE * self.patience_s) - now
+            if left_s <= 0:
+                advice = f"gave up after {now - stuck_at:.0f} s without progress; it is safe to try again"
+                raise Unavailable(f"{url}: {failure} ({advice})", failure.code) from None
+            if not mentioned and now - alive_at > MENTION_AFTER_S and len(tried) >= len(self.nodes):
+                mentioned = True
+                log.warning("%s: %s; still trying", url, failure)
+            if len(tried) >= min(3, len(self.nodes)):
+                backoff_s = min(2 * backoff_s, LONGEST_BACKOFF_S)
+                asked_s = failure.retry_after_s if isinstance(failure, Postponed) else 0.0
+                # Time in a node's queue has spaced the attempts already, and by now another node may be idle.
+                queued_s = now - began_at if failure.code == "busy" else 0.0
+                await asyncio.sleep(min(max(backoff_s, asked_s) * random.uniform(0.2, 1.0) - queued_s, left_s))
+
+    async def get(self, path: str, kind: type[T], hold_s: float = 0.0, probes: bool = True) -> T:
+        async def action(attempt: Attempt) -> T:
+            return parse(await attempt.read("GET", path), kind)
+
+        return await self.call(action, hold_s=hold_s, probes=probes)
+
+    async def ask(self, method: str, path: str, kind: type[T], body: object = None, hold_s: float = 0.0) -> T:
+        """A request that may change something and is safe to repeat. An empty answer reads as None."""
+        data = None if body is None else encode(body)
+        headers = {REQUEST_HEADER: secrets.token_hex(16), **(JSON if data else {})}
+
+        async def action(attempt: Attempt) -> T:
+            content = None if data is None else aiohttp.BytesPayload(data)
+            return parse(await attempt.read(method, path, headers, data=content) or b"null", kind)
+
+        return await self.call(action, writes=True, hold_s=hold_s)
+
+
+def _explain(error: Exception) -> ExactMergeError:
+    if isinstance(error, ExactMergeError):
+        return error
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        cause = getattr(error.certificate_error, "verify_message", error.certificate_error)
+        advice = "give the cluster's CA certificate with --ca or EXACTMERGE_CA, and use the host name that it is for"
+        return Unusable(f"its certificate is not trusted ({cause}); {advice}", "certificate")
+    if isinstance(error, aiohttp.ClientConnectorSSLError) and "WRONG_VERSION_NUMBER" in str(error):
+        return Unusable("it does not speak TLS; check the port, and whether the URL should begin with http://")
+    if isinstance(error, aiohttp.ClientConnectorError):
+        cause = os.strerror(error.errno) if isinstance(error.os_error, ConnectionError) and error.errno else error
+        return Unavailable(f"cannot connect ({cause}); check the URL and that the cluster is up")
+    if isinstance(error, TimeoutError):
+        return Unavailable("the node does not answer")
+    # Some of aiohttp's errors print the request, and with it the token.
+    return Unavailable(f"the connection was cut ({type(error).__name__})")

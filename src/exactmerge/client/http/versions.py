@@ -1,0 +1,98 @@
+"""Finds the newest version, waits for the next, and says where the pieces of each are served."""
+
+import asyncio
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from exactmerge.client.http.attempt import Attempt
+from exactmerge.client.http.download import Span
+from exactmerge.client.http.transport import Transport, parse, route
+from exactmerge.errors import Damaged
+from exactmerge.formats.api import Latest
+from exactmerge.formats.manifest import Kind, Manifest, Origin, Piece
+from exactmerge.formats.pack import digest
+
+# A paused node looks like one with no news until the poll should have ended, so this bounds what such a node costs.
+POLL_S = 8.0
+
+
+@dataclass(frozen=True)
+class Version:
+    manifest: Manifest
+    digest: str
+
+    @classmethod
+    def of(cls, data: bytes) -> "Version":
+        return cls(parse(data, Manifest), digest(data))
+
+    @property
+    def number(self) -> int:
+        return self.manifest.version
+
+    def spans(self, kind: Kind) -> list[Span]:
+        """One for each matrix."""
+        path = route("models", self.manifest.model, "versions", self.number, kind, id=self.digest)
+        return _spans(kind, path, [result.piece(kind) for result in self.manifest.matrices])
+
+
+def fixed_spans(origin: Origin) -> list[Span]:
+    """One for each of `Layout.fixed_chunks()`."""
+    # The node ignores `model`. It keeps a caching proxy from mixing up two models that had the same name.
+    path = route("models", origin.model, "versions", 0, "fixed", model=origin.model_id)
+    return _spans("fixed", path, [fixed.piece for fixed in origin.fixed])
+
+
+def _spans(kind: str, path: str, pieces: Sequence[Piece]) -> list[Span]:
+    spans, offset = [], 0
+    for item, piece in enumerate(pieces):
+        spans.append(Span(kind, item, path, offset, piece.size, piece.hash))
+        offset += piece.size
+    return spans
+
+
+def _heeded(transport: Transport, latest: Latest) -> Latest:
+    transport.nodes.heed(latest.down, asyncio.get_running_loop().time())
+    return latest
+
+
+async def get_latest(transport: Transport, model: str, seen: int | None = None) -> Latest:
+    """The newest version, which is never below `seen`."""
+    return _heeded(transport, await transport.get(route("models", model, "latest", seen=seen), Latest))
+
+
+async def wait_for_version(
+    transport: Transport, model: str, after: int, seen: int | None = None, timeout_s: float | None = None
+) -> Latest:
+    """Returns once there is a version above `after`, or the cluster asks for a resend, or the time is up."""
+    clock = asyncio.get_running_loop().time
+    deadline = clock() + (math.inf if timeout_s is None else timeout_s)
+    while True:
+        wait_s = max(0.0, min(POLL_S, deadline - clock()))
+        path = route("models", model, "latest", seen=seen, after=after, wait=f"{wait_s:.3f}")
+        latest = _heeded(transport, await transport.get(path, Latest, hold_s=wait_s, probes=False))
+        if latest.version > after or latest.resend or clock() >= deadline:
+            return latest
+        seen = latest.version
+
+
+async def get_document(transport: Transport, path: str, expected: str | None) -> bytes:
+    async def action(attempt: Attempt) -> bytes:
+        data = await attempt.read("GET", path)
+        if expected is not None and digest(data) != expected:
+            raise Damaged(f"{path} does not match its hash")
+        return data
+
+    return await transport.call(action)
+
+
+def manifest_path(model: str, version: int, manifest_digest: str | None) -> str:
+    return route("models", model, "versions", version, "manifest", id=manifest_digest)
+
+
+async def get_version(transport: Transport, model: str, version: int, manifest_digest: str | None = None) -> Version:
+    return Version.of(await get_document(transport, manifest_path(model, version, manifest_digest), manifest_digest))
+
+
+async def get_origin(transport: Transport, manifest: Manifest) -> Origin:
+    return parse(await get_document(transport, route("models", manifest.model, "origin"), manifest.origin), Origin)

@@ -1,0 +1,164 @@
+"""Tests a site's set-up before any training, and says what to mend. It uploads nothing."""
+
+import shutil
+import ssl
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Literal
+from urllib.parse import urlsplit
+
+from msgspec import Struct
+
+from exactmerge.arithmetic.bounds import check_factors
+from exactmerge.checkpoints.adapter import read_adapter, stamp_of
+from exactmerge.client import files
+from exactmerge.client.http.addresses import Urls, parse_urls
+from exactmerge.client.http.blocking import Client
+from exactmerge.client.http.download import download
+from exactmerge.client.http.versions import Version, get_latest, get_origin, get_version
+from exactmerge.client.site.pieces import Pieces
+from exactmerge.client.site.unfolded import Unfolded
+from exactmerge.client.site.workspace import Workspace
+from exactmerge.client.units import size_text, time_text
+from exactmerge.errors import ExactMergeError, Refused
+from exactmerge.formats.api import Identity, Latest
+from exactmerge.formats.manifest import Origin
+from exactmerge.formats.upload import largest_upload
+from exactmerge.limits import MIB
+
+SAMPLE_BYTES = 4 * MIB
+RENEW_DAYS = 30
+PATIENCE_S = 3.0
+
+
+class Finding(Struct, frozen=True):
+    check: Literal["link", "certificate", "token", "download", "disk", "adapter"]
+    state: Literal["ok", "warning", "failed"]
+    message: str
+
+
+def _certificate(url: str, ca: str | None) -> Finding:
+    """For an address whose certificate the client has just accepted."""
+    from cryptography import x509
+
+    parts = urlsplit(url)
+    if parts.scheme == "http":
+        if parts.hostname in ("127.0.0.1", "::1", "localhost"):
+            return Finding("certificate", "ok", f"{url} is on this machine and needs none")
+        return Finding("certificate", "failed", f"{url} is not encrypted; ask the admin for the https:// address")
+    try:
+        pem = ssl.get_server_certificate((parts.hostname or "", parts.port or 443), timeout=PATIENCE_S)
+    except OSError as error:
+        return Finding("certificate", "warning", f"{url} is trusted, but its expiry could not be read: {error}")
+    days = (x509.load_pem_x509_certificate(pem.encode()).not_valid_after_utc.timestamp() - time.time()) // 86400
+    text = f"{url} is trusted by {ca or 'this system'} and valid for {days:.0f} more days"
+    return Finding("certificate", "ok", text) if days > RENEW_DAYS else Finding("certificate", "warning", text)
+
+
+def _connect(url: str, token: str, ca: str | None) -> tuple[list[Finding], Identity | None]:
+    started, me, refusal = time.monotonic(), None, None
+    try:
+        with Client(url, token, ca=ca, patience_s=PATIENCE_S) as client:
+            me = client.whoami()
+    except ExactMergeError as error:
+        if error.code == "certificate" or "CA certificate" in str(error):
+            return [Finding("certificate", "failed", str(error))], None
+        if error.code != "unauthorized":
+            return [Finding("link", "failed", str(error))], None
+        refusal = Finding("token", "failed", str(error))
+        if "not a token" in str(error):  # Nothing was sent.
+            return [refusal], None
+    link = Finding("link", "ok", f"{url} answers in {1000 * (time.monotonic() - started):.0f} ms")
+    return [link, _certificate(url, ca), *filter(None, [refusal])], me
+
+
+def _download(client: Client, version: Version) -> Finding:
+    sample, size = [], 0
+    for span in version.spans("head"):
+        if size < SAMPLE_BYTES:
+            sample.append(span)
+            size += span.size
+    started = time.monotonic()
+    client.run(download(client.transport, sample))
+    seconds = time.monotonic() - started
+    text = f"{size_text(size)} of version {version.number} arrived whole"
+    if size >= SAMPLE_BYTES:  # Less would time the round trips and not the link.
+        base_s = sum(result.base.size for result in version.manifest.matrices) * seconds / size
+        text += f" at {8e-6 * size / seconds:.0f} Mbit/s, so a first pull takes about {time_text(base_s)}"
+    return Finding("download", "ok", text)
+
+
+def _disk(folder: Path, origin: Origin) -> Finding:
+    checkpoint = sum(chunk.size for chunk in origin.layout.chunks())
+    used = sum(size for size, _ in files.listing(folder).values())
+    # The shared base, the base to train from, the next one while it is written, and an upload that is kept.
+    needed = max(checkpoint, 3 * checkpoint - used) + largest_upload(origin.layout)
+    existing = next(path for path in (folder, *folder.parents) if path.exists())
+    try:
+        tempfile.TemporaryFile(dir=existing).close()
+    except OSError as error:
+        return Finding("disk", "failed", f"cannot write in {existing} ({error.strerror}); choose another --from")
+    free = shutil.disk_usage(existing).free
+    text = f"{folder} needs {size_text(needed)} and its disk has {size_text(free)} free"
+    if free < needed:
+        return Finding("disk", "failed", f"{text}; free some space, or choose a folder on another disk")
+    return Finding("disk", "ok", text)
+
+
+def _adapter(client: Client, folder: Path, workspace: Path, origin: Origin, version: Version, now: Latest) -> Finding:
+    layout, space = origin.layout, Workspace(workspace)
+    stamp = stamp_of(folder, layout)
+    if stamp and stamp.model_id != origin.model_id:
+        raise Refused("it started from another model or cluster; pull from this one and train again")
+    with tempfile.TemporaryDirectory() as scratch:
+        start = space.stamp() or stamp
+        if start and (start.manifest != version.digest):
+            raise Refused(f"it started from version {start.version} and the newest is {now.version}; pull again")
+        pulled = Unfolded(client, space.pieces if space.stamp() else Pieces(Path(scratch)), origin, version)
+        seen = start or pulled.stamp(0, None)
+        records = read_adapter(folder, layout, start, lambda matrix: pulled.folded(matrix, seen), pulled.tensor).records
+    for matrix, factors in enumerate(records):
+        if factors:  # Only the cluster knows max_update, so this finds just what no setting of it would allow.
+            check_factors(factors, layout.matrices[matrix].module, 1e9 * max(*origin.norms, 1.0), 0.0)
+    ranks = sorted({factors.rank for factors in records if factors})
+    text = f"{folder} trains {sum(map(bool, records))} of {len(records)} matrices at rank {', '.join(map(str, ranks))}"
+    if not now.open or (now.receipt and now.receipt.round > now.version):
+        why = "already has this site's upload" if now.open else "is closed"
+        return Finding("adapter", "warning", f"{text}, but round {now.version + 1} {why}")
+    return Finding("adapter", "ok", text)
+
+
+def check(
+    urls: Urls, token: str, ca: str | None = None, workspace: str | Path = "work", adapter: str | Path | None = None
+) -> Iterator[Finding]:
+    """Each address is tried on its own. A check is left out if one that it rests on fails."""
+    working: dict[str, Identity] = {}
+    for url in parse_urls(urls):
+        findings, me = _connect(url, token, ca)
+        yield from findings
+        working |= {url: me} if me else {}
+    if not working:
+        return
+    me = next(iter(working.values()))
+    if me.model is None:
+        yield Finding("token", "failed", "this is the admin's token; a site needs one from `exactmerge site add`")
+        return
+    yield Finding("token", "ok", f"site {me.site} of model {me.model}")
+    folder = Path(workspace).expanduser().resolve()
+    with Client(list(working), token, ca=ca) as client:
+        try:
+            latest = client.run(get_latest(client.transport, me.model))
+            version = client.run(get_version(client.transport, me.model, latest.version, latest.manifest))
+            origin = client.run(get_origin(client.transport, version.manifest))
+            yield _download(client, version)
+        except ExactMergeError as error:
+            yield Finding("download", "failed", str(error))
+            return
+        yield _disk(folder, origin)
+        if adapter is not None:
+            try:
+                yield _adapter(client, Path(adapter).expanduser(), folder, origin, version, latest)
+            except ExactMergeError as error:
+                yield Finding("adapter", "failed", f"{adapter}: {error}")

@@ -1,0 +1,296 @@
+"""A site's side of a round: pull a version, push what was trained from it, and wait for the next."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from exactmerge.arithmetic.types import Factors
+from exactmerge.checkpoints.adapter import read_adapter
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS
+from exactmerge.client.files import disk_errors
+from exactmerge.client.http.addresses import Urls
+from exactmerge.client.http.blocking import Client
+from exactmerge.client.http.transport import PATIENCE_S
+from exactmerge.client.http.uploading import send_upload
+from exactmerge.client.http.versions import get_latest, wait_for_version
+from exactmerge.client.site.folding import Folding, Scaling
+from exactmerge.client.site.history import History
+from exactmerge.client.site.pulling import Output, Pull, load_origin, load_version
+from exactmerge.client.site.unfolded import Unfolded
+from exactmerge.client.site.workspace import Workspace
+from exactmerge.client.units import seconds, whole_number
+from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
+from exactmerge.formats.api import Latest
+from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.names import named_in
+from exactmerge.formats.upload import Cover, upload_buffers
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+PAUSE_S = 1.0
+LATE_S = 2.0  # by which the answer to the last poll may miss a timeout
+
+
+@dataclass(frozen=True)
+class Start:
+    """What a pull leaves to train from. The next pull changes what the two folders hold."""
+
+    version: int
+    base: Path
+    adapter: Path | None  # None at rank 0, where the site makes a fresh adapter
+    stamp: Stamp
+    downloaded_bytes: int = 0
+
+
+class Site(Client):
+    """One site of one model, both named by the token. `folder` is its workspace."""
+
+    def __init__(
+        self,
+        url: Urls,
+        token: str,
+        folder: str | Path = "work",
+        *,
+        ca: str | Path | None = None,
+        patience_s: float = PATIENCE_S,
+        progress: bool | None = None,
+    ) -> None:
+        super().__init__(url, token, ca=ca, patience_s=patience_s, progress=progress)
+        self._names = named_in(token.strip())
+        self.workspace = Workspace(folder)
+        self._unsendable: str | None = None
+        with contextlib.suppress(OSError):  # The first call says what is wrong with the folder.
+            self.transport.nodes.learn(list(self.workspace.history().nodes))
+
+    @property
+    def model(self) -> str:
+        return self._named(0)
+
+    @property
+    def name(self) -> str:
+        return self._named(1)
+
+    def _named(self, part: int) -> str:
+        if self._names is None:
+            raise Refused("this needs a site's token, as `exactmerge site add` prints it", "unauthorized")
+        return self._names[part]
+
+    def latest(self) -> Latest:
+        """The newest version, the state of the round after it, and this site's last receipt."""
+        with disk_errors(self.workspace.folder, "this site"):
+            latest = self.run(get_latest(self.transport, self.model))
+            self.workspace.create()
+            origin = self._published(latest.version, latest.manifest).published.manifest.origin
+            history = self.workspace.history()
+            if history.origin != origin:
+                if history.origin is not None:
+                    log.warning("%s was used for another model or cluster; starting afresh", self.workspace.folder)
+                self.workspace.remember(lambda old: old if old.origin == origin else History(origin=origin))
+            elif latest.version < (history.seen or 0):
+                # `seen` is sent only now that the model is known to be the one that it was seen of.
+                latest = self.run(get_latest(self.transport, self.model, history.seen))
+            return self._heed(latest)
+
+    def wait(self, after: int | None = None, timeout: float | str | None = None) -> int:
+        """The number of the newest version, once it is above `after`: by default the last one pulled or pushed from.
+
+        It waits through outages of the cluster, and raises Unavailable after `timeout` seconds.
+        """
+        return self._wait(after, timeout).version
+
+    def pull(
+        self,
+        rank: int = 16,
+        alpha: float | None = None,
+        rslora: bool = False,
+        targets: Sequence[str] | None = None,
+        *,
+        wait: bool = False,
+        timeout: float | str | None = None,
+    ) -> Start:
+        """Make `base` and `adapter` in the workspace hold the newest version, ready to train at this rank."""
+        rank = whole_number(rank, "the rank", 0)
+        scaling = Scaling(alpha, bool(rslora))
+        scaling.check(rank)
+
+        def fold(version: Unfolded, kept: Sequence[int]) -> Start:
+            stamp = version.stamp(rank, targets)
+            with self.workspace.new_start(stamp) as folder:
+                folding = Folding(folder, version.layout, stamp, scaling)
+                downloaded_bytes = self._update(version, kept, folding)
+                folding.finish(self.workspace.base)
+            adapter = self.workspace.adapter if rank else None
+            return Start(version.version, self.workspace.base, adapter, stamp, downloaded_bytes)
+
+        return self._take(fold, wait, timeout)
+
+    def fetch(self, *, wait: bool = False, timeout: float | str | None = None) -> Unfolded:
+        """Like `pull`, for a trainer that loads the pieces itself: it folds nothing and writes no folders."""
+
+        def update(version: Unfolded, kept: Sequence[int]) -> Unfolded:
+            self._update(version, kept, None)
+            return version
+
+        return self._take(update, wait, timeout)
+
+    def push(
+        self, adapter: str | Path, examples: int, start: Start | None = None, *, assume_start: bool = False
+    ) -> Receipt:
+        """Upload a folder that PEFT saved, trained from `start`: by default the workspace's last pull.
+
+        `assume_start` vouches for that where the adapter itself cannot show it.
+        """
+        examples = whole_number(examples, "examples", 1)
+        folder = Path(adapter).expanduser()
+        stamp = start.stamp if start else self.workspace.stamp()
+        if stamp is None:
+            raise Refused(
+                f"nothing has been pulled into {self.workspace.folder}, so there is no start to push from; "
+                "name the folder that the pull used",
+                "wrong_start",
+            )
+        version = self._started_from(stamp)
+        read = read_adapter(
+            folder, version.layout, stamp, lambda matrix: version.folded(matrix, stamp), version.tensor, assume_start
+        )
+        if not (read.stamped or assume_start):
+            saved_ns = (folder / ADAPTER_WEIGHTS).stat().st_mtime_ns
+            if (older := self.workspace.history().straggled_from(saved_ns, stamp.version)) is not None:
+                raise Refused(
+                    f"the adapter was saved before version {stamp.version} was pulled, so it started from version "
+                    f"{older}, whose round is closed; train again from the new pull, or use --assume-start if it "
+                    f"did start from version {stamp.version}",
+                    "wrong_start",
+                )
+        return self._send(read.records, examples, stamp, read.stamped)
+
+    def push_factors(self, records: Sequence[Factors | None], examples: int, stamp: Stamp) -> Receipt:
+        """Upload factors from memory: one entry for each matrix of the model, None where it was not trained."""
+        return self._send(records, whole_number(examples, "examples", 1), stamp, stamped=True)
+
+    def _published(self, number: int, manifest: str) -> Unfolded:
+        pieces = self.workspace.pieces
+        version = self.run(load_version(self.transport, pieces, self.model, number, manifest))
+        return Unfolded(self, pieces, self.run(load_origin(self.transport, pieces, version)), version)
+
+    def _started_from(self, stamp: Stamp) -> Unfolded:
+        with disk_errors(self.workspace.folder, "this push"):
+            self.workspace.create()
+            try:
+                version = self._published(stamp.version, stamp.manifest)
+                if version.origin.model == self.model:
+                    return version
+            except Refused as refusal:
+                if refusal.code != "not_found":
+                    raise
+                latest = self.latest()
+                ours = self._published(latest.version, latest.manifest).origin.model_id == stamp.model_id
+                if ours and stamp.version < latest.version and stamp.version not in latest.kept:
+                    # Not a refusal: this adapter may be one that counted in its day.
+                    message = f"version {stamp.version}, where this adapter started, is long past; pull and train again"
+                    raise ExactMergeError(message, "forgotten") from None
+        raise Refused(
+            f"the start was pulled from another model or cluster than this token's model, {self.model}", "wrong_start"
+        )
+
+    def _send(self, records: Sequence[Factors | None], examples: int, stamp: Stamp, stamped: bool) -> Receipt:
+        cover = Cover(
+            site=self.name, version=stamp.version, manifest=stamp.manifest, examples=examples, stamped=stamped
+        )
+        header, buffers = upload_buffers(cover, records)
+        round, outbox = stamp.version + 1, self.workspace.outbox
+        with disk_errors(self.workspace.folder, "this push"):
+            self.workspace.create()
+            tried_before = outbox.has(round, header.name)
+            outbox.keep(round, header.name, buffers)
+            try:
+                receipt = self._send_kept(round, header.name, tried_before)
+            except Refused as refusal:
+                outbox.discard(round, header.name)
+                if refusal.code == "duplicate":  # The round may be waiting for the upload that did count.
+                    with contextlib.suppress(ExactMergeError):
+                        self.latest()
+                raise
+            self.workspace.remember(lambda history: history.pushed(stamp.version))
+        return receipt
+
+    def _send_kept(self, round: int, name: str, tried_before: bool) -> Receipt:
+        data = self.workspace.outbox.read(round, name)
+        with self.progress_bar("upload", len(data)) as bar:
+            return self.run(
+                send_upload(self.transport, self.model, round, name, [data], tried_before=tried_before, progress=bar)
+            )
+
+    def _heed(self, latest: Latest) -> Latest:
+        nodes = self.transport.nodes
+        named = (*nodes.urls, *sorted(nodes.spares)) if nodes.spares else ()
+        self.workspace.remember(lambda history: replace(history.saw(latest.version), nodes=named))
+        self.workspace.outbox.discard_published(latest.version)
+        if latest.resend and latest.receipt and latest.receipt.upload != self._unsendable:
+            round, name = latest.receipt.round, latest.receipt.upload
+            log.warning("the cluster has lost this site's upload for round %d; sending it again", round)
+            try:
+                self._send_kept(round, name, tried_before=True)
+            except ExactMergeError as error:
+                if isinstance(error, Damaged):
+                    self._unsendable = name
+                log.warning("that failed: %s. Push the same adapter again, or ask an admin to drop it", error)
+        return latest
+
+    def _wait(self, after: int | None, timeout: float | str | None) -> Latest:
+        deadline = time.monotonic() + (math.inf if timeout is None else seconds(timeout))
+        latest = self.latest()
+        if after is None:
+            pulled = self.workspace.history().last_pulled
+            after = max(-1 if pulled is None else pulled, latest.receipt.round - 1 if latest.receipt else -1)
+        while latest.version <= after:
+            if latest.resend:  # The cluster answers at once for as long as it misses the upload.
+                time.sleep(max(0.0, min(PAUSE_S, deadline - time.monotonic())))
+            left_s = deadline - time.monotonic()
+            if left_s <= 0:
+                raise Unavailable(f"version {after + 1} was not published in the time given; wait again", "timeout")
+            poll = wait_for_version(self.transport, self.model, after, latest.version, left_s)
+            try:
+                latest = self.run(asyncio.wait_for(poll, None if timeout is None else left_s + LATE_S))
+            except TimeoutError:
+                continue
+            except Unavailable as error:  # The cluster has answered once, so this is an outage and not a wrong URL.
+                log.warning("%s; still waiting", error)
+                time.sleep(min(PAUSE_S, left_s))
+                continue
+            with disk_errors(self.workspace.folder, "this site"):
+                self._heed(latest)
+        return latest
+
+    def _take(self, use: Callable[[Unfolded, Sequence[int]], T], wait: bool, timeout: float | str | None) -> T:
+        latest = self._wait(None, timeout) if wait else self.latest()
+        with disk_errors(self.workspace.folder, "this pull"), self.workspace.pulling():
+            if latest.version < (self.workspace.history().seen or 0):  # Another pull went first.
+                latest = self.latest()
+            while True:
+                try:
+                    result = use(self._published(latest.version, latest.manifest), latest.kept)
+                except Refused as refusal:
+                    # A version can expire during a slow pull. What has arrived still serves the next try.
+                    if refusal.code != "not_found" or (newer := self.latest()).kept == latest.kept:
+                        raise
+                    latest = newer
+                else:
+                    self.workspace.note_pull(latest.version)
+                    return result
+
+    def _update(self, version: Unfolded, kept: Sequence[int], output: Output | None) -> int:
+        pull = Pull(self.transport, self.workspace.pieces, version.origin, version.published, output)
+        self.run(pull.run(kept, self.progress_bar))
+        pull.tidy()
+        return pull.downloaded_bytes

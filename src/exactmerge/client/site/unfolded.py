@@ -1,0 +1,97 @@
+"""A version as its pieces, for a trainer that keeps the model in memory."""
+
+import contextlib
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+
+from exactmerge.arithmetic.rounding import fold_tail
+from exactmerge.arithmetic.types import FLOATS, Array, Head
+from exactmerge.checkpoints.base import select
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.writer import CheckpointWriter
+from exactmerge.client.http.blocking import Client
+from exactmerge.client.http.download import Span, download
+from exactmerge.client.http.versions import Version, fixed_spans
+from exactmerge.client.site.pieces import Pieces, name_of
+from exactmerge.client.site.pulling import as_head, as_matrix
+from exactmerge.client.units import whole_number
+from exactmerge.errors import Damaged, Refused
+from exactmerge.formats.manifest import Origin
+from exactmerge.formats.pack import Buffer
+
+
+class Unfolded:
+    """The merged weights of matrix `i` are `base(i)` plus the product of `head(i)`. Matrices are (out, in).
+
+    Each call reads from the workspace and checks the hash. What is missing or damaged there is fetched again.
+    """
+
+    def __init__(self, client: Client, pieces: Pieces, origin: Origin, version: Version) -> None:
+        self._client, self._pieces = client, pieces
+        self._bases, self._heads = version.spans("base"), version.spans("head")
+        self.origin, self.layout, self.published = origin, origin.layout, version
+        self.version = version.number
+
+    def stamp(self, rank: int, targets: Sequence[str] | None = None) -> Stamp:
+        """The start of a site that trains these matrices from the first `rank` components of their heads."""
+        rank = whole_number(rank, "the rank", 0)
+        if rank > self.layout.max_rank:
+            raise Refused(f"rank {rank} is above this model's largest rank, {self.layout.max_rank}")
+        matrices = tuple(select(self.layout, target_list(targets)))
+        return Stamp(self.origin.model_id, self.version, self.published.digest, rank, matrices)
+
+    def changed_since(self, earlier: "Unfolded | None") -> list[int]:
+        """The matrices whose shared base differs."""
+        if earlier is None or earlier.origin.model_id != self.origin.model_id:
+            return list(range(len(self._bases)))
+        return [new.item for old, new in zip(earlier._bases, self._bases, strict=True) if old.hash != new.hash]
+
+    def base(self, matrix: int) -> Array:
+        return as_matrix(self._read(self._bases[matrix]), self.layout.matrices[matrix])
+
+    def head(self, matrix: int) -> Head:
+        return as_head(self._read(self._heads[matrix]), self.layout, matrix)
+
+    def folded(self, matrix: int, stamp: Stamp) -> Array:
+        """The matrix as a pull with this stamp writes it."""
+        return fold_tail(self.base(matrix), self.head(matrix), stamp.start_rank(self.layout, matrix), matrix)
+
+    def tensor(self, key: str) -> Array:
+        """A tensor that no round changes, as the checkpoint stores it. One that is not a float comes as bytes."""
+        chunks = zip(self.layout.fixed_chunks(), fixed_spans(self.origin), strict=True)
+        data = b"".join(self._read(span) for chunk, span in chunks if (chunk.kind, chunk.name) == ("tensor", key))
+        tensor = next(tensor for tensor in self.layout.tensors if tensor.key == key)
+        if tensor.dtype not in FLOATS:
+            return np.frombuffer(data, np.uint8)
+        return np.frombuffer(data, FLOATS[tensor.dtype]).reshape(tensor.shape)
+
+    def write_base(self, folder: Path) -> None:
+        """The shared base as a checkpoint, with no part of the head in it."""
+        writer = CheckpointWriter(folder, self.layout)
+        for chunk, span in zip(self.layout.fixed_chunks(), fixed_spans(self.origin), strict=True):
+            writer.write_fixed(chunk, self._read(span))
+        for matrix in range(len(self._bases)):
+            writer.write_matrix(matrix, self.base(matrix))
+        writer.close(sync=False)
+
+    def _read(self, span: Span) -> Buffer:
+        with contextlib.suppress(Damaged):
+            return self._pieces.read(name_of(span))
+        data = bytearray()
+
+        async def receive(_: Span, buffers: list[Buffer]) -> None:
+            for buffer in buffers:
+                data.extend(buffer)
+
+        self._client.run(download(self._client.transport, [span], receive))
+        self._pieces.write(name_of(span), [data])
+        return data
+
+
+def target_list(targets: Sequence[str] | None) -> list[str] | None:
+    """A lone string would otherwise be read as a list of its letters."""
+    if isinstance(targets, str):
+        return [name.strip() for name in targets.split(",") if name.strip()]
+    return None if targets is None else list(targets)

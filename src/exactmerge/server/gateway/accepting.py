@@ -1,0 +1,175 @@
+"""The way of an upload: check it while it is written and copied, and only then ask the ledger."""
+
+import functools
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from exactmerge.arithmetic.bounds import check_factors, check_update
+from exactmerge.arithmetic.types import Factors
+from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
+from exactmerge.formats import upload
+from exactmerge.formats.documents import decode
+from exactmerge.formats.manifest import Manifest, Origin, Receipt
+from exactmerge.formats.names import token_hash
+from exactmerge.formats.pack import Buffer, Header
+from exactmerge.rounds import rules
+from exactmerge.rounds.facts import Placed
+from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.view import Model, View
+from exactmerge.server.gateway.call import Call
+from exactmerge.server.store import intake
+from exactmerge.server.store.disk import Partial
+from exactmerge.server.store.intake import Source
+from exactmerge.server.store.waiting import spawn
+
+
+@dataclass(frozen=True)
+class Incoming:
+    """One attempt to get one upload accepted."""
+
+    call: Call
+    site: str
+    round: int
+    name: str
+
+    @property
+    def model(self) -> Model:
+        return self.call.model
+
+    async def receipt(self) -> Receipt | None:
+        """The receipt if nothing need be sent, or None if the upload is wanted. Otherwise refuses."""
+        services = self.call.services
+        latest = self.model.receipt(self.site)
+        if latest is None or latest.round <= self.round:
+            await services.mirror.check(lambda _: rules.earlier_receipt(self.model, self.site, self.round, self.name))
+            if rules.wanted_again(services.view, self.model, self.site):
+                return None
+            return rules.earlier_receipt(self.model, self.site, self.round, self.name)
+        if self.round not in self.model.versions:
+            raise ExactMergeError(
+                f"round {self.round} is too long ago to tell whether this upload counted", "forgotten"
+            )
+        receipts = await services.catalog.receipts(self.model, self.round)
+        for receipt in (*receipts.counted, *receipts.dropped):
+            if (receipt.site, receipt.upload) == (self.site, self.name):
+                return receipt
+        raise Refused(f"round {self.round} is over, and this upload was not part of it", "round_closed")
+
+    async def accept(self, source: Source, size: int) -> Receipt:
+        try:
+            return await self._accept(source, size)
+        except Refused:
+            # A refusal must be final. So it must come from a current view, in which no twin attempt has won.
+            policy, enrolment = self.model.policy, self.model.sites[self.site]
+            await self.call.services.mirror.sync()
+            if receipt := await self.receipt():
+                return receipt
+            if (policy, enrolment.max_examples) != (self.model.policy, self.model.sites[self.site].max_examples):
+                raise Unavailable("the model's policy changed during the upload") from None
+            raise
+
+    def _offer(self, header: Header, cover_part: bytes) -> rules.Offer:
+        header.check(0, cover_part)
+        cover = decode(cover_part, upload.Cover, "the upload's cover")
+        if cover.site != self.site:
+            raise Refused(f"the upload is not from this token's site, {quote(self.site)}", "forbidden")
+        if cover.version + 1 != self.round:
+            raise Refused(f"an upload that starts from version {cover.version} belongs to round {cover.version + 1}")
+        model = self.model
+        factors, hashed = upload.factors_digest(header), token_hash(self.call.token)
+        return rules.Offer(model.name, self.name, cover, factors, hashed, model.policy.max_update)
+
+    async def _accept(self, source: Source, size: int) -> Receipt:
+        services, store = self.call.services, self.call.services.store
+        origin = await services.catalog.origin(self.model)
+        header = await source.header(self.name)
+        upload.check_sizes(header, origin.layout)
+        if header.total_size != size:
+            raise Refused(f"the upload is truncated or padded: it has {size} bytes, not {header.total_size}")
+        cover_part = await source.read(header.sizes[0])
+        offer = self._offer(header, cover_part)
+        resent = rules.earlier_receipt(self.model, self.site, self.round, self.name) is not None
+        if not resent:
+            rules.check_offer(self.model, offer)
+        # Bytes that were accepted once are not judged again, whatever the policy has become.
+        bounds = None if resent else Bounds(origin, await services.catalog.manifest(self.model, self.round - 1), offer)
+        blob = self.model.blob(self.name, self.round)
+        partial = await store.begin(blob, size, "upload")
+        copying = spawn(store.copy_out(blob, size, "upload", partial.follow))
+
+        async def place() -> Placed:
+            nonlocal copying
+            writing = self._write(partial, header, source, [header.raw, cover_part], bounds)
+            await intake.keeping_the_rest(partial, source, writing)
+            await partial.commit()
+            if copying.done() and copying.exception():  # Nodes may have come back during a long upload.
+                copying = spawn(store.copy_out(blob, size, "upload", partial.follow))
+            return Placed(blob, size, {store.node: store.incarnation, **await copying})
+
+        try:
+            placed = await services.unless_aside(place())
+        except Unavailable as error:
+            partial.abandon(keep=error.code == "busy" and not store.is_aside())
+            raise
+        finally:
+            copying.cancel()
+            partial.abandon(keep=False)
+
+        def decide(view: View) -> Transaction | None:
+            _ = self.model  # Refuses if it was deleted meanwhile, whatever has its name now.
+            return rules.accept(view, offer, placed, time.time())
+
+        if source.turn:  # What is left to wait for is neither the link nor the disk.
+            source.turn.end()
+        await services.mirror.transact(decide, "accept", wait=False)
+        return Receipt(offer.model, self.site, self.round, self.name, offer.cover.examples)
+
+    async def _write(
+        self, partial: Partial, header: Header, source: Source, lead: list[Buffer], bounds: "Bounds | None"
+    ) -> None:
+        services = self.call.services
+        await partial.append(lambda: lead)
+        doubtful: list[tuple[int, Factors]] = []
+
+        def prepare(parts: range, chunks: list[bytes]) -> Sequence[Buffer]:
+            data = b"".join(chunks)
+            for part, record in zip(parts, header.split(data, parts), strict=True):
+                if bounds and (factors := bounds.in_doubt(part - 1, record)):
+                    doubtful.append((part - 1, factors))
+            return [data]
+
+        for parts in intake.runs_of_parts(header, 1):
+            chunks = await source.take(header.offsets[parts.stop] - header.offsets[parts.start])
+            await partial.append(functools.partial(prepare, parts, chunks))
+            while bounds and doubtful:
+                matrix, factors = doubtful.pop()
+                head = await services.catalog.head(self.model, self.round - 1, matrix)
+                module = bounds.origin.layout.matrices[matrix].module
+                await services.threads.run(check_update, factors, head, module, bounds.largest_update(matrix))
+            self.check_room()
+
+    def check_room(self) -> None:
+        """Stop early if the round has closed, or if the site is better off with another node."""
+        rules.earlier_receipt(self.model, self.site, self.round, self.name)
+        self.call.services.check_not_aside()
+
+
+@dataclass(frozen=True)
+class Bounds:
+    """An upload that could not be merged would block its round for ever, so finite is not enough."""
+
+    origin: Origin
+    start: Manifest
+    offer: rules.Offer
+
+    def largest_update(self, matrix: int) -> float:
+        return self.offer.max_update * (self.origin.norms[matrix] or max(self.origin.norms) or 1.0)
+
+    def in_doubt(self, matrix: int, record: Buffer) -> Factors | None:
+        """Refuses a bad record. Returns its factors if it takes the head to tell."""
+        factors = upload.parse_record(record, self.origin.layout, matrix)
+        module, head_norm = self.origin.layout.matrices[matrix].module, self.start.matrices[matrix].head_norm
+        if factors is None or check_factors(factors, module, self.largest_update(matrix), head_norm):
+            return None
+        return factors

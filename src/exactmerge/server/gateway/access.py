@@ -1,0 +1,53 @@
+"""Who may call what."""
+
+from exactmerge.errors import Refused
+from exactmerge.formats.names import SiteName, named_in, token_matches
+from exactmerge.rounds.view import View
+from exactmerge.server.gateway.call import Access, Call, Route
+
+_NO_TOKEN = "0" * 64
+
+
+def _unknown() -> Refused:
+    return Refused(
+        "the token is missing, wrong or revoked; send `Authorization: Bearer TOKEN`, or ask the admin for a new one",
+        "unauthorized",
+    )
+
+
+def check_site_token(view: View, claimed: SiteName, token: str) -> None:
+    model = view.models.get(claimed.model)
+    enrolment = model and model.sites.get(claimed.site)
+    if not token_matches(token, (enrolment and enrolment.token_hash) or _NO_TOKEN):
+        raise _unknown()
+
+
+async def admit(call: Call, route: Route) -> None:
+    """Refuses a caller who may not use the route. A site's name is left in the call."""
+    services = call.services
+    if route.access is Access.ANYONE:
+        return
+    if route.access is Access.PEER:
+        if not token_matches(call.token, services.peer_secret_hash):
+            raise _unknown()
+        return
+    if token_matches(call.token, services.admin_token_hash):
+        if route.access is Access.SITE:
+            raise Refused("this takes a site's token, not the admin's; `exactmerge site add` makes one", "forbidden")
+        if route.current:
+            services.check_serving()
+            await services.mirror.sync()
+        return
+    claimed = named_in(call.token)
+    if claimed is None:
+        raise _unknown()
+    services.check_serving()
+    if route.current:
+        await services.mirror.sync()
+    await services.mirror.check(lambda view: check_site_token(view, claimed, call.token))
+    if route.access is Access.ADMIN:
+        raise Refused("this takes the admin's token, not a site's", "forbidden")
+    if route.access is not Access.ANY_TOKEN and claimed.model != call.path("model"):
+        raise Refused(f"the token is for model {claimed.model} only", "forbidden")
+    call.site = claimed.site
+    call.life = services.view.life(services.view.models[claimed.model])

@@ -1,0 +1,150 @@
+"""Puts the routes together, and turns values and errors into responses."""
+
+import logging
+import time
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
+
+from aiohttp import web
+
+from exactmerge import failpoints
+from exactmerge.errors import ExactMergeError, Refused, Unavailable
+from exactmerge.formats.api import NODES_HEADER, Problem
+from exactmerge.formats.documents import encode
+from exactmerge.formats.manifest import Receipt
+from exactmerge.rounds import placement
+from exactmerge.server.gateway import (
+    access,
+    archive,
+    backups,
+    cluster,
+    creating,
+    dashboard,
+    downloads,
+    internal,
+    metrics,
+    models,
+    openapi,
+    plain,
+    uploads,
+)
+from exactmerge.server.gateway.call import Access, Call, Route
+from exactmerge.server.gateway.services import Refusal, Services
+from exactmerge.wire.transport import Transport
+
+ROUTES: list[Route] = [
+    route for part in (cluster, creating, models, plain, archive, downloads, uploads, internal) for route in part.routes
+]
+ROUTES += [*backups.routes, *dashboard.routes, *metrics.routes, openapi.route_for(ROUTES)]
+# How many requests one site may have under way on one route of one node, so that it cannot crowd out the others.
+SITE_WRITES, SITE_READS = 4, 64
+OTHER_NODES_NAMED = 8
+STATUS = {
+    **dict.fromkeys(("conflict", "round_closed", "duplicate", "wrong_start", "too_few_sites"), 409),
+    **{"unauthorized": 401, "forbidden": 403, "not_found": 404, "no_method": 405, "forgotten": 410},
+    **{"too_large": 413, "bad_range": 416},
+}
+
+log = logging.getLogger(__name__)
+
+
+def _json(value: object, status: int = 200) -> web.Response:
+    headers = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
+    return web.Response(body=encode(value), status=status, content_type="application/json", headers=headers)
+
+
+def _problem(error: ExactMergeError, down: tuple[str, ...] = ()) -> web.Response:
+    if isinstance(error, Unavailable):
+        response = _json(Problem("unavailable", error.code, str(error), down), 503)
+        response.headers["Retry-After"] = "1"
+        return response
+    refused = isinstance(error, Refused)
+    problem = Problem("refused" if refused else "error", error.code, str(error))
+    return _json(problem, STATUS.get(error.code, 400 if refused else 500))
+
+
+@contextmanager
+def _one_of_a_few(call: Call, route: Route) -> Iterator[None]:
+    if call.site is None:
+        yield
+        return
+    under_way, key = call.services.under_way, (call.request.match_info.get("model", ""), call.site, route.path)
+    if under_way[key] >= (SITE_READS if route.method == "GET" else SITE_WRITES):
+        raise Unavailable("this site has too many requests under way", "busy")
+    under_way[key] += 1
+    try:
+        yield
+    finally:
+        under_way[key] -= 1
+        if not under_way[key]:
+            del under_way[key]
+
+
+async def _answer(call: Call, route: Route) -> web.StreamResponse:
+    await access.admit(call, route)
+    with _one_of_a_few(call, route):
+        value = await route.handler(call)
+    if isinstance(value, web.StreamResponse):
+        return value
+    if isinstance(value, Receipt):
+        call.services.timings.note(value.model, value.round, "upload", value.site, call.began)
+    response = web.Response(status=204) if value is None else _json(value)
+    if NODES_HEADER in call.request.headers and route.access is not Access.ANYONE:
+        view = call.services.view
+        nodes = placement.line(call.services.store.node, view.live - view.draining - {call.services.store.node})
+        named = (call.services.store.node, *nodes[:OTHER_NODES_NAMED])
+        response.headers[NODES_HEADER] = ",".join(view.members[node].url for node in named if node in view.members)
+    if route.access is Access.SITE and route.method != "GET":
+        failpoints.reach("before_reply")
+        await response.prepare(call.request)
+        await response.write_eof()
+        if isinstance(transport := call.request.transport, Transport):
+            transport.after_sending(lambda: failpoints.reach("after_reply"))
+    return response
+
+
+def _failure(call: Call, route: Route, error: Exception) -> web.StreamResponse:
+    if not isinstance(error, ExactMergeError):
+        if not isinstance(error, ConnectionError | TimeoutError):
+            log.error("%s %s failed", route.method, route.path, exc_info=error)
+        error = Unavailable("the node met an error of its own; its log has the details", "internal")
+    if call.response is not None:
+        if call.request.transport:
+            call.request.transport.abort()
+        return call.response
+    if isinstance(error, Refused) and call.site and route.access is Access.SITE:
+        call.services.refusals.append(Refusal(time.time(), call.path("model"), call.site, error.code, str(error)))
+        log.info("refused an upload of site %r: %s", call.site, error)
+    return _problem(error, call.services.down() if call.site and error.code == "busy" else ())
+
+
+def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
+    async def handle(request: web.Request) -> web.StreamResponse:
+        call, began = Call(request, services), time.monotonic()
+        try:
+            response = await _answer(call, route)
+        except Exception as error:
+            response = _failure(call, route, error)
+        services.timings.answered(route.method, route.path, response.status, time.monotonic() - began)
+        if not request.content.is_eof() and not response.prepared:
+            response.force_close()  # The rest of the body may never come, so no further request can follow it.
+        return response
+
+    return handle
+
+
+async def _leave_to_handler(request: web.Request) -> None:
+    """`Call.body` answers `Expect: 100-continue`."""
+
+
+async def _no_route(request: web.Request) -> web.Response:
+    return _problem(Refused(f"there is no such route for {request.method}; see /v1/openapi.json", "not_found"))
+
+
+def build_app(services: Services) -> web.Application:
+    app = web.Application()
+    for route in ROUTES:
+        for method in (route.method, "HEAD") if route.handler is downloads.version_file else (route.method,):
+            app.router.add_route(method, route.path, _serve(route, services), expect_handler=_leave_to_handler)
+    app.router.add_route("*", "/{path:.*}", _no_route, expect_handler=_leave_to_handler)
+    return app

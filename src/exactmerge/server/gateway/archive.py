@@ -1,0 +1,105 @@
+"""Pulling a version as one tar archive, for curl: the node folds the tail as the Python client would."""
+
+import json
+import tarfile
+from typing import Annotated
+
+from aiohttp import web
+from msgspec import Meta, Struct
+
+from exactmerge import limits
+from exactmerge.arithmetic.head import starting_factors
+from exactmerge.arithmetic.types import raw_bytes
+from exactmerge.checkpoints import starting, writer
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.tensorfile import transpose
+from exactmerge.formats.layout import Layout
+from exactmerge.formats.pack import Buffer
+from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
+from exactmerge.server.gateway.downloads import kept_version
+from exactmerge.server.gateway.plain import stamp_for, starting_matrix
+from exactmerge.server.store.catalog import Address
+
+routes = Routes()
+
+
+class PullQuery(Struct, forbid_unknown_fields=True):
+    rank: Annotated[int, Meta(ge=0, le=limits.RANK)]
+    alpha: float | None = None
+    rslora: bool = False
+    targets: str | None = None  # name endings, with commas between
+
+
+def _entry(name: str, size: int) -> bytes:
+    info = tarfile.TarInfo(name)
+    info.size = size
+    return info.tobuf()
+
+
+def _padding(size: int) -> bytes:
+    return bytes(-size % tarfile.BLOCKSIZE)
+
+
+async def _adapter(call: Call, layout: Layout, stamp: Stamp, asked: PullQuery) -> list[Buffer]:
+    alpha = starting.default_alpha(stamp.rank, asked.rslora) if asked.alpha is None else asked.alpha
+    config = json.dumps(starting.adapter_config(layout, stamp, alpha, asked.rslora, "base"), indent=2).encode()
+    scale, factors = starting.scale(stamp.rank, alpha, asked.rslora), {}
+    for matrix in stamp.matrices:
+        head = await call.services.catalog.head(call.model, stamp.version, matrix)
+        factors[matrix] = await call.services.threads.run(starting_factors, head, stamp.rank, scale, matrix)
+    files: dict[str, list[Buffer]] = {
+        starting.ADAPTER_CONFIG: [config],
+        starting.ADAPTER_WEIGHTS: starting.adapter_file(layout, factors),
+    }
+    buffers: list[Buffer] = []
+    for name, content in files.items():
+        size = sum(map(len, content))
+        buffers += [_entry(f"adapter/{name}", size), *content, _padding(size)]
+    return buffers
+
+
+async def _send_base(call: Call, layout: Layout, stamp: Stamp, plan: writer.Plan) -> None:
+    services = call.services
+    matrices = {spec.key: matrix for matrix, spec in enumerate(layout.matrices)}
+    fixed: dict[tuple[str, str], list[Address]] = {}
+    for chunk, address in zip(layout.fixed_chunks(), await services.catalog.fixed_addresses(call.model), strict=True):
+        fixed.setdefault((chunk.kind, chunk.name), []).append(address)
+
+    async def send_fixed(kind: str, name: str) -> None:
+        for address in fixed.get((kind, name), []):
+            async with services.catalog.bases.hold(address) as data:
+                await call.write(data)
+
+    for file in plan.files:
+        await call.write(_entry(f"base/{file.name}", file.size) + file.lead)
+        if not file.lead:
+            await send_fixed("file", file.name)
+        for tensor in file.tensors:
+            await send_fixed("tensor", tensor.key)
+            if (matrix := matrices.get(tensor.key)) is not None:
+                values = await starting_matrix(call, stamp, matrix)
+                if layout.matrices[matrix].transposed:
+                    values = await services.threads.run(transpose, values)
+                await call.write(raw_bytes(values))
+        await call.write(_padding(file.size))
+
+
+@routes.add("GET", MODEL + "/versions/{version}/pull.tar", Access.MODEL, query=PullQuery, answer="application/x-tar")
+async def pull_archive(call: Call) -> web.StreamResponse:
+    """The folders base/ and adapter/ for one rank, which plain PEFT loads. It is always a whole download."""
+    (model, version), asked = await kept_version(call), call.query(PullQuery)
+    layout = await call.services.catalog.layout(model)
+    stamp, plan = stamp_for(call, layout, version, asked.rank, asked.targets), writer.plan(layout)
+    adapter_bytes = sum(4 * stamp.rank * (spec.rows + spec.columns) for spec in layout.matrices)
+    async with call.services.bulk.claim(adapter_bytes + 2 * max(spec.size for spec in layout.matrices), limits.QUEUE_S):
+        adapter = await _adapter(call, layout, stamp, asked) if stamp.rank else []
+        base_bytes = sum(
+            len(_entry(f"base/{file.name}", file.size) + _padding(file.size)) + file.size for file in plan.files
+        )
+        end = bytes(2 * tarfile.BLOCKSIZE)
+        response = await call.start(sum(map(len, adapter)) + base_bytes + len(end), Content_Type="application/x-tar")
+        for buffer in adapter:
+            await call.write(buffer)
+        await _send_base(call, layout, stamp, plan)
+        await call.write(end)
+    return response

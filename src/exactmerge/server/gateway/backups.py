@@ -1,0 +1,99 @@
+"""The routes that `exactmerge backup` and `exactmerge restore` use."""
+
+import time
+from functools import partial
+from typing import TypeVar
+
+from aiohttp import web
+
+from exactmerge import limits
+from exactmerge.errors import Refused
+from exactmerge.formats.api import Action
+from exactmerge.formats.documents import decode
+from exactmerge.rounds import backup
+from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
+from exactmerge.rounds.facts import Placed
+from exactmerge.server.gateway.call import BYTES, Access, Call, Routes
+from exactmerge.server.gateway.internal import KindQuery, blob_in_path
+from exactmerge.server.store import intake
+from exactmerge.server.store.intake import Source
+
+T = TypeVar("T")
+
+RESTORE = "/v1/restore/models"
+FACTS_BYTES = 128 * limits.MIB
+
+routes = Routes()
+
+
+@routes.add("GET", "/v1/backup", Access.ADMIN, answer=Backup)
+async def snapshot(call: Call) -> Backup:
+    """Every model's facts as of one revision of the ledger, and the blobs that they need."""
+    return backup.snapshot(call.services.view, time.time())
+
+
+@routes.add("GET", "/v1/backup/blobs/{blob}", Access.ADMIN, answer=BYTES, current=False)
+async def read_blob(call: Call) -> web.StreamResponse:
+    """One whole blob, named MODELID.ROUND.HASH, from any good copy."""
+    services, blob = call.services, blob_in_path(call)
+
+    def locate(_: object) -> None:
+        if blob not in services.view.blobs:
+            raise Refused(f"blob {blob} is not kept", "not_found")
+
+    services.check_serving()
+    await services.mirror.check(locate)
+    header, _ = await services.store.read_with_header(blob, [])
+    runs = list(intake.runs_of_parts(header, 0))
+    largest = max(header.offsets[run.stop] - header.offsets[run.start] for run in runs)
+    async with services.bulk.claim(2 * largest, limits.QUEUE_S):
+        response = await call.start(header.total_size, Cache_Control="no-store")
+        await call.write(header.raw)
+        for run in runs:
+            for data in await services.store.read(blob, run):
+                await call.write(data)
+    return response
+
+
+async def _facts(call: Call, kind: type[T]) -> T:
+    return decode(await Source(call.body()).read(call.length(FACTS_BYTES)), kind, "the backup")
+
+
+@routes.add("POST", RESTORE, Access.ADMIN, body=SavedModel, answer=list[SavedBlob])
+async def begin_restore(call: Call) -> list[SavedBlob]:
+    """Begin or resume the restore of one model. Answers with the blobs that are still to be sent."""
+    saved = await _facts(call, SavedModel)
+    saved.check()
+    await call.services.mirror.transact(partial(backup.begin, saved=saved))
+    return backup.missing(call.services.view, saved)
+
+
+@routes.add("PUT", RESTORE + "/{model}/blobs/{blob}", Access.ADMIN, query=KindQuery, body=BYTES)
+async def restore_blob(call: Call) -> None:
+    """One of those blobs. It is checked against its name and made durable."""
+    store, name, blob, kind = call.services.store, call.path("model"), blob_in_path(call), call.query(KindQuery).kind
+    backup.restoring(call.services.view, name, blob.model_id)
+    store.check_quorum()
+    arriving = await store.begin(blob, call.length(limits.MODEL_BYTES), "version")
+    await store.take_in(arriving, Source(call.body()))
+    holders = {store.node: store.incarnation, **await store.copy_out(blob, arriving.size, "version", arriving.follow)}
+    await store.mirror.transact(lambda view: backup.add_blob(view, name, Placed(blob, arriving.size, holders), kind))
+
+
+@routes.add("POST", RESTORE + "/finish", Access.ADMIN, body=SavedModel)
+async def finish_restore(call: Call) -> None:
+    """Write the model's facts. Only then can sites use it."""
+    saved, mirror = await _facts(call, SavedModel), call.services.mirror
+    saved.check()
+    for facts in backup.fact_batches(saved):
+        if backup.add_facts(mirror.view, facts, saved):
+            await mirror.transact(partial(backup.add_facts, facts=facts, saved=saved))
+    await mirror.transact(lambda view: backup.finish(view, saved, time.time()))
+
+
+@routes.add("POST", "/v1/restore/log", Access.ADMIN, body=list[Action])
+async def restore_log(call: Call) -> None:
+    """Add a backup's lines to the admin log."""
+    log = await _facts(call, list[Action])
+    for facts in backup.log_batches(call.services.view, log):
+        await call.services.mirror.transact(partial(backup.put_new, facts=facts))

@@ -1,0 +1,143 @@
+"""One request, as a handler sees it, and the description of a route."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import dataclass
+from enum import Enum
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta
+
+from exactmerge import limits
+from exactmerge.errors import Refused
+from exactmerge.formats.documents import decode
+from exactmerge.formats.pack import Buffer
+from exactmerge.rounds.facts import Life
+from exactmerge.rounds.view import Model
+from exactmerge.server.gateway.services import Services
+from exactmerge.server.store import intake
+from exactmerge.server.store.meter import Meter
+
+T = TypeVar("T")
+
+Number = Annotated[int, Meta(ge=0, le=1 << 53)]
+Wait = Annotated[float, Meta(ge=0)]
+
+WRITE_BYTES = limits.MIB // 2
+
+
+class Access(Enum):
+    ANYONE = "no token"
+    ANY_TOKEN = "any valid token"
+    MODEL = "the admin, or a site of the model"
+    SITE = "a site of the model"
+    ADMIN = "the admin"
+    PEER = "another node"
+
+
+class Call:
+    def __init__(self, request: web.Request, services: Services) -> None:
+        self.request, self.services = request, services
+        self.token = request.headers.get("Authorization", "").partition(" ")[2].strip()
+        self.began = time.time()
+        self.site: str | None = None  # once its token is checked; None for the admin
+        self.life: Life | None = None  # of the model that the token is for, or that the call first saw
+        self.response: web.StreamResponse | None = None  # once its headers have gone out
+        self._invited = request.headers.get("Expect", "").lower() != "100-continue"
+
+    def path(self, name: str) -> str:
+        return self.request.match_info[name]
+
+    def number(self, name: str) -> int:
+        return _convert(self.path(name), Number, name)
+
+    def query(self, kind: type[T]) -> T:
+        return _convert(dict(self.request.query), kind, "query")
+
+    @property
+    def model(self) -> Model:
+        model = self.services.view.model(self.path("model"))
+        life = self.services.view.life(model)
+        if life != (self.life or life):
+            raise Refused(f"model {model.name} was deleted during this request", "not_found")
+        self.life = life
+        return model
+
+    def invite(self) -> None:
+        """A client that asked is told only now to send its body, so a refusal or a queue costs it no bytes."""
+        if not self._invited and self.request.transport:
+            self._invited = True
+            self.request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+
+    def body(self, idle_s: float = limits.IDLE_S, *meters: Meter) -> AsyncIterator[bytes]:
+        self.invite()
+        return intake.body_chunks(self.request.content, idle_s, self.services.store.meters.received, *meters)
+
+    def length(self, limit: int) -> int:
+        length = self.request.content_length
+        if length is None:
+            raise Refused("the request needs a Content-Length header")
+        if length > limit:
+            raise Refused(f"the body has {length} bytes; the limit here is {limit}", "too_large")
+        return length
+
+    async def json(self, kind: type[T]) -> T:
+        size = self.length(limits.JSON_BYTES) if self.request.body_exists else 0
+        return decode(await intake.Source(self.body()).read(size) or b"{}", kind, "the request's JSON")
+
+    async def start(self, size: int | None, status: int = 200, **headers: str) -> web.StreamResponse:
+        """Begin a streamed answer. An error after this can only cut the connection."""
+        named = {name.replace("_", "-"): value for name, value in headers.items()}
+        response = web.StreamResponse(status=status, headers={"Content-Type": "application/octet-stream", **named})
+        response.content_length = size
+        self.response = response
+        await response.prepare(self.request)
+        return response
+
+    async def write(self, data: Buffer) -> None:
+        """In steps, so that a slow reader holds little memory and a stalled one is dropped."""
+        view = memoryview(data)
+        for offset in range(0, len(view) if self.response else 0, WRITE_BYTES):
+            async with asyncio.timeout(2 * limits.IDLE_S):
+                await self.response.write(view[offset : offset + WRITE_BYTES])  # type: ignore[union-attr]
+        self.services.store.meters.sent.bytes += len(view)
+
+
+def _convert(value: object, kind: type[T], what: str) -> T:
+    try:
+        return msgspec.convert(value, kind, strict=False)
+    except msgspec.ValidationError as error:
+        raise Refused(f"the {what} in the URL is not valid: {str(error)[:300]}") from error
+
+
+Handler = Callable[[Call], Awaitable[object]]
+
+
+@dataclass(frozen=True)
+class Route:
+    """A handler returns a response, or a value to send as JSON, or None for 204. Its docstring describes it."""
+
+    method: str
+    path: str
+    access: Access
+    handler: Handler
+    query: type | None = None
+    body: Any = None  # a type for JSON, or a media type
+    answer: Any = None  # likewise
+    current: bool = True  # whether the node first makes sure that its view of the ledger is current
+
+
+class Routes(list[Route]):
+    def add(self, method: str, path: str, access: Access, **details: Any) -> Callable[[Handler], Handler]:
+        def register(handler: Handler) -> Handler:
+            self.append(Route(method, path, access, handler, **details))
+            return handler
+
+        return register
+
+
+MODEL = "/v1/models/{model}"
+BYTES = "application/octet-stream"

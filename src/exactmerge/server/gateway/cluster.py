@@ -1,0 +1,76 @@
+"""Routes about the cluster as a whole."""
+
+import time
+from contextlib import suppress
+
+from exactmerge.errors import Refused, Unavailable
+from exactmerge.formats.api import Action, ClusterStatus, Identity, Usage
+from exactmerge.formats.names import named_in
+from exactmerge.rounds import admin, status
+from exactmerge.server.gateway.call import Access, Call, Routes
+from exactmerge.server.gateway.changing import change
+from exactmerge.server.gateway.models import status_of
+
+routes = Routes()
+
+
+@routes.add("GET", "/live", Access.ANYONE, answer=str)
+async def live(call: Call) -> str:
+    """Whether the process is running. Restart a node that fails this."""
+    return "live"
+
+
+@routes.add("GET", "/ready", Access.ANYONE, answer=str)
+async def ready(call: Call) -> str:
+    """Whether the node is part of a working quorum and is not draining. Send traffic only to nodes that pass."""
+    services = call.services
+    problem = services.problem()
+    if problem is None and services.store.node not in services.view.fit:
+        problem = f"the node is {'draining' if services.store.node in services.view.draining else 'slow'}"
+    if problem:
+        raise Unavailable(problem, "not_ready")
+    return "ready"
+
+
+@routes.add("GET", "/v1/me", Access.ANY_TOKEN, answer=Identity)
+async def me(call: Call) -> Identity:
+    """Whom the token stands for."""
+    name = named_in(call.token) if call.site else None
+    return Identity("site", *name, time.time()) if name else Identity("admin", None, None, time.time())
+
+
+@routes.add("GET", "/v1/status", Access.ADMIN, answer=ClusterStatus, current=False)
+async def cluster_status(call: Call) -> ClusterStatus:
+    """Nodes, copies and models. It answers without a quorum too, and then says so in `problem`."""
+    services, problem = call.services, None
+    try:
+        await services.mirror.sync()
+    except Unavailable as error:
+        problem = str(error)
+    usage = {services.store.node: services.usage(), **await services.store.peers.ask_all("GET", "usage", Usage)}
+    models = []
+    for name in sorted(services.view.models):
+        with suppress(Refused):  # It was deleted meanwhile.
+            models.append(await status_of(services, name))
+    return status.cluster_status(services.view, services.store.node, problem or services.problem(), usage, models)
+
+
+@routes.add("GET", "/v1/log", Access.ADMIN, answer=list[Action])
+async def admin_log(call: Call) -> list[Action]:
+    """The last 10,000 admin actions, oldest first."""
+    view = call.services.view
+    return [view.log[line] for line in sorted(view.log, key=lambda line: view.revision_of(f"log/{line}"))]
+
+
+@routes.add("PUT", "/v1/nodes/{node}/drain", Access.ADMIN)
+@routes.add("DELETE", "/v1/nodes/{node}/drain", Access.ADMIN)
+async def drain(call: Call) -> None:
+    """PUT moves a node's work and copies to the others; DELETE puts it back in service."""
+    draining = call.request.method == "PUT"
+    await change(call, lambda view: admin.set_drain(view, call.path("node"), draining, time.time()))
+
+
+@routes.add("DELETE", "/v1/nodes/{node}", Access.ADMIN)
+async def forget_node(call: Call) -> None:
+    """Remove a node that is down or drained."""
+    await change(call, lambda view: admin.forget_node(view, call.path("node"), time.time()))

@@ -1,0 +1,153 @@
+"""Creating a model: declare its layout, send its chunks, publish version 0."""
+
+import math
+import secrets
+import time
+from itertools import accumulate
+from typing import Annotated
+
+import numpy as np
+from msgspec import Meta, Struct
+
+from exactmerge import limits
+from exactmerge.arithmetic.bounds import norm
+from exactmerge.arithmetic.types import FLOATS
+from exactmerge.checkpoints.tensorfile import transpose
+from exactmerge.errors import Damaged, Refused, Unavailable
+from exactmerge.formats.api import Draft, ModelStatus, NewModel
+from exactmerge.formats.documents import encode
+from exactmerge.formats.layout import CHUNK_BYTES, Layout
+from exactmerge.formats.manifest import Fixed, Piece
+from exactmerge.formats.names import check_name
+from exactmerge.formats.pack import Buffer, Header, digest
+from exactmerge.rounds import admin, rules
+from exactmerge.rounds.facts import Placed, Recorded
+from exactmerge.rounds.view import Model
+from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Routes
+from exactmerge.server.gateway.models import status_of
+from exactmerge.server.merger import results
+from exactmerge.server.merger.publishing import publish
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.intake import Source
+from exactmerge.server.store.waiting import all_of
+
+PUTS_AT_ONCE = 4  # of one request
+
+Prepared = tuple[Recorded, Header, list[Buffer]]
+
+routes = Routes()
+
+
+class DraftQuery(Struct):
+    id: str
+
+
+class ChunkQuery(DraftQuery):
+    hash: str | None = None  # the BLAKE3 of the body
+    count: Annotated[int, Meta(ge=1, le=admin.CHUNKS_AT_ONCE)] = 1
+
+
+@routes.add("POST", "/v1/models", Access.ADMIN, body=NewModel, answer=Draft)
+async def create_model(call: Call) -> Draft:
+    """Begin a model. Then PUT each chunk that the answer lists, and POST to `ready`."""
+    new, mirror = await call.json(NewModel), call.services.mirror
+    check_name(new.name, "model")
+    new.layout.check()
+    admin.check_policy(new.policy)
+    model_id = new.id or secrets.token_hex(8)
+    if not admin.is_created(mirror.view, new.name, model_id):
+        admin.check_not_deleted(mirror.view, new.name, model_id)
+        placed = await call.services.store.put(model_id, 0, [encode(new.layout)])
+        await mirror.transact(
+            lambda view: admin.create_model(view, new.name, new.layout, new.policy, placed, time.time())
+        )
+    return Draft(model_id, new.layout.chunks(), 1 if mirror.view.below_level(1) else admin.CHUNKS_AT_ONCE)
+
+
+def _draft(call: Call) -> Model:
+    model = call.services.view.model(call.path("model"), unfinished=True)
+    if model.round.model_id != call.query(DraftQuery).id:
+        raise Refused(f"model {model.name} was created by another request meanwhile", "conflict")
+    return model
+
+
+def _prepare(layout: Layout, number: int, data: Buffer, inputs: str, node: str) -> Prepared:
+    if number >= len(layout.matrices):
+        header = Header.of([data])
+        return Recorded(inputs, node, fixed=Fixed(header.name, Piece(len(data), header.hash_of(0)))), header, [data]
+    spec = layout.matrices[number]
+    stored = np.frombuffer(data, FLOATS[spec.dtype]).reshape(spec.stored_shape)
+    size = norm(stored)
+    if not math.isfinite(size):
+        raise Refused(f"{spec.module}: the base matrix holds NaN or infinite values")
+    made = results.first_version(transpose(stored) if spec.transposed else stored, layout.head_rank(number), number)
+    return Recorded(inputs, node, made.result, norm=size), made.header, made.parts
+
+
+async def _store(store: Store, model_id: str, prepared: list[Prepared]) -> dict[str, Placed]:
+    """By the blobs' names. Equal chunks are stored once."""
+    waiting, placed = {header.name: (header, parts) for _, header, parts in prepared}, {}
+
+    async def lane() -> None:
+        while waiting:
+            name, (header, parts) = waiting.popitem()
+            placed[name] = await store.put(model_id, 0, parts, header)
+
+    await all_of(*(lane() for _ in range(PUTS_AT_ONCE)))
+    return placed
+
+
+@routes.add("PUT", MODEL + "/chunks/{number}", Access.ADMIN, query=ChunkQuery, body=BYTES, current=False)
+async def put_chunk(call: Call) -> None:
+    """One chunk of the base, as the checkpoint's file has it, or `count` consecutive ones, end to end."""
+    services, first, asked = call.services, call.number("number"), call.query(ChunkQuery)
+    services.check_serving()
+    await services.mirror.check(lambda _: _draft(call))
+    model = _draft(call)
+    layout, numbers = await services.catalog.layout(model), range(first, first + asked.count)
+    sizes = [chunk.size for chunk in layout.chunks()]
+    if numbers.stop > len(sizes):
+        raise Refused(f"the model has only {len(sizes)} chunks", "not_found")
+    offsets = list(accumulate(sizes[first : numbers.stop], initial=0))
+    if asked.count > 1 and offsets[-1] > CHUNK_BYTES:
+        raise Refused(f"chunks that share a request may have {CHUNK_BYTES} bytes in all", "too_large")
+
+    def is_done() -> bool:
+        model = _draft(call)
+        return model.version >= 0 or all(rules.has_result(services.view, model, number) for number in numbers)
+
+    if is_done():
+        await services.mirror.sync()
+        if is_done():
+            return
+    if call.length(offsets[-1]) != offsets[-1]:
+        raise Refused(f"the body must have {offsets[-1]} bytes")
+    inputs, node = model.inputs, services.store.node
+
+    def prepare(received: list[bytes]) -> list[Prepared]:
+        data = memoryview(b"".join(received))
+        received.clear()
+        if asked.hash and digest(data) != asked.hash:
+            raise Damaged(f"chunk {first} does not match its hash")
+        return [_prepare(layout, n, data[offsets[at] : offsets[at + 1]], inputs, node) for at, n in enumerate(numbers)]
+
+    async with services.bulk.claim(2 * offsets[-1], limits.QUEUE_S):
+        prepared = await services.threads.run(prepare, await Source(call.body()).take(offsets[-1]))
+        placed = await _store(services.store, model.round.model_id, prepared)
+    stored = {number: (item[0], placed[item[0].blob]) for number, item in zip(numbers, prepared, strict=True)}
+    del prepared
+    await services.mirror.transact(lambda view: admin.record_chunks(view, model.name, stored), "chunk", wait=False)
+
+
+@routes.add("POST", MODEL + "/ready", Access.ADMIN, query=DraftQuery, answer=ModelStatus)
+async def finish_model(call: Call) -> ModelStatus:
+    """Publish version 0 and open round 1."""
+    services, model = call.services, _draft(call)
+    if model.version < 0:
+        count = len((await services.catalog.layout(model)).chunks())
+        if missing := [number for number in range(count) if number not in model.results]:
+            raise Refused(f"{len(missing)} chunks have not been sent, such as {missing[:10]}", "conflict")
+        await publish(services.store, services.catalog, model.name)
+        if _draft(call).version < 0:
+            raise Unavailable("some chunks of the base are short of copies just now", "no_quorum")
+    return await status_of(services, model.name)

@@ -1,0 +1,150 @@
+"""The dashboard: a static page with no data in it, the figures that it asks for, and the keeping of their history."""
+
+import asyncio
+import time
+from functools import cache, partial
+from importlib.resources import files
+from typing import Literal
+
+from aiohttp import web
+from msgspec import Struct
+
+from exactmerge.errors import Refused
+from exactmerge.formats.api import SiteStatus
+from exactmerge.rounds import history, placement, rules, status
+from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.view import Model, View
+from exactmerge.server.gateway import timings
+from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
+from exactmerge.server.gateway.services import Refusal, Services
+
+ASSETS = {"index.html": "text/html", "page.css": "text/css", "page.js": "text/javascript", "plot.js": "text/javascript"}
+HEADERS = {
+    "Content-Security-Policy": "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
+    "img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'",
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-cache",
+}
+REFUSALS = 200
+MEASURE_EVERY_S = 5.0
+
+routes = Routes()
+
+
+class MatrixProgress(Struct, frozen=True):
+    module: str
+    state: Literal["collecting", "merging", "merged"]
+    by: str | None  # the node that recorded its result
+
+
+class RoundFigures(Struct, frozen=True):
+    version: int
+    sites: int
+    merge_s: float  # from the close to the publish
+    error: float
+    download_bytes: int
+    fetched_by: int  # of its sites, so far
+    turnaround_p50_s: float | None  # from the start of the last upload until those sites had been sent the version
+    turnaround_p99_s: float | None
+
+
+class Overview(Struct, frozen=True):
+    time: float
+    sites: list[SiteStatus]
+    matrices: list[MatrixProgress]
+    refusals: list[Refusal]  # newest first
+    history: list[RoundFigures]
+
+
+@cache
+def _content(name: str) -> bytes:
+    return (files("exactmerge.server.gateway") / "static" / name).read_bytes()
+
+
+def _asset(name: str) -> web.Response:
+    if name not in ASSETS:
+        raise Refused("the dashboard has no such file", "not_found")
+    return web.Response(body=_content(name), content_type=ASSETS[name], charset="utf-8", headers=HEADERS)
+
+
+@routes.add("GET", "/", Access.ANYONE, answer="text/html")
+async def page(call: Call) -> web.Response:
+    """The dashboard. It shows data only once it is given the admin's token."""
+    return _asset("index.html")
+
+
+@routes.add("GET", "/static/{file}", Access.ANYONE, answer="text/*")
+async def static_file(call: Call) -> web.Response:
+    """The dashboard's scripts and styles."""
+    return _asset(call.path("file"))
+
+
+def round_figures(view: View, name: str) -> list[RoundFigures]:
+    figures = []
+    for point in history.points(view, name).values():
+        took = point.turnaround
+        measured = (took.sites, took.p50_s, took.p99_s) if took else (0, None, None)
+        figures.append(
+            RoundFigures(point.version, point.sites, point.merge_s, point.error, point.download_bytes, *measured)
+        )
+    return figures
+
+
+def _progress(view: View, model: Model, number: int, module: str) -> MatrixProgress:
+    if rules.has_result(view, model, number):
+        return MatrixProgress(module, "merged", model.results[number].by)
+    return MatrixProgress(module, "collecting" if model.round.open else "merging", None)
+
+
+@routes.add("GET", MODEL + "/overview", Access.ADMIN, answer=Overview, current=False)
+async def overview(call: Call) -> Overview:
+    """Who has uploaded, what all nodes have refused lately, each matrix's progress, and figures by round."""
+    services = call.services
+    await services.mirror.check(lambda view: view.model(call.path("model")))
+    layout = await services.catalog.layout(call.model)
+    reports = [services.refusals, *(await services.store.peers.ask_all("GET", "refusals", list[Refusal])).values()]
+    view, model = services.view, call.model
+    refusals = [refusal for report in reports for refusal in report if refusal.model == model.name]
+    return Overview(
+        time=time.time(),
+        sites=status.site_statuses(model),
+        matrices=[_progress(view, model, number, spec.module) for number, spec in enumerate(layout.matrices)],
+        refusals=sorted(refusals, key=lambda refusal: -refusal.time)[:REFUSALS],
+        history=round_figures(view, model.name),
+    )
+
+
+@routes.add("GET", "/peer/timings/{model}/{round}", Access.PEER)
+async def peer_timings(call: Call) -> history.Steps:
+    """When this node took each site's upload for a round, and finished sending it that round's version."""
+    return call.services.timings.steps(call.path("model"), call.number("round"))
+
+
+async def _measure(services: Services, model: Model, number: int) -> history.Turnaround | None:
+    version, receipts = model.versions[number], await services.catalog.receipts(model, number)
+    reports = await services.store.peers.ask_all("GET", f"timings/{model.name}/{number}", history.Steps)
+    steps = history.earliest([services.timings.steps(model.name, number), *reports.values()])
+    return history.turnaround(steps, version, (receipt.site for receipt in receipts.counted))
+
+
+def _update(model: Model, measured: dict[int, history.Turnaround], view: View) -> Transaction | None:
+    """Nothing, if the model was deleted while the nodes were being asked."""
+    return history.update(view, model.name, measured) if view.models.get(model.name) is model else None
+
+
+async def keep_history(services: Services) -> None:
+    """One node gathers what all have noted. So measuring costs the ledger a few writes a round, and none a site."""
+    await asyncio.sleep(MEASURE_EVERY_S)
+    view, node = services.view, services.store.node
+    if services.problem() or placement.turn(view, "history", node):
+        return
+    for model in [model for model in view.models.values() if model.version > 0]:
+        measured = {}
+        for number, point in history.points(view, model.name).items():
+            unfinished = (point.turnaround.sites if point.turnaround else 0) < point.sites
+            recent = number in model.versions and number > model.version - timings.ROUNDS
+            if unfinished and recent and (took := await _measure(services, model, number)):
+                measured[number] = took
+        if _update(model, measured, services.view):
+            await services.mirror.transact(partial(_update, model, measured))

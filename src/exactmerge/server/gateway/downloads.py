@@ -1,0 +1,192 @@
+"""Telling sites of new versions, and serving their files."""
+
+import random
+import re
+import time
+from bisect import bisect_right
+from collections.abc import Sequence
+from contextlib import suppress
+from itertools import accumulate
+
+from aiohttp import web
+from msgspec import Struct
+
+from exactmerge import limits
+from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
+from exactmerge.formats.api import Latest
+from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
+from exactmerge.rounds import rules
+from exactmerge.rounds.view import Model
+from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Number, Routes, Wait
+from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, Address, Catalog, PieceCache, version_blob
+from exactmerge.server.store.waiting import all_of
+from exactmerge.wire.transport import PAUSE_BYTES
+
+# `private`, so that no cache hands weights to a caller whose token it has not had checked.
+IMMUTABLE = "private, max-age=31536000, immutable"
+RESEND_AFTER_S = 4.0
+WARMING_LANES = 12
+LARGE_PIECE_BYTES = 4 * limits.MIB
+
+routes = Routes()
+
+
+class LatestQuery(Struct):
+    seen: Number = 0  # the highest version that the caller knows of
+    after: Number | None = None  # wait for a version above this one...
+    wait: Wait = 0.0  # ...for at most so many seconds
+
+
+class FileQuery(Struct):
+    id: str | None = None  # the digest of the version's manifest
+
+
+@routes.add("GET", MODEL + "/latest", Access.MODEL, query=LatestQuery, answer=Latest)
+async def latest(call: Call) -> Latest:
+    """The newest version. With `after` and `wait`, the answer comes as soon as there is a newer one."""
+    asked, services = call.query(LatestQuery), call.services
+
+    def resend() -> bool:
+        if call.site is None or not rules.wanted_again(services.view, call.model, call.site):
+            return False
+        copies = services.view.blobs[call.model.blob(call.model.entries[call.site].upload)]
+        return not services.mirror.just_left(copies.holders, RESEND_AFTER_S)
+
+    def has_news() -> bool:
+        return asked.after is None or call.model.version > asked.after or resend() or services.stopping
+
+    until = time.monotonic() + min(asked.wait, limits.LONGEST_WAIT_S)
+    while not has_news() and time.monotonic() < until and call.request.transport:
+        await services.mirror.milestone.wait(min(3.0, until - time.monotonic()))
+        if services.mirror.problem or time.monotonic() - services.mirror.confirmed_at > 5:
+            await services.mirror.sync()  # A node that is cut off must send its waiters elsewhere.
+    model = call.model
+    if model.version < asked.seen:
+        raise Unavailable(
+            f"this cluster is at version {model.version}, and the caller has seen {asked.seen}; "
+            "if the admin has restored it from a backup, pull into a new folder",
+            "behind",
+        )
+    return Latest(
+        version=model.version,
+        manifest=model.versions[model.version].manifest,
+        open=model.round.open,
+        deadline=model.deadline,
+        kept=sorted(model.versions),
+        receipt=model.receipt(call.site) if call.site else None,
+        resend=resend(),
+        down=services.down(),
+        model_id=model.round.model_id,
+    )
+
+
+def byte_range(header: str | None, size: int) -> tuple[int, int] | None:
+    """The start and end that a Range header asks for. As HTTP allows, any other form means the whole file."""
+    match = re.fullmatch(r"bytes=(\d{0,18})-(\d{0,18})", header or "", re.ASCII)
+    if match is None or not any(match.groups()):
+        return None
+    first, last = match.groups()
+    start, end = (int(first), min(size, int(last or size) + 1)) if first else (max(0, size - int(last)), size)
+    if start >= end:
+        raise Refused(f"the range is outside the file's {size} bytes", "bad_range")
+    return start, end
+
+
+async def _send(call: Call, tag: str, pieces: Sequence[Address] | memoryview, cache: PieceCache) -> web.StreamResponse:
+    """A file that is either one document or pieces end to end."""
+    headers, sent = call.request.headers, call.services.store.meters.for_sites
+    sizes = [len(pieces)] if isinstance(pieces, memoryview) else [piece.size for piece in pieces]
+    offsets, etag = list(accumulate(sizes, initial=0)), f'"{tag}"'
+    fixed = {"ETag": etag, "Cache-Control": IMMUTABLE, "Accept-Ranges": "bytes"}
+    if etag in headers.get("If-None-Match", ""):
+        return web.Response(status=304, headers=fixed)
+    asked = byte_range(headers.get("Range"), offsets[-1]) if headers.get("If-Range", etag) == etag else None
+    start, end = asked or (0, offsets[-1])
+    if asked:
+        fixed["Content-Range"] = f"bytes {start}-{end - 1}/{offsets[-1]}"
+
+    async def begin() -> web.StreamResponse:
+        return call.response or await call.start(end - start, 206 if asked else 200, **fixed)
+
+    if call.request.method == "HEAD":
+        return await begin()
+    if isinstance(pieces, memoryview):
+        fixed["Content-Type"] = "application/json"
+        await begin()
+        await call.write(pieces[start:end])
+        return await begin()
+    for number in range(bisect_right(offsets, start) - 1, len(pieces)):
+        if offsets[number] >= end:
+            break
+        async with cache.hold(pieces[number]) as data:
+            await begin()  # Only now, so that a first piece that cannot be read is an error with a cause.
+            wanted = data[max(0, start - offsets[number]) : end - offsets[number]]
+            sent.bytes += len(wanted)
+            # What a stalled reader leaves unsent would keep a large piece in memory after the cache has let it go.
+            copied = min(len(wanted), PAUSE_BYTES) if len(data) > LARGE_PIECE_BYTES else 0
+            await call.write(wanted[: len(wanted) - copied])
+            await call.write(bytes(wanted[len(wanted) - copied :]))
+    if call.site and end == offsets[-1]:
+        call.services.timings.note(call.path("model"), call.number("version"), call.path("file"), call.site)
+    return await begin()
+
+
+async def kept_version(call: Call) -> tuple[Model, int]:
+    """The version in the path. A node hears of a new one a moment after the node that told the caller."""
+    number, mirror = call.number("version"), call.services.mirror
+    call.services.check_serving()
+    await mirror.check(lambda view: view.model(call.path("model")).kept(number))
+    return call.model, number
+
+
+@routes.add("GET", MODEL + "/origin", Access.MODEL, answer=Origin)
+async def origin(call: Call) -> web.StreamResponse:
+    """The model's layout, and all else about it that never changes."""
+    data, _ = await call.services.catalog.document(version_blob(call.model, 0), ORIGIN, Origin)
+    return web.Response(body=bytes(data), content_type="application/json", headers={"Cache-Control": "no-store"})
+
+
+@routes.add("GET", MODEL + "/versions/{version}/{file}", Access.MODEL, query=FileQuery, answer=BYTES, current=False)
+async def version_file(call: Call) -> web.StreamResponse:
+    """An immutable file of a version: manifest, head, patch, base or (version 0) fixed.
+
+    The admin may also read residual and receipts. One Range and the ETag are honoured.
+    """
+    (model, number), file, catalog = await kept_version(call), call.path("file"), call.services.catalog
+    manifest = model.kept(number).manifest
+    if call.query(FileQuery).id not in (None, manifest):
+        raise Refused(f"this cluster's version {number} has another manifest", "not_found")
+    if call.site and file in ("residual", "receipts"):
+        raise Refused(f"only the admin may read a version's {file}", "forbidden")
+    call.services.check_not_aside()
+    pieces: Sequence[Address] | memoryview
+    if file == "manifest":
+        pieces, _ = await catalog.document(version_blob(model, number), MANIFEST, Manifest)
+    elif file == "receipts":
+        pieces, _ = await catalog.document(version_blob(model, number), RECEIPTS, Receipts)
+    elif file == "fixed" and number == 0:
+        pieces = await catalog.fixed_addresses(model)
+    elif file in KINDS:
+        pieces = await catalog.addresses(model, number, file)
+    else:
+        raise Refused(f"version {number} has no file {quote(file)}", "not_found")
+    return await _send(
+        call, f"{manifest}-{file}", pieces, catalog.updates if file in ("head", "patch") else catalog.bases
+    )
+
+
+async def warm(catalog: Catalog, model: Model) -> None:
+    """Fetch a new version before it is asked for. Each node takes its own order, or all would ask the same holder."""
+
+    async def fetch(lane: Sequence[Address]) -> None:
+        for address in lane:
+            with suppress(ExactMergeError):
+                async with catalog.updates.hold(address):
+                    pass
+
+    version = model.version
+    catalog.updates.forget(lambda blob: blob.model_id == model.round.model_id and blob.round < version)
+    files = [await catalog.addresses(model, version, "head"), await catalog.addresses(model, version, "patch")]
+    wanted = [address for pieces in files for address in random.sample(pieces, len(pieces))]
+    if sum(address.size for address in wanted) <= catalog.updates.limit_bytes:
+        await all_of(*(fetch(wanted[lane::WARMING_LANES]) for lane in range(WARMING_LANES)))

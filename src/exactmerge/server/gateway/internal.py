@@ -1,0 +1,165 @@
+"""The routes that nodes use among themselves."""
+
+from contextlib import AsyncExitStack
+
+from aiohttp import web
+from msgspec import Struct
+
+from exactmerge import limits
+from exactmerge.errors import Refused, Unavailable
+from exactmerge.formats.api import Usage
+from exactmerge.formats.pack import Header
+from exactmerge.rounds.facts import BlobId, BlobKind
+from exactmerge.server.gateway.call import Access, Call, Number, Routes
+from exactmerge.server.gateway.services import Refusal
+from exactmerge.server.store.disk import OpenFile, Span
+from exactmerge.server.store.intake import Source
+from exactmerge.server.store.meter import Paces
+from exactmerge.server.store.turns import Turn
+
+COPY_IDLE_S = 300.0  # A copy comes only as fast as the site sends, and in large steps.
+
+routes = Routes()
+
+
+class PartsQuery(Struct):
+    parts: str | None = None  # their numbers, with commas between
+
+
+class SlicesQuery(Struct):
+    blobs: str
+    parts: str
+
+
+class OptionalQuery(Struct):
+    optional: bool = False  # whether the caller can take "busy" for an answer
+
+
+class KindQuery(Struct):
+    kind: BlobKind
+
+
+class SizeQuery(Struct):
+    size: Number
+
+
+def parts_asked(call: Call, count: int) -> list[int]:
+    listed = call.query(PartsQuery).parts
+    if listed is None:
+        return list(range(count))
+    numbers = listed.split(",") if listed else []
+    if not all(text.isascii() and text.isdigit() and len(text) < 9 and int(text) < count for text in numbers):
+        raise Refused(f"`parts` must list numbers below {count}")
+    return [int(text) for text in numbers]
+
+
+def blob_in_path(call: Call) -> BlobId:
+    try:
+        return BlobId.parse(call.path("blob"))
+    except ValueError as error:
+        raise Refused("that is not the name of a blob") from error
+
+
+async def _send(call: Call, file: OpenFile, spans: list[Span]) -> web.StreamResponse:
+    response = await call.start(sum(size for _, size in spans))
+    async for data in call.services.store.disk.stream(file, spans):
+        await call.write(data)
+    return response
+
+
+@routes.add("GET", "/peer/blobs/{blob}", Access.PEER)
+async def get_blob(call: Call) -> web.StreamResponse:
+    """A blob's header and some of its parts. The reader checks them."""
+    store, blob = call.services.store, blob_in_path(call)
+    if call.query(OptionalQuery).optional and store.is_busy():
+        raise Unavailable("the node is busy with sites", "busy")
+
+    def find() -> tuple[OpenFile, Header]:
+        file = OpenFile(store.disk.path(blob))
+        return file, file.header(blob)
+
+    try:
+        file, header = await store.disk.run(find)
+    except Unavailable:
+        store.check(blob)
+        raise
+    spans = [(header.offsets[part], header.sizes[part]) for part in parts_asked(call, len(header.sizes))]
+    return await _send(call, file, [(0, len(header.raw)), *spans])
+
+
+@routes.add("GET", "/peer/slices", Access.PEER)
+async def get_slices(call: Call) -> web.StreamResponse:
+    """The same for several blobs, end to end. The reader keeps the total to a few megabytes."""
+    disk, asked = call.services.store.disk, call.query(SlicesQuery)
+    blobs, parts = map(BlobId.parse, asked.blobs.split(",")), [int(part) for part in asked.parts.split(",") if part]
+
+    def read() -> bytes:
+        found = (disk.read_runs(blob, parts) for blob in blobs)
+        return b"".join(data for header, runs in found for data in (header.raw, *runs))
+
+    data = await disk.run(read)
+    response = await call.start(len(data))
+    await call.write(data)
+    return response
+
+
+@routes.add("PUT", "/peer/blobs/{blob}", Access.PEER)
+async def put_blob(call: Call) -> int:
+    """Hold a copy. Answers, once it is synced, with this node's incarnation."""
+    store = call.services.store
+    async with AsyncExitStack() as stack:
+        turn = None
+        if call.query(OptionalQuery).optional:
+            make_way = await stack.enter_async_context(call.services.large_copies.claim(1, 0))
+            turn = stack.enter_context(Turn(make_way, store.meters.received))
+        partial = await store.begin(blob_in_path(call), call.length(limits.MODEL_BYTES), call.query(KindQuery).kind)
+        await store.take_in(partial, Source(call.body(COPY_IDLE_S, store.meters.for_sites), turn))
+    return store.incarnation
+
+
+@routes.add("POST", "/peer/blobs/{blob}/check", Access.PEER)
+async def check_blob(call: Call) -> bool:
+    """Read this node's copy in full, and say whether it is whole."""
+    return await call.services.store.check(blob_in_path(call))
+
+
+@routes.add("GET", "/peer/starts/{blob}/size", Access.PEER)
+async def start_size(call: Call) -> int:
+    """How much this node has of an upload that was cut."""
+    return call.services.store.disk.longest_start(blob_in_path(call))[0]
+
+
+@routes.add("GET", "/peer/starts/{blob}", Access.PEER)
+async def get_start(call: Call) -> web.StreamResponse:
+    """The first bytes of such an upload."""
+    disk, wanted = call.services.store.disk, call.query(SizeQuery).size
+    size, path = disk.longest_start(blob_in_path(call))
+    if path is None or size < wanted:
+        raise Unavailable("the start of this upload is gone", "resume")
+    return await _send(call, await disk.run(lambda: OpenFile(path)), [(0, wanted)])
+
+
+@routes.add("DELETE", "/peer/starts/{blob}", Access.PEER)
+async def discard_start(call: Call) -> bool:
+    """Forget a start that turned out to be damaged."""
+    store, blob = call.services.store, blob_in_path(call)
+    await store.disk.discard_cut(blob.__eq__)
+    return blob in store.disk.blobs and await store.check(blob)
+
+
+@routes.add("GET", "/peer/usage", Access.PEER)
+async def usage(call: Call) -> Usage:
+    """This node's counters."""
+    return call.services.usage()
+
+
+@routes.add("GET", "/peer/paces", Access.PEER)
+async def paces(call: Call) -> Paces:
+    """How fast this node's link and disk are going."""
+    return call.services.store.meters.paces()
+
+
+@routes.add("GET", "/peer/refusals", Access.PEER)
+async def refusals(call: Call) -> list[Refusal]:
+    """The uploads that this node refused lately."""
+    return list(call.services.refusals)

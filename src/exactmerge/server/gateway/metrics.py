@@ -1,0 +1,108 @@
+"""Prometheus metrics. Each node reports its own, from memory, so a scrape works without a quorum."""
+
+import time
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, replace
+
+from aiohttp import web
+from prometheus_client import generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from exactmerge.rounds import rules, status
+from exactmerge.rounds.view import Model, View
+from exactmerge.server.gateway import access
+from exactmerge.server.gateway.call import Access, Call, Routes
+from exactmerge.server.gateway.dashboard import round_figures
+from exactmerge.server.gateway.services import Services
+
+MODEL_GAUGES = {
+    "version": "The newest version.",
+    "round_open": "1 while the round takes uploads, 0 while it is merged.",
+    "round_state_seconds": "How long the round has been open, or closed.",
+    "sites": "Sites with a valid token.",
+    "uploads_accepted": "Uploads accepted in the round under way.",
+    "uploads_lost": "Of those, uploads with no reachable copy.",
+    "matrices_merged": "Matrices of the round under way that have a result.",
+    "merge_seconds": "From close to publish, for the newest version.",
+    "merge_error": "The newest version's largest measured error, relative to the update.",
+    "download_bytes": "The size of the newest version's head and patch.",
+    "turnaround_p99_seconds": "The latest measured turnaround.",
+}
+
+routes = Routes()
+
+
+@dataclass(eq=False)
+class _Taken(Collector):
+    metrics: list[Metric]
+
+    def collect(self) -> Iterable[Metric]:
+        return self.metrics
+
+
+def _gauge(name: str, help: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"exactmerge_{name}", help, value)
+
+
+def _labelled(name: str, help: str, label: str, values: Iterable[tuple[str, float]]) -> Metric:
+    family = GaugeMetricFamily(f"exactmerge_{name}", help, labels=[label])
+    for key, value in values:
+        family.add_metric([key], value)
+    return family
+
+
+def _of_node(services: Services) -> Iterator[Metric]:
+    usage, cluster = services.usage(), status.cluster_status(services.view, "", None, {}, [])
+    states = Counter[str](node.state for node in cluster.nodes)
+    yield _gauge("ready", "1 if this node is part of a working quorum.", services.problem() is None)
+    known = ("up", "slow", "draining", "drained", "down")
+    yield _labelled("nodes", "The cluster's nodes, by state.", "state", ((state, states[state]) for state in known))
+    yield _gauge("blobs", "Blobs in the cluster.", cluster.blobs)
+    yield _gauge(
+        "blobs_short_of_copies", "Blobs with fewer copies than they should have.", cluster.blobs_short_of_copies
+    )
+    yield _gauge("blobs_unreachable", "Blobs with no copy on a live node.", cluster.blobs_unreachable)
+    yield _gauge("ledger_bytes", "The size of the ledger's keys and values.", cluster.ledger_bytes)
+    yield _gauge("memory_bytes", "This node's resident memory.", usage.memory_bytes)
+    yield _gauge("disk_used_bytes", "What this node's blobs take.", usage.disk_bytes)
+    yield _gauge("disk_free_bytes", "What is left for this node's blobs.", usage.disk_free_bytes)
+    yield CounterMetricFamily("exactmerge_cpu_seconds", "This node's processor time.", usage.cpu_s)
+    yield CounterMetricFamily("exactmerge_received_bytes", "Bodies from sites and peers.", usage.received_bytes)
+    yield CounterMetricFamily("exactmerge_sent_bytes", "Bodies to sites and peers.", usage.sent_bytes)
+    yield CounterMetricFamily("exactmerge_written_bytes", "Bytes synced to this node's disk.", usage.written_bytes)
+
+
+def _of_model(view: View, model: Model) -> dict[str, float]:
+    current, figures = model.round, round_figures(view, model.name)
+    values: dict[str, float] = {
+        "version": model.version,
+        "round_open": current.open,
+        "round_state_seconds": time.time() - (current.opened_at if current.open else current.closed_at),
+        "sites": sum(site.token_hash is not None for site in model.sites.values()),
+        "uploads_accepted": len(model.accepted),
+        "uploads_lost": sum(rules.wanted_again(view, model, receipt.site) for receipt in model.accepted),
+        "matrices_merged": len(model.results),
+    }
+    for point in figures:
+        values |= {"merge_seconds": point.merge_s, "merge_error": point.error, "download_bytes": point.download_bytes}
+        if point.turnaround_p99_s is not None:
+            values["turnaround_p99_seconds"] = point.turnaround_p99_s
+    return values
+
+
+@routes.add("GET", "/metrics", Access.ANYONE, answer="text/plain")
+async def metrics(call: Call) -> web.Response:
+    """This node's metrics for Prometheus. Those that name a model are given only for the admin's token."""
+    services = call.services
+    found = [*_of_node(services), *services.timings.registry.collect()]
+    if "Authorization" in call.request.headers:
+        await access.admit(call, replace(routes[0], access=Access.ADMIN, current=False))
+        view = services.view
+        models = {name: _of_model(view, model) for name, model in view.models.items() if model.version >= 0}
+        for gauge, help in MODEL_GAUGES.items():
+            values = ((name, model[gauge]) for name, model in models.items() if gauge in model)
+            found.append(_labelled(f"model_{gauge}", help, "model", values))
+    headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8", "Cache-Control": "no-store"}
+    return web.Response(body=generate_latest(_Taken(found)), headers=headers)

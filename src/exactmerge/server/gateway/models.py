@@ -1,0 +1,211 @@
+"""The admin's routes for one model: its policy, sites, rounds and versions."""
+
+import time
+from contextlib import suppress
+from functools import partial
+from typing import Any, Literal
+
+import msgspec
+from msgspec import Struct
+
+from exactmerge import limits
+from exactmerge.errors import Refused, Unavailable, quote
+from exactmerge.formats import api
+from exactmerge.formats.names import check_site_name, new_site_token, token_hash
+from exactmerge.rounds import admin, rules, status
+from exactmerge.rounds.facts import BlobId, Enrolment
+from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.view import View
+from exactmerge.server.gateway.call import MODEL, Access, Call, Routes, Wait
+from exactmerge.server.gateway.changing import change
+from exactmerge.server.gateway.services import Services
+from exactmerge.server.store.waiting import all_of
+
+SITES_AT_ONCE = 100  # in one transaction, to stay within etcd's limit
+CHECK_S = 120.0
+CHECKS_AT_ONCE = 4  # on each node, so that it hashes one copy while it reads another
+
+routes = Routes()
+
+
+class WaitQuery(Struct):
+    wait: Wait = 0.0  # seconds to wait for the version to be published
+
+
+class DeleteQuery(Struct):
+    id: api.ModelId
+
+
+async def status_of(services: Services, name: str) -> api.ModelStatus:
+    matrices = 0
+    with suppress(Unavailable):  # The status is wanted most when blobs cannot be read.
+        matrices = len((await services.catalog.layout(services.view.model(name, unfinished=True))).matrices)
+    return status.model_status(services.view, services.view.model(name, unfinished=True), matrices, time.time())
+
+
+@routes.add("GET", MODEL, Access.ADMIN, answer=api.ModelStatus)
+async def model_status(call: Call) -> api.ModelStatus:
+    """The round under way, what it waits for, and the versions that are kept."""
+    return await status_of(call.services, call.path("model"))
+
+
+@routes.add("DELETE", MODEL, Access.ADMIN, query=DeleteQuery)
+async def delete_model(call: Call) -> None:
+    """Delete a model for good, with its versions, uploads and sites, even if its creation was never finished.
+
+    `id` is the one in the model's status. So a repeat is safe, even once another model has the name.
+    """
+    name, model_id = call.path("model"), call.query(DeleteQuery).id
+    await call.services.mirror.transact(lambda view: admin.delete_model(view, name, model_id, time.time()), "delete")
+
+
+@routes.add("PATCH", MODEL + "/policy", Access.ADMIN, body=api.Policy, answer=api.Policy)
+async def set_policy(call: Call) -> api.Policy:
+    """Change the fields that are given. They apply to the round under way."""
+    given = await call.json(dict[str, Any])
+    try:
+        checked = msgspec.convert(given, api.Policy)
+    except msgspec.ValidationError as error:
+        raise Refused(f"the policy is not valid: {str(error)[:300]}") from error
+    changes = {field: getattr(checked, field) for field in given}
+    await change(call, lambda view: admin.set_policy(view, call.path("model"), changes, time.time()), changes)
+    return call.model.policy
+
+
+def _token(model: str, site: str, given_hash: str | None) -> tuple[str | None, str]:
+    if given_hash:
+        return None, given_hash
+    token = new_site_token(model, site)
+    return token, token_hash(token)
+
+
+@routes.add("POST", MODEL + "/sites", Access.ADMIN, body=api.NewSites, answer=list[api.Enrolled])
+async def add_sites(call: Call) -> list[api.Enrolled]:
+    """Enrol sites. Each token is shown only this once."""
+    name, enrolled, sites = call.model.name, [], dict[str, Enrolment]()
+    for new in (await call.json(api.NewSites)).sites:
+        site = check_site_name(new.name)
+        if site in sites:
+            raise Refused(f"site {quote(site)} is listed twice")
+        token, hashed = _token(name, site, new.token_hash)
+        sites[site] = Enrolment(hashed, new.max_examples)
+        enrolled.append(api.Enrolled(site, token))
+
+    def enrol(batch: dict[str, Enrolment], view: View) -> Transaction | None:
+        return admin.add_sites(view, call.model.name, batch, time.time())  # Never into a later model of this name.
+
+    fresh = admin.new_sites(call.model, sites)
+    for start in range(0, len(fresh), SITES_AT_ONCE):
+        batch = {site: sites[site] for site in fresh[start : start + SITES_AT_ONCE]}
+        await call.services.mirror.transact(partial(enrol, batch))
+    return enrolled
+
+
+@routes.add("GET", MODEL + "/sites", Access.ADMIN, answer=list[api.SiteStatus])
+async def list_sites(call: Call) -> list[api.SiteStatus]:
+    """Every site, with its latest accepted upload."""
+    return status.site_statuses(call.model)
+
+
+@routes.add("POST", MODEL + "/sites/{site}/token", Access.ADMIN, body=api.NewToken, answer=api.Enrolled)
+async def rotate_token(call: Call) -> api.Enrolled:
+    """Replace a site's token. This also lets a revoked site back in."""
+    name, site = call.model.name, check_site_name(call.path("site"))
+    token, hashed = _token(name, site, (await call.json(api.NewToken)).token_hash)
+    await change(call, lambda view: admin.set_token(view, name, site, hashed, time.time()), hashed)
+    return api.Enrolled(site, token)
+
+
+@routes.add("DELETE", MODEL + "/sites/{site}/token", Access.ADMIN)
+async def revoke_token(call: Call) -> None:
+    """Shut a site out. An upload that is already accepted still counts."""
+    name, site = call.model.name, check_site_name(call.path("site"))
+    await change(call, lambda view: admin.set_token(view, name, site, None, time.time()))
+
+
+@routes.add("PUT", MODEL + "/sites/{site}/cap", Access.ADMIN, body=api.SiteCap)
+async def cap_site(call: Call) -> None:
+    """Set the most examples that one site may claim, in place of the model's `max_examples`."""
+    name, site, cap = call.model.name, check_site_name(call.path("site")), (await call.json(api.SiteCap)).max_examples
+    await change(call, lambda view: admin.set_cap(view, name, site, cap, time.time()), cap)
+
+
+async def _closed(call: Call, number: int, wait_s: float) -> api.Closed:
+    services = call.services
+    wait_s = min(wait_s, limits.LONGEST_WAIT_S)
+    await services.mirror.milestone.until(lambda: call.model.version >= number or services.stopping, wait_s)
+    model = call.model
+    if model.version < number:
+        return api.Closed(number, len(model.counted), False)
+    return api.Closed(number, model.versions[number].sites if number in model.versions else None, True)
+
+
+@routes.add("POST", MODEL + "/rounds/{round}/close", Access.ADMIN, query=WaitQuery, answer=api.Closed)
+async def close_round(call: Call) -> api.Closed:
+    """Close a round. Repeating it is safe."""
+    name, number, wait_s = call.model.name, call.number("round"), call.query(WaitQuery).wait
+
+    def decide(view: View) -> Transaction | None:
+        return admin.logged(
+            rules.close(view, name, number, time.time()), time.time(), "close", f"{name}: round {number}"
+        )
+
+    await call.services.mirror.transact(decide, "close")
+    return await _closed(call, number, wait_s)
+
+
+@routes.add("POST", MODEL + "/rounds/{round}/drop", Access.ADMIN, body=api.Drop)
+async def drop_uploads(call: Call) -> None:
+    """Let a closed round go on without accepted uploads of which no copy can be reached."""
+    name, number = call.model.name, call.number("round")
+    sites = [check_site_name(site) for site in (await call.json(api.Drop)).sites]
+    await call.services.mirror.transact(lambda view: admin.drop(view, name, number, sites, time.time()))
+
+
+@routes.add(
+    "POST", MODEL + "/rounds/{round}/rollback", Access.ADMIN, query=WaitQuery, body=api.Rollback, answer=api.Closed
+)
+async def rollback(call: Call) -> api.Closed:
+    """Make the round under way publish an earlier version's weights."""
+    name, number, wait_s = call.model.name, call.number("round"), call.query(WaitQuery).wait
+    asked = await call.json(api.Rollback)
+    await call.services.mirror.transact(
+        lambda view: admin.rollback(view, name, number, asked.version, asked.discard_uploads, time.time())
+    )
+    return await _closed(call, number, wait_s)
+
+
+@routes.add("PUT", MODEL + "/versions/{version}/pin", Access.ADMIN)
+@routes.add("DELETE", MODEL + "/versions/{version}/pin", Access.ADMIN)
+async def pin(call: Call) -> None:
+    """PUT keeps a version for ever; DELETE lets it expire."""
+    name, number, pinned = call.model.name, call.number("version"), call.request.method == "PUT"
+    await change(call, lambda view: admin.set_pin(view, name, number, pinned, time.time()))
+
+
+@routes.add("POST", MODEL + "/versions/{version}/check", Access.ADMIN, answer=list[api.CopyCheck])
+async def check_copies(call: Call) -> list[api.CopyCheck]:
+    """Read every copy of a version's blobs, and of its uploads while they are kept. Damaged ones get repaired."""
+    model, number, view = call.model, call.number("version"), call.services.view
+    model.kept(number)
+    held: dict[str, list[BlobId]] = {}
+    for blob, copies in view.blobs.items():
+        if blob == model.blob(blob.hash, number):
+            for node in copies.holders:
+                held.setdefault(node, []).append(blob)
+
+    async def check_on(node: str, blobs: list[BlobId]) -> list[api.CopyCheck]:
+        checks = []
+        for blob in blobs:
+            state: Literal["good", "damaged", "unreachable"] = "unreachable"
+            with suppress(Unavailable):
+                if node in view.live:
+                    whole = await call.services.store.peers.ask(node, "POST", f"blobs/{blob}/check", bool, CHECK_S)
+                    state = "good" if whole else "damaged"
+            checks.append(api.CopyCheck(blob.hash, node, state))
+        return checks
+
+    lanes = (
+        check_on(node, held[node][lane::CHECKS_AT_ONCE]) for node in sorted(held) for lane in range(CHECKS_AT_ONCE)
+    )
+    return [check for checks in await all_of(*lanes) for check in checks]

@@ -1,0 +1,152 @@
+"""The routes for uploads in the cluster's own format, which can be resumed through any node."""
+
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+from itertools import chain
+from typing import Annotated
+
+from aiohttp import ClientTimeout, web
+from msgspec import Meta, Struct
+
+from exactmerge import limits
+from exactmerge.errors import Damaged, Refused, Unavailable
+from exactmerge.formats import upload
+from exactmerge.formats.api import UploadState
+from exactmerge.formats.layout import Layout
+from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.pack import BadPrefix, Buffer
+from exactmerge.rounds.facts import BlobId
+from exactmerge.server.gateway.accepting import Incoming
+from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Number, Routes
+from exactmerge.server.gateway.internal import PartsQuery, parts_asked
+from exactmerge.server.store import intake
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.disk import STEP_BYTES, OpenFile
+from exactmerge.server.store.intake import Source
+from exactmerge.server.store.turns import Turn, places_for, priority_of, queue_s
+from exactmerge.server.store.waiting import all_of
+
+UPLOAD = MODEL + "/rounds/{round}/uploads/{name:[0-9a-f]+}"
+PACKS = MODEL + "/rounds/{round}/uploads/{name:[0-9a-f,]+}/pack"
+PARTS_A_READ, READS_AT_ONCE = 8, 4
+START_IDLE_S = 5.0
+START_TIMEOUT = ClientTimeout(sock_connect=START_IDLE_S, sock_read=START_IDLE_S)
+
+routes = Routes()
+
+
+class OffsetQuery(Struct):
+    offset: Number = 0  # of the body within the pack
+    waited: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # seconds since the site's first attempt, for the dashboard
+
+
+def buffer_bytes(layout: Layout, size: int) -> int:
+    """About the memory that an upload of this size holds at once."""
+    largest_record = 4 * layout.max_rank * max(spec.rows + spec.columns for spec in layout.matrices)
+    return 64 * 1024 + min(size, max(STEP_BYTES, largest_record))
+
+
+def _incoming(call: Call) -> Incoming:
+    if len(call.path("name")) != 64:
+        raise Refused("an upload's name is the 64 hex digits of its header's BLAKE3")
+    return Incoming(call, call.site or "", call.number("round"), call.path("name"))
+
+
+async def _starts(store: Store, blob: BlobId) -> dict[str, int]:
+    """How much of a cut upload each node has. Sending it again is quicker than fetching it from a slow node."""
+    view = store.mirror.view
+    asked = [node for node in view.live - {store.node} if not view.is_aside(node)]
+    return {
+        **await store.peers.ask_all("GET", f"starts/{blob}/size", int, asked),
+        store.node: store.disk.longest_start(blob)[0],
+    }
+
+
+async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[bytes, None]:
+    """The start that the cluster already has, and then the body. All of it is checked and copied afresh."""
+    store = call.services.store
+    size, path = store.disk.longest_start(blob)
+    if offset and path and size >= offset:
+        async for chunk in store.disk.stream(await store.disk.run(lambda: OpenFile(path)), [(0, offset)]):
+            yield chunk
+    elif offset:
+        node = store.peers.best([node for node, size in (await _starts(store, blob)).items() if size >= offset])
+        if node is None:
+            raise Unavailable("the start of this upload is gone; ask for the offset again", "resume")
+        async with store.peers.call(node, "GET", f"starts/{blob}?size={offset}", timeout=START_TIMEOUT) as response:
+            async for chunk in intake.body_chunks(response.content, START_IDLE_S, store.meters.received):
+                yield chunk
+    async for chunk in call.body(limits.IDLE_S, store.meters.for_sites):
+        call.services.check_not_aside()
+        yield chunk
+
+
+@routes.add("PUT", UPLOAD, Access.SITE, query=OffsetQuery, body=BYTES, answer=Receipt, current=False)
+async def put_upload(call: Call) -> Receipt:
+    """Send an upload's pack, or the rest of it. The same upload again gets the same receipt."""
+    services, incoming, asked = call.services, _incoming(call), call.query(OffsetQuery)
+    offset, call.began = asked.offset, call.began - asked.waited
+    if receipt := await incoming.receipt():
+        return receipt
+    layout = await services.catalog.layout(call.model)
+    size = offset + call.length(upload.largest_upload(layout))
+    blob = call.model.blob(incoming.name, incoming.round)
+    services.store.check_quorum()
+    services.check_not_aside()
+    wait_s = queue_s(services.fast_uploads.waiting, len(services.view.fit))
+    async with (
+        services.fast_uploads.claim(places_for(size), wait_s, priority_of(size)) as make_way,
+        services.uploads.claim(buffer_bytes(layout, size), limits.QUEUE_S),
+    ):
+        incoming.check_room()
+        async with aclosing(_resumed(call, blob, offset)) as chunks:
+            try:
+                with Turn(make_way, services.store.meters.received) as turn:
+                    return await incoming.accept(Source(chunks, turn), size)
+            except (Damaged, BadPrefix) as error:
+                if not offset:
+                    raise
+                # A start that was never synced can come back wrong after a power cut.
+                await services.store.peers.ask_all("DELETE", f"starts/{blob}", bool, services.view.live)
+                raise Unavailable(f"the upload must start over: {error}", "resume") from error
+
+
+@routes.add("GET", UPLOAD, Access.SITE, answer=UploadState)
+async def upload_state(call: Call) -> UploadState:
+    """After a cut: the receipt if the upload was accepted, or else the offset from which to go on."""
+    incoming = _incoming(call)
+    if receipt := await incoming.receipt():
+        return UploadState(receipt, 0)
+    return UploadState(
+        None, max((await _starts(call.services.store, call.model.blob(incoming.name, incoming.round))).values())
+    )
+
+
+@routes.add("GET", PACKS, Access.ADMIN, query=PartsQuery, answer=BYTES, current=False)
+async def read_uploads(call: Call) -> web.StreamResponse:
+    """For audits: a kept upload's header, followed by all its parts or by those listed.
+
+    Several uploads, named with commas between, come end to end.
+    """
+    services = call.services
+
+    def locate() -> list[BlobId]:
+        blobs = [call.model.blob(name, call.number("round")) for name in call.path("name").split(",")]
+        if any(blob not in services.view.blobs or services.view.blobs[blob].kind != "upload" for blob in blobs):
+            raise Refused("that upload is not kept; see the model's keep_uploads", "not_found")
+        return blobs
+
+    async def read(blob: BlobId, first: int) -> list[Buffer]:
+        header, found = await services.store.read_with_header(blob, parts[first : first + PARTS_A_READ])
+        return [*found] if first else [header.raw, *found]
+
+    services.check_serving()
+    await services.mirror.check(lambda _: locate())
+    parts = parts_asked(call, 1 + len((await services.catalog.layout(call.model)).matrices))
+    reads = [(blob, first) for blob in locate() for first in range(0, len(parts) or 1, PARTS_A_READ)]
+    for start in range(0, len(reads), READS_AT_ONCE):
+        found = await all_of(*(read(*item) for item in reads[start : start + READS_AT_ONCE]))
+        response = call.response or await call.start(None)
+        for data in chain.from_iterable(found):
+            await call.write(data)
+    return response

@@ -1,0 +1,35 @@
+"""What every ledger holds its calls to. The limits are etcd's, so that what works on SQLite works on a cluster."""
+
+from itertools import combinations
+
+from exactmerge.errors import Refused
+from exactmerge.rounds.ledger import MOST_OPERATIONS, Delete, NotWritten, Put, Transaction, Write
+
+CALL_DEADLINE_S = 5.0
+MOST_BYTES = 1_500_000  # Of one transaction's keys and values. etcd takes 1.5 MiB, framing included.
+
+
+def check_transaction(transaction: Transaction) -> None:
+    guards, writes = transaction.guards, transaction.writes
+    if max(len(guards), len(writes)) > MOST_OPERATIONS:
+        raise Refused(f"a ledger transaction takes at most {MOST_OPERATIONS} guards and as many writes", "too_large")
+    keys = [guard.prefix if isinstance(guard, NotWritten) else guard.key for guard in guards]
+    keys += [write.key for write in writes]
+    values = sum(len(write.value) for write in writes if isinstance(write, Put))
+    # A prefix is sent twice, as the two ends of a range.
+    if 2 * len("".join(keys).encode()) + values > MOST_BYTES:
+        raise Refused(f"a ledger transaction takes at most {MOST_BYTES} bytes", "too_large")
+    for first, second in combinations(writes, 2):
+        if _covers(first, second) or _covers(second, first):
+            raise Refused(f"two writes of one ledger transaction overlap: {first.key!r} and {second.key!r}")
+
+
+def _covers(write: Write, other: Write) -> bool:
+    if not isinstance(other, Put):
+        return False
+    return other.key.startswith(write.key) if isinstance(write, Delete) and write.prefix else other.key == write.key
+
+
+def prefix_end(prefix: bytes) -> bytes:
+    """The end of the range of keys that start with a prefix. UTF-8 has no byte 0xff."""
+    return prefix + b"\xff"

@@ -1,0 +1,267 @@
+"""The ledger of a cluster: etcd, with failover between its members.
+
+A member that is paused or cut off gives no error, only silence, and so does one that is merely busy. A call that
+has waited a while therefore probes its member, and goes on waiting only if the member answers and has a leader.
+"""
+
+import asyncio
+import random
+import ssl
+import time
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import aclosing, asynccontextmanager
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, TypeVar
+
+from exactmerge.errors import Unavailable
+from exactmerge.rounds.ledger import Change, Snapshot, Transaction
+from exactmerge.server.ledger import etcd_wire as wire
+from exactmerge.server.ledger.bounds import CALL_DEADLINE_S, check_transaction
+from exactmerge.server.ledger.etcd_gateway import CallFailed, Gateway
+
+PROBE_AFTER_S = 0.4
+PROBE_TRIES = 4  # The event loop may stall for a whole timeout, but hardly for several in a row.
+PROBE_TRY_S = 0.3
+RETRY_PAUSE_S = 0.05
+STUCK_PROBES = 5  # How often a member may be found ahead of its own silent watch
+MOST_CALLS = 64
+PAGE_KEYS = 2000
+
+T = TypeVar("T")
+
+
+@dataclass
+class _Member:
+    url: str
+    probe: asyncio.Task[wire.Header] | None = None
+    failed_s: float = 0.0
+
+
+class _Stuck(Exception):
+    """The member is well, but a watch's connection to it is not."""
+
+
+class EtcdLedger:
+    def __init__(self, urls: Sequence[str], tls: ssl.SSLContext | None) -> None:
+        # The order is random so that nodes spread over the members, also after one fails.
+        self._members = [_Member(url) for url in random.sample(list(urls), len(urls))]
+        self._gateway = Gateway(tls)
+        self._slots = asyncio.Semaphore(MOST_CALLS)
+        self._term = 0
+        self._last_failure = "no member answered"
+
+    async def commit(self, transaction: Transaction) -> int | None:
+        check_transaction(transaction)
+        request = wire.transaction_request(transaction)
+        try:
+            outcome = await self._call("kv/txn", request, wire.Outcome, _never_proposed)
+        except CallFailed as failure:
+            if "requested lease not found" in failure.reason:
+                return None
+            raise
+        return outcome.header.revision if outcome.succeeded else None
+
+    async def snapshot(self, revision: int = 0) -> Snapshot:
+        """By default at the newest revision."""
+        entries: list[Change] = []
+        start = wire.ROOT
+        while True:
+            page = await self._call(
+                "kv/range", wire.page_request(start, revision, PAGE_KEYS), wire.Page, _not_compacted
+            )
+            revision = revision or page.header.revision
+            entries += [entry.change() for entry in page.kvs]
+            if not page.more:
+                return Snapshot(revision, entries)
+            start = page.kvs[-1].key + b"\0"
+
+    async def watch(self, after: int) -> AsyncGenerator[list[Change], None]:
+        """Stays on one member. After any break the caller reads afresh, and so notices a restored ledger."""
+        member = self._member()
+        ahead: list[int] = []
+
+        def check_progress(header: wire.Header) -> None:
+            if header.revision > max(after, checked):
+                ahead.append(header.revision)
+            if len(ahead) >= STUCK_PROBES:
+                raise _Stuck
+
+        checked = after
+        while True:
+            try:
+                async with aclosing(self._changes(member, after)) as batches:
+                    while True:
+                        ahead.clear()
+                        if changes := await self._while_well(member, anext(batches), check_progress):
+                            after = changes[-1].revision
+                            yield changes
+            except _Stuck:
+                # Or the writes were to keys outside the ledger's. Either way a new connection settles it.
+                checked = ahead[0]
+            except CallFailed as failure:
+                self._failed(member, failure)
+                raise
+
+    async def grant(self, ttl_s: int) -> int:
+        # A repeated grant leaves a lease without keys, which expires.
+        return (await self._call("lease/grant", {"TTL": ttl_s}, wire.Lease, lambda _: True)).id
+
+    async def renew(self, lease: int) -> int | None:
+        """A lease is too short to wait for a probe, so a slow try is raced by one on the next member."""
+        members = sorted(self._members, key=lambda member: member.failed_s)
+        tries: list[asyncio.Task[wire.Lease | None]] = []
+        pending: set[asyncio.Task[wire.Lease | None]] = set()
+        try:
+            async with self._deadline():
+                while True:
+                    tries.append(asyncio.create_task(self._try_renewal(members[len(tries) % len(members)], lease)))
+                    done, pending = await asyncio.wait(
+                        pending | {tries[-1]}, timeout=PROBE_AFTER_S, return_when=asyncio.FIRST_COMPLETED
+                    )
+                    for renewed in filter(None, [task.result() for task in done]):
+                        if tries[0] in pending:
+                            members[0].failed_s = time.monotonic()
+                        return renewed.header.revision if renewed.ttl_s > 0 else None
+        finally:
+            await _cancel(*tries)
+
+    async def compact(self, revision: int) -> None:
+        if revision <= 1:
+            return
+        try:
+            # One revision more is kept, since a watch starts one early.
+            await self._call("kv/compaction", {"revision": str(revision - 1)}, wire.Reply, _about_no_revision)
+        except CallFailed as failure:
+            if _not_compacted(failure):
+                raise
+
+    def suspect(self) -> None:
+        self._member().failed_s = time.monotonic()
+
+    async def close(self) -> None:
+        await _cancel(*[member.probe for member in self._members if member.probe])
+        await self._gateway.close()
+
+    def _member(self) -> _Member:
+        return min(self._members, key=lambda member: member.failed_s)
+
+    def _failed(self, member: _Member, failure: CallFailed) -> None:
+        member.failed_s = time.monotonic()
+        self._last_failure = str(failure)
+
+    @asynccontextmanager
+    async def _deadline(self) -> AsyncIterator[None]:
+        started_s = time.monotonic()
+        try:
+            async with asyncio.timeout(CALL_DEADLINE_S):
+                yield
+        except TimeoutError:
+            recent = any(member.failed_s > started_s for member in self._members)
+            cause = f" ({self._last_failure})" if recent else ""
+            raise Unavailable(f"the ledger did not answer in {CALL_DEADLINE_S:g} s{cause}", "no_quorum") from None
+
+    async def _call(self, path: str, request: wire.Request, reply: type[T], retry: Callable[[CallFailed], bool]) -> T:
+        async with self._deadline(), self._slots:
+            while True:
+                member = self._member()
+                call = self._gateway.call(member.url, path, request, reply)
+                try:
+                    answer = await self._while_well(member, call, partial(self._check_term, member, self._term))
+                except CallFailed as failure:
+                    self._failed(member, failure)
+                    if not retry(failure):
+                        raise
+                    await asyncio.sleep(RETRY_PAUSE_S)
+                else:
+                    assert isinstance(answer, wire.Reply)
+                    self._term = answer.header.raft_term
+                    return answer
+
+    @staticmethod
+    def _check_term(member: _Member, term: int, header: wire.Header) -> None:
+        """A request that was on its way to the old leader is dropped, and etcd says so only after 7 s."""
+        if 0 < term < header.raft_term:
+            raise CallFailed(member.url, "its leader changed during the call")
+
+    async def _while_well(self, member: _Member, call: Awaitable[T], check: Callable[[wire.Header], None]) -> T:
+        answer = asyncio.ensure_future(call)
+        try:
+            while not (await asyncio.wait([answer], timeout=PROBE_AFTER_S))[0]:
+                if member.probe is None or member.probe.done():
+                    member.probe = asyncio.create_task(self._probe(member))
+                    member.probe.add_done_callback(lambda probe: probe.cancelled() or probe.exception())
+                probe = member.probe
+                await asyncio.wait([answer, probe], return_when=asyncio.FIRST_COMPLETED)
+                if probe.cancelled():
+                    raise Unavailable("the ledger is closed")
+                if not answer.done():
+                    check(probe.result())
+            return answer.result()
+        finally:
+            await _cancel(answer)
+
+    async def _probe(self, member: _Member) -> wire.Header:
+        request = {"key": wire.ROOT, "serializable": True}
+        answer = asyncio.create_task(self._gateway.call(member.url, "kv/range", request, wire.Reply))
+        try:
+            for _ in range(PROBE_TRIES):
+                if (await asyncio.wait([answer], timeout=PROBE_TRY_S))[0]:
+                    self._term = answer.result().header.raft_term
+                    return answer.result().header
+            raise CallFailed(member.url, "it does not answer")
+        except CallFailed as failure:
+            # The probe may never have been sent, but the call that waits on it was.
+            raise CallFailed(member.url, "it stopped serving during the call") from failure
+        finally:
+            await _cancel(answer)
+
+    async def _try_renewal(self, member: _Member, lease: int) -> wire.Lease | None:
+        try:
+            renewal = await self._gateway.call(member.url, "lease/keepalive", {"ID": str(lease)}, wire.Renewal)
+            if renewal.result is None:
+                raise CallFailed(member.url, renewal.error.message)
+        except CallFailed as failure:
+            self._failed(member, failure)
+            await asyncio.sleep(RETRY_PAUSE_S)
+            return None
+        return renewal.result
+
+    async def _changes(self, member: _Member, after: int) -> AsyncGenerator[list[Change], None]:
+        # A watch that starts exactly at the compacted revision silently lacks that revision's deletions in some
+        # releases. Starting one revision early turns that case into an error.
+        request = wire.watch_request(max(after, 1))
+        fragments: list[Change] = []
+        async with aclosing(self._gateway.stream(member.url, "watch", request, wire.WatchLine)) as stream:
+            async for lines in stream:
+                whole: list[Change] = []
+                for line in lines:
+                    if line.result is None:
+                        raise CallFailed(member.url, line.error.message)
+                    if line.result.compact_revision:
+                        raise Unavailable(f"the ledger's history after revision {after} is compacted")
+                    if line.result.canceled:
+                        raise CallFailed(member.url, f"it cancelled the watch: {line.result.cancel_reason}")
+                    fragments += [event.kv.change(event.type == "DELETE") for event in line.result.events]
+                    if not line.result.fragment:
+                        whole += [change for change in fragments if change.revision > after]
+                        fragments.clear()
+                yield whole
+
+
+def _never_proposed(failure: CallFailed) -> bool:
+    return not failure.may_have_landed
+
+
+def _not_compacted(failure: CallFailed) -> bool:
+    return "has been compacted" not in failure.reason
+
+
+def _about_no_revision(failure: CallFailed) -> bool:
+    return "required revision" not in failure.reason
+
+
+async def _cancel(*tasks: asyncio.Future[Any]) -> None:
+    unfinished = [task for task in tasks if task.cancel()]
+    if unfinished:
+        await asyncio.gather(*unfinished, return_exceptions=True)

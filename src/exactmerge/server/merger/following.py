@@ -1,0 +1,76 @@
+"""Reads some matrices' parts of a round's uploads, in ledger order, while the uploads are still arriving."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import AsyncGenerator, Callable, Collection
+from dataclasses import dataclass
+
+from exactmerge.formats.manifest import Receipt
+from exactmerge.rounds.facts import BlobId
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.slices import read_slices
+from exactmerge.server.store.waiting import persist, spawn
+
+WAVES = 5
+GATHER_S = 0.25  # While the round is open, a wave that is not full waits this long for more uploads.
+WAVE_UPLOADS = 256
+
+
+@dataclass(frozen=True, slots=True)
+class Slice:
+    receipt: Receipt
+    records: dict[int, memoryview]  # by matrix
+
+
+async def follow(
+    store: Store, name: str, number: int, matrices: Collection[int], share: float, window_bytes: Callable[[], int]
+) -> AsyncGenerator[list[Slice], None]:
+    """Yields whatever has come, and ends once the round is closed and all its uploads have been yielded.
+
+    `matrices` may shrink meanwhile. They make up about `share` of an upload's bytes. Reads run ahead, but
+    together with the wave that the caller is working on they stay within about `window_bytes`.
+    """
+    mirror = store.mirror
+    waves: deque[asyncio.Task[list[Slice]]] = deque()
+    started, next_wave_at = 0, time.monotonic() + GATHER_S
+
+    async def read(receipts: list[Receipt], sizes: dict[BlobId, float]) -> list[Slice]:
+        wanted = sorted(matrices)
+        found = await persist(lambda: read_slices(store, sizes, [1 + matrix for matrix in wanted]), "reading uploads")
+        store.meters.for_sites.bytes += sum(len(record) for records in found for record in records)
+        pairs = zip(receipts, found, strict=True)
+        return [Slice(receipt, dict(zip(wanted, records, strict=True))) for receipt, records in pairs]
+
+    def start_waves() -> bool:
+        """Whether anything is left to start, now or later."""
+        nonlocal started, next_wave_at
+        model = mirror.view.model(name)
+        if model.round.number != number:
+            raise asyncio.CancelledError  # Others have published the round, so nothing is left to do.
+        counted = model.counted
+        while started < len(counted) and len(waves) < WAVES:
+            sizes, room = dict[BlobId, float](), window_bytes() / (WAVES + 1)
+            for receipt in counted[started : started + WAVE_UPLOADS]:
+                blob = model.blob(receipt.upload)
+                sizes[blob] = share * mirror.view.blobs[blob].size
+                if (room := room - sizes[blob]) <= 0:
+                    break
+            if room > 0 and model.round.open and time.monotonic() < next_wave_at:
+                break
+            next_wave_at = time.monotonic() + GATHER_S
+            waves.append(spawn(read(counted[started : started + len(sizes)], sizes)))
+            started += len(sizes)
+        return started < len(counted) or model.round.open
+
+    try:
+        while start_waves() or waves:
+            if not waves:
+                await mirror.milestone.wait(GATHER_S / 2)
+            elif (await asyncio.wait([waves[0]], timeout=0.05))[0]:
+                wave = waves.popleft().result()
+                start_waves()
+                yield wave
+    finally:
+        for task in waves:
+            task.cancel()

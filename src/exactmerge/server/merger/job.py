@@ -1,0 +1,236 @@
+"""One node's work on a few matrices in one round: sum, check, finish, store, record."""
+
+import asyncio
+import logging
+import os
+import statistics
+import time
+from collections.abc import Callable, Collection, Sequence
+from contextlib import AsyncExitStack, aclosing, suppress
+from dataclasses import dataclass, field
+from functools import partial
+
+from exactmerge import failpoints
+from exactmerge.arithmetic.accumulate import Accumulator
+from exactmerge.arithmetic.blocks import Spread
+from exactmerge.arithmetic.types import Array
+from exactmerge.errors import Unavailable
+from exactmerge.formats.layout import Layout
+from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.upload import parse_record
+from exactmerge.limits import MIB
+from exactmerge.rounds import rules
+from exactmerge.rounds.facts import Recorded
+from exactmerge.rounds.view import Model
+from exactmerge.server.merger import results
+from exactmerge.server.merger.following import Slice, follow
+from exactmerge.server.merger.results import Made, Weights
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.catalog import Catalog
+from exactmerge.server.store.waiting import Budget, Threads, all_of, persist, spawn
+
+READ_AHEAD_BYTES = 384 * MIB
+EARLY_BYTES = 1024 * MIB
+CALM_S = 0.1
+SIZES_SAMPLED = 64
+STUCK_S = 15.0
+EARLY_WAIT_S = 0.05  # for the last round's jobs to give their room back
+# More would only queue for the interpreter and all end at once, with the disk idle until then.
+MOST_FINISHERS = 8
+NICENESS = 5  # Products can catch up in any idle moment, and a link that waits for a core cannot.
+FINISHING_BYTES = 1536 * MIB
+FINISHING_BYTES_AN_ENTRY = 20  # the old residual, three bases and the patch, beside the sum itself
+
+Earlier = tuple[Weights, Array, Array]
+Make = Callable[[Weights, Array, Array, int, bool], Made | None]
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Tools:
+    """What all of a node's jobs share."""
+
+    store: Store
+    catalog: Catalog
+    threads: Threads  # one matrix each
+    block_threads: Threads  # blocks of one matrix, for when the matrices are too few to use every core
+    finishers: Threads
+    finishing: Budget
+    early: Budget
+    summing: set["Job"] = field(default_factory=set)
+
+    @classmethod
+    def create(cls, store: Store, catalog: Catalog, threads: int | None) -> "Tools":
+        count = threads or len(os.sched_getaffinity(0))
+        finishing, early = Budget(FINISHING_BYTES, "results"), Budget(EARLY_BYTES, "early reads")
+        finishers = Threads(min(count, MOST_FINISHERS), "finish")
+        summers, block_threads = Threads(count, "merge", NICENESS), Threads(count, "block", NICENESS)
+        return cls(store, catalog, summers, block_threads, finishers, finishing, early)
+
+    def window_bytes(self) -> int:
+        """One job's share of the memory for reading uploads ahead, however many models are busy."""
+        return READ_AHEAD_BYTES // max(1, len(self.summing))
+
+    def behind_bytes(self) -> float:
+        return sum(job.behind_bytes() for job in self.summing)
+
+
+class Job:
+    def __init__(self, tools: Tools, model: Model, layout: Layout, matrices: Collection[int]) -> None:
+        self.round = model.round
+        self.matrices = set(matrices)  # those still wanted; others may remove from it at any time
+        self._tools, self._name, self._layout = tools, model.name, layout
+        self._store, self._catalog, self._mirror = tools.store, tools.catalog, tools.store.mirror
+        self._read_early: dict[int, asyncio.Task[Earlier]] = {}
+        self._summed: list[Receipt] = []
+        self._summed_at = time.monotonic()
+
+    @property
+    def _model(self) -> Model:
+        return self._mirror.view.model(self._name)
+
+    async def run(self) -> None:
+        if (start := self.round.restores) is not None:
+            await all_of(*(self._finish(matrix, start, results.same_weights, []) for matrix in sorted(self.matrices)))
+            return
+        async with AsyncExitStack() as stack:
+            await self._wait_for_calm()
+            await self._start_early_reads(stack)
+            # Beyond that, a round with no upload yet costs nothing, however many models share the cluster.
+            while self._is_idle():
+                await self._mirror.changed.wait(5.0)
+            self._tools.summing.add(self)
+            stack.callback(self._tools.summing.remove, self)
+            if doubtful := await self._merge(self.matrices, precise=False):
+                await self._merge(doubtful, precise=True)
+
+    def behind_bytes(self) -> float:
+        """About how much of the accepted uploads this job has still to add. Making way would not help a stuck one."""
+        view = self._mirror.view
+        model = view.models.get(self._name)
+        if model is None or model.round != self.round or time.monotonic() > self._summed_at + STUCK_S:
+            return 0
+        waiting = model.counted[len(self._summed) :]
+        sizes = [view.blobs[model.blob(receipt.upload)].size for receipt in waiting[:SIZES_SAMPLED]]
+        return self._share(self.matrices) * len(waiting) * statistics.fmean(sizes or [0])
+
+    def _share(self, matrices: Collection[int]) -> float:
+        """Of an upload's bytes."""
+        sides = [spec.rows + spec.columns for spec in self._layout.matrices]
+        return sum(sides[matrix] for matrix in matrices) / sum(sides)
+
+    def _is_idle(self) -> bool:
+        return self._model.round.open and not self._model.accepted
+
+    async def _wait_for_calm(self) -> None:
+        """A round opens just as every site wants the last one's version, and they come first."""
+        meter, before = self._store.meters.for_sites, -1
+        while self._is_idle() and meter.bytes != before:
+            before = meter.bytes
+            await asyncio.sleep(CALM_S)
+
+    async def _start_early_reads(self, stack: AsyncExitStack) -> None:
+        """If the node has the room, read the previous version while the sites train rather than after the close."""
+
+        def cancel() -> None:
+            while self._read_early:
+                self._read_early.popitem()[1].cancel()
+
+        specs = [self._layout.matrices[matrix] for matrix in self.matrices]
+        size = sum(8 * spec.rows * spec.columns + 2 * spec.size for spec in specs)
+        if size <= EARLY_BYTES:
+            with suppress(Unavailable):
+                await stack.enter_async_context(self._tools.early.claim(size, EARLY_WAIT_S))
+                stack.callback(cancel)
+                for matrix in self.matrices:
+                    read = partial(self._earlier, matrix, self.round.number - 1)
+                    self._read_early[matrix] = spawn(persist(read, "reading the previous version"))
+
+    def _spread(self, matrices: int) -> Spread:
+        return self._tools.block_threads.map if matrices < 2 * self._tools.threads.count else map
+
+    async def _sum(self, matrices: set[int], precise: bool) -> tuple[dict[int, Accumulator], list[Receipt]]:
+        number, specs = self.round.number, self._layout.matrices
+
+        async def start(matrix: int) -> tuple[int, Accumulator]:
+            head = await persist(lambda: self._catalog.head(self._model, number - 1, matrix), "reading a head")
+            return matrix, Accumulator(head, results.seed_for(number, matrix), precise)
+
+        def add(lane: Sequence[tuple[int, Accumulator]], group: Sequence[Slice], spread: Spread) -> None:
+            for matrix, accumulator in lane:
+                for item in group:
+                    if factors := parse_record(item.records[matrix], self._layout, matrix):
+                        accumulator.add(factors, item.receipt.examples, spread)
+
+        sums = dict(await all_of(*map(start, sorted(matrices))))
+        uploads = self._summed = []
+        self._summed_at = time.monotonic()
+        share = self._share(matrices)
+        async with aclosing(
+            follow(self._store, self._name, number, matrices, share, self._tools.window_bytes)
+        ) as groups:
+            async for group in groups:
+                sums = {matrix: sums[matrix] for matrix in sums if matrix in matrices}
+                work, lanes = list(sums.items()), min(len(sums), self._tools.threads.count)
+                large = any(specs[matrix].rows * specs[matrix].columns > 1 << 22 for matrix in sums)
+                spread = self._spread(len(sums)) if large else map
+                await all_of(*(self._tools.threads.run(add, work[lane::lanes], group, spread) for lane in range(lanes)))
+                uploads += [item.receipt for item in group]
+                self._summed_at = time.monotonic()
+        return sums, uploads
+
+    async def _merge(self, matrices: set[int], precise: bool) -> set[int]:
+        """Returns the matrices whose sums could not be trusted, and have no result."""
+        sums, uploads = await self._sum(matrices, precise)
+        number, weight, doubtful = self.round.number, sum(receipt.examples for receipt in uploads), set()
+
+        def make(weights: Weights, original: Array, base: Array, matrix: int, packs: bool) -> Made | None:
+            mean = sums.pop(matrix).mean(weight, self._spread(len(matrices)))
+            if mean.trusted or precise:
+                return results.next_version(weights, original, base, mean, number, matrix, packs)
+            log.info(
+                "matrix %d of round %d has an error of %.1e, so it is redone in float64", matrix, number, mean.error
+            )
+            doubtful.add(matrix)
+            return None
+
+        await all_of(*(self._finish(matrix, number - 1, make, uploads) for matrix in sorted(sums)))
+        return doubtful
+
+    async def _finish(self, matrix: int, start: int, make: Make, uploads: Sequence[Receipt]) -> None:
+        """`make` is given what `_earlier` reads of version `start`."""
+        spec, read_early = self._layout.matrices[matrix], self._read_early
+        if matrix in read_early:
+            await read_early[matrix]
+
+        async def attempt() -> None:
+            async with self._tools.finishing.claim(spec.rows * spec.columns * FINISHING_BYTES_AN_ENTRY, None):
+                # After a rollback `inputs` would name that, and not what this job makes.
+                if matrix not in self.matrices or self._model.round.restores != self.round.restores:
+                    return
+                inputs = self._model.inputs_of(uploads)
+                earlier = await (read_early.pop(matrix, None) or self._earlier(matrix, start))
+                made = await self._tools.finishers.run(make, *earlier, matrix, self._mirror.view.format >= 2)
+                del earlier
+                if made:
+                    await persist(lambda: self._record(matrix, made, inputs), "recording a result")
+
+        # Between attempts the room is free, so a model whose data is lost holds up no other.
+        await persist(attempt, "reading the previous version")
+
+    async def _earlier(self, matrix: int, version: int) -> Earlier:
+        """A version's weights, the original, and the shared base that sites hold now."""
+        catalog, model, parent = self._catalog, self._model, self.round.number - 1
+        head, residual = await catalog.head(model, version, matrix), await catalog.residual(model, version, matrix)
+        original = await catalog.base(model, 0, matrix)
+        return Weights(head, residual), original, await catalog.base(model, parent, matrix) if parent else original
+
+    async def _record(self, matrix: int, made: Made, inputs: str) -> None:
+        if matrix not in self.matrices:
+            return
+        failpoints.reach("before_result")
+        placed = await self._store.put(self.round.model_id, self.round.number, made.parts, made.header)
+        failpoints.reach("after_result")
+        recorded = Recorded(inputs, self._store.node, made.result)
+        await self._mirror.transact(lambda view: rules.record(view, self._name, matrix, recorded, placed), "record")

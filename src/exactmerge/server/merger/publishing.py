@@ -1,0 +1,107 @@
+"""Closes rounds that are due and publishes those that are complete. Any node may; they take turns to try."""
+
+import logging
+import time
+
+from exactmerge import failpoints
+from exactmerge.formats.documents import encode
+from exactmerge.formats.layout import Layout
+from exactmerge.formats.manifest import Manifest, Origin, Receipts
+from exactmerge.formats.pack import digest
+from exactmerge.rounds import placement, rules
+from exactmerge.rounds.facts import Recorded, Round
+from exactmerge.rounds.view import Model
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.catalog import Catalog
+
+CLOSE_TURN_S = 0.05
+PUBLISH_TURN_S = 0.5
+
+log = logging.getLogger(__name__)
+
+
+def _documents(
+    model: Model, layout: Layout, results: list[Recorded], origin: str | None
+) -> tuple[Manifest, list[bytes]]:
+    """The manifest, and the parts of the version's own blob. `origin` is None for version 0, which defines it."""
+    counted, number = tuple(model.counted), model.round.number
+    dropped = tuple(receipt for receipt in model.accepted if receipt.site in model.round.dropped)
+    parts = [encode(Receipts(counted, dropped))]
+    if origin is None:
+        norms = tuple(recorded.norm for recorded in results if recorded.result)
+        fixed = tuple(recorded.fixed for recorded in results if recorded.fixed)
+        parts.append(encode(Origin(model.name, model.round.model_id, layout, norms, fixed)))
+    manifest = Manifest(
+        model=model.name,
+        version=number,
+        origin=origin or digest(parts[-1]),
+        parent=model.versions[number - 1].manifest if number else None,
+        matrices=tuple(recorded.result for recorded in results if recorded.result),
+        sites=len(counted),
+        examples=sum(receipt.examples for receipt in counted),
+        restores=model.round.restores,
+    )
+    return manifest, [encode(manifest), *parts]
+
+
+async def publish(store: Store, catalog: Catalog, name: str) -> None:
+    """Publish the round under way, if all its results are there."""
+    model = store.mirror.view.model(name, unfinished=True)
+    current = model.round
+    layout = await catalog.layout(model)
+    origin = (await catalog.manifest(model, current.number - 1)).origin if current.number else None
+    count = len(layout.matrices if current.number else layout.chunks())
+    results = rules.complete_results(store.mirror.view, model, count)
+    if results is None or model.round != current:
+        return
+    manifest, parts = _documents(model, layout, results, origin)
+    failpoints.reach("before_manifest")
+    placed = await store.put(current.model_id, current.number, parts)
+    failpoints.reach("after_manifest")
+    await store.mirror.transact(
+        lambda view: rules.publish(view, results, manifest, digest(parts[0]), placed, time.time()), "publish"
+    )
+    log.info("version %d of model %s is published, from %d sites", current.number, name, manifest.sites)
+
+
+class Driver:
+    """For one model."""
+
+    def __init__(self, store: Store, catalog: Catalog, name: str) -> None:
+        self._store, self._catalog, self._mirror, self._name = store, catalog, store.mirror, name
+        # Only a round that was already open when this node started is timed by the clock that opened it.
+        # Later ones are timed here, so that a wrong clock on one node cannot cut every round short.
+        current = self._model.round
+        self._opened = (current.number, time.monotonic() - max(0.0, time.time() - current.opened_at))
+
+    @property
+    def _model(self) -> Model:
+        return self._mirror.view.model(self._name)
+
+    def _is_due(self) -> bool:
+        model = self._model
+        if self._opened[0] != model.round.number:
+            self._opened = (model.round.number, time.monotonic())
+        return model.round.open and rules.is_due(model.policy, len(model.accepted), time.monotonic() - self._opened[1])
+
+    async def _still(self, current: Round, wait_s: float) -> bool:
+        """Whether nobody else has done the job by the time that this node's turn comes."""
+        return not await self._mirror.milestone.until(lambda: self._model.round != current, wait_s)
+
+    async def step(self) -> None:
+        count = len((await self._catalog.layout(self._model)).matrices)
+        view, model, node = self._mirror.view, self._model, self._store.node
+        current = model.round
+        if self._is_due():
+            if await self._still(current, CLOSE_TURN_S * placement.turn(view, self._name, node)):
+                await self._mirror.transact(
+                    lambda view: rules.close(view, self._name, current.number, time.time()) if self._is_due() else None,
+                    "close",
+                )
+        elif rules.complete_results(view, model, count):
+            last = max(range(count), key=lambda matrix: view.revision_of(f"result/{self._name}/{matrix}"))
+            turn = 0 if model.results[last].by == node else 1 + placement.turn(view, self._name, node)
+            if await self._still(current, PUBLISH_TURN_S * turn):
+                await publish(self._store, self._catalog, self._name)
+        else:
+            await self._mirror.changed.wait(0.1 if model.policy.round_every_s else 1.0)

@@ -1,0 +1,176 @@
+"""Published versions, read through bounded caches. A node fetches each piece once, however many sites want it."""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import numpy as np
+
+from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head, raw_bytes
+from exactmerge.codec.head import decode_head
+from exactmerge.codec.residual import unpack_residual
+from exactmerge.errors import Unavailable
+from exactmerge.formats.documents import decode
+from exactmerge.formats.layout import Layout
+from exactmerge.formats.manifest import KINDS, Kind, Manifest, Origin, Receipts
+from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.view import Model
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.waiting import Signal, spawn
+
+T = TypeVar("T")
+
+MANIFEST, RECEIPTS, ORIGIN = range(3)  # the parts of a version's own blob
+DOCUMENTS = 64
+ROOM_WAIT_S = 10.0
+
+
+@dataclass(frozen=True, slots=True)
+class Address:
+    blob: BlobId
+    part: int
+    size: int  # as it is served
+
+
+async def _read(store: Store, address: Address) -> memoryview:
+    (data,) = await store.read(address.blob, [address.part])
+    if len(data) == address.size:
+        return data
+    return await store.disk.run(lambda: raw_bytes(unpack_residual(data, address.size // 8)))
+
+
+@dataclass
+class _Cached:
+    data: "asyncio.Task[memoryview]"
+    readers: int = 0
+
+
+class PieceCache:
+    """Pieces that are being sent count against the bound too, so slow readers cannot push memory past it."""
+
+    def __init__(self, store: Store, limit_bytes: int) -> None:
+        self.limit_bytes, self._store, self._used_bytes = limit_bytes, store, 0
+        self._pieces: OrderedDict[Address, _Cached] = OrderedDict()
+        self._released = Signal()
+
+    @asynccontextmanager
+    async def hold(self, address: Address) -> AsyncIterator[memoryview]:
+        def has_room() -> bool:
+            return address in self._pieces or self._make_room(address.size)
+
+        if not has_room() and not await self._released.until(has_room, ROOM_WAIT_S):
+            raise Unavailable("the node has no room for more downloads just now", "busy")
+        cached = self._pieces.get(address)
+        if cached is None:
+            cached = self._pieces[address] = _Cached(spawn(self._fill(address)))
+            self._used_bytes += address.size
+        self._pieces.move_to_end(address)
+        cached.readers += 1
+        try:
+            yield cached.data.result() if cached.data.done() else await asyncio.shield(cached.data)
+        finally:
+            cached.readers -= 1
+            self._released.fire()
+
+    async def _fill(self, address: Address) -> memoryview:
+        try:
+            return await _read(self._store, address)
+        except BaseException:
+            self._drop(address)
+            raise
+
+    def _drop(self, address: Address) -> None:
+        if self._pieces.pop(address, None):
+            self._used_bytes -= address.size
+
+    def _make_room(self, size: int) -> bool:
+        short, going = self._used_bytes + size - self.limit_bytes, []
+        for address in self._idle() if short > 0 else ():
+            going.append(address)
+            if (short := short - address.size) <= 0:
+                break
+        for address in going:
+            self._drop(address)
+        return self._used_bytes + size <= self.limit_bytes or not self._pieces
+
+    def _idle(self) -> Iterator[Address]:
+        """Least recently used first."""
+        return (address for address, cached in self._pieces.items() if not cached.readers and cached.data.done())
+
+    def forget(self, unwanted: Callable[[BlobId], bool]) -> None:
+        for address in [address for address in self._idle() if unwanted(address.blob)]:
+            self._drop(address)
+
+
+class Catalog:
+    def __init__(self, store: Store, cache_bytes: int) -> None:
+        self._store = store
+        # Apart, so that a newcomer's whole base cannot push out what every other site is asking for.
+        self.updates, self.bases = PieceCache(store, cache_bytes), PieceCache(store, cache_bytes // 2)
+        self._documents: OrderedDict[tuple[BlobId, int], asyncio.Task[tuple[memoryview, Any]]] = OrderedDict()
+
+    async def document(self, blob: BlobId, part: int, kind: type[T]) -> tuple[memoryview, T]:
+        """Its bytes, and what they say."""
+
+        async def load() -> tuple[memoryview, T]:
+            try:
+                (data,) = await self._store.read(blob, [part])
+            except BaseException:
+                self._documents.pop((blob, part), None)
+                raise
+            return data, decode(data, kind, f"blob {blob}")
+
+        task = self._documents.pop((blob, part), None) or spawn(load())
+        self._documents[blob, part] = task
+        if len(self._documents) > DOCUMENTS:
+            self._documents.popitem(last=False)
+        return task.result() if task.done() else await asyncio.shield(task)
+
+    async def layout(self, model: Model) -> Layout:
+        return (await self.document(model.blob(model.round.layout, 0), 0, Layout))[1]
+
+    async def origin(self, model: Model) -> Origin:
+        return (await self.document(version_blob(model, 0), ORIGIN, Origin))[1]
+
+    async def manifest(self, model: Model, version: int) -> Manifest:
+        return (await self.document(version_blob(model, version), MANIFEST, Manifest))[1]
+
+    async def receipts(self, model: Model, version: int) -> Receipts:
+        return (await self.document(version_blob(model, version), RECEIPTS, Receipts))[1]
+
+    async def addresses(self, model: Model, version: int, kind: Kind) -> list[Address]:
+        """Where each matrix's piece of this kind is stored."""
+        results, part = (await self.manifest(model, version)).matrices, KINDS.index(kind)
+        return [Address(model.blob(result.blob, version), part, result.piece(kind).size) for result in results]
+
+    async def fixed_addresses(self, model: Model) -> list[Address]:
+        return [Address(model.blob(fixed.blob, 0), 0, fixed.piece.size) for fixed in (await self.origin(model)).fixed]
+
+    async def _address(self, model: Model, version: int, matrix: int, kind: Kind) -> Address:
+        result = (await self.manifest(model, version)).matrices[matrix]
+        return Address(model.blob(result.blob, version), KINDS.index(kind), result.piece(kind).size)
+
+    async def head(self, model: Model, version: int, matrix: int) -> Head:
+        layout = await self.layout(model)
+        shape = (layout.matrices[matrix].rows, layout.matrices[matrix].columns, layout.head_rank(matrix))
+        async with self.updates.hold(await self._address(model, version, matrix, "head")) as data:
+            return await self._store.disk.run(lambda: decode_head(data, *shape))
+
+    async def base(self, model: Model, version: int, matrix: int) -> Array:
+        spec = (await self.layout(model)).matrices[matrix]
+        data = await _read(self._store, await self._address(model, version, matrix, "base"))
+        return np.frombuffer(data, FLOATS[spec.dtype]).reshape(spec.rows, spec.columns)
+
+    async def residual(self, model: Model, version: int, matrix: int) -> Float64Matrix | None:
+        spec = (await self.layout(model)).matrices[matrix]
+        address = await self._address(model, version, matrix, "residual")
+        if not address.size:
+            return None
+        return np.frombuffer(await _read(self._store, address), np.float64).reshape(spec.rows, spec.columns)
+
+
+def version_blob(model: Model, version: int) -> BlobId:
+    return model.blob(model.kept(version).blob, version)

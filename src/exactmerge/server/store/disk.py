@@ -1,0 +1,277 @@
+"""A node's own blobs. `blobs/` holds whole, synced packs; `partial/` holds those still arriving or cut off."""
+
+import asyncio
+import errno
+import functools
+import os
+import secrets
+import shutil
+import time
+import weakref
+from collections.abc import AsyncIterator, Callable, Sequence
+from itertools import groupby
+from pathlib import Path
+from typing import TypeVar
+
+from exactmerge import durable, failpoints
+from exactmerge.errors import Damaged, Refused, Unavailable
+from exactmerge.formats import pack
+from exactmerge.formats.pack import Buffer, Header
+from exactmerge.limits import MIB
+from exactmerge.rounds.facts import BlobId
+from exactmerge.server.store.meter import Meter
+from exactmerge.server.store.waiting import Signal, Threads, spawn
+
+T = TypeVar("T")
+Span = tuple[int, int]  # offset and size
+
+STEP_BYTES = 2 * MIB
+SYNC_EVERY_BYTES = 32 * MIB  # so that the disk works while a large blob arrives, and the last sync is short
+USUAL_HEADER_BYTES = 16 << 10
+KEEP_FREE_BYTES = 1 * MIB
+# Of the newest blobs, left in the page cache for the mergers. The rest is let go, so that the next writes reuse its
+# pages: on a VM that hands free memory back to its host, fresh ones cost more than all else that a write does.
+WARM_BYTES = 1024 * MIB
+COLD_SYNC_BYTES = 8 * MIB  # A blob that nobody reads soon is let go as it is written, so it reuses its own pages.
+
+
+class OpenFile:
+    """Closed only when nothing refers to it, since a thread may outlive the cancelled task that started it."""
+
+    def __init__(self, path: Path, flags: int = os.O_RDONLY) -> None:
+        self.fd = os.open(path, flags, 0o600)
+        weakref.finalize(self, os.close, self.fd)
+
+    def read(self, offset: int, size: int) -> bytes:
+        data = os.pread(self.fd, size, offset)
+        if len(data) != size:
+            raise Damaged("a stored blob is cut short")
+        return data
+
+    def uncache(self) -> None:
+        os.posix_fadvise(self.fd, 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def header(self, blob: BlobId) -> Header:
+        try:
+            start = os.pread(self.fd, USUAL_HEADER_BYTES, 0)
+            size = pack.header_size(start)
+            return Header.parse(start if size <= len(start) else self.read(0, size), blob.hash)
+        except Refused as error:
+            raise Damaged(f"blob {blob} is damaged: {error}") from error
+
+    def write(self, buffers: Sequence[Buffer]) -> None:
+        for buffer in buffers:
+            view = memoryview(buffer)
+            while view:
+                view = view[os.write(self.fd, view) :]
+
+
+def _neighbours(parts: Sequence[int]) -> list[list[int]]:
+    """The parts, in runs that lie end to end. One read each lets go of the interpreter less often."""
+    return [[part for _, part in run] for _, run in groupby(enumerate(parts), lambda item: item[1] - item[0])]
+
+
+class Disk:
+    def __init__(self, folder: Path, limit_bytes: int | None, meter: Meter) -> None:
+        self.folder, self.meter, self._limit = folder, meter, limit_bytes
+        self.threads = Threads(48, "disk")  # Many, because most of them are waiting for a sync.
+        self.blobs: dict[BlobId, int] = {}
+        self.arriving: set[Partial] = set()
+        self._warm: dict[BlobId, int] = {}  # oldest first
+        self._warm_bytes = 0
+        self.cut: dict[Path, tuple[BlobId, int]] = {}
+        shutil.rmtree(folder / "forms", ignore_errors=True)  # Adapters that were being converted.
+        for name in ("blobs", "partial", "forms"):
+            (folder / name).mkdir(mode=0o700, exist_ok=True)
+        durable.sync(folder)
+        durable.sync(folder.parent)
+        for path in (folder / "blobs").glob("*.*.*"):
+            self.blobs[BlobId.parse(path.name)] = path.stat().st_size
+        for path in (folder / "partial").glob("*.*.*.*"):
+            self.cut[path] = (BlobId.parse(path.stem), path.stat().st_size)
+        self._stored_bytes = sum(self.blobs.values())
+
+    def path(self, blob: BlobId) -> Path:
+        return self.folder / "blobs" / str(blob)
+
+    def read_runs(self, blob: BlobId, parts: Sequence[int]) -> tuple[Header, list[bytes]]:
+        """The parts' bytes, unchecked, with neighbours joined. It blocks, so call it through `run`."""
+        file, is_cold = OpenFile(self.path(blob)), blob not in self._warm
+        if is_cold:
+            os.posix_fadvise(file.fd, 0, 0, os.POSIX_FADV_RANDOM)
+        header = file.header(blob)
+        spans = [(header.offsets[run[0]], header.offsets[run[-1] + 1]) for run in _neighbours(parts)]
+        runs = [file.read(start, end - start) for start, end in spans]
+        if is_cold:
+            file.uncache()
+        return header, runs
+
+    def read_parts(self, blob: BlobId, parts: Sequence[int]) -> tuple[Header, list[memoryview]]:
+        """Each part, checked. It blocks too."""
+        header, runs = self.read_runs(blob, parts)
+        pairs = zip(runs, _neighbours(parts), strict=True)
+        return header, [part for data, run in pairs for part in header.split(data, run)]
+
+    async def run(self, work: Callable[[], T]) -> T:
+        try:
+            return await self.threads.run(work)
+        except OSError as error:
+            code = "disk_full" if error.errno in (errno.ENOSPC, errno.EDQUOT) else None
+            raise Unavailable(f"a node's disk failed: {error.strerror}", code) from error
+
+    @property
+    def used_bytes(self) -> int:
+        pending = sum(partial.size for partial in self.arriving) + sum(size for _, size in self.cut.values())
+        return self._stored_bytes + pending
+
+    @property
+    def free_bytes(self) -> int:
+        promised = sum(partial.size - partial.written for partial in self.arriving)
+        free = shutil.disk_usage(self.folder).free - promised - KEEP_FREE_BYTES
+        return max(0, free if self._limit is None else min(free, self._limit - self.used_bytes))
+
+    async def begin(self, blob: BlobId, size: int, spare_bytes: int, is_cold: bool = False) -> "Partial":
+        """Room for one blob, such that `spare_bytes` stay free."""
+        if self.free_bytes < size + spare_bytes:
+            await self.discard_cut(lambda _: True)  # They only save a site some time.
+            if self.free_bytes < size + spare_bytes:
+                raise Unavailable(f"a node's disk is too full for {size} more bytes", "disk_full")
+        partial = Partial(self, blob, size, is_cold)
+        self.arriving.add(partial)
+        return partial
+
+    def add(self, blob: BlobId, size: int, is_cold: bool) -> None:
+        self._stored_bytes += size - self.blobs.get(blob, 0)
+        self.blobs[blob] = size
+        if is_cold:
+            return
+        self._warm_bytes += size - self._warm.pop(blob, 0)
+        self._warm[blob] = size
+        while self._warm_bytes > WARM_BYTES and (oldest := next(iter(self._warm))) != blob:
+            self._warm_bytes -= self._warm.pop(oldest)
+            self.threads.submit(lambda path: OpenFile(path).uncache(), self.path(oldest))
+
+    async def delete(self, blob: BlobId) -> None:
+        self._stored_bytes -= self.blobs.pop(blob, 0)
+        self._warm_bytes -= self._warm.pop(blob, 0)
+        await self.run(lambda: self.path(blob).unlink(missing_ok=True))
+
+    async def discard_cut(self, unwanted: Callable[[BlobId], bool]) -> None:
+        paths = [path for path, (blob, _) in self.cut.items() if unwanted(blob)]
+        for path in paths:
+            del self.cut[path]
+        for path in paths:
+            await self.run(functools.partial(path.unlink, missing_ok=True))
+
+    def longest_start(self, blob: BlobId) -> tuple[int, Path | None]:
+        """The most that this disk has of a blob, checked or not."""
+        starts = [(size, path) for path, (other, size) in self.cut.items() if other == blob]
+        starts += [(partial.written, partial.path) for partial in self.arriving if partial.blob == blob]
+        if blob in self.blobs:
+            starts.append((self.blobs[blob], self.path(blob)))
+        return max(starts, default=(0, None))
+
+    async def stream(self, file: OpenFile, spans: Sequence[Span]) -> AsyncIterator[bytes]:
+        """The spans' bytes, unchecked, in few trips to a thread."""
+        steps = [
+            (at, min(STEP_BYTES, offset + size - at))
+            for offset, size in spans
+            for at in range(offset, offset + size, STEP_BYTES)
+        ]
+        batch: list[Span] = []
+        for number, step in enumerate(steps, 1):
+            batch.append(step)
+            if number == len(steps) or sum(size for _, size in batch) >= STEP_BYTES:
+                for data in await self.run(lambda: [file.read(*span) for span in batch]):  # noqa: B023
+                    yield data
+                batch = []
+
+
+class Partial:
+    """One blob on its way to the disk. Others may read along while it grows."""
+
+    def __init__(self, disk: Disk, blob: BlobId, size: int, is_cold: bool) -> None:
+        self.blob, self.size, self.written, self._is_cold = blob, size, 0, is_cold
+        self.path = disk.folder / "partial" / f"{blob}.{secrets.token_hex(4)}"
+        self._disk, self._synced, self._grew = disk, 0, Signal()
+        self._file: OpenFile | None = None
+
+    async def append(self, prepare: Callable[[], Sequence[Buffer]]) -> None:
+        """Write what `prepare` returns. It runs on the same thread, while the bytes are in that core's cache."""
+
+        def work() -> tuple[OpenFile, int]:
+            buffers = prepare()
+            file = self._file or OpenFile(self.path, os.O_RDWR | os.O_CREAT | os.O_EXCL)
+            if self._file is None and self not in self._disk.arriving:  # Abandoned before there was a file to remove.
+                self.path.unlink(missing_ok=True)
+            file.write(buffers)
+            return file, sum(map(len, buffers))
+
+        self._file, size = await self._disk.run(work)
+        self.written += size
+        self._grew.fire()
+        every_bytes = COLD_SYNC_BYTES if self._is_cold else SYNC_EVERY_BYTES
+        if self.written - self._synced >= every_bytes and self.written < self.size:
+            await self._sync(lambda: None)
+
+    async def extend(self, buffers: Sequence[Buffer]) -> None:
+        """Write what is already in memory."""
+        if not self._is_cold:
+            return await self.append(lambda: buffers)
+        for buffer in buffers:
+            for offset in range(0, len(buffer), COLD_SYNC_BYTES):
+                await self.append(lambda: [memoryview(buffer)[offset : offset + COLD_SYNC_BYTES]])  # noqa: B023
+
+    async def _sync(self, then: Callable[[], None]) -> None:
+        def work() -> float:
+            started = time.monotonic()
+            if self._file:
+                os.fdatasync(self._file.fd)
+                if self._is_cold:
+                    self._file.uncache()
+            then()
+            return time.monotonic() - started
+
+        with self._disk.meter.timing(self.written - self._synced):
+            seconds = await self._disk.run(work)
+        self._disk.meter.bytes += self.written - self._synced
+        self._disk.meter.sample(self.written - self._synced, seconds)
+        self._synced = self.written
+
+    async def commit(self) -> None:
+        """The data is durable before the name, so a file in `blobs/` is always whole."""
+        # The thread renames the file even if the caller is cancelled, and a file that is not listed is never deleted.
+        await asyncio.shield(spawn(self._commit()))
+
+    async def _commit(self) -> None:
+        target = self._disk.path(self.blob)
+
+        def rename() -> None:
+            os.replace(self.path, target)
+            durable.sync(target.parent)
+
+        failpoints.reach("before_blob_sync")
+        await self._sync(rename)
+        failpoints.reach("after_blob_sync")
+        self._disk.arriving.discard(self)
+        self._disk.add(self.blob, self.size, self._is_cold)
+
+    def abandon(self, keep: bool) -> None:
+        """Does nothing after a commit. With `keep`, a later attempt can resume from what arrived."""
+        if self not in self._disk.arriving:
+            return
+        self._disk.arriving.discard(self)
+        if keep:
+            self._disk.cut[self.path] = (self.blob, self.written)
+        else:
+            self._disk.threads.submit(self.path.unlink, missing_ok=True)
+
+    async def follow(self) -> AsyncIterator[bytes]:
+        """The whole blob, as fast as it arrives."""
+        done = 0
+        while done < self.size:
+            while self._file is None or self.written == done:
+                await self._grew.wait(60)
+            async for data in self._disk.stream(self._file, [(done, self.written - done)]):
+                done += len(data)
+                yield data

@@ -1,0 +1,137 @@
+"""Takes a pack from a stream to the disk, in bounded memory, checking every part on the way."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+
+from aiohttp import ClientError, StreamReader
+from aiohttp.http import HttpProcessingError
+from blake3 import blake3
+
+from exactmerge import limits
+from exactmerge.errors import Damaged, Unavailable
+from exactmerge.formats import pack
+from exactmerge.formats.pack import Buffer, Header
+from exactmerge.server.store.disk import STEP_BYTES, Partial
+from exactmerge.server.store.meter import Meter
+from exactmerge.server.store.turns import Turn
+
+
+class Cut(Unavailable):
+    """The stream ended or stalled before all its bytes came."""
+
+    code = "cut"
+
+
+async def body_chunks(body: StreamReader, idle_s: float, *meters: Meter) -> AsyncIterator[bytes]:
+    left_s, gained = idle_s, 0
+    try:
+        while not body.at_eof():
+            started = time.monotonic()
+            async with asyncio.timeout(left_s):
+                chunk, _ = await body.readchunk()
+            # A byte now and then must not hold a buffer for ever.
+            left_s, gained = left_s - (time.monotonic() - started), gained + len(chunk)
+            if gained >= limits.PROGRESS_BYTES:
+                left_s, gained = idle_s, 0
+            for meter in meters:
+                meter.bytes += len(chunk)
+            yield chunk
+    except TimeoutError:
+        raise Cut(f"the sender stalled for {idle_s:.0f} s") from None
+    except (OSError, ClientError, HttpProcessingError) as error:
+        raise Cut(f"the connection broke: {error}") from error
+
+
+class Source:
+    """A stream that is read in exact amounts."""
+
+    def __init__(self, chunks: AsyncIterator[bytes], turn: Turn | None = None) -> None:
+        self._chunks, self.turn = chunks, turn
+        self.held: list[bytes] = []  # arrived and not yet taken
+
+    async def take(self, size: int) -> list[bytes]:
+        have = sum(map(len, self.held))
+        if self.turn:
+            self.turn.is_waiting = True
+        try:
+            while have < size:
+                chunk = await anext(self._chunks, None)
+                if chunk is None:
+                    raise Cut("the body is cut short")
+                self.held.append(chunk)
+                have += len(chunk)
+                if self.turn:
+                    self.turn.bytes += len(chunk)
+        finally:
+            if self.turn:
+                self.turn.is_waiting = False
+        taken, self.held = self.held, []
+        if have > size:
+            last = taken.pop()
+            keep = len(last) - (have - size)
+            taken.append(last[:keep])
+            self.held = [last[keep:]]
+        return taken
+
+    async def read(self, size: int) -> bytes:
+        return b"".join(await self.take(size))
+
+    async def header(self, name: str) -> Header:
+        prefix = await self.read(pack.PREFIX.size)
+        return Header.parse(prefix + await self.read(pack.header_size(prefix) - len(prefix)), name)
+
+
+class Checker:
+    """Checks a pack's parts against its header, however the bytes after the header are cut."""
+
+    def __init__(self, header: Header) -> None:
+        self._header, self._part, self._left, self._hasher = header, 0, header.sizes[0], blake3()
+
+    def feed(self, data: Buffer) -> None:
+        view = memoryview(data)
+        while self._part < len(self._header.sizes) and (view or not self._left):
+            taken, view = view[: self._left], view[self._left :]
+            self._hasher.update(taken)
+            self._left -= len(taken)
+            if not self._left:
+                if self._hasher.hexdigest() != self._header.hash_of(self._part):
+                    raise Damaged(f"part {self._part} of blob {self._header.name} does not match its hash")
+                self._part += 1
+                self._left = sum(self._header.sizes[self._part : self._part + 1])
+                self._hasher.reset()
+
+
+def runs_of_parts(header: Header, first: int) -> Iterator[range]:
+    """Consecutive parts, grouped so that each group is worth a trip to a thread."""
+    start = first
+    for part in range(first, len(header.sizes)):
+        if part + 1 == len(header.sizes) or header.offsets[part + 1] - header.offsets[start] >= STEP_BYTES:
+            yield range(start, part + 1)
+            start = part + 1
+
+
+async def keeping_the_rest(partial: Partial, source: Source, work: Awaitable[None]) -> None:
+    """If the stream is cut, also write what had arrived, so that a resumed upload need not send it again."""
+    try:
+        await work
+    except Cut:
+        await partial.append(lambda: source.held)
+        partial.abandon(keep=True)
+        raise
+
+
+async def copy_in(partial: Partial, header: Header, source: Source, each_step: Callable[[], None]) -> None:
+    """Write the header, and then all the parts from the source."""
+    checker, lead = Checker(header), [header.raw]
+    for offset in range(len(header.raw), header.total_size + 1, STEP_BYTES):
+        chunks = await source.take(min(STEP_BYTES, header.total_size - offset))
+
+        def prepare(lead: list[bytes] = lead, chunks: list[bytes] = chunks) -> list[bytes]:
+            data = b"".join(chunks)
+            checker.feed(data)
+            return [*lead, data]
+
+        await partial.append(prepare)
+        lead = []
+        each_step()

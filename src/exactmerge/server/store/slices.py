@@ -1,0 +1,74 @@
+"""Reads the same parts of many blobs in few requests, since a small slice costs less to send than to ask for."""
+
+import math
+from collections.abc import Mapping, Sequence
+
+from exactmerge.errors import ExactMergeError
+from exactmerge.formats.pack import Header
+from exactmerge.limits import MIB
+from exactmerge.rounds.facts import BlobId
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.peers import Transfer
+from exactmerge.server.store.waiting import all_of
+
+BATCH_BYTES = 4 * MIB
+BATCH_BLOBS = 32
+
+Slices = list[list[memoryview]]
+
+
+def _batches(store: Store, sizes: Mapping[BlobId, float]) -> list[tuple[str | None, list[BlobId]]]:
+    """Who to ask for what. A holder that is asked anyway gets more to send, as long as its batch has room."""
+    batches: list[tuple[str | None, list[BlobId]]] = []
+    room: dict[str | None, tuple[float, list[BlobId]]] = {}
+    for blob, size in sizes.items():
+        holders = [store.node] if blob in store.disk.blobs else store.mirror.view.live_holders(blob)
+        with_room = [
+            node for node in holders if node in room and room[node][0] >= size and len(room[node][1]) < BATCH_BLOBS
+        ]
+        node = with_room[0] if with_room else store.peers.best(holders)
+        if not with_room:
+            room[node] = (BATCH_BYTES, [])
+            batches.append((node, room[node][1]))
+        room[node][1].append(blob)
+        room[node] = (room[node][0] - size, room[node][1])
+    return batches
+
+
+def _unpack(chunks: list[bytes], blobs: Sequence[BlobId], parts: Sequence[int]) -> Slices:
+    rest, found = memoryview(b"".join(chunks)), []
+    for blob in blobs:
+        header = Header.parse(rest, blob.hash)
+        found.append(header.split(rest[len(header.raw) :], parts))
+        rest = rest[len(header.raw) + sum(map(len, found[-1])) :]
+    return found
+
+
+async def _read_batch(store: Store, node: str | None, blobs: Sequence[BlobId], parts: Sequence[int]) -> Slices:
+    async def fetch(transfer: Transfer) -> Slices:
+        path = f"slices?parts={','.join(map(str, parts))}&blobs={','.join(map(str, blobs))}"
+        async with store.peers.call(transfer.node, "GET", path) as response:
+            chunks = await store.source(response.content, transfer).take(response.content_length or 0)
+        transfer.progress(math.inf)
+        return await store.disk.run(lambda: _unpack(chunks, blobs, parts))
+
+    try:
+        if node == store.node:
+            return await store.disk.run(lambda: [store.disk.read_parts(blob, parts)[1] for blob in blobs])
+        if node is not None:
+            return await store.peers.once(node, fetch)
+    except ExactMergeError:
+        pass  # One blob at a time finds the other copies, and reports the damaged one.
+    return await all_of(*(store.read(blob, parts) for blob in blobs))
+
+
+async def read_slices(store: Store, sizes: Mapping[BlobId, float], parts: Sequence[int]) -> Slices:
+    """Those parts of each blob, checked. `sizes` says about how many bytes that is for each."""
+    batches = _batches(store, sizes)
+    answers = await all_of(*(_read_batch(store, node, blobs, parts) for node, blobs in batches))
+    found = {
+        blob: data
+        for (_, blobs), answer in zip(batches, answers, strict=True)
+        for blob, data in zip(blobs, answer, strict=True)
+    }
+    return [found[blob] for blob in sizes]
