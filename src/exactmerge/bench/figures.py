@@ -44,6 +44,17 @@ class FloorTimes(Struct, frozen=True):
     dense_turnaround_s: float
 
 
+class LinkTimes(Struct, frozen=True):
+    """What the sites' own links need for the bytes that they carried, if all else took no time."""
+
+    to_publish_s: float
+    download_p99_s: float
+
+    @property
+    def turnaround_s(self) -> float:
+        return self.to_publish_s + self.download_p99_s
+
+
 class RoundFigures(Struct, frozen=True, kw_only=True):
     round: int
     warm_up: bool
@@ -64,6 +75,7 @@ class RoundFigures(Struct, frozen=True, kw_only=True):
     upload_bytes: int
     download_bytes: int
     result_bytes: dict[Kind, int]
+    upload_bits_a_value: float
     patch_bits_a_weight: float
     calls: dict[str, int]
     pulls: list[PullFigures]
@@ -76,6 +88,7 @@ class RoundFigures(Struct, frozen=True, kw_only=True):
     redone_in_float64: int
     digest: str
     floor: FloorTimes | None
+    links: LinkTimes | None
     checks: Verdict
 
 
@@ -131,6 +144,14 @@ def floor_times(
     return FloorTimes(wire_s, disk_s, products_s, to_publish_s, download_s, to_publish_s + download_s, dense_s)
 
 
+def link_times(sites: Sequence[SiteRun], timed: Sequence[SiteRun]) -> LinkTimes | None:
+    uploaded_at = [run.trained_at + run.link.upload_s(run.sent_bytes) for run in sites if run.link]
+    downloads_s = [run.link.download_s(run.received_bytes) for run in timed if run.link]
+    if not uploaded_at:
+        return None
+    return LinkTimes(max(uploaded_at) - max(run.trained_at for run in sites), percentile(downloads_s, 99))
+
+
 def _ended(run: SiteRun, kind: CallKind) -> float:
     return run.done_at(kind) or math.inf
 
@@ -181,6 +202,7 @@ def round_figures(
         upload_bytes=uploads,
         download_bytes=downloads,
         result_bytes=sizes,
+        upload_bits_a_value=8 * uploads / (2 * workload.width * workload.matrices * int(workload.ranks.sum())),
         patch_bits_a_weight=8 * sizes["patch"] / weights,
         calls=dict(Counter(call.outcome for run in sites for call in run.calls)),
         pulls=[
@@ -203,5 +225,6 @@ def round_figures(
         redone_in_float64=sum(result.precise for result in record.manifest.matrices),
         digest=results_digest(record.manifest),
         floor=floor,
+        links=link_times(sites, timed),
         checks=verdict,
     )

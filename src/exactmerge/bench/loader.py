@@ -9,7 +9,9 @@ import numpy as np
 
 from exactmerge.arithmetic.types import Float64Matrix, Head
 from exactmerge.bench import oracle
+from exactmerge.bench.links import deal_links
 from exactmerge.bench.meeting import Link, sleep_until
+from exactmerge.bench.pacing import pacing
 from exactmerge.bench.plan import Access, Plan
 from exactmerge.bench.readback import read_heads, read_residual
 from exactmerge.bench.records import Findings, Load, Rows, Setup, SiteRun, VersionId
@@ -38,6 +40,7 @@ class Loader:
         self._work = plan.workload(setup.seed)
         self._uploads = blank_uploads(self._work, share_out(plan.sites, member, plan.loaders))
         self._matrices = share_out(plan.matrices, member, plan.loaders)
+        self._links = deal_links(plan.links, plan.sites, setup.seed)
         self._longest_stall_s = 0.0
 
     async def attend(self, link: Link) -> None:
@@ -80,12 +83,17 @@ class Loader:
         model = self._setup.model
         # New connections each round, as a site has after training for minutes.
         transport = self._plan.connect(self._access, self._access.site_token(model, site), first=site)
+        if link := self._links[site]:
+            transport.traces.append(pacing(link))
         cover = Cover(site_name(site), start.number, start.digest, int(self._work.examples[site]), stamped=True)
-        return LoadSite(self._plan, model, transport, cover, SiteRun(site, self._plan.is_dense(site)))
+        return LoadSite(self._plan, model, transport, cover, SiteRun(site, self._plan.is_dense(site), link))
 
     async def _play(self, link: Link, start: Version) -> None:
         delays_s = self._plan.delays_s(self._setup.seed, start.number + 1)
         sites = [self._site(site, start) for site in self._uploads]
+        if not self._plan.ordered:
+            # Real sites code their uploads side by side. Here they take turns, so those with the longest way go first.
+            sites.sort(key=lambda one: -self._work.ranks[one.run.site] / (one.run.link.up_mbit if one.run.link else 1))
         # Python's collector would otherwise walk every upload's arrays again and again while the clock runs.
         gc.collect()
         gc.freeze()

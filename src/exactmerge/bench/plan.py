@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from exactmerge import limits
+from exactmerge.bench.links import Links
 from exactmerge.bench.workload import HEAD_RANK, Workload, site_name
 from exactmerge.client.http.download import LANES
 from exactmerge.client.http.transport import Transport
@@ -41,6 +42,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     seed: int | None = None
     model: str | None = None
     arrivals: Arrivals = "rush"
+    links: Links = "none"
     spread_s: float = 60.0
     ordered: bool = False
     dense: int = 0  # sites that fetch the whole base in place of the patch

@@ -7,7 +7,9 @@ from pathlib import Path
 
 import psutil
 
+from exactmerge.bench.links import deal_links
 from exactmerge.bench.meeting import Link
+from exactmerge.bench.pacing import pacing
 from exactmerge.bench.plan import Access, Plan
 from exactmerge.bench.records import Pull, Setup, VersionId
 from exactmerge.bench.workload import RANKS, site_name
@@ -44,8 +46,11 @@ async def attend(link: Link, plan: Plan, access: Access, member: int, folder: Pa
 
     version = await link.receive(VersionId)
     await asyncio.to_thread(site.pull, rank=rank)
+    if own := deal_links(plan.links, plan.sites, setup.seed)[number]:  # The first pull is not timed, and so not paced.
+        site.transport.traces.append(pacing(own))
     link.send(None)
     for _ in range(plan.rounds):
+        await asyncio.to_thread(site.close)  # No connection outlasts minutes of training.
         await link.receive(float)
         await together([follow(version.number), link.receive(type(None))])
         version = await link.receive(VersionId)

@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from exactmerge.bench.links import SiteLink
 from exactmerge.formats.api import ClusterStatus, VersionStatus
 from exactmerge.formats.manifest import Manifest, Receipt, Receipts
 
@@ -37,6 +38,7 @@ class SiteRun(Struct):
 
     site: int
     dense: bool
+    link: SiteLink | None = None
     trained_at: float = 0.0
     upload: str = ""
     sent_bytes: int = 0

@@ -33,6 +33,12 @@ def _times(one: RoundFigures) -> Iterator[tuple[str, str]]:
         yield "unsettled", "the cluster was still copying or collecting at the start"
     p99 = _against(one.turnaround_p99_s, floor.turnaround_s if floor else None)
     yield "turnaround", f"p50 {one.turnaround_p50_s:.2f} s, p99 {p99}"
+    if links := one.links:
+        yield (
+            "against the sites' links",
+            f"{_against(one.turnaround_p99_s, links.turnaround_s)}: "
+            f"{links.to_publish_s:.3g} s up and {links.download_p99_s:.3g} s down",
+        )
     yield "acknowledgement", f"p50 {one.acknowledgement_p50_s:.2f} s, p99 {one.acknowledgement_p99_s:.2f} s"
     yield "first upload to publish", f"{one.first_upload_to_publish_s:.2f} s"
     yield "last trained to publish", _against(one.trained_to_publish_s, floor.to_publish_s if floor else None)
@@ -56,7 +62,10 @@ def _times(one: RoundFigures) -> Iterator[tuple[str, str]]:
 
 def _costs(one: RoundFigures) -> Iterator[tuple[str, str]]:
     sizes = one.result_bytes
-    yield "bytes", f"{size(one.upload_bytes)} up, {size(one.download_bytes)} down"
+    yield (
+        "bytes",
+        f"{size(one.upload_bytes)} up ({one.upload_bits_a_value:.1f} bits a value), {size(one.download_bytes)} down",
+    )
     yield (
         "a version",
         f"head {size(sizes['head'])}, patch {size(sizes['patch'])} ({one.patch_bits_a_weight:.2f} bits a weight), "
@@ -92,7 +101,7 @@ def _checks(one: RoundFigures) -> Iterator[tuple[str, str]]:
 
 
 def round_text(one: RoundFigures) -> str:
-    lines = [f"  {name:<25}{value}" for section in (_times, _costs, _checks) for name, value in section(one)]
+    lines = [f"  {name:<26}{value}" for section in (_times, _costs, _checks) for name, value in section(one)]
     return "\n".join([f"round {one.round}{' (warm-up)' * one.warm_up}", *lines])
 
 
@@ -100,7 +109,7 @@ def report_text(report: Report) -> str:
     plan = report.plan
     lines = [
         f"{report.system}: {plan.sites} sites, {plan.matrices} matrices of {plan.width} x {plan.width}, "
-        f"{plan.arrivals}{', ordered' * plan.ordered}, residual {plan.residual:g}",
+        f"{plan.arrivals}{', ordered' * plan.ordered}, links {plan.links}, residual {plan.residual:g}",
         f"model {report.model}, seed {report.seed}, {plan.loaders} load processes on {len(plan.load_parts)} of "
         f"{plan.parts} load machine{'s' * (plan.parts > 1)}",
     ]

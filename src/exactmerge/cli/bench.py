@@ -30,6 +30,7 @@ def register(commands: Commands) -> None:
     add("--width", type=int, help="of each square matrix")
     add("--rounds", type=int, default=2, help="round 1 of a new model is a warm-up (default 2)")
     add("--arrivals", choices=("rush", "spread"), default="rush")
+    add("--links", choices=("none", "clinic", "mixed"), default="none", help="give each site a paced link of its own")
     add("--spread", type=duration, default=60.0, metavar="TIME", help="how long a spread lasts (default 60s)")
     add("--residual", type=float, default=1e-5, metavar="RMS", help="that a round leaves (default 1e-5)")
     add("--seed", type=int, help="by default new on each run")
@@ -137,7 +138,7 @@ def _plan(args: argparse.Namespace) -> "Plan":
 
 
 _SAME_NAME = (
-    *("rounds", "residual", "seed", "model", "arrivals", "ordered"),
+    *("rounds", "residual", "seed", "model", "arrivals", "links", "ordered"),
     *("lanes", "full_checks", "keep_uploads", "pull_parts", "pulls_alone"),
 )
 

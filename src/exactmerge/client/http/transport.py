@@ -90,6 +90,7 @@ class Transport:
             self._tls = _tls_context(os.path.abspath(ca), os.stat(ca).st_mtime_ns) if ca else None
         except OSError as error:
             raise Refused(f"cannot use {ca} as the cluster's CA certificate: {error}") from error
+        self.traces: list[aiohttp.TraceConfig] = []  # for connections that are opened from now on
         self._session: aiohttp.ClientSession | None = None
 
     async def __aenter__(self) -> Self:
@@ -110,6 +111,7 @@ class Transport:
                 headers={"Authorization": f"Bearer {self.token}", "Accept-Encoding": "identity"},
                 timeout=aiohttp.ClientTimeout(total=None),
                 cookie_jar=aiohttp.DummyCookieJar(),
+                trace_configs=self.traces,
                 read_bufsize=1 << 18,
             )
         return self._session
