@@ -127,7 +127,8 @@ class Loader:
         self, link: Link, sites: list[LoadSite], following: list[asyncio.Task[None]], began_cpu_s: float
     ) -> None:
         await together(following)
-        link.send(Load([site.run for site in sites], time.process_time() - began_cpu_s, self._longest_stall_s))
+        runs = sorted((site.run for site in sites), key=lambda run: run.site)
+        link.send(Load(runs, time.process_time() - began_cpu_s, self._longest_stall_s))
 
     async def _watch_stalls(self) -> None:
         self._longest_stall_s = 0.0
