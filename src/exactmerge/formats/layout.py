@@ -10,6 +10,7 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import Document
 
 CHUNK_BYTES = 16 * limits.MIB
+WHOLE_COLUMNS = limits.RANK // 2
 ITEM_BYTES = {
     **dict.fromkeys(("BOOL", "U8", "I8", "F8_E4M3", "F8_E5M2", "F8_E8M0", "F8_E4M3FNUZ", "F8_E5M2FNUZ"), 1),
     **dict.fromkeys(("U16", "I16", "F16", "BF16"), 2),
@@ -24,13 +25,14 @@ Key = Annotated[str, Meta(min_length=1, max_length=512)]
 FileName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_][A-Za-z0-9_. +-]{0,127}\Z")]
 
 
-class Tensor(Struct, frozen=True):
+class Tensor(Struct, frozen=True, omit_defaults=True):
     """A tensor as the checkpoint stores it."""
 
     key: Key
     dtype: str
     shape: tuple[Count, ...]
     file: FileName
+    names: tuple[Key, ...] = ()  # under which transformers' classes hold it once it is loaded
 
     @property
     def size(self) -> int:
@@ -44,20 +46,28 @@ class File(Struct, frozen=True):
     size: Count
 
 
-class Matrix(Struct, frozen=True):
-    """A tensor that sites may train. Its position in `Layout.matrices` is its number everywhere."""
+class Matrix(Struct, frozen=True, omit_defaults=True):
+    """A tensor that sites may train. Its position in `Layout.matrices` is its number everywhere.
+
+    A tensor that is trained whole, of any shape, is a matrix too: its entries in order, cut into short rows.
+    """
 
     key: Key  # in the checkpoint
-    module: Key  # the model's own name for the layer, which is what PEFT uses
-    kind: Literal["linear", "conv1d", "embedding"]
+    module: Key  # the model's own name for the layer, which is what PEFT uses; if whole, for the parameter
+    kind: Literal["linear", "conv1d", "embedding", "whole"]
     dtype: Literal["F32", "F16", "BF16"]
     rows: Side  # out
     columns: Side  # in
+    alias: Key | None = None  # the layer's name in the text model that AutoModelForCausalLM loads, if that differs
+
+    @property
+    def whole(self) -> bool:
+        return self.kind == "whole"
 
     @property
     def transposed(self) -> bool:
         """Whether the checkpoint stores (in, out). The cluster always holds and sends (out, in)."""
-        return self.kind != "linear"
+        return self.kind in ("conv1d", "embedding")
 
     @property
     def stored_shape(self) -> tuple[int, int]:
@@ -84,6 +94,15 @@ class Layout(Document, frozen=True):
     tied: tuple[Key, ...] = ()  # modules that share their weight with another
     task_type: str | None = None  # for the adapter's config
     max_rank: Annotated[int, Meta(ge=1, le=limits.RANK)] = 64
+    model_class: Key | None = None  # in transformers; None for a model that has code of its own
+    partial_classes: tuple[tuple[Key, Key], ...] = ()  # each class that would draw a weight at random, and the weight
+    extras: tuple[Key, ...] = ()  # modules that are trained whole: PEFT's modules_to_save
+    biases: bool = False  # whether every bias is trained
+
+    def largest_rank(self, matrix: int) -> int:
+        """Of an upload's record. The change of a whole tensor is sent as a product with one or two identities."""
+        spec = self.matrices[matrix]
+        return 2 * spec.columns if spec.whole else self.max_rank
 
     def head_rank(self, matrix: int) -> int:
         return min(self.max_rank, self.matrices[matrix].rows, self.matrices[matrix].columns)
@@ -117,7 +136,13 @@ class Layout(Document, frozen=True):
             raise Refused(f"the checkpoint is over the limit of {limits.MODEL_BYTES} bytes", "too_large")
         for matrix in self.matrices:
             stored = tensors.get(matrix.key)
-            if stored is None or (stored.dtype, stored.shape) != (matrix.dtype, matrix.stored_shape):
+            if stored is None or stored.dtype != matrix.dtype or not _fits(matrix, stored):
                 raise Refused(f"matrix {quote(matrix.key)} does not match a tensor of the checkpoint")
             if matrix.rows * matrix.columns > limits.MATRIX_ENTRIES:
                 raise Refused(f"matrix {quote(matrix.key)} has over {limits.MATRIX_ENTRIES} entries", "too_large")
+
+
+def _fits(matrix: Matrix, stored: Tensor) -> bool:
+    if matrix.whole:
+        return stored.size == matrix.size and matrix.columns <= WHOLE_COLUMNS
+    return stored.shape == matrix.stored_shape

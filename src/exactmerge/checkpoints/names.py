@@ -1,0 +1,60 @@
+"""Finds the base's tensors by the names of a loaded model's modules, which depend on the class that was loaded."""
+
+from exactmerge.arithmetic.types import FLOATS
+from exactmerge.errors import Refused, quote
+from exactmerge.formats.layout import Layout, Matrix
+
+# Where a layout has no names from transformers, a site may still load the model with or without its head.
+BODIES = ("model", "transformer", "bert", "roberta", "biogpt", "distilbert", "electra", "gpt_neox")
+
+
+class Names:
+    def __init__(self, layout: Layout) -> None:
+        self.layout = layout
+        self.matrices = {matrix.key: number for number, matrix in enumerate(layout.matrices)}
+        self.shapes = {tensor.key: tensor.shape for tensor in layout.tensors if tensor.dtype in FLOATS}
+        self._names = {tensor.key: tensor.names for tensor in layout.tensors}
+        # Later entries win. A key is a name too, for releases of transformers that rename nothing.
+        self._keys = {name: key for key in self.shapes for name in self._with_bare(key)[1:]}
+        self._keys |= {key: key for key in self.shapes}
+        self._keys |= {name: key for key in self.shapes for name in self._names[key]}
+        self._keys |= {_parameter(matrix): matrix.key for matrix in layout.matrices}
+
+    def spellings(self, spec: Matrix) -> list[str]:
+        """The names that a matrix's layer may have in a loaded model; for a whole tensor, those of its parameter."""
+        names = dict.fromkeys([*self._with_bare(_parameter(spec)), *self._names[spec.key], spec.key])
+        return [name if spec.whole else name.removesuffix(".weight") for name in names]
+
+    def key(self, module: str, parameter: str = "weight") -> str | None:
+        names = self._with_bare(f"{module}.{parameter}" if module else parameter)
+        return next((self._keys[name] for name in names if name in self._keys), None)
+
+    def is_tied(self, module: str) -> bool:
+        return any(set(self._with_bare(module)) & set(self._with_bare(tied)) for tied in self.layout.tied)
+
+    def matrix(self, module: str) -> int:
+        """The matrix that this module's factors belong to."""
+        if self.is_tied(module):
+            raise Refused(
+                f"{quote(module)} has factors, but its weight is tied to another layer's (tie_word_embeddings), so no "
+                "merge equals the model that was trained. Leave it out of target_modules"
+            )
+        key = self.key(module)
+        if key is None:
+            raise Refused(f"module {quote(module)} is not in the base model; was the adapter made for another model?")
+        if key not in self.matrices or self.layout.matrices[self.matrices[key]].whole:
+            raise Refused(f"module {quote(module)} is not among the model's targets; leave it out of target_modules")
+        return self.matrices[key]
+
+    def copied_key(self, module: str, parameter: str) -> str | None:
+        """A tied pair is stored once, under either name."""
+        twins = self.layout.tied if parameter == "weight" and self.is_tied(module) else ()
+        return next(filter(None, (self.key(name, parameter) for name in (module, *twins))), None)
+
+    def _with_bare(self, name: str) -> list[str]:
+        body, _, rest = name.partition(".")
+        return [name, rest] if body in BODIES and not self.layout.model_class else [name]
+
+
+def _parameter(spec: Matrix) -> str:
+    return spec.module if spec.whole else f"{spec.module}.weight"

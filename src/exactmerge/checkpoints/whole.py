@@ -1,0 +1,33 @@
+"""Tensors that are trained whole. Their change is written as factors, so it is merged as any other update is."""
+
+import math
+
+import numpy as np
+
+from exactmerge.arithmetic.types import Array, Factors
+from exactmerge.formats.layout import WHOLE_COLUMNS, Matrix, Tensor
+
+
+def whole_matrix(tensor: Tensor, name: str) -> Matrix:
+    """Rows as long as divide the tensor, up to the limit, and so short that the identity is no larger than the rest."""
+    entries = math.prod(tensor.shape)
+    columns = max(size for size in range(1, min(WHOLE_COLUMNS, math.isqrt(entries)) + 1) if entries % size == 0)
+    return Matrix(tensor.key, name, "whole", tensor.dtype, entries // columns, columns)  # type: ignore[arg-type]
+
+
+@np.errstate(all="ignore")  # Values that are not finite are refused with the rest of the upload's.
+def whole_factors(spec: Matrix, trained: Array, start: Array) -> Factors | None:
+    """Factors whose product is `trained - start`, or None if that is zero. `start` is the tensor as it was pulled.
+
+    A site that holds the tensor in another dtype began from the start as cast to it, and the cast is no change.
+    """
+    after, before = (values.reshape(spec.rows, spec.columns) for values in (trained, start.astype(trained.dtype)))
+    change = after.astype(np.float64) - before.astype(np.float64)
+    if not change.any():
+        return None
+    # The difference of two float32 values can need more than float32's digits.
+    high = change.astype(np.float32)
+    low = (change - high).astype(np.float32)
+    parts = [high, low] if low.any() else [high]
+    identities = np.vstack([np.eye(spec.columns, dtype=np.float32)] * len(parts))
+    return Factors(np.hstack(parts), identities, 1.0, 0)
