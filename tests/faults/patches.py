@@ -86,9 +86,9 @@ def stale_newest_version() -> None:
 def one_merger() -> None:
     """The first live node merges everything, one matrix at a time, so that a test can stop it at an exact count."""
 
-    def matrices_of(view, model, costs, node):
-        return set(range(len(costs))) if node == min(view.live, default=None) else set()
+    def matrices_of(view, model, layout, node):
+        return set(range(len(layout.matrices))) if node == min(view.live, default=None) else set()
 
     placement.matrices_of = matrices_of
     placement.stands_in = lambda *_: False
-    job.FINISHING_BYTES = 1
+    job.finishing_bytes = lambda _: 1 << 62

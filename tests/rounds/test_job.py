@@ -7,11 +7,11 @@ import pytest
 
 from exactmerge.arithmetic.head import first_head
 from exactmerge.errors import Refused, Unavailable
+from exactmerge.flow.memory import MemoryPlan
 from exactmerge.formats.manifest import Piece
 from exactmerge.formats.pack import digest
 from exactmerge.rounds import admin, backup
 from exactmerge.rounds.facts import Member
-from exactmerge.server.merger import job
 from exactmerge.server.merger.job import Job, Tools
 from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.waiting import Signal
@@ -51,7 +51,7 @@ async def test_a_job_that_a_rollback_has_overtaken_records_nothing(first_choice)
     toy.round()
     toy.round()
     node = Node(toy)
-    tools = Tools.create(node, node, 1)
+    tools = Tools.create(node, node, 1, MemoryPlan(1 << 30))
     if first_choice:
         assert toy.commit(admin.rollback(toy.view(), "m", 3, first_choice, False, 0))
     overtaken = Job(tools, toy.model(), LAYOUT, [0])
@@ -87,20 +87,19 @@ async def test_a_residual_is_packed_only_if_every_member_can_read_that(level):
     assert toy.view().format == level and admin.raise_format(toy.view()) is None
     assert toy.commit(admin.rollback(toy.view(), "m", 3, 1, False, 0))
     node = Node(toy)
-    await Job(Tools.create(node, node, 1), toy.model(), LAYOUT, [0]).run()
+    await Job(Tools.create(node, node, 1, MemoryPlan(1 << 30)), toy.model(), LAYOUT, [0]).run()
     result = toy.model().results[0].result
     assert result.residual == Piece(128, digest(np.ones((4, 4)).tobytes()))
     assert bool(result.packed_bytes) == (level == 2)
 
 
-async def test_a_job_that_waits_for_lost_data_leaves_the_room_to_others(monkeypatch):
-    monkeypatch.setattr(job, "FINISHING_BYTES", 1)
+async def test_a_job_that_waits_for_lost_data_leaves_the_room_to_others():
     toy = Toy()
     toy.round()
     toy.round()
     assert toy.commit(admin.rollback(toy.view(), "m", 3, 1, False, 0))
     node, asked = Node(toy), asyncio.Event()
-    tools, read = Tools.create(node, node, 1), node.residual
+    tools, read = Tools.create(node, node, 1, MemoryPlan(1 << 30)), node.residual
 
     async def lost(model, version, matrix):
         asked.set()
@@ -109,7 +108,7 @@ async def test_a_job_that_waits_for_lost_data_leaves_the_room_to_others(monkeypa
     node.residual = lost
     waiting = asyncio.create_task(Job(tools, toy.model(), LAYOUT, [0]).run())
     await asked.wait()
-    async with tools.finishing.claim(1, 10):
+    async with tools.finishing.claim(tools.memory.finishing, 10):
         assert not toy.model().results
     node.residual = read
     await asyncio.wait_for(waiting, 30)

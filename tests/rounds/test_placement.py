@@ -33,7 +33,8 @@ def test_a_failure_moves_only_the_dead_nodes_matrices_each_to_a_different_node()
 
 def test_copies_go_to_different_zones_unless_the_zones_are_too_few():
     assert placement.in_other_zones(Toy("abcdef", "112233").view(), "abcdef", "ac") == ["e", "f"]
-    assert placement.in_other_zones(Toy("abcdef", "112233").view(), "ab", "a") == []
+    assert placement.in_other_zones(Toy("abcdef", "112233").view(), "abcd", "ac") == []
+    assert placement.in_other_zones(Toy("abcdef", "112233").view(), "ab", "a") == ["b"]  # for a quorum
     assert placement.in_other_zones(Toy("abcd", "1122").view(), "abcd", "ac") == ["b", "d"]
 
 

@@ -5,11 +5,12 @@ from types import SimpleNamespace
 
 import pytest
 
+from exactmerge.flow.memory import MemoryPlan
 from exactmerge.rounds import placement
 from exactmerge.server.merger import scheduler
 from tests.rounds.toy import LAYOUT, Toy
 
-MATRICES = 12
+WIDE = SimpleNamespace(matrices=LAYOUT.matrices[:1] * 12, max_rank=4)
 
 
 class IdleJob:
@@ -22,11 +23,13 @@ class IdleJob:
 
 async def summed_by_a(toy, steps):
     async def layout(model):
-        return SimpleNamespace(matrices=LAYOUT.matrices[:1] * MATRICES, max_rank=4)
+        return WIDE
 
     mirror = SimpleNamespace(milestone=SimpleNamespace(wait=lambda _: asyncio.sleep(0)))
     store = SimpleNamespace(node="a", mirror=mirror, is_aside=lambda: False)
-    planner = scheduler.Scheduler(SimpleNamespace(store=store, catalog=SimpleNamespace(layout=layout)), "m")
+    planner = scheduler.Scheduler(
+        SimpleNamespace(store=store, catalog=SimpleNamespace(layout=layout), memory=MemoryPlan(1 << 30)), "m"
+    )
     for step in steps:
         step()
         mirror.view = toy.view()
@@ -42,7 +45,7 @@ async def test_a_stand_in_keeps_a_few_begun_sums_when_their_owners_return(monkey
     toy = Toy()
     if has_uploads:
         assert toy.commit(toy.accepting("x", "upload"))
-    own = placement.matrices_of(toy.view(), "m", (16,) * MATRICES, "a")
+    own = placement.matrices_of(toy.view(), "m", WIDE, "a")
     steps = [lambda: toy.stop("b"), lambda: toy.stop("c"), lambda: toy.start("b"), lambda: toy.start("c"), int]
     summed = await summed_by_a(toy, steps)
     assert len(own) == 4 and own <= summed and len(summed - own) == kept

@@ -63,7 +63,7 @@ async def test_an_outpaced_transfer_gets_a_rival_and_the_first_to_end_counts(pee
         transfer.is_outpaced = transfer.node == "b"
         return await taking(60 if transfer.is_outpaced else 0)(transfer)
 
-    assert await peers.gather(1, lambda _: ["b", "c"], attempt, favourite="b") == {"c": "c"}
+    assert await peers.gather(1, lambda *_: ["b", "c"], attempt, favourite="b") == {"c": "c"}
 
 
 @pytest.mark.parametrize(

@@ -29,7 +29,7 @@ async def test_some_places_are_held_while_others_can_take_over_and_all_come_back
     toy, behind = Toy(), [100 * turns.BEHIND_BYTES]
     for node in stopped:
         toy.stop(node)
-    services = Services(SimpleNamespace(mirror=SimpleNamespace(view=toy.view())), None, None, "", "")
+    services = Services(SimpleNamespace(mirror=SimpleNamespace(view=toy.view())), None, None, "", "", None, None)
     steps = range(1, turns.BEHIND_STEPS + 1)
     making_way = asyncio.gather(*(services.make_way_for_merging(lambda: behind[0], step) for step in steps))
     assert (await free_places(services.fast_uploads), await free_places(services.large_copies)) == places

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
+import psutil
 from msgspec import Struct
 
 from exactmerge.deploy.files import TLS_FILES, toml_text
@@ -14,6 +15,7 @@ from exactmerge.deploy.ports import take_ports
 from exactmerge.durable import write_private
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.names import new_secret, token_hash
+from exactmerge.limits import MIB
 from exactmerge.server.node.config import NodeConfig
 
 PLAN_FILE = "cluster.json"
@@ -122,6 +124,7 @@ def _node_settings(plan: Plan, name: str) -> dict[str, object]:
         "peer_secret": plan.peer_secret,
         **({"etcd": etcd} if etcd else {"sqlite": "../ledger/ledger.db"}),
         "tls": _tls_files(plan),
+        "memory_bytes": max(512 * MIB, psutil.virtual_memory().total // len(plan.nodes)),  # They share the machine.
         **plan.settings,
     }
 

@@ -47,6 +47,7 @@ class Member(Struct, frozen=True):
     url: str
     zone: str
     level: int = 0  # of its release; see LEVEL
+    memory_bytes: int | None = None  # None if it last ran a release that did not say
 
 
 class Presence(Struct, frozen=True):

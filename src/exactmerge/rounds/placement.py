@@ -2,9 +2,12 @@
 
 import hashlib
 import zlib
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from functools import lru_cache
 
+from exactmerge.errors import Refused
+from exactmerge.flow import memory
+from exactmerge.formats.layout import Layout
 from exactmerge.rounds.facts import BlobId, Copies
 from exactmerge.rounds.view import View
 
@@ -32,10 +35,36 @@ def owners(model: str, costs: tuple[int, ...], members: frozenset[str], working:
     return tuple(owner)
 
 
-def matrices_of(view: View, model: str, costs: tuple[int, ...], node: str) -> set[int]:
+def too_small(view: View, layout: Layout) -> set[str]:
+    """The nodes whose memory cannot hold the merge of the model's largest matrix."""
+    largest = max(layout.matrices, key=memory.least_memory)
+    sizes = ((node, member.memory_bytes) for node, member in view.members.items())
+    return {node for node, size in sizes if size and not memory.MemoryPlan(size).fits(largest)}
+
+
+def lack_of_memory(view: View, layout: Layout, node: str) -> str:
+    largest = max(layout.matrices, key=memory.least_memory)
+    return (
+        f"merging {largest.module} ({largest.rows} x {largest.columns}) takes a node with "
+        f"{memory.least_memory(largest) / 1e9:.1f} GB of memory, and {node} has "
+        f"{(view.members[node].memory_bytes or 0) / 1e9:.1f} GB"
+    )
+
+
+def check_memory(view: View, layout: Layout) -> None:
+    """Any node may have to take over any matrix, so a new model must fit on all."""
+    if small := too_small(view, layout) - view.draining:
+        advice = "leave that module out of the targets, or give the nodes more memory"
+        raise Refused(f"{lack_of_memory(view, layout, min(small))}; {advice}", "too_large")
+
+
+def matrices_of(view: View, model: str, layout: Layout, node: str) -> set[int]:
+    costs, small = tuple(spec.rows * spec.columns for spec in layout.matrices), too_small(view, layout)
+    if node in small:
+        return set()
     # A node that has only lost its lease keeps its sums: it may be back in a moment.
     working = view.fit if node in view.live or node in view.draining else view.fit | {node}
-    dealt = owners(model, costs, frozenset(view.members), working or view.live | {node})
+    dealt = owners(model, costs, frozenset(view.members) - small, working - small or (view.live | {node}) - small)
     return {matrix for matrix, owner in enumerate(dealt) if owner == node}
 
 
@@ -49,13 +78,26 @@ def turn(view: View, subject: str, node: str) -> int:
     return line(subject, view.live | {node}).index(node)
 
 
+def _zones(view: View, nodes: Iterable[str]) -> set[str]:
+    return {view.members[node].zone for node in nodes if node in view.members}
+
+
 def in_other_zones(view: View, candidates: Collection[str], holders: Collection[str]) -> list[str]:
-    """The candidates that could hold a further copy. With fewer zones than copies, some copies must share one."""
-    used = {view.members[node].zone for node in holders if node in view.members}
+    """The candidates that could hold a further copy.
+
+    Copies share a zone only if the zones are fewer than the copies, or if nothing else gives a quorum.
+    """
+    used = _zones(view, holders)
     free = [node for node in candidates if node not in holders]
     apart = [node for node in free if view.members[node].zone not in used]
-    zones = {member.zone for node, member in view.members.items() if node not in view.draining}
-    return apart if apart or len(zones) >= view.copies else free
+    has_few_zones = len(_zones(view, view.members.keys() - view.draining)) < view.copies
+    return apart or (free if len(holders) < (view.copies if has_few_zones else view.quorum) else [])
+
+
+def is_spread(view: View, holders: Collection[str]) -> bool:
+    """Whether these are enough copies, in as many zones as can be had just now."""
+    zones = len(_zones(view, holders))
+    return len(holders) >= view.copies and (zones >= view.copies or zones >= len(_zones(view, view.fit)))
 
 
 def partner(view: View, node: str, count: int) -> str | None:
@@ -72,8 +114,8 @@ def lasting_holders(view: View, copies: Copies) -> list[str]:
 
 def next_holders(view: View, blob: BlobId, holders: Sequence[str]) -> list[str]:
     """Who should make the blob's next copy, best first."""
-    candidates = in_other_zones(view, view.fit, holders) or in_other_zones(view, view.live - view.draining, holders)
-    candidates.sort()
+    candidates = in_other_zones(view, view.live - view.draining, holders)
+    candidates = sorted(view.fit.intersection(candidates) or candidates)
     start = zlib.crc32(blob.hash.encode()) % max(1, len(candidates))
     return candidates[start:] + candidates[:start]
 
@@ -81,7 +123,7 @@ def next_holders(view: View, blob: BlobId, holders: Sequence[str]) -> list[str]:
 def is_short(view: View, blob: BlobId) -> bool:
     """Whether the blob lacks a copy that some live node could make."""
     holders = lasting_holders(view, view.blobs[blob])
-    return len(holders) < view.quorum or (len(holders) < view.copies and bool(next_holders(view, blob, holders)))
+    return len(holders) < view.quorum or (not is_spread(view, holders) and bool(next_holders(view, blob, holders)))
 
 
 def is_surplus(view: View, copies: Copies, node: str) -> bool:

@@ -20,7 +20,7 @@ from exactmerge.formats.layout import CHUNK_BYTES, Layout
 from exactmerge.formats.manifest import Fixed, Piece
 from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import Buffer, Header, digest
-from exactmerge.rounds import admin, rules
+from exactmerge.rounds import admin, placement, rules
 from exactmerge.rounds.facts import Placed, Recorded
 from exactmerge.rounds.view import Model
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Routes
@@ -57,6 +57,7 @@ async def create_model(call: Call) -> Draft:
     model_id = new.id or secrets.token_hex(8)
     if not admin.is_created(mirror.view, new.name, model_id):
         admin.check_not_deleted(mirror.view, new.name, model_id)
+        placement.check_memory(mirror.view, new.layout)
         placed = await call.services.store.put(model_id, 0, [encode(new.layout)])
         await mirror.transact(
             lambda view: admin.create_model(view, new.name, new.layout, new.policy, placed, time.time())

@@ -7,12 +7,13 @@ from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats import api
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
-from exactmerge.rounds import admin, rules, status
+from exactmerge.rounds import admin, placement, rules, status
 from exactmerge.rounds.facts import BlobId, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
@@ -37,10 +38,16 @@ class DeleteQuery(Struct):
 
 
 async def status_of(services: Services, name: str) -> api.ModelStatus:
-    matrices = 0
+    layout = None
     with suppress(Unavailable):  # The status is wanted most when blobs cannot be read.
-        matrices = len((await services.catalog.layout(services.view.model(name, unfinished=True))).matrices)
-    return status.model_status(services.view, services.view.model(name, unfinished=True), matrices, time.time())
+        layout = await services.catalog.layout(services.view.model(name, unfinished=True))
+    view = services.view
+    found = status.model_status(
+        view, view.model(name, unfinished=True), len(layout.matrices) if layout else 0, time.time()
+    )
+    if layout and view.live and view.live <= placement.too_small(view, layout):
+        return replace(found, waiting_for=f"more memory: {placement.lack_of_memory(view, layout, min(view.live))}")
+    return found
 
 
 @routes.add("GET", MODEL, Access.ADMIN, answer=api.ModelStatus)

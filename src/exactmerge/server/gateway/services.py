@@ -13,7 +13,6 @@ from msgspec import Struct
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import Usage
-from exactmerge.limits import MIB
 from exactmerge.rounds.view import View
 from exactmerge.server.gateway.timings import Timings
 from exactmerge.server.store import turns
@@ -24,8 +23,6 @@ from exactmerge.server.store.waiting import Budget, Threads, all_of, spawn
 
 T = TypeVar("T")
 
-UPLOAD_BUFFER_BYTES = 512 * MIB
-BULK_BUFFER_BYTES = 512 * MIB
 CURRENT_FOR_S = 30.0  # A node that has been out of touch for longer may have missed a revoked token.
 
 
@@ -44,11 +41,11 @@ class Services:
     threads: Threads
     admin_token_hash: str
     peer_secret_hash: str
+    uploads: Budget  # of memory
+    bulk: Budget  # of memory, for the admin's large requests
     stopping: bool = False
-    uploads: Budget = field(default_factory=lambda: Budget(UPLOAD_BUFFER_BYTES, "uploads"))
     fast_uploads: Budget = field(default_factory=lambda: Budget(turns.PLACES, "uploads"))
     large_copies: Budget = field(default_factory=lambda: Budget(turns.LARGE_COPIES, "copies"))
-    bulk: Budget = field(default_factory=lambda: Budget(BULK_BUFFER_BYTES, "large requests", 1000))
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
     refusals: deque[Refusal] = field(default_factory=lambda: deque(maxlen=200))
     timings: Timings = field(default_factory=Timings)

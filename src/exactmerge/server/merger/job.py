@@ -6,7 +6,7 @@ import os
 import statistics
 import time
 from collections.abc import Callable, Collection, Sequence
-from contextlib import AsyncExitStack, aclosing, suppress
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, suppress
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -15,22 +15,21 @@ from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.types import Array
 from exactmerge.errors import Unavailable
+from exactmerge.flow.memory import MemoryPlan, finishing_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.upload import parse_record
-from exactmerge.limits import MIB
 from exactmerge.rounds import rules
 from exactmerge.rounds.facts import Recorded
 from exactmerge.rounds.view import Model
 from exactmerge.server.merger import results
 from exactmerge.server.merger.following import Slice, follow
+from exactmerge.server.merger.reserving import SumMemory
 from exactmerge.server.merger.results import Made, Weights
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.waiting import Budget, Threads, all_of, persist, spawn
 
-READ_AHEAD_BYTES = 384 * MIB
-EARLY_BYTES = 1024 * MIB
 CALM_S = 0.1
 SIZES_SAMPLED = 64
 STUCK_S = 15.0
@@ -38,8 +37,6 @@ EARLY_WAIT_S = 0.05  # for the last round's jobs to give their room back
 # More would only queue for the interpreter and all end at once, with the disk idle until then.
 MOST_FINISHERS = 8
 NICENESS = 5  # Products can catch up in any idle moment, and a link that waits for a core cannot.
-FINISHING_BYTES = 1536 * MIB
-FINISHING_BYTES_AN_ENTRY = 20  # the old residual, three bases and the patch, beside the sum itself
 
 Earlier = tuple[Weights, Array, Array]
 Make = Callable[[Weights, Array, Array, int, bool], Made | None]
@@ -58,19 +55,21 @@ class Tools:
     finishers: Threads
     finishing: Budget
     early: Budget
+    memory: MemoryPlan
+    sums: SumMemory
     summing: set["Job"] = field(default_factory=set)
 
     @classmethod
-    def create(cls, store: Store, catalog: Catalog, threads: int | None) -> "Tools":
+    def create(cls, store: Store, catalog: Catalog, threads: int | None, memory: MemoryPlan) -> "Tools":
         count = threads or len(os.sched_getaffinity(0))
-        finishing, early = Budget(FINISHING_BYTES, "results"), Budget(EARLY_BYTES, "early reads")
+        finishing, early = Budget(memory.finishing, "results"), Budget(memory.prefetch, "early reads")
         finishers = Threads(min(count, MOST_FINISHERS), "finish")
         summers, block_threads = Threads(count, "merge", NICENESS), Threads(count, "block", NICENESS)
-        return cls(store, catalog, summers, block_threads, finishers, finishing, early)
+        return cls(store, catalog, summers, block_threads, finishers, finishing, early, memory, SumMemory(memory.sums))
 
     def window_bytes(self) -> int:
         """One job's share of the memory for reading uploads ahead, however many models are busy."""
-        return READ_AHEAD_BYTES // max(1, len(self.summing))
+        return self.memory.transfers // max(1, len(self.summing))
 
     def behind_bytes(self) -> float:
         return sum(job.behind_bytes() for job in self.summing)
@@ -92,7 +91,10 @@ class Job:
 
     async def run(self) -> None:
         if (start := self.round.restores) is not None:
-            await all_of(*(self._finish(matrix, start, results.same_weights, []) for matrix in sorted(self.matrices)))
+            async with self._room():
+                await all_of(
+                    *(self._finish(matrix, start, results.same_weights, []) for matrix in sorted(self.matrices))
+                )
             return
         async with AsyncExitStack() as stack:
             await self._wait_for_calm()
@@ -100,10 +102,29 @@ class Job:
             # Beyond that, a round with no upload yet costs nothing, however many models share the cluster.
             while self._is_idle():
                 await self._mirror.changed.wait(5.0)
+            await stack.enter_async_context(self._room())
             self._tools.summing.add(self)
             stack.callback(self._tools.summing.remove, self)
             if doubtful := await self._merge(self.matrices, precise=False):
                 await self._merge(doubtful, precise=True)
+
+    def _room(self) -> AbstractAsyncContextManager[None]:
+        size = self._tools.memory.need(self._layout.matrices[matrix] for matrix in self.matrices)
+        return self._tools.sums.reserve(size, self._is_urgent)
+
+    def _is_urgent(self) -> bool:
+        """A round that is open, or that waits for lost data, must not keep the others out of the memory."""
+        view = self._mirror.view
+        model = view.models.get(self._name)
+        if model is None or model.round.open:
+            return False
+        uploads = (model.blob(receipt.upload) for receipt in model.counted)
+        parent = (
+            blob
+            for blob, copies in view.blobs.items()
+            if (*blob[:2], copies.kind) == (model.round.model_id, model.version, "version")
+        )
+        return all(map(view.live_holders, (*uploads, *parent)))
 
     def behind_bytes(self) -> float:
         """About how much of the accepted uploads this job has still to add. Making way would not help a stuck one."""
@@ -139,7 +160,7 @@ class Job:
 
         specs = [self._layout.matrices[matrix] for matrix in self.matrices]
         size = sum(8 * spec.rows * spec.columns + 2 * spec.size for spec in specs)
-        if size <= EARLY_BYTES:
+        if size <= self._tools.memory.prefetch:
             with suppress(Unavailable):
                 await stack.enter_async_context(self._tools.early.claim(size, EARLY_WAIT_S))
                 stack.callback(cancel)
@@ -205,7 +226,7 @@ class Job:
             await read_early[matrix]
 
         async def attempt() -> None:
-            async with self._tools.finishing.claim(spec.rows * spec.columns * FINISHING_BYTES_AN_ENTRY, None):
+            async with self._tools.finishing.claim(finishing_bytes(spec), None):
                 # After a rollback `inputs` would name that, and not what this job makes.
                 if matrix not in self.matrices or self._model.round.restores != self.round.restores:
                     return

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Iterator
 
+from exactmerge.flow.memory import MemoryPlan
 from exactmerge.formats.layout import Layout
 from exactmerge.limits import MIB
 from exactmerge.rounds import placement, rules
@@ -21,16 +22,18 @@ def _same_work(one: Round, other: Round) -> bool:
     return (one.number, one.dropped, one.restores) == (other.number, other.dropped, other.restores)
 
 
-def _groups(layout: Layout, matrices: set[int]) -> Iterator[list[int]]:
+def _groups(layout: Layout, matrices: set[int], memory: MemoryPlan) -> Iterator[list[int]]:
+    """Each group fits in memory by itself. A matrix that does not is left to other nodes."""
     group: list[int] = []
-    size = 0
-    for matrix in sorted(matrices):
-        record = 4 * layout.max_rank * (layout.matrices[matrix].rows + layout.matrices[matrix].columns)
-        if group and size + record > SLICE_BYTES:
+    size = need = 0
+    for matrix in sorted(matrix for matrix in matrices if memory.fits(layout.matrices[matrix])):
+        spec = layout.matrices[matrix]
+        record = 4 * layout.max_rank * (spec.rows + spec.columns)
+        if group and (size + record > SLICE_BYTES or need + memory.need([spec]) > memory.sums):
             yield group
-            group, size = [], 0
+            group, size, need = [], 0, 0
         group.append(matrix)
-        size += record
+        size, need = size + record, need + memory.need([spec])
     if group:
         yield group
 
@@ -56,8 +59,7 @@ class Scheduler:
         view = self._mirror.view
         model = view.model(self._name)
         missing = {matrix for matrix in range(len(layout.matrices)) if not rules.has_result(view, model, matrix)}
-        costs = tuple(spec.rows * spec.columns for spec in layout.matrices)
-        wanted = placement.matrices_of(view, self._name, costs, self._node) & missing
+        wanted = placement.matrices_of(view, self._name, layout, self._node) & missing
         if self._tools.store.is_aside():
             wanted = set()
         elif model.accepted and self._node in view.fit:
@@ -73,7 +75,7 @@ class Scheduler:
         overdue = self._overdue(view, model, missing)
         if not self._jobs and not wanted:
             wanted = overdue
-        for group in _groups(layout, wanted.difference(*(job.matrices for job in self._jobs))):
+        for group in _groups(layout, wanted.difference(*(job.matrices for job in self._jobs)), self._tools.memory):
             job = Job(self._tools, model, layout, group)
             self._jobs[job] = spawn(job.run())
         await self._mirror.milestone.wait(0.25 if not model.round.open else 1.0)

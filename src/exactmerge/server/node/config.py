@@ -48,7 +48,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     sqlite: Path | None = None  # instead of etcd, for nodes that share one machine
     tls: Tls | None = None
     threads: Annotated[int, Meta(ge=1)] | None = None  # for arithmetic; by default one a core
-    cache_bytes: Annotated[int, Meta(ge=MIB)] = 1024 * MIB
+    memory_bytes: Annotated[int, Meta(ge=512 * MIB)] | None = None  # to plan with; by default all that it may have
+    cache_bytes: Annotated[int, Meta(ge=MIB)] | None = None  # by default 1 GiB, or a twelfth of a small memory
     disk_bytes: Annotated[int, Meta(ge=MIB)] | None = None  # the most that blobs may take; by default the whole disk
 
 

@@ -2,6 +2,7 @@
 
 import fcntl
 import logging
+import os
 from functools import partial
 from pathlib import Path
 from typing import BinaryIO
@@ -18,16 +19,32 @@ WITNESS = "witness.json"  # one line of JSON, and one with its digest
 log = logging.getLogger(__name__)
 
 
-def lock_folder(folder: Path) -> BinaryIO:
-    """Held for as long as the returned file is open."""
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    file = (folder / "lock").open("wb")
-    try:
-        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        file.close()
-        raise Refused(f"another node is already using {folder}") from None
-    return file
+class FolderLock:
+    """Keeps a second node out of the folder."""
+
+    def __init__(self, folder: Path) -> None:
+        self._path = folder / "lock"
+        self._file = self._take()
+
+    def _take(self) -> BinaryIO:
+        self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        file = self._path.open("wb")
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            file.close()
+            raise Refused(f"another node is already using {self._path.parent}") from None
+        return file
+
+    def renew(self) -> None:
+        """The file may have been removed with the rest."""
+        if not (self._path.exists() and os.path.samestat(self._path.stat(), os.fstat(self._file.fileno()))):
+            taken = self._take()
+            self._file.close()
+            self._file = taken
+
+    def close(self) -> None:
+        self._file.close()
 
 
 def load_witness(folder: Path) -> Witness:
@@ -48,10 +65,10 @@ async def keep_witness(store: Store) -> None:
     mirror, saved = store.mirror, None
     while True:
         witness = mirror.witness
-        if witness != saved:
-            text = encode(witness)
+        if (witness, store.incarnation) != saved:  # A new incarnation may have an emptied folder.
+            text, incarnation = encode(witness), store.incarnation
             await store.disk.run(
                 partial(write_private, store.disk.folder / WITNESS, text + b"\n" + digest(text).encode())
             )
-            saved = witness
+            saved = (witness, incarnation)
         await mirror.milestone.wait(0.25)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import signal
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 from typing import cast
@@ -11,6 +12,7 @@ import threadpoolctl
 from aiohttp import web
 
 from exactmerge import limits
+from exactmerge.flow.memory import MemoryPlan
 from exactmerge.formats.names import token_hash
 from exactmerge.loops import new_loop
 from exactmerge.rounds.facts import Life
@@ -26,10 +28,10 @@ from exactmerge.server.merger.job import Tools
 from exactmerge.server.merger.publishing import Driver
 from exactmerge.server.merger.scheduler import Scheduler
 from exactmerge.server.node.config import NodeConfig, load_config
-from exactmerge.server.node.folder import keep_witness, load_witness, lock_folder
+from exactmerge.server.node.folder import FolderLock, keep_witness, load_witness
 from exactmerge.server.node.logs import log_to_stderr
 from exactmerge.server.node.membership import Membership
-from exactmerge.server.node.tuning import tune_process
+from exactmerge.server.node.tuning import memory_limit, tune_process
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.disk import Disk
@@ -38,7 +40,7 @@ from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.peers import Peers
 from exactmerge.server.store.turns import BEHIND_STEPS, LOOK_S
 from exactmerge.server.store.upkeep import Upkeep
-from exactmerge.server.store.waiting import all_of, cancel_spawned, forever, spawn
+from exactmerge.server.store.waiting import Budget, all_of, cancel_spawned, forever, spawn
 from exactmerge.wire.listener import Listener
 from exactmerge.wire.pumps import Pumps
 
@@ -53,20 +55,31 @@ def run(config_path: Path, accept_ledger: bool = False) -> None:
     log_to_stderr(config.name)
     tune_process()
     # The merger has threads of its own, and BLAS gives the same bytes only for the same number of threads.
-    with lock_folder(config.dir), threadpoolctl.threadpool_limits(1), asyncio.Runner(loop_factory=new_loop) as runner:
-        runner.run(_serve(config, Witness() if accept_ledger else load_witness(config.dir)))
+    with (
+        closing(FolderLock(config.dir)) as lock,
+        threadpoolctl.threadpool_limits(1),
+        asyncio.Runner(loop_factory=new_loop) as runner,
+    ):
+        runner.run(_serve(config, Witness() if accept_ledger else load_witness(config.dir), lock))
 
 
-async def _serve(config: NodeConfig, witness: Witness) -> None:
+async def _serve(config: NodeConfig, witness: Witness, lock: FolderLock) -> None:
     pumps = Pumps((config.tls.ca, config.tls.certificate, config.tls.key) if config.tls else None)
     tls = config.tls.client_context() if config.tls else None
     ledger: Ledger = SqliteLedger(config.sqlite) if config.sqlite else EtcdLedger(config.etcd, tls)
     mirror, meters = Mirror(ledger, config.name, witness), Meters()
     peers = Peers(config.name, mirror, config.peer_secret, pumps)
     store = Store(config.name, mirror, Disk(config.dir, config.disk_bytes, meters.written), peers, meters)
-    catalog = Catalog(store, config.cache_bytes)
-    tools, membership = Tools.create(store, catalog, config.threads), Membership(config, store)
-    services = Services(store, catalog, tools.threads, config.admin_token_hash, token_hash(config.peer_secret))
+    memory = MemoryPlan(min(memory_limit(), config.memory_bytes or 1 << 62))
+    catalog = Catalog(store, config.cache_bytes or memory.cache, memory.sums + memory.finishing)
+    tools, membership = (
+        Tools.create(store, catalog, config.threads, memory),
+        Membership(config, store, memory.total, lock),
+    )
+    uploads, bulk = Budget(memory.transfers, "uploads"), Budget(memory.transfers, "large requests", 1000)
+    services = Services(
+        store, catalog, tools.threads, config.admin_token_hash, token_hash(config.peer_secret), uploads, bulk
+    )
     listener, runner = await _listen(config, pumps, services)
     history = forever(lambda: keep_history(services), 0, "keeping the figures of rounds")
     working = asyncio.ensure_future(all_of(mirror.run(), _work(membership, tools, services), history))
@@ -112,6 +125,7 @@ async def _work(membership: Membership, tools: Tools, services: Services) -> Non
     log.info("joined the cluster as incarnation %d", tools.store.incarnation)
     await all_of(
         membership.stay(),
+        forever(membership.watch_folder, 0.5, "looking through the data folder"),
         forever(membership.raise_format, 1, "raising the ledger's format"),
         forever(membership.check_reach, 0.25, "checking this node's reach"),
         forever(membership.compare_pace, 0.5, "comparing this node's pace"),

@@ -16,6 +16,7 @@ from exactmerge.rounds.facts import LEVEL, Cluster, Member, Presence
 from exactmerge.rounds.ledger import Delete, Is, Put, Transaction
 from exactmerge.rounds.view import View
 from exactmerge.server.node.config import NodeConfig
+from exactmerge.server.node.folder import FolderLock
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.meter import Pace, Paces
 from exactmerge.server.store.upkeep import disown_missing
@@ -23,6 +24,7 @@ from exactmerge.server.store.waiting import persist
 
 LEASE_S = 3
 BEAT_S = 0.5
+LISTED_BLOBS_PER_S = 20_000  # A large folder is looked through less often.
 SLOW_FOR_S = 60.0
 SLOW_AFTER_LOOKS = 3
 PEERS_COMPARED = 5
@@ -51,7 +53,8 @@ def is_slow(own: Paces, others: Collection[Paces]) -> bool:
 
 
 class Membership:
-    def __init__(self, config: NodeConfig, store: Store) -> None:
+    def __init__(self, config: NodeConfig, store: Store, memory_bytes: int, lock: FolderLock) -> None:
+        self._memory_bytes, self._lock, self._joined_as = memory_bytes, lock, 0
         self._config, self._store, self._mirror, self._name = config, store, store.mirror, config.name
         self._lease: int | None = None
         self._slow_looks = self._unheard_looks = 0
@@ -66,19 +69,36 @@ class Membership:
             return None if view.cluster else Transaction((Is("cluster", 0),), (Put("cluster", encode(cluster)),))
 
         await persist(lambda: self._mirror.transact(found), "reading the ledger")
-        member = Put(key, encode(Member(config.url.rstrip("/"), config.zone or config.name, LEVEL)))
+        member = Put(key, encode(Member(config.url.rstrip("/"), config.zone or config.name, LEVEL, self._memory_bytes)))
         await persist(
             lambda: self._mirror.transact(lambda view: Transaction((view.unchanged(key),), (member,))), "joining"
         )
         incarnation = self._mirror.view.incarnation(self._name)
+        await persist(self._mend_folder, "opening the data folder")
         await persist(lambda: disown_missing(self._store), "comparing the disk")
-        self._store.incarnation = incarnation
+        self._store.incarnation = self._joined_as = incarnation
+
+    async def _mend_folder(self) -> None:
+        disk = self._store.disk
+        await disk.run(self._lock.renew)
+        await disk.run(disk.make_folders)
+        await disk.forget_missing()
+
+    async def watch_folder(self) -> None:
+        """A node that has lost files stops counting at once, and joins again as if it had been restarted."""
+        disk = self._store.disk
+        if self._store.incarnation and await disk.forget_missing():
+            log.error("files are missing from %s, so this node joins again without them", disk.folder)
+            self._store.incarnation = 0
+        await asyncio.sleep(len(disk.blobs) / LISTED_BLOBS_PER_S)
 
     async def stay(self) -> None:
         """Raises Refused once this node has been removed, or another process has taken its name."""
         while True:
-            if self._mirror.view.incarnation(self._name) != self._store.incarnation:
+            if self._mirror.view.incarnation(self._name) != self._joined_as:
                 raise Refused(f"node {self._name} was removed from the cluster, or another process has its name")
+            if not self._store.incarnation:
+                await self.join()
             try:
                 await self._beat()
                 await asyncio.sleep(BEAT_S)

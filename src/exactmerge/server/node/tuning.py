@@ -5,6 +5,9 @@ import gc
 import platform
 import resource
 import sys
+from pathlib import Path
+
+import psutil
 
 from exactmerge.limits import MIB
 
@@ -12,6 +15,20 @@ M_TRIM_THRESHOLD, M_TOP_PAD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -2, -3, -8  # f
 # By default each thread has a heap of its own, whose free space no other can use, and large buffers go back to the
 # kernel at once. Mapping and clearing them again is done under the interpreter's lock.
 MALLOC = {M_ARENA_MAX: 1, M_MMAP_THRESHOLD: 32 * MIB, M_TOP_PAD: 16 * MIB, M_TRIM_THRESHOLD: 1024 * MIB}
+CGROUP_LIMITS = {"": "/sys/fs/cgroup{}/memory.max", "memory": "/sys/fs/cgroup/memory{}/memory.limit_in_bytes"}  # v2, v1
+
+
+def memory_limit() -> int:
+    """The least of the machine's memory, the process's limits, and those of its control groups, as in a container."""
+    sizes: list[int] = [psutil.virtual_memory().total]
+    sizes += [resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_DATA, resource.RLIMIT_AS)]
+    for line in Path("/proc/self/cgroup").read_text().splitlines():
+        _, controllers, name = line.split(":", 2)
+        for group in (Path(name), *Path(name).parents) if controllers in CGROUP_LIMITS else ():
+            file = Path(CGROUP_LIMITS[controllers].format(group))
+            if file.exists() and (text := file.read_text().strip()).isdigit():
+                sizes.append(int(text))
+    return min(size for size in sizes if size > 0)
 
 
 def tune_process() -> None:

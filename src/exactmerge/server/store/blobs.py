@@ -71,7 +71,7 @@ class Store:
         return await self._from_a_holder(blob, fetch)
 
     async def _from_a_holder(self, blob: BlobId, attempt: Callable[[Transfer], Awaitable[T]]) -> T:
-        def holders(_: Collection[str]) -> list[str]:
+        def holders(*_: Collection[str]) -> list[str]:
             copies = self.mirror.view.blobs.get(blob)
             return [node for node in copies.holders if node != self.node] if copies else []
 
@@ -122,9 +122,9 @@ class Store:
         """Have peers hold a blob, as many as a quorum needs beside this node's copy. Returns their incarnations."""
         own = [self.node] if here else []
 
-        def candidates(in_use: Collection[str]) -> list[str]:
+        def candidates(in_use: Collection[str], tried: Collection[str] = ()) -> list[str]:
             view = self.mirror.view
-            return placement.in_other_zones(view, view.live - {self.node}, [*own, *in_use])
+            return placement.in_other_zones(view, view.live - {self.node, *tried}, [*own, *in_use])
 
         # A large upload's copy looks for a peer with room, so that slow ones get fewer.
         optional_tries = min(OPTIONAL_TRIES, len(candidates(())) // 3) if kind == "upload" and is_large(size) else 0

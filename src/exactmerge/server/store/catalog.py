@@ -35,7 +35,9 @@ class Address:
     size: int  # as it is served
 
 
-async def _read(store: Store, address: Address) -> memoryview:
+async def _read(store: Store, address: Address, largest_bytes: int) -> memoryview:
+    if 2 * address.size > largest_bytes:  # It arrives in chunks, which are then joined.
+        raise Unavailable(f"node {store.node} has too little memory for a piece of {address.size} bytes", "memory")
     (data,) = await store.read(address.blob, [address.part])
     if len(data) == address.size:
         return data
@@ -51,7 +53,8 @@ class _Cached:
 class PieceCache:
     """Pieces that are being sent count against the bound too, so slow readers cannot push memory past it."""
 
-    def __init__(self, store: Store, limit_bytes: int) -> None:
+    def __init__(self, store: Store, limit_bytes: int, largest_bytes: int) -> None:
+        self._largest_bytes = largest_bytes
         self.limit_bytes, self._store, self._used_bytes = limit_bytes, store, 0
         self._pieces: OrderedDict[Address, _Cached] = OrderedDict()
         self._released = Signal()
@@ -77,7 +80,7 @@ class PieceCache:
 
     async def _fill(self, address: Address) -> memoryview:
         try:
-            return await _read(self._store, address)
+            return await _read(self._store, address, self._largest_bytes)
         except BaseException:
             self._drop(address)
             raise
@@ -106,10 +109,12 @@ class PieceCache:
 
 
 class Catalog:
-    def __init__(self, store: Store, cache_bytes: int) -> None:
-        self._store = store
+    def __init__(self, store: Store, cache_bytes: int, largest_bytes: int) -> None:
+        """`largest_bytes` is the most memory that reading one piece may take."""
+        self._store, self._largest_bytes = store, largest_bytes
         # Apart, so that a newcomer's whole base cannot push out what every other site is asking for.
-        self.updates, self.bases = PieceCache(store, cache_bytes), PieceCache(store, cache_bytes // 2)
+        self.updates = PieceCache(store, cache_bytes, largest_bytes)
+        self.bases = PieceCache(store, cache_bytes // 2, largest_bytes)
         self._documents: OrderedDict[tuple[BlobId, int], asyncio.Task[tuple[memoryview, Any]]] = OrderedDict()
 
     async def document(self, blob: BlobId, part: int, kind: type[T]) -> tuple[memoryview, T]:
@@ -161,7 +166,7 @@ class Catalog:
 
     async def base(self, model: Model, version: int, matrix: int) -> Array:
         spec = (await self.layout(model)).matrices[matrix]
-        data = await _read(self._store, await self._address(model, version, matrix, "base"))
+        data = await _read(self._store, await self._address(model, version, matrix, "base"), self._largest_bytes)
         return np.frombuffer(data, FLOATS[spec.dtype]).reshape(spec.rows, spec.columns)
 
     async def residual(self, model: Model, version: int, matrix: int) -> Float64Matrix | None:
@@ -169,7 +174,9 @@ class Catalog:
         address = await self._address(model, version, matrix, "residual")
         if not address.size:
             return None
-        return np.frombuffer(await _read(self._store, address), np.float64).reshape(spec.rows, spec.columns)
+        return np.frombuffer(await _read(self._store, address, self._largest_bytes), np.float64).reshape(
+            spec.rows, spec.columns
+        )
 
 
 def version_blob(model: Model, version: int) -> BlobId:

@@ -81,15 +81,36 @@ class Disk:
         self._warm_bytes = 0
         self.cut: dict[Path, tuple[BlobId, int]] = {}
         shutil.rmtree(folder / "forms", ignore_errors=True)  # Adapters that were being converted.
-        for name in ("blobs", "partial", "forms"):
-            (folder / name).mkdir(mode=0o700, exist_ok=True)
-        durable.sync(folder)
-        durable.sync(folder.parent)
+        self.make_folders()
         for path in (folder / "blobs").glob("*.*.*"):
             self.blobs[BlobId.parse(path.name)] = path.stat().st_size
         for path in (folder / "partial").glob("*.*.*.*"):
             self.cut[path] = (BlobId.parse(path.stem), path.stat().st_size)
         self._stored_bytes = sum(self.blobs.values())
+
+    def make_folders(self) -> None:
+        for name in ("blobs", "partial", "forms"):
+            (self.folder / name).mkdir(mode=0o700, parents=True, exist_ok=True)
+        durable.sync(self.folder)
+        durable.sync(self.folder.parent)
+
+    async def forget_missing(self) -> bool:
+        """Whether something else has removed blobs or folders. The disk then no longer claims those blobs."""
+
+        def names() -> set[str] | None:
+            has_folders = all((self.folder / name).is_dir() for name in ("blobs", "partial", "forms"))
+            return set(os.listdir(self.folder / "blobs")) if has_folders else None
+
+        known = list(self.blobs)
+        present = await self.run(names)
+        missing = [blob for blob in known if blob in self.blobs and str(blob) not in (present or ())]
+        if present is None:
+            missing = await self.run(lambda: [blob for blob in missing if not self.path(blob).exists()])
+        for blob in missing:
+            self._unlist(blob)
+        if missing or present is None:
+            await self.discard_cut(lambda _: True)
+        return present is None or bool(missing)
 
     def path(self, blob: BlobId) -> Path:
         return self.folder / "blobs" / str(blob)
@@ -151,9 +172,12 @@ class Disk:
             self._warm_bytes -= self._warm.pop(oldest)
             self.threads.submit(lambda path: OpenFile(path).uncache(), self.path(oldest))
 
-    async def delete(self, blob: BlobId) -> None:
+    def _unlist(self, blob: BlobId) -> None:
         self._stored_bytes -= self.blobs.pop(blob, 0)
         self._warm_bytes -= self._warm.pop(blob, 0)
+
+    async def delete(self, blob: BlobId) -> None:
+        self._unlist(blob)
         await self.run(lambda: self.path(blob).unlink(missing_ok=True))
 
     async def discard_cut(self, unwanted: Callable[[BlobId], bool]) -> None:

@@ -123,14 +123,14 @@ class Peers:
     async def gather(
         self,
         need: int,
-        candidates: Callable[[Collection[str]], Collection[str]],
+        candidates: Callable[[Collection[str], Collection[str]], Collection[str]],
         attempt: Callable[[Transfer], Awaitable[T]],
         favourite: str | None = None,
     ) -> dict[str, T]:
         """Run `attempt` with as many nodes as it takes for `need` of them to succeed.
 
-        `candidates` is told which nodes are in use. Only a stall or the attempt's own word brings in an extra node,
-        never mere slowness: under load everything is slow, and doubling the work would make that worse.
+        `candidates` is told which nodes are in use, and which were tried. Only a stall or the attempt's own word
+        brings in an extra node, never mere slowness: under load everything is slow, and doubling the work is worse.
         """
         done: dict[str, T] = {}
         running: dict[asyncio.Task[T], Transfer] = {}
@@ -140,7 +140,9 @@ class Peers:
             while len(done) < need:
                 moving = self._moving(running)
                 while len(done) + len(moving) < need:
-                    node = self.best([node for node in candidates([*done, *moving]) if node not in tried], favourite)
+                    node = self.best(
+                        [node for node in candidates([*done, *moving], tried) if node not in tried], favourite
+                    )
                     if node is None:
                         break
                     tried.add(node)

@@ -1,7 +1,6 @@
 """Background care of the blobs: making missing copies, scrubbing, and deleting what the ledger has let go."""
 
 import asyncio
-import os
 import time
 from collections.abc import Callable
 from functools import partial
@@ -64,7 +63,7 @@ class Upkeep:
         for blob, copies in view.blobs.items():
             holders = placement.lasting_holders(view, copies)
             model = models[blob.model_id]
-            if len(holders) >= view.copies or (
+            if placement.is_spread(view, holders) or (
                 copies.kind == "upload" and retention.uploads_expired(model, blob.round)
             ):
                 continue
@@ -184,10 +183,9 @@ class Upkeep:
             await self._disk.delete(blob)
 
     async def _scrub(self) -> None:
-        present = set(await self._disk.run(lambda: os.listdir(self._disk.folder / "blobs")))
-        for blob in sorted(self._disk.blobs, key=lambda blob: str(blob) in present):
+        for blob in list(self._disk.blobs):
             # Each read waits its turn beforehand, so that uploads are usually gone before they are reached.
-            await asyncio.sleep(self._disk.blobs.get(blob, 0) / SCRUB_BYTES_PER_S * (str(blob) in present))
+            await asyncio.sleep(self._disk.blobs.get(blob, 0) / SCRUB_BYTES_PER_S)
             while self._store.is_busy():
                 await asyncio.sleep(1)
             if blob in self._disk.blobs:
