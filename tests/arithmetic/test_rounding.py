@@ -18,9 +18,12 @@ def test_narrowing_matches_its_definition_from_subnormals_to_overflow(instructio
     rng = np.random.default_rng(1)
     info = ml_dtypes.finfo(dtype)
     values = rng.standard_normal(100_003) * 2.0 ** rng.integers(info.minexp - info.nmant - 3, info.maxexp + 3, 100_003)
+    values = values[np.abs(values) < 2.0**info.maxexp]
     result = narrow(twin.unaligned(values), dtype, 7)
     assert result.tobytes() == twin.dithered(values, dtype, 7).tobytes()
     assert np.isfinite(result).all()
+    with pytest.raises(OverflowError):
+        narrow(np.append(values, -(2.0**info.maxexp)), dtype, 7)
 
 
 @every_dtype

@@ -63,6 +63,11 @@ static PyObject *finish(Py_buffer *buffers, int count, int fits) {
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
+static PyObject *finish_narrowing(Py_buffer *buffers, int count, int fits, int clipped) {
+    if (clipped) PyErr_SetNone(PyExc_OverflowError);
+    return finish(buffers, count, fits);
+}
+
 static int within(Size value, Size low, Size high) { return low <= value && value <= high; }
 
 static int holds(const Py_buffer *buffer, Size count, int kind) {
@@ -97,7 +102,7 @@ static PyObject *squares(PyObject *self, PyObject *args) {
 
 static PyObject *narrow(PyObject *self, PyObject *args) {
     Py_buffer buffers[3], *values = buffers, *change = buffers + 1, *out = buffers + 2;
-    int kind, out_kind;
+    int kind, out_kind, clipped = 0;
     unsigned int matrix;
     Size first, count;
     if (!PyArg_ParseTuple(args, "y*iz*w*inIn", values, &kind, change, out, &out_kind, &count, &matrix, &first))
@@ -106,16 +111,16 @@ static PyObject *narrow(PyObject *self, PyObject *args) {
     if (fits) {
         Narrowing job = {values->buf, kind, out->buf, out_kind, dither_key(matrix, DITHER_WEIGHTS), (uint32_t)first};
         Py_BEGIN_ALLOW_THREADS
-        kernels->narrow(&job, change->buf, 0, count);
+        clipped = kernels->narrow(&job, change->buf, 0, count);
         Py_END_ALLOW_THREADS
     }
-    return finish(buffers, 3, fits);
+    return finish_narrowing(buffers, 3, fits, clipped);
 }
 
 static PyObject *fold(PyObject *self, PyObject *args) {
     Py_buffer buffers[4], *base = buffers + 2, *out = buffers + 3;
     Panels tail;
-    int kind;
+    int kind, clipped = 0;
     unsigned int matrix;
     if (!PyArg_ParseTuple(args, PANELS "y*w*iI", PANELS_INTO(tail, buffers), base, out, &kind, &matrix)) return NULL;
     int fits = take_panels(&tail, buffers, buffers + 1, F32) && tail.capacity > 0 &&
@@ -123,10 +128,10 @@ static PyObject *fold(PyObject *self, PyObject *args) {
     if (fits) {
         Narrowing job = {base->buf, kind, out->buf, kind, dither_key(matrix, DITHER_TAIL), 0};
         Py_BEGIN_ALLOW_THREADS
-        kernels->fold(&tail, &job);
+        clipped = kernels->fold(&tail, &job);
         Py_END_ALLOW_THREADS
     }
-    return finish(buffers, 4, fits);
+    return finish_narrowing(buffers, 4, fits, clipped);
 }
 
 static PyObject *stack(PyObject *self, PyObject *args) {

@@ -5,6 +5,8 @@ PANEL_ROWS: int
 PANEL_COLUMNS: int
 PROBES: int
 
+# `narrow` and `fold` raise OverflowError if they had to clip a value. `out` is complete even so.
+
 def squares(values: Array, kind: int, count: int, /) -> float: ...
 def narrow(
     values: Array, kind: int, change: Array | None, out: Array, out_kind: int, count: int, matrix: int, first: int, /

@@ -1,5 +1,6 @@
 /* What the module and its loops share. Nothing in the loops touches Python. */
 
+#include <math.h>
 #include <stddef.h>
 #include <stdint.h>
 #include <string.h>
@@ -25,6 +26,9 @@ enum {
     /* Rows by which prefetching runs ahead. */
     AHEAD = 4 * PANEL_ROWS,
 };
+
+/* The least value that is more than a unit in the last place above a kind's largest. */
+static const double BEYOND[KINDS] = {0x1p128, 0x1p16, 0x1p128, INFINITY};
 
 static const double ZEROS[RUN];
 
@@ -63,11 +67,11 @@ typedef struct {
 typedef struct {
     const char *name;
     double (*squares)(const char *values, Kind kind, Size count);
-    void (*narrow)(const Narrowing *job, const char *change, Size first, Size count);
+    int (*narrow)(const Narrowing *job, const char *change, Size first, Size count);
     void (*stack)(const Panels *panels, const Site *site);
     void (*multiply)(const Panels *panels, Size depth, Size first_row, Size last_row, double *total, int keep);
     double (*add_product)(const Panels *factors, double *total, double scale, const char *plus, double step);
-    void (*fold)(const Panels *tail, const Narrowing *job);
+    int (*fold)(const Panels *tail, const Narrowing *job);
 } Kernels;
 
 #define INLINE static inline __attribute__((always_inline))

@@ -55,10 +55,13 @@ TARGET static double OWN(squares)(const char *values, Kind kind, Size count) {
     return OWN(sum_of)(sums[0] + sums[1] + sums[2] + sums[3]);
 }
 
-/* Entries first to first + count of the job, plus as many float64 values at `change` unless that is NULL. */
-TARGET static void OWN(narrow)(const Narrowing *job, const char *change, Size first, Size count) {
+/* Entries first to first + count of the job, plus as many float64 values at `change` unless that is NULL.
+   Returns whether a finite value was too large for the new kind, and so was clipped. */
+TARGET static int OWN(narrow)(const Narrowing *job, const char *change, Size first, Size count) {
     double wide[RUN] __attribute__((aligned(64)));
     const uint32_t key = job->key;
+    const double beyond = BEYOND[job->out_kind];
+    int64_t clipped = 0;
     for (Size start = 0; start < count; start += RUN) {
         const int length = (int)least(RUN, count - start);
         const uint32_t entry = job->first + (uint32_t)(first + start);
@@ -69,6 +72,7 @@ TARGET static void OWN(narrow)(const Narrowing *job, const char *change, Size fi
         /* A fold takes runs from eight rows in turn, which the processor does not foresee. */
         prefetch(values + RUN * ITEM_BYTES[job->kind], length * ITEM_BYTES[job->kind]);
         prefetch(out + RUN * ITEM_BYTES[job->out_kind], length * ITEM_BYTES[job->out_kind]);
+        for (int i = 0; i < length; i++) clipped |= (fabs(wide[i] + plus[i]) >= beyond) & (fabs(wide[i]) < INFINITY);
         if (job->out_kind == BF16) {
             for (int i = 0; i < length; i++)
                 ((AnyU16 *)out)[i] = dithered(wide[i], plus[i], dither_at(key, entry + i), 8, 7);
@@ -82,6 +86,7 @@ TARGET static void OWN(narrow)(const Narrowing *job, const char *change, Size fi
             for (int i = 0; i < length; i++) ((AnyDouble *)out)[i] = wide[i] - (0.0 - plus[i]);
         }
     }
+    return (int)clipped;
 }
 
 #include "products.h"

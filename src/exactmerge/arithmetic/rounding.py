@@ -5,6 +5,8 @@ With a dither, a weight moves up with a chance equal to the fraction cut off. Th
 entry but never on the round, so a weight that stays the same keeps its bits and patches stay small.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import numpy as np
@@ -13,9 +15,19 @@ from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.blocks import row_blocks
 from exactmerge.arithmetic.panels import KINDS, Panels, in_panels
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head
+from exactmerge.errors import Refused, quote
 
 # Products of bfloat16 values above this are exact in float32, so a fused multiply-add cannot change them.
 _LEAST_FACTOR = 2.0**-60
+
+
+@contextmanager
+def in_range(name: str, dtype: np.dtype[Any], advice: str) -> Iterator[None]:
+    """Nothing here clips: a weight beyond the dtype's range is an OverflowError, which this explains to the user."""
+    try:
+        yield
+    except OverflowError:
+        raise Refused(f"{quote(name)} has values too large for {dtype.name}; {advice}", "overflow") from None
 
 
 def narrow(values: Array, dtype: np.dtype[Any], matrix: int, first: int = 0) -> Array:
@@ -25,7 +37,10 @@ def narrow(values: Array, dtype: np.dtype[Any], matrix: int, first: int = 0) -> 
 
 def shared_base(original: Array, residual: Float64Matrix | None, matrix: int) -> Array:
     """The original weights plus the residual, in the original's dtype."""
-    return _round(original, residual, np.empty(original.shape, original.dtype), matrix)
+    out = np.empty(original.shape, original.dtype)
+    with suppress(OverflowError):  # The round must still be published. `start` refuses such a base.
+        _round(original, residual, out, matrix)
+    return out
 
 
 def fold_tail(base: Array, head: Head, start_rank: int, matrix: int) -> Array:
@@ -40,6 +55,14 @@ def fold_tail(base: Array, head: Head, start_rank: int, matrix: int) -> Array:
     out = np.empty(base.shape, base.dtype)
     _kernels.fold(tail, np.ascontiguousarray(base), out, KINDS[base.dtype], matrix)
     return out
+
+
+def start(base: Array, head: Head, start_rank: int, matrix: int, module: str) -> Array:
+    """The frozen weights that a site of this rank trains from."""
+    with in_range(module, base.dtype, "ask the admin to roll the model back, or to create it in bfloat16"):
+        if base.dtype == np.float16 and (base.view(np.uint16) & 0x7FFF).max() == 0x7BFF:
+            raise OverflowError
+        return fold_tail(base, head, start_rank, matrix)
 
 
 def merged(original: Array, residual: Float64Matrix | None, head: Head, dtype: np.dtype[Any], matrix: int) -> Array:

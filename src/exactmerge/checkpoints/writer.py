@@ -10,13 +10,15 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from exactmerge.arithmetic.rounding import narrow
+from exactmerge.arithmetic.rounding import in_range, narrow
 from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
 from exactmerge.checkpoints.base import CONFIG, INDEX, WEIGHTS
 from exactmerge.checkpoints.tensorfile import header_for, transpose
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import ITEM_BYTES, Chunk, Layout, Tensor
 from exactmerge.formats.pack import Buffer
+
+WIDER = "use a dtype with a wider range, such as bfloat16 or float64"
 
 
 class Position(NamedTuple):
@@ -146,6 +148,5 @@ def _convert(values: Array, dtype: str, seed: int, key: str) -> Array:
     wanted = FLOATS[dtype]
     if wanted == values.dtype or wanted.itemsize > values.itemsize:
         return values.astype(wanted, copy=False)
-    if wanted == np.float16 and ((np.abs(values) > 65504) & np.isfinite(values)).any():
-        raise Refused(f"tensor {quote(key)} has values too large for float16; use bfloat16 or float32")
-    return narrow(values, wanted, seed)
+    with in_range(key, wanted, WIDER):
+        return narrow(values, wanted, seed)

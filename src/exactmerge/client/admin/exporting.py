@@ -10,10 +10,10 @@ from pathlib import Path
 
 import numpy as np
 
-from exactmerge.arithmetic.rounding import merged
+from exactmerge.arithmetic.rounding import in_range, merged, start
 from exactmerge.arithmetic.types import FLOATS, Head
 from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.writer import CheckpointWriter, dtype_name, plan
+from exactmerge.checkpoints.writer import WIDER, CheckpointWriter, dtype_name, plan
 from exactmerge.client import files
 from exactmerge.client.blas import one_blas_thread
 from exactmerge.client.http.download import Progress, Span, download
@@ -130,7 +130,11 @@ class Export:
         if self._adapter:
             self._adapter.add(matrix, head)
             head = Head(np.zeros_like(head.b), head.a)
-        if not self._as_shared:
+        if self._as_shared:
+            values = start(values, head, head.rank, matrix, spec.module)
+        else:
             residual = np.frombuffer(pieces["residual"]).reshape(values.shape) if pieces["residual"] else None
-            values = merged(values, residual, head, FLOATS[self._dtype or spec.dtype], matrix)
+            dtype = FLOATS[self._dtype or spec.dtype]
+            with in_range(spec.module, dtype, WIDER):
+                values = merged(values, residual, head, dtype, matrix)
         writer.write_matrix(matrix, values)

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from exactmerge.arithmetic.head import starting_factors
-from exactmerge.arithmetic.rounding import fold_tail
+from exactmerge.arithmetic.rounding import start
 from exactmerge.arithmetic.types import Array, Head
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.stamp import Stamp
@@ -62,7 +62,8 @@ class Folding:
         self.size = sum(chunk.size for chunk in layout.chunks()) + (self._adapter.size if self._adapter else 0)
 
     def matrix(self, matrix: int, base: Array, head: Head) -> None:
-        self._writer.write_matrix(matrix, fold_tail(base, head, self._stamp.start_rank(self._layout, matrix), matrix))
+        start_rank, module = self._stamp.start_rank(self._layout, matrix), self._layout.matrices[matrix].module
+        self._writer.write_matrix(matrix, start(base, head, start_rank, matrix, module))
         if self._adapter:
             self._adapter.add(matrix, head)
 

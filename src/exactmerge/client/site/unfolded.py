@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from exactmerge.arithmetic.rounding import fold_tail
+from exactmerge.arithmetic.rounding import start
 from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
@@ -56,7 +56,8 @@ class Unfolded:
 
     def folded(self, matrix: int, stamp: Stamp) -> Array:
         """The matrix as a pull with this stamp writes it."""
-        return fold_tail(self.base(matrix), self.head(matrix), stamp.start_rank(self.layout, matrix), matrix)
+        start_rank, module = stamp.start_rank(self.layout, matrix), self.layout.matrices[matrix].module
+        return start(self.base(matrix), self.head(matrix), start_rank, matrix, module)
 
     def tensor(self, key: str) -> Array:
         """A tensor that no round changes, as the checkpoint stores it. One that is not a float comes as bytes."""
