@@ -14,6 +14,8 @@ COMMAS = 'site,max_examples\n"Zürich, Nord",5000\n007,\n北京,12\n'
     "data",
     [
         COMMAS.encode(),
+        *(COMMAS.replace("max_examples", it).encode() for it in ("Maximum examples", "max_example", "Cap (per round)")),
+        f"Hospital:,St Mary\n\n{COMMAS}".encode(),
         COMMAS.replace("\n", "\r\n").encode("utf-8-sig"),
         COMMAS.replace("\n", "\r").encode(),
         COMMAS.replace("5000", "5.00E+03").replace(" ", "\xa0").encode(),
@@ -33,6 +35,15 @@ def test_files_as_spreadsheets_save_them(tmp_path, data):
     [
         (b"a\nb\n", "no column is headed"),
         (b"site,cap\na,5\nTotal,5\n", "line 3: 'Total' does not look like a site"),
+        (b"site,max_exmaples\na,5\n", "does the column 'max_exmaples' hold caps"),
+        (b"site,Sample limit\na,5\n", "--cap-column"),
+        (b"site,cap,max_examples\na,5,6\n", "rename one"),
+        (b"site,cap,notes\na,5,000\n", "line 2: is 5,000 one number"),
+        (b"site,cap,notes\na,70,new\nb,12,500\n", "line 3: is 12,500 one number"),
+        (b"Hospital,St Mary\nsite,cap\na,5\n", "line 2: it looks like a header"),
+        (b"site,cap\na,5\nExported 2026-01-05,\n", "line 3: 'Exported 2026-01-05' does not look"),
+        (b"site,cap\na,5\nAsk the registry office\n", "line 3: .* does not look"),
+        (b"site\na\nb\n\nFor internal use\n", "line 5: .* does not look"),
         (b"site\n", "lists no sites"),
         (b"site\na\na\n", "line 3: site 'a' is listed twice"),
         (b"site,cap\na,1.5\n", "line 2: '1.5' is not a cap"),
@@ -47,6 +58,13 @@ def test_what_is_ambiguous_is_refused_with_its_line(tmp_path, data, cause):
     (tmp_path / "sites.csv").write_bytes(data)
     with pytest.raises(Refused, match=cause):
         read_roster(tmp_path / "sites.csv")
+
+
+def test_ordinary_names_and_other_columns_of_numbers_are_not_taken_for_mistakes(tmp_path):
+    (path := tmp_path / "sites.csv").write_text("site,cap,beds\nTotal Care,500,120\nPage Memorial,9000,80\nSt Mary,,\n")
+    assert read_roster(path) == {"Total Care": 500, "Page Memorial": 9000, "St Mary": None}
+    path.write_text("site,limit\na,5\n")
+    assert [read_roster(path, cap_column=it) for it in ("Limit", "none")] == [{"a": 5}, {"a": None}]
 
 
 def tokens_in(path):
@@ -87,3 +105,16 @@ def test_another_file_is_not_overwritten_with_tokens(federation, tmp_path):
     with pytest.raises(Refused, match="is not a file of tokens"):
         enrol(federation.admin, federation.model, {"a": None}, tmp_path / "sites.csv")
     assert federation.admin.sites(federation.model) == []
+
+
+def test_a_token_that_was_replaced_is_not_revived_for_a_model_of_the_same_name(federation, tmp_path):
+    admin, model, out = federation.admin, federation.model, tmp_path / "tokens.csv"
+    enrol(admin, model, {"a": None}, out)
+    leaked = tokens_in(out)["a"]
+    admin.rotate_token(model, "a")
+    admin.delete_model(model, admin.model_status(model).id)
+    admin.create_model(model, federation.base)
+    enrol(admin, model, {"a": None}, out)
+    assert Site(federation.urls, tokens_in(out)["a"]).whoami().site == "a"
+    with pytest.raises(Refused):
+        Site(federation.urls, leaked).whoami()

@@ -13,14 +13,20 @@ def register(commands: Commands) -> None:
     parser.add_argument("file", type=Path, help="with a column `site` or `name`, and optionally `max_examples`")
     parser.add_argument("--out", required=True, metavar="FILE", help="the CSV file to add the new tokens to")
     parser.add_argument("--column", metavar="HEADING", help="the column of names, if it has another heading")
+    parser.add_argument(
+        "--cap-column", metavar="HEADING", help="the column of caps, if it has another heading, or `none`"
+    )
     parser.add_argument("--encoding", help="such as cp1252, if the file is neither UTF-8 nor UTF-16")
 
 
 def _import(args: argparse.Namespace) -> None:
     from exactmerge.client.roster import enrol, read_roster
 
-    done = enrol(open_admin(args), args.model, read_roster(args.file, args.column, args.encoding), args.out)
-    text = f"Enrolled {done.enrolled:,} sites." + f" Their tokens are in {done.tokens}." * bool(done.enrolled)
+    sites = read_roster(args.file, args.column, args.encoding, args.cap_column)
+    done = enrol(open_admin(args), args.model, sites, args.out)
+    text = f"Enrolled {done.enrolled:,} sites."
+    if done.enrolled:
+        text += f" {done.capped:,} of them have a cap. Their tokens are in {done.tokens}."
     if done.already:
         text += f" {done.already:,} were enrolled already, and keep their tokens and caps."
     show(args, done, text)

@@ -5,8 +5,11 @@ import csv
 import io
 import re
 from collections.abc import Iterator
+from contextlib import suppress
 from decimal import Decimal
+from difflib import get_close_matches
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -20,9 +23,30 @@ from exactmerge.formats.names import check_name, check_site_name, named_in, new_
 
 FILE_BYTES = 32 * limits.MIB
 NAME_HEADINGS = ("site", "sitename", "name", "clinic", "clinicname", "hospital", "hospitalname")  # best first
-CAP_HEADINGS = ("maxexamples", "cap")
+CAP_HEADING = re.compile(
+    r"(max(imum)?((number|num|no|nr)(of)?)?(training)?examples?|examples?(cap|limit|max(imum)?)|(weight)?caps?)"
+    r"(per(round|site))?"
+)
+MAYBE_CAP = re.compile(r"\bm[aá]x|\bcaps?\b|l[ií]mit|quota|ceiling|ample|weight|grenze|höchst|plafond|上限", re.I)
+NO_CAPS = "none"
+TOTAL = re.compile(r"((sub|grand)[ -]?)?(totals?|sum|summe|gesamt)( sites| clinics)?\W*(: ?\d+)?", re.I)
+# What reports print above, within and below a table.
+REMARK = re.compile(
+    r"^(#|//|\*|©|(exported|generated|printed|created|prepared|downloaded|(last )?updated|confidential|end of)\b"
+    r"|page \d"
+    r"|(notes?|source|date|report|filters?|totals?) ?:|\(?[\d,.]+ (rows?|records?|sites|clinics)\b)"
+    r"|\b(\d{4}-\d\d-\d\d|\d\d?[./]\d\d?[./]\d{4})\b",
+    re.I,
+)
 HEADER_WITHIN_ROWS = 20
+FOOTER_ROWS = 3
 TOKEN_HEADER = ["site", "token"]
+
+
+class Row(NamedTuple):
+    line: int
+    cells: list[str]
+    after_gap: bool
 
 
 class Enrolment(Struct, frozen=True):
@@ -30,6 +54,7 @@ class Enrolment(Struct, frozen=True):
     enrolled: int  # by this run
     already: int  # enrolled before, and left as they are
     tokens: Path
+    capped: int  # of those enrolled by this run
 
 
 def _text(path: Path, encoding: str | None) -> str:
@@ -55,32 +80,82 @@ def _heading(cell: str) -> str:
     return re.sub(r"[\W_]", "", cell.casefold())
 
 
-def _rows(text: str, delimiter: str) -> Iterator[tuple[int, list[str]]]:
+def _rows(text: str, delimiter: str) -> Iterator[Row]:
     reader = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True, strict=True)
+    after_gap = False
     try:
         for row in reader:
-            if any(cell.strip() for cell in row):
-                yield reader.line_num, [cell.strip() for cell in row]
+            if any(cells := [cell.strip() for cell in row]):
+                yield Row(reader.line_num, cells, after_gap)
+            after_gap = not any(cells)
     except csv.Error as error:
         raise Refused(f"line {reader.line_num} is not CSV: {error}") from error
 
 
-def _table(text: str, wanted: tuple[str, ...]) -> tuple[list[str], Iterator[tuple[int, list[str]]]]:
-    """The headings and the rows below them. The delimiter is the one that sets the names' heading apart."""
+def _table(text: str, wanted: tuple[str, ...]) -> tuple[Row, list[Row], str]:
+    """The header, the rows below it, and the delimiter, which is the one that sets the names' heading apart."""
     found = []
     for delimiter in ",;\t|":
-        rows = _rows(text, delimiter)
-        try:
-            for _, (line, row) in zip(range(HEADER_WITHIN_ROWS), rows, strict=False):
-                if set(map(_heading, row)) & set(wanted):
-                    found.append((line, list(map(_heading, row)), rows))
-                    break
-        except Refused:
-            continue  # Quotes are out of place for this delimiter.
+        with suppress(Refused):  # Quotes are out of place for this delimiter.
+            for at, row in zip(range(HEADER_WITHIN_ROWS), _rows(text, delimiter), strict=False):
+                if names := [cell for cell in row.cells if _heading(cell) in wanted]:
+                    # `Hospital:,St Mary` is a title, if a header follows.
+                    is_label = all(name.endswith(":") for name in names)
+                    found.append((is_label, row.line, -len(row.cells), at, delimiter))
     if not found:
         raise Refused(f"no column is headed {quote(wanted[0])}; add that heading, or name the column with --column")
-    _, headings, rows = min(found, key=lambda table: (table[0], -len(table[1])))
-    return headings, rows
+    *_, at, delimiter = min(found)
+    header, *rows = list(_rows(text, delimiter))[at:]
+    return header, rows, delimiter
+
+
+def _cap_column(header: list[str], name_at: int, chosen: str | None) -> int | None:
+    """A cap that is passed over lets a site claim any weight, so a heading that only might mean one is refused."""
+    headings = {at: _heading(cell) for at, cell in enumerate(header) if at != name_at}
+    if chosen == NO_CAPS:
+        return None
+    if chosen is not None:
+        found = [at for at, heading in headings.items() if heading == _heading(chosen)]
+        if not found:
+            raise Refused(f"no column is headed {quote(chosen)}")
+    else:
+        found = [at for at, heading in headings.items() if CAP_HEADING.fullmatch(heading)]
+        for at in () if found else headings:
+            if MAYBE_CAP.search(header[at].replace("_", " ")) or get_close_matches(
+                headings[at], ["maxexamples"], 1, 0.7
+            ):
+                raise Refused(
+                    f"does the column {quote(header[at])} hold caps? If so, head it max_examples or name it with "
+                    f"--cap-column; if not, give --cap-column {NO_CAPS}"
+                )
+    if len(found) > 1:
+        raise Refused(f"both {quote(header[found[0]])} and {quote(header[found[1]])} could hold the caps; rename one")
+    return found[0] if found else None
+
+
+def _check_caps_whole(rows: list[Row], cap_at: int) -> None:
+    """Without quotes, 5,000 is a cap of 5 and a next cell of 000, unless other rows show that numbers belong there."""
+    pairs = {row.line: ",".join(row.cells[cap_at : cap_at + 2]) for row in rows}
+    split = {line: pair for line, pair in pairs.items() if re.fullmatch(r"[1-9]\d{0,2},\d{3}", pair)}
+    numbers_follow = any(re.search(r",\d+$", pair) for line, pair in pairs.items() if line not in split)
+    for line, pair in split.items():
+        if not numbers_follow or ",0" in pair:
+            raise Refused(
+                f"line {line}: is {pair} one number? If so, write it without the comma; "
+                "if not, make the caps the last column"
+            )
+
+
+def _footer(header: Row, rows: list[Row], name_at: int) -> Row | None:
+    """The first of the last few lines, if they are words alone, and a gap or their width sets them apart."""
+    for first in range(max(1, len(rows) - FOOTER_ROWS), len(rows)):
+        table, rest = rows[:first], rows[first:]
+        if all(" " in "".join(row.cells[name_at : name_at + 1]) and sum(map(bool, row.cells)) == 1 for row in rest):
+            after_gap = rest[0].after_gap and not any(row.after_gap for row in table[1:])
+            narrower = len(rest[0].cells) < min(len(row.cells) for row in (header, *table))
+            if after_gap or narrower:
+                return rest[0]
+    return None
 
 
 def _cap(cell: str) -> int | None:
@@ -95,29 +170,42 @@ def _cap(cell: str) -> int | None:
     return number or None
 
 
-def read_roster(path: Path, column: str | None = None, encoding: str | None = None) -> dict[str, int | None]:
-    """Each site's cap, by name. Other columns, a title above the header and empty rows are passed over."""
-    text, wanted = _text(path, encoding), (_heading(column),) if column else NAME_HEADINGS
+def _sites(text: str, wanted: tuple[str, ...], cap_column: str | None) -> dict[str, int | None]:
+    header, rows, delimiter = _table(text, wanted)
+    headings = list(map(_heading, header.cells))
+    rows = [row for row in rows if list(map(_heading, row.cells)) != headings]  # Two sheets, end to end.
+    name_at = next(headings.index(heading) for heading in wanted if heading in headings)
+    cap_at, footer = _cap_column(header.cells, name_at, cap_column), _footer(header, rows, name_at)
     sites: dict[str, int | None] = {}
+    for row in rows:
+        cells = row.cells + [""] * len(headings)
+        try:
+            if any(row.cells[len(headings) :]):
+                raise Refused("it has more cells than the header; put quotes round a cell that holds the separator")
+            name = cells[name_at].replace("\xa0", " ")
+            if _heading(name) in wanted or any(_heading(cell) == "maxexamples" for cell in cells):
+                raise Refused(f"it looks like a header, and so does line {header.line}; delete the one that is not")
+            is_alone = sum(map(bool, cells)) == 1
+            is_remark = row is footer or (is_alone and REMARK.search(name))
+            if name and (is_remark or not _heading(name) or TOTAL.fullmatch(name)):
+                raise Refused(f"{quote(name)} does not look like a site; delete the line, or use `site add`")
+            if (name := check_site_name(name)) in sites:
+                raise Refused(f"site {quote(name)} is listed twice")
+            sites[name] = None if cap_at is None else _cap(cells[cap_at])
+        except Refused as error:
+            raise Refused(f"line {row.line}: {error}") from error
+    if cap_at is not None and delimiter == ",":
+        _check_caps_whole(rows, cap_at)
+    return sites
+
+
+def read_roster(
+    path: Path, column: str | None = None, encoding: str | None = None, cap_column: str | None = None
+) -> dict[str, int | None]:
+    """Each site's cap, by name. Other columns, a title above the header and empty rows are passed over."""
+    text = _text(path, encoding)
     try:
-        headings, rows = _table(text, wanted)
-        name_at = next(headings.index(heading) for heading in wanted if heading in headings)
-        cap_at = next((headings.index(heading) for heading in CAP_HEADINGS if heading in headings), None)
-        for line, row in rows:
-            cells = row + [""] * len(headings)
-            try:
-                if any(row[len(headings) :]):
-                    raise Refused("it has more cells than the header; put quotes round a cell that holds the separator")
-                if list(map(_heading, row)) == headings:  # Two sheets, end to end.
-                    continue
-                name = check_site_name(cells[name_at].replace("\xa0", " "))
-                if _heading(name) in ("", "total", "subtotal", "grandtotal", "sum"):
-                    raise Refused(f"{quote(name)} does not look like a site; delete the line, or use `site add`")
-                if name in sites:
-                    raise Refused(f"site {quote(name)} is listed twice")
-                sites[name] = None if cap_at is None else _cap(cells[cap_at])
-            except Refused as error:
-                raise Refused(f"line {line}: {error}") from error
+        sites = _sites(text, (_heading(column),) if column else NAME_HEADINGS, cap_column)
     except Refused as error:
         raise Refused(f"{path}: {error}") from error
     if not sites:
@@ -127,7 +215,7 @@ def read_roster(path: Path, column: str | None = None, encoding: str | None = No
 
 def _read_tokens(path: Path, model: str) -> dict[str, str]:
     """A token names its own site, so the first column is only for people."""
-    rows = [row for _, row in _rows(_text(path, None), ",")] if path.exists() else []
+    rows = [row.cells for row in _rows(_text(path, None), ",")] if path.exists() else []
     names = [named_in(row[-1]) for row in rows[1:]]
     if rows[:1] not in ([], [TOKEN_HEADER]) or not all(name and name.model == model for name in names):
         raise Refused(f"{path} exists and is not a file of tokens for model {model}; give another")
@@ -143,16 +231,28 @@ def _write_tokens(path: Path, tokens: dict[str, str]) -> None:
 
 
 def enrol(admin: Admin, model: str, sites: dict[str, int | None], token_file: str | Path) -> Enrolment:
-    """Enrol those that are new, and add their tokens to the file. Repeating it, even after a crash, is safe."""
+    """Enrol those that are new, and add their tokens to the file. Repeating it, even after a crash, is safe.
+
+    A token in the file is used again only if its enrolment was cut short. Any other has been in force, here before a
+    restore or in an earlier model of this name, and may have been revoked or replaced since.
+    """
     path = Path(token_file).expanduser().resolve()
     with files.disk_errors(path.parent, "the enrolment"), files.locked(path.with_name(f".{path.name}.lock")):
         tokens, known = _read_tokens(path, check_name(model, "model")), {site.name for site in admin.sites(model)}
         fresh = [name for name in sites if name not in known]
+        note, model_id = path.with_name(f".{path.name}.pending"), admin.model_status(model).id
+        pending = set(note.read_text().split()) if note.exists() else set()
+        tokens |= {
+            name: new_site_token(model, name)
+            for name in fresh
+            if name not in tokens or f"{model_id}.{token_hash(tokens[name])}" not in pending
+        }
+        files.write_whole(note, [f"{model_id}.{token_hash(tokens[name])}\n".encode() for name in fresh], mode=0o600)
         if fresh:
-            tokens |= {name: new_site_token(model, name) for name in fresh if name not in tokens}
             _write_tokens(path, tokens)
         new = [api.NewSite(name=name, max_examples=sites[name], token_hash=token_hash(tokens[name])) for name in fresh]
         for first in range(0, len(new), limits.SITES_PER_REQUEST):
             batch = api.NewSites(sites=new[first : first + limits.SITES_PER_REQUEST])
             admin.run(admin.transport.ask("POST", route("models", model, "sites"), object, batch, limits.IDLE_S))
-    return Enrolment(model, len(fresh), len(sites) - len(fresh), path)
+        note.unlink()
+    return Enrolment(model, len(fresh), len(sites) - len(fresh), path, sum(bool(sites[name]) for name in fresh))
