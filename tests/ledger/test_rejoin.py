@@ -12,7 +12,7 @@ from contextlib import suppress
 import pytest
 
 from exactmerge.deploy.member_data import Data
-from exactmerge.deploy.member_log import read_log
+from exactmerge.deploy.member_log import _records, read_log
 from exactmerge.deploy.member_recovery import require_tools
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Put, Transaction
@@ -221,6 +221,27 @@ def test_members_agree_after_a_recovery_from_one_that_was_killed_under_writes(sc
     assert len(keys_of(scene, 0)) > len(scene.written)
     assert not scene.said(0, "rejoin:")
     assert files_in(scene.data(0) / "set-aside" / "1") == original
+
+
+@pytest.mark.parametrize("torn", [False, True])
+def test_a_recovery_keeps_the_write_that_was_acknowledged_just_before_a_kill(scene, torn):
+    """Neither the database nor the log's commit mark has it yet."""
+    scene.check_whole()
+    leader = scene.leader()
+    others, etcds = [i for i in range(3) if i != leader], [scene.etcd(i) for i in (leader, *range(3))]
+    scene.write(leader)
+    for etcd in etcds:
+        etcd.suspend()
+    scene.kill(0, 1, 2)
+    scene.wipe(*others)
+    if torn:  # The length and the first bytes of one more entry reached the disk.
+        file = max(scene.data(leader).glob("etcd/member/wal/*.wal"))
+        with file.open("r+b") as log:
+            log.seek(max(end for _, end in _records(file.read_bytes())))
+            log.write((2048).to_bytes(8, "little") + b"\x08\x02\x10\x07\x1a\xf9\x0f\x08\x00\x10\x02\x18\x7f")
+    scene.start(*others)
+    scene.start(leader, options=["--recover"])
+    scene.check_whole()
 
 
 @pytest.mark.parametrize("options", [[], ["--recover"]])

@@ -1,4 +1,5 @@
 """Reads from a stopped etcd member's write-ahead log who it is, how far its Raft log goes, and who votes in it.
+For a recovery, it also marks the whole of a log as committed.
 
 etcd cannot be asked, since it answers nothing until it has joined in an election. A log file is a series of frames:
 8 bytes of length and padding, then a protobuf record {1: kind, 2: checksum, 3: body}.
@@ -8,9 +9,10 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-METADATA, ENTRY, SNAPSHOT = 1, 2, 5  # kinds of record
+METADATA, ENTRY, STATE, SNAPSHOT = 1, 2, 3, 5  # kinds of record
 MEMBERSHIP = 1  # a kind of entry
 ADD_VOTER, REMOVE = 0, 1  # kinds of change in membership
+CASTAGNOLI = 0x82F63B78
 
 
 @dataclass(frozen=True)
@@ -32,7 +34,7 @@ def read_log(data: Path) -> Log:
     first_index, (snapshot_index, voters) = 1 << 64, _newest_snapshot(data)
     try:
         for file in sorted(data.glob("member/wal/*.wal"), reverse=True):
-            for record in reversed(list(_records(file.read_bytes()))):
+            for record, _ in reversed(list(_records(file.read_bytes()))):
                 kind, body = record[1], _part(record, 3)
                 if kind == METADATA:
                     member_id = _number(body, 1)
@@ -52,6 +54,60 @@ def read_log(data: Path) -> Log:
     # Founders write the list of members in term 1, before any election.
     used = position[0] > 1 or any(data.glob("member/snap/*.snap"))
     return Log(member_id, position, used, frozenset(voters))
+
+
+def commit_all(data: Path) -> None:
+    """Append a state {1: term, 2: vote, 3: commit mark} whose mark is at the log's last entry.
+
+    Only for a copy that is to become a ledger alone. An entry is on disk before it is acknowledged; its mark is not.
+    """
+    file = max(data.glob("member/wal/*.wal"))
+    content = file.read_bytes()
+    records = list(_records(content))
+    # A power cut can tear the last records, which were then never acknowledged. etcd would cut the log there too.
+    if not records:
+        return
+    while len(records) > 1 and _is_torn(content[records[-2][1] : records[-1][1]], _number(records[-2][0], 2)):
+        records.pop()
+    last, end = records[-1]
+    state = next((_part(record, 3) for record, _ in reversed(records) if record[1] == STATE), b"")
+    with file.open("r+b") as out:
+        out.truncate(end)
+        term, index = read_log(data).position
+        body = _message({1: max(term, _number(state, 1)), 2: _number(state, 2), 3: max(index, _number(state, 3))})
+        record = _message({1: STATE, 2: _checksum(body, _number(last, 2))}) + bytes([3 << 3 | 2, len(body)]) + body
+        padding = -len(record) % 8
+        out.seek(end)
+        out.write((len(record) | (padding and 0x80 | padding) << 56).to_bytes(8, "little") + record + bytes(padding))
+
+
+def _is_torn(frame: bytes, before: int) -> bool:
+    record = frame[8 : 8 + int.from_bytes(frame[:7], "little")]
+    try:
+        return _checksum(_part(record, 3), before) != _number(record, 2)
+    except IndexError:
+        return True
+
+
+def _checksum(data: bytes, before: int) -> int:
+    """CRC-32C, which runs on from each record's body to the next."""
+    value = before ^ 0xFFFFFFFF
+    for byte in data:
+        value ^= byte
+        for _ in range(8):
+            value = value >> 1 ^ CASTAGNOLI * (value & 1)
+    return value ^ 0xFFFFFFFF
+
+
+def _message(numbers: dict[int, int]) -> bytes:
+    out = bytearray()
+    for field, number in numbers.items():
+        out.append(field << 3)
+        while number > 0x7F:
+            out.append(number & 0x7F | 0x80)
+            number >>= 7
+        out.append(number)
+    return bytes(out)
 
 
 def _after(voters: set[int], changes: list[bytes]) -> set[int]:
@@ -76,15 +132,15 @@ def _newest_snapshot(data: Path) -> tuple[int, set[int]]:
     return 0, set()
 
 
-def _records(content: bytes) -> Iterator[bytes]:
-    """Only the start of each, which has all the numbers. Stops at the unwritten or torn end."""
+def _records(content: bytes) -> Iterator[tuple[bytes, int]]:
+    """The start of each, which has all the numbers, and where it ends. Stops at the unwritten or torn end."""
     offset = 0
     while frame := int.from_bytes(content[offset : offset + 8], "little"):
         size, padding = frame & (1 << 56) - 1, frame >> 56 & 7
         start, offset = offset + 8, offset + 8 + size + padding
         if offset > len(content) or content[start] != 8:
             return
-        yield content[start : start + min(size, 96)]
+        yield content[start : start + min(size, 96)], offset
 
 
 def _number(message: bytes, wanted: int) -> int:

@@ -1,8 +1,9 @@
 """Turns one member's data into a new ledger of one member.
 
-etcd's own way, a forced start, cuts the log at the last commit mark that reached the disk. After a kill the database
-can be ahead of that mark, and members that join replay the log, so they would get other keys. The forced start is
-therefore made on a copy that nobody can join, and a snapshot of it becomes the ledger.
+etcd's own way, a forced start, cuts the log at the last commit mark that reached the disk, and after a kill that mark
+lags behind writes that were acknowledged. So a copy's mark is first moved to the end of its log. That may also keep a
+write that had no answer yet, as any failover may. The forced start is made on that copy, which nobody can join, and a
+snapshot of it becomes the ledger: members that join then get the database itself, and replay no log.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ from exactmerge import failpoints
 from exactmerge.deploy import processes
 from exactmerge.deploy.member_config import MemberConfig, environment, require_etcd
 from exactmerge.deploy.member_data import Data
+from exactmerge.deploy.member_log import commit_all
 from exactmerge.errors import ExactMergeError, Refused
 
 REPLAY_S = 120.0
@@ -39,6 +41,7 @@ async def recover(config: MemberConfig, data: Data) -> None:
     try:
         data.scratch.mkdir(mode=0o700)
         await asyncio.to_thread(shutil.copytree, data.live, data.scratch / "copy")
+        await asyncio.to_thread(commit_all, data.scratch / "copy")
         await _save_snapshot(config, data.scratch)
         failure = await _failure_of(
             data.scratch,
