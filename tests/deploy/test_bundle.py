@@ -2,16 +2,20 @@
 
 import asyncio
 import json
+import shutil
 import ssl
 import subprocess
 import sys
 import urllib.request
-from contextlib import ExitStack
+from contextlib import ExitStack, closing, contextmanager
+from http.client import HTTPSConnection
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 from cryptography import x509
 
+from exactmerge import Admin
 from exactmerge.cli.main import run
 from exactmerge.deploy import bundle
 from exactmerge.deploy.member_config import load_member_config
@@ -21,7 +25,9 @@ from exactmerge.formats.names import token_matches
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.node.config import load_config
+from tests.client.federation import make_base
 from tests.ledger.members import eventually
+from tests.ops.tools import request
 
 
 def contents(folder):
@@ -169,3 +175,47 @@ def test_the_ledger_runs_from_its_folders_demands_certificates_and_survives_a_re
         members["a"].terminate()
         members["a"].wait()
         assert keys_after_writing("3", "d") == ["1", "2", "3"]
+
+
+def test_a_renewal_keeps_trust_and_a_rotation_shuts_out_all_that_a_host_had(tmp_path):
+    folder, old = tmp_path / "cluster", tmp_path / "old"
+    (port,) = take_ports(1)
+    url = bundle.init(folder, [f"localhost:{port},name=a"], [member_host("m")]).urls[0]
+    token = (folder / "admin-token").read_text().strip()
+    shutil.copytree(folder, old)
+    stolen = load_config(old / "hosts/a/node.toml")
+
+    @contextmanager
+    def serving(ca):
+        with ExitStack() as started:
+            for command, file in (("ledger-member", "m/ledger.toml"), ("node", "a/node.toml")):
+                line = [sys.executable, "-m", "exactmerge", command, "--config", folder / "hosts" / file]
+                started.callback(started.enter_context(subprocess.Popen(line)).terminate)
+            admin = Admin(url, token, ca=ca, patience_s=60)
+            admin.log()
+            yield admin
+
+    def lets_in(config):
+        """Whether the node takes that host's peer secret, and whether the ledger takes its certificate."""
+        peer = request(url, "GET", "/peer/paces", config.peer_secret, ca=folder / "ca.pem").status != 401
+        context = config.tls.client_context()
+        context.load_verify_locations(folder / "ca.pem")
+        with closing(HTTPSConnection(urlsplit(config.etcd[0]).netloc, timeout=10, context=context)) as ledger:
+            try:
+                ledger.request("GET", "/version")
+                return peer, ledger.getresponse().status == 200
+            except OSError:
+                return peer, False
+
+    assert run(["cluster", "renew", "--dir", str(folder)]) == 0
+    assert all((folder / name).read_bytes() != (old / name).read_bytes() for name in ("ca.pem", "hosts/a/key.pem"))
+    with serving(old / "ca.pem") as admin:
+        admin.create_model("kept", make_base(tmp_path / "base"))
+        assert lets_in(stolen) == (True, True)
+    assert run(["cluster", "rotate", "--dir", str(folder)]) == 0
+    with serving(folder / bundle.BOTH_AUTHORITIES) as admin:
+        assert admin.latest("kept").version == 0
+        assert lets_in(stolen) == (False, False)
+        assert lets_in(load_config(folder / "hosts/a/node.toml")) == (True, True)
+        with pytest.raises(ssl.SSLCertVerificationError):
+            request(url, "GET", "/live", ca=old / "ca.pem")

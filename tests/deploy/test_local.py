@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 import psutil
 import pytest
 
+from exactmerge.cli.main import run
 from exactmerge.deploy import processes
 from exactmerge.deploy.local import down, up
 from exactmerge.deploy.ports import take_ports
@@ -164,3 +165,24 @@ def test_ports_taken_at_the_same_time_differ_though_nothing_listens_on_them():
     with ThreadPoolExecutor(8) as pool:
         ports = [port for taken in pool.map(take_ports, [5] * 16) for port in taken]
     assert len(set(ports)) == 80
+
+
+@pytest.mark.parametrize("ledger", ["sqlite", "etcd"])
+def test_a_copy_of_a_running_clusters_folder_neither_stops_it_nor_passes_for_it(start_cluster, tmp_path, ledger):
+    original = start_cluster(nodes=1, ledger=ledger)
+    for copy in ("for-down", "for-up"):
+        shutil.copytree(original.dir, tmp_path / copy, ignore=shutil.ignore_patterns("data"))
+    assert not down(tmp_path / "for-down")
+    with pytest.raises(Refused, match="is a copy"):
+        start_cluster(dir=tmp_path / "for-up")
+    assert up(original.dir) == original
+    assert down(Path(original.dir).rename(tmp_path / "moved"))
+    assert not listens(original.url)
+    assert start_cluster(dir=tmp_path / "for-up").url == original.url
+
+
+def test_up_says_what_its_cluster_does_not_survive(start_cluster, capsys):
+    assert run(["up", "--dir", start_cluster(nodes=1).dir]) == 0
+    said = capsys.readouterr().out
+    assert all(words in said for words in ("one machine", "SQLite ledger has one copy", "single node"))
+    assert all(line.startswith(("# ", "export ")) for line in said.splitlines())

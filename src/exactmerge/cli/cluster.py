@@ -63,6 +63,14 @@ def register(commands: Commands) -> None:
     )
     grow.add_argument("--dir", type=Path, required=True, help="the folder that `cluster init` wrote")
 
+    for name, summary, run in (
+        ("renew", "write new certificates that sites and hosts trust already", _renew),
+        ("rotate", "write a new CA, certificates and peer secret, which shut a replaced host out", _rotate),
+    ):
+        add_command(group, name, summary, run).add_argument(
+            "--dir", type=Path, required=True, help="the folder that `cluster init` wrote"
+        )
+
 
 def _init(args: argparse.Namespace) -> None:
     from exactmerge.deploy.bundle import init
@@ -86,6 +94,9 @@ def _add(args: argparse.Namespace) -> None:
     lines = ["Copy each folder to its host, and run these in it:", *_steps(written)]
     if len(written.folders) > 1:
         lines.append("Start the new host first. Then restart the others with their new files, one at a time.")
+    if args.replaces:
+        command = f"exactmerge cluster rotate --dir {shlex.quote(str(args.dir))}"
+        lines.append(f"The old host still has a certificate and the peer secret. To end both, run: {command}")
     if written.members == 1 and written.copies == 3:
         command = f"exactmerge cluster grow-ledger --dir {shlex.quote(str(args.dir))}"
         lines.append(f"The ledger is still on one machine. To survive its loss, run: {command}")
@@ -103,6 +114,27 @@ def _grow_ledger(args: argparse.Namespace) -> None:
     show(args, written, "\n".join(["Copy each folder to its host, and run these in it:", *_steps(written), *order]))
 
 
+def _renew(args: argparse.Namespace) -> None:
+    from exactmerge.deploy.bundle import renew
+
+    written = renew(args.dir)
+    lines = ["One host at a time, copy its folder to it, and restart these:", *_steps(written)]
+    show(args, written, "\n".join([*lines, f"Give sites {written.ca} before the copy that they have runs out."]))
+
+
+def _rotate(args: argparse.Namespace) -> None:
+    from exactmerge.deploy.bundle import BOTH_AUTHORITIES, rotate
+
+    written = rotate(args.dir)
+    lines = [
+        f"1. Give sites and proxies {args.dir / BOTH_AUTHORITIES}, with which they trust the old CA and the new.",
+        "2. Copy each folder to its host. Stop these on every host, and then start them all:",
+        *_steps(written),
+        f"3. Give sites and proxies {written.ca}, so that they trust the old certificates no longer.",
+    ]
+    show(args, written, "\n".join(lines))
+
+
 def _steps(written: "Written") -> Iterator[str]:
     for folder in written.folders:
         yield f"  {folder.dir} -> {folder.host}"
@@ -116,6 +148,7 @@ def _up(args: argparse.Namespace) -> None:
     cluster = up(args.dir, args.nodes, args.ledger, args.tls, accept_ledger=args.accept_ledger)
     lines = [f"# {node.name}: {node.url}, pid {node.pid}" for node in cluster.nodes]
     lines += [f"# {member.name}: {member.url}, pid {member.pid}" for member in cluster.ledger]
+    lines += [f"# {sentence}" for sentence in cluster.does_not_survive]
     variables = {"URL": cluster.url, "TOKEN": cluster.admin_token, "CA": cluster.ca}
     lines += [f"export EXACTMERGE_{name}={shlex.quote(value)}" for name, value in variables.items() if value]
     show(args, cluster, "\n".join(["# The cluster is ready.", *lines]))
@@ -124,8 +157,9 @@ def _up(args: argparse.Namespace) -> None:
 def _down(args: argparse.Namespace) -> None:
     from exactmerge.deploy.local import down
 
-    down(args.dir)
-    show(args, {"dir": str(args.dir)}, f"The cluster is stopped. Its data stays in {args.dir}.")
+    was_running = down(args.dir)
+    state = "The cluster is stopped." if was_running else "Nothing was running from this folder."
+    show(args, {"dir": str(args.dir), "was_running": was_running}, f"{state} Its data stays in {args.dir}.")
 
 
 def _node(args: argparse.Namespace) -> None:

@@ -3,7 +3,8 @@
 import secrets
 import shutil
 import tomllib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Literal
 
@@ -22,6 +23,7 @@ from exactmerge.formats.names import new_secret, token_hash
 
 RECORD_FILE = "hosts.json"
 TOKEN_FILE = "admin-token"
+BOTH_AUTHORITIES = "ca-old-and-new.pem"
 
 
 class Record(Struct, frozen=True, kw_only=True):
@@ -129,22 +131,51 @@ def grow_ledger(dir: Path, members: Sequence[str] = ()) -> Written:
     return _write(dir, authority, before, replace(before, members=grown))
 
 
+def renew(dir: Path) -> Written:
+    """New certificates and a longer life for the CA. Old and new work together, so hosts restart one at a time."""
+    record, authority = _read(dir)
+    return _write(dir, authority.renewed(dir), record, record, reissue=True)
+
+
+def rotate(dir: Path) -> Written:
+    """A new CA, certificates and peer secret. Nothing that a host was given before is of any use afterwards.
+
+    A certificate names the load balancer too, so only a new CA keeps its holder from posing as the cluster to sites.
+    """
+    with _reading(dir):
+        before, old = _record(dir), (dir / TLS_FILES["ca"]).read_bytes()
+    authority = Authority.create(dir)
+    write_private(dir / BOTH_AUTHORITIES, old + (dir / TLS_FILES["ca"]).read_bytes())
+    (dir / BOTH_AUTHORITIES).chmod(0o644)
+    return _write(dir, authority, before, replace(before, peer_secret=new_secret("emp")), reissue=True)
+
+
+def _record(dir: Path) -> Record:
+    return msgspec.json.decode((dir / RECORD_FILE).read_bytes(), type=Record)
+
+
 def _read(dir: Path) -> tuple[Record, Authority]:
+    with _reading(dir):
+        return _record(dir), Authority.load(dir)
+
+
+@contextmanager
+def _reading(dir: Path) -> Iterator[None]:
     try:
-        return msgspec.json.decode((dir / RECORD_FILE).read_bytes(), type=Record), Authority.load(dir)
+        yield
     except (OSError, ValueError) as error:
         raise Refused(f"{dir} is not a folder that `exactmerge cluster init` wrote: {error}") from error
 
 
-def _write(dir: Path, authority: Authority, before: Record | None, record: Record) -> Written:
+def _write(dir: Path, authority: Authority, before: Record | None, record: Record, reissue: bool = False) -> Written:
     old, new = _settings(before) if before else {}, _settings(record)
     folders = []
     for name, address in {host.name: host.address for host in (*record.nodes, *record.members)}.items():
         folder, changed = dir / "hosts" / name, []
-        if name not in old or not folder.exists():
+        if reissue or name not in old or not folder.exists():
             authority.issue(folder, [address, *record.public_names, "localhost", "127.0.0.1"])
         for file, settings in new[name].items():
-            if _update(folder / file, old.get(name, {}).get(file), settings):
+            if _update(folder / file, old.get(name, {}).get(file), settings) or reissue:
                 changed.append(file)
         if changed:
             folders.append(Folder(name, address, str(folder), changed))

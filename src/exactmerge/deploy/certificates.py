@@ -30,6 +30,14 @@ class Authority:
     def create(cls, folder: Path) -> "Authority":
         key = ec.generate_private_key(ec.SECP256R1())
         name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"exactmerge {secrets.token_hex(4)}")])
+        return cls._save(folder, name, key)
+
+    def renewed(self, folder: Path) -> "Authority":
+        """With the same name and key, so that each of its two certificates vouches for what the other issued."""
+        return self._save(folder, self.certificate.subject, self.key)
+
+    @classmethod
+    def _save(cls, folder: Path, name: x509.Name, key: ec.EllipticCurvePrivateKey) -> "Authority":
         usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)  # signs certificates, CRLs
         certificate = (
             _builder(name, name, key)
@@ -44,9 +52,12 @@ class Authority:
     @classmethod
     def load(cls, folder: Path) -> "Authority":
         key = serialization.load_pem_private_key((folder / AUTHORITY_KEY).read_bytes(), None)
-        if not isinstance(key, ec.EllipticCurvePrivateKey):
-            raise ValueError(f"{folder / AUTHORITY_KEY} is not the key that was written there")
-        return cls(x509.load_pem_x509_certificate((folder / TLS_FILES["ca"]).read_bytes()), key)
+        certificate = x509.load_pem_x509_certificate((folder / TLS_FILES["ca"]).read_bytes())
+        if not isinstance(key, ec.EllipticCurvePrivateKey) or key.public_key() != certificate.public_key():
+            raise ValueError(
+                f"{folder / AUTHORITY_KEY} is not the CA's key; `exactmerge cluster rotate` makes a new CA"
+            )
+        return cls(certificate, key)
 
     def issue(self, folder: Path, hosts: Iterable[str]) -> None:
         """Write the three TLS files of one machine, which is both a server and a client."""

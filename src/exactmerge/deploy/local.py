@@ -21,8 +21,19 @@ from msgspec import Struct
 
 from exactmerge.deploy import processes
 from exactmerge.deploy.files import TLS_FILES
-from exactmerge.deploy.local_plan import HOST, LedgerKind, Plan, member_text, node_text, read_plan, revise, write_plan
+from exactmerge.deploy.local_plan import (
+    HOST,
+    PLAN_FILE,
+    LedgerKind,
+    Plan,
+    member_text,
+    node_text,
+    read_plan,
+    revise,
+    write_plan,
+)
 from exactmerge.deploy.member_config import require_etcd
+from exactmerge.deploy.ports import is_listening
 from exactmerge.durable import write_private
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.server.ledger.etcd_wire import Failure
@@ -55,6 +66,7 @@ class LocalCluster(Struct, frozen=True):
     ledger: list[LocalMember]  # empty with SQLite
     ca: str | None
     dir: str
+    does_not_survive: list[str]  # in words
 
 
 @dataclass
@@ -83,6 +95,9 @@ class _Service:
     def server_pid_file(self) -> Path:
         return self.pid_file if self.is_node else self.pid_file.with_name(f"{self.name}.etcd.pid")
 
+    def runs(self) -> bool:
+        return any(map(processes.find, (self.pid_file, self.server_pid_file)))
+
     def text(self, plan: Plan) -> str:
         return node_text(plan, self.name) if self.is_node else member_text(plan, self.name)
 
@@ -108,6 +123,7 @@ def up(
             Authority.create(dir / "tls").issue(dir / "tls", [HOST, "localhost"])
         services = _services(dir, plan)
         if before:
+            _require_own_ports(_services(dir, before))
             stale = [old for old in _services(dir, before) if old.text(before) != old.text(plan)]
             restarted = [service for service in services if service.is_node] if accept_ledger else stale
             processes.stop([service.pid_file for service in restarted])
@@ -123,14 +139,17 @@ def up(
             raise
 
 
-def down(dir: Path) -> None:
-    """Stop the cluster in `dir`. Its data stays."""
+def down(dir: Path) -> bool:
+    """Stop the cluster in `dir`, and return whether any of it was running. Its data stays."""
     dir = Path(dir).resolve()
     if read_plan(dir) is None:
         raise Refused(f"there is no cluster in {dir}; give the folder that `exactmerge up` was given")
     with _alone_in(dir):
         plan = read_plan(dir)
-        _stop(_services(dir, plan) if plan else [])
+        services = _services(dir, plan) if plan else []
+        was_running = any(service.runs() for service in services)
+        _stop(services)
+    return was_running
 
 
 @contextmanager
@@ -143,7 +162,29 @@ def _alone_in(dir: Path) -> Iterator[None]:
         raise Refused(f"cannot keep a cluster in {dir}: {error.strerror}") from error
     with lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
+        _drop_copied_pid_files(dir)
         yield
+
+
+def _drop_copied_pid_files(dir: Path) -> None:
+    """A copy of a running cluster's folder names the original's processes, each of which works in its own logs/."""
+    for pid_file in (dir / "run").glob("*.pid"):
+        with suppress(psutil.NoSuchProcess):
+            process = processes.find(pid_file)
+            home = Path(process.cwd()).parent if process else dir
+            if (home / PLAN_FILE).exists() and not home.samefile(dir):
+                pid_file.unlink()
+
+
+def _require_own_ports(services: list[_Service]) -> None:
+    """A copy has the original's ports and secrets, so it would take the original's answers for its own."""
+    for service in services:
+        if not service.runs() and is_listening(HOST, service.port):
+            raise Refused(
+                f"port {service.port}, which {service.name} needs, is in use. If {service.cluster} is a copy of "
+                "another cluster's folder, stop that cluster first. Nothing was started",
+                "conflict",
+            )
 
 
 def _services(dir: Path, plan: Plan) -> list[_Service]:
@@ -233,4 +274,15 @@ def _describe(dir: Path, plan: Plan, services: list[_Service], pids: Mapping[str
     nodes = [LocalNode(*facts(service)) for service in services if service.is_node]
     members = [LocalMember(*facts(service)) for service in services if not service.is_node]
     ca = str(dir / "tls" / TLS_FILES["ca"]) if plan.tls else None
-    return LocalCluster(nodes[0].url, plan.admin_token, nodes, members, ca, str(dir))
+    return LocalCluster(nodes[0].url, plan.admin_token, nodes, members, ca, str(dir), _weak_points(dir, plan))
+
+
+def _weak_points(dir: Path, plan: Plan) -> list[str]:
+    points = ["It is all on one machine, and does not survive the loss of its disk. Take backups to another."]
+    if plan.ledger == "sqlite":
+        points.append(f"Its SQLite ledger has one copy. If {dir / 'ledger'} is lost or damaged, so is every model.")
+    if len(plan.nodes) == 1:
+        points.append("Its single node keeps one copy of each upload and version, and cannot mend a damaged file.")
+    if len(plan.nodes) < 3:
+        points.append("With fewer than three nodes, rounds stop while any node is down.")
+    return points

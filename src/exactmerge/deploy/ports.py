@@ -43,6 +43,15 @@ def require_free(host: str, *urls: str) -> None:
             ) from error
 
 
+def is_listening(host: str, port: int) -> bool:
+    """Found by trying to listen there, since connections that have just ended must not count."""
+    try:
+        socket.create_server((host, port)).close()
+    except OSError:
+        return True
+    return False
+
+
 def _is_free(port: int) -> bool:
     with socket.socket() as probe:
         try:
