@@ -6,7 +6,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import decode
 from exactmerge.rounds import admin, history, retention
-from exactmerge.rounds.facts import BlobId, Enrolment, Member, Placed, Presence
+from exactmerge.rounds.facts import BlobId, Enrolment, Placed
 from exactmerge.rounds.witness import Witness
 from tests.rounds.toy import LAYOUT, Toy
 
@@ -93,12 +93,3 @@ def test_a_witness_takes_a_deletion_but_neither_its_loss_nor_a_model_that_just_v
 
 def test_a_witness_file_from_before_deletions_opens(toy):
     assert decode(b'{"format":1,"cluster":"id","models":{}}', Witness, "it").missing_from(toy.view()) is None
-
-
-def test_nothing_is_deleted_while_a_node_of_an_earlier_release_runs(toy):
-    toy.put("node/c", Member("http://c", "c"))
-    toy.put("alive/c", Presence(toy.revision))
-    with pytest.raises(Refused, match="upgrade 'c'"):
-        deleting(toy)
-    toy.stop("c")
-    assert toy.commit(deleting(toy))

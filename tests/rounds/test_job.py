@@ -10,8 +10,8 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.formats.manifest import Piece
 from exactmerge.formats.pack import digest
-from exactmerge.rounds import admin, backup
-from exactmerge.rounds.facts import Member
+from exactmerge.rounds import admin
+from exactmerge.rounds.facts import Cluster
 from exactmerge.server.merger.job import Job, Tools
 from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.waiting import Signal
@@ -62,35 +62,24 @@ async def test_a_job_that_a_rollback_has_overtaken_records_nothing(first_choice)
     assert list(toy.model().results) == [0]
 
 
-def test_a_backup_is_restored_only_on_a_ledger_that_is_as_new():
-    old, new = Toy(), Toy()
-    assert new.commit(admin.raise_format(new.view()))
-    (from_old,), (from_new,) = (backup.snapshot(toy.view(), 0).models for toy in (old, new))
-    assert (from_old.format, from_new.format) == (1, 2)
-    for toy in (old, new):
-        toy.keys = {key: change for key, change in toy.keys.items() if key.startswith(("cluster", "node/", "alive/"))}
-    assert backup.begin(new.view(), from_old) and backup.begin(new.view(), from_new)
-    with pytest.raises(Refused, match="upgrade"):
-        backup.begin(old.view(), from_new)
+def test_a_node_that_starts_raises_an_older_ledger_and_keeps_its_identity():
+    toy, new = Toy(), Cluster("other", 1)
+    toy.put("cluster", {"format": 2, "id": "old", "copies": 3})
+    assert toy.commit(admin.take_up(toy.view(), new))
+    assert toy.view().cluster == Cluster("old", 3, format=3)
+    assert admin.take_up(toy.view(), new) is None
 
 
-@pytest.mark.parametrize("level", [1, 2])
-async def test_a_residual_is_packed_only_if_every_member_can_read_that(level):
+async def test_a_residual_is_stored_packed_and_described_as_it_is_served():
     toy = Toy()
     toy.round()
     toy.round()
-    raising = admin.raise_format(toy.view())
-    toy.put("node/absent", Member("http://absent", "absent", level))
-    assert not toy.commit(raising)
-    if raising := admin.raise_format(toy.view()):
-        assert toy.commit(raising)
-    assert toy.view().format == level and admin.raise_format(toy.view()) is None
     assert toy.commit(admin.rollback(toy.view(), "m", 3, 1, False, 0))
     node = Node(toy)
     await Job(Tools.create(node, node, 1, MemoryPlan(1 << 30)), toy.model(), LAYOUT, [0]).run()
     result = toy.model().results[0].result
     assert result.residual == Piece(128, digest(np.ones((4, 4)).tobytes()))
-    assert bool(result.packed_bytes) == (level == 2)
+    assert result.packed_bytes
 
 
 async def test_a_job_that_waits_for_lost_data_leaves_the_room_to_others():
@@ -117,6 +106,6 @@ async def test_a_job_that_waits_for_lost_data_leaves_the_room_to_others():
 
 def test_a_ledger_of_a_later_format_asks_for_an_upgrade():
     toy = Toy()
-    toy.put("cluster", {"format": 3, "id": "later", "copies": 3})
-    with pytest.raises(Refused, match=r"ledger.*format 3.*upgrade exactmerge"):
+    toy.put("cluster", {"format": 4, "id": "later", "copies": 3})
+    with pytest.raises(Refused, match=r"ledger.*format 4.*upgrade exactmerge"):
         toy.view()

@@ -10,7 +10,7 @@ from exactmerge.formats.api import Action, Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.rounds import placement, rules
-from exactmerge.rounds.facts import Enrolment, Outcome, Placed, Recorded, Round, blob_prefix
+from exactmerge.rounds.facts import Cluster, Enrolment, Outcome, Placed, Recorded, Round, blob_prefix
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
 
@@ -109,8 +109,6 @@ def delete_model(view: View, name: str, model_id: str, now: float) -> Transactio
     model = view.model(name, unfinished=True)
     if model.round.model_id != model_id:
         raise Refused(f"model {name} does not have the id {quote(model_id)}, so nothing was deleted", "conflict")
-    if old := view.below_level(1):
-        raise Refused(f"upgrade {_names(old)} first: that release cannot follow the deletion of a model", "conflict")
     writes = (
         Delete(f"model/{name}"),
         Delete(f"policy/{name}"),
@@ -245,9 +243,6 @@ def forget_node(view: View, node: str, now: float) -> Transaction | None:
     return logged(Transaction((view.unchanged(f"node/{node}"),), writes), now, "forget_node", node)
 
 
-def raise_format(view: View) -> Transaction | None:
-    """Once every node can read format 2, even one that is down. Older releases then refuse the ledger."""
-    if view.cluster is None or view.format >= 2 or any(member.level < 2 for member in view.members.values()):
-        return None
-    guards = (view.unchanged("cluster"), NotWritten("node/", view.revision))
-    return Transaction(guards, (Put("cluster", encode(replace(view.cluster, format=2))),))
+def take_up(view: View, new: Cluster) -> Transaction | None:
+    """Found the cluster as `new`, or raise the format of its ledger, so that older releases refuse it from then on."""
+    return _set(view, "cluster", encode(replace(view.cluster or new, format=Cluster.NEWEST)))

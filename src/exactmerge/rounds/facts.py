@@ -30,15 +30,12 @@ from exactmerge.formats.manifest import Fixed, Result
 
 BlobKind = Literal["upload", "version"]
 COPIES = 3
-# From 1 on, a node can follow the deletion of a model, and takes several chunks in a request.
-# From 2 on, it reads a ledger of format 2.
-LEVEL = 2
 
 
 class Cluster(Document, frozen=True):
-    """Its format is that of the whole ledger. From 2 on, versions may hold packed residuals."""
+    """Its format is that of the whole ledger. A node raises an older one as it starts."""
 
-    NEWEST: ClassVar[int] = 2
+    NEWEST: ClassVar[int] = 3
     id: str
     copies: int  # the fewest that it keeps; with more nodes than that it keeps more, up to COPIES
 
@@ -46,7 +43,6 @@ class Cluster(Document, frozen=True):
 class Member(Struct, frozen=True):
     url: str
     zone: str
-    level: int = 0  # of its release; see LEVEL
     memory_bytes: int | None = None  # None if it last ran a release that did not say
 
 

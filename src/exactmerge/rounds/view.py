@@ -193,10 +193,6 @@ class View:
             raise Refused(f"the base of model {name} is not uploaded yet; finish or repeat its creation", "conflict")
         return model
 
-    def below_level(self, level: int) -> list[str]:
-        """The live nodes whose release is too old for something."""
-        return sorted(node for node in self.live if self.members[node].level < level)
-
     def life(self, model: Model) -> Life:
         return Life(model.round.model_id, self.deletions.get(model.round.model_id, 0))
 

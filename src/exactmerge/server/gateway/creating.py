@@ -62,7 +62,7 @@ async def create_model(call: Call) -> Draft:
         await mirror.transact(
             lambda view: admin.create_model(view, new.name, new.layout, new.policy, placed, time.time())
         )
-    return Draft(model_id, new.layout.chunks(), 1 if mirror.view.below_level(1) else admin.CHUNKS_AT_ONCE)
+    return Draft(model_id, new.layout.chunks(), admin.CHUNKS_AT_ONCE)
 
 
 def _draft(call: Call) -> Model:

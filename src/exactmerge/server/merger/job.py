@@ -39,7 +39,7 @@ MOST_FINISHERS = 8
 NICENESS = 5  # Products can catch up in any idle moment, and a link that waits for a core cannot.
 
 Earlier = tuple[Weights, Array, Array]
-Make = Callable[[Weights, Array, Array, int, bool], Made | None]
+Make = Callable[[Weights, Array, Array, int], Made | None]
 
 log = logging.getLogger(__name__)
 
@@ -206,10 +206,10 @@ class Job:
         sums, uploads = await self._sum(matrices, precise)
         number, weight, doubtful = self.round.number, sum(receipt.examples for receipt in uploads), set()
 
-        def make(weights: Weights, original: Array, base: Array, matrix: int, packs: bool) -> Made | None:
+        def make(weights: Weights, original: Array, base: Array, matrix: int) -> Made | None:
             mean = sums.pop(matrix).mean(weight, self._spread(len(matrices)))
             if mean.trusted or precise:
-                return results.next_version(weights, original, base, mean, number, matrix, packs)
+                return results.next_version(weights, original, base, mean, number, matrix)
             log.info(
                 "matrix %d of round %d has an error of %.1e, so it is redone in float64", matrix, number, mean.error
             )
@@ -232,7 +232,7 @@ class Job:
                     return
                 inputs = self._model.inputs_of(uploads)
                 earlier = await (read_early.pop(matrix, None) or self._earlier(matrix, start))
-                made = await self._tools.finishers.run(make, *earlier, matrix, self._mirror.view.format >= 2)
+                made = await self._tools.finishers.run(make, *earlier, matrix)
                 del earlier
                 if made:
                     await persist(lambda: self._record(matrix, made, inputs), "recording a result")

@@ -38,10 +38,10 @@ def seed_for(number: int, matrix: int) -> int:
     return zlib.crc32(f"{number}/{matrix}".encode())
 
 
-def _make(weights: Weights, patch: bytes, base: Array, packs: bool = False) -> Made:
-    """With `packs`, the residual is stored packed. The result still describes it as it is served."""
+def _make(weights: Weights, patch: bytes, base: Array) -> Made:
+    """The residual is stored packed. The result still describes it as it is served."""
     plain = b"" if weights.residual is None else raw_bytes(weights.residual)
-    packed = pack_residual(weights.residual) if packs and weights.residual is not None else None
+    packed = None if weights.residual is None else pack_residual(weights.residual)
     parts: list[Buffer] = [encode_head(weights.head), patch, raw_bytes(base), packed or plain]
     header = Header.of(parts)
     head, coded, shared, residual = (Piece(size, header.hash_of(part)) for part, size in enumerate(header.sizes))
@@ -56,16 +56,16 @@ def first_version(original: Array, rank: int, matrix: int) -> Made:
     return _make(Weights(head, None), b"", original)
 
 
-def same_weights(weights: Weights, original: Array, previous_base: Array, matrix: int, packs: bool) -> Made:
+def same_weights(weights: Weights, original: Array, previous_base: Array, matrix: int) -> Made:
     base = shared_base(original, weights.residual, matrix)
-    return _make(weights, encode_patch(previous_base, base, matrix), base, packs)
+    return _make(weights, encode_patch(previous_base, base, matrix), base)
 
 
 def next_version(
-    previous: Weights, original: Array, previous_base: Array, mean: Mean, number: int, matrix: int, packs: bool
+    previous: Weights, original: Array, previous_base: Array, mean: Mean, number: int, matrix: int
 ) -> Made:
     step = residual_step(mean.norm, mean.update.size)
     weights = Weights(*advance(previous.head, previous.residual, mean.update, seed_for(number, matrix), step))
-    made = same_weights(weights, original, previous_base, matrix, packs)
+    made = same_weights(weights, original, previous_base, matrix)
     result = replace(made.result, update_norm=mean.norm, error=mean.error, precise=mean.precise)
     return Made(result, made.header, made.parts)

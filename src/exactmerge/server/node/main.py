@@ -126,7 +126,6 @@ async def _work(membership: Membership, tools: Tools, services: Services) -> Non
     await all_of(
         membership.stay(),
         forever(membership.watch_folder, 0.5, "looking through the data folder"),
-        forever(membership.raise_format, 1, "raising the ledger's format"),
         forever(membership.check_reach, 0.25, "checking this node's reach"),
         forever(membership.compare_pace, 0.5, "comparing this node's pace"),
         forever(lambda: keep_witness(tools.store), 1, "saving what this node has seen"),

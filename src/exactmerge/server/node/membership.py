@@ -12,9 +12,8 @@ from contextlib import suppress
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin
-from exactmerge.rounds.facts import LEVEL, Cluster, Member, Presence
+from exactmerge.rounds.facts import Cluster, Member, Presence
 from exactmerge.rounds.ledger import Delete, Is, Put, Transaction
-from exactmerge.rounds.view import View
 from exactmerge.server.node.config import NodeConfig
 from exactmerge.server.node.folder import FolderLock
 from exactmerge.server.store.blobs import Store
@@ -63,13 +62,9 @@ class Membership:
     async def join(self) -> None:
         """Take a new incarnation, then own up to what the disk has lost. Only then does this node count."""
         config, key = self._config, f"node/{self._name}"
-
-        def found(view: View) -> Transaction | None:
-            cluster = Cluster(secrets.token_hex(8), config.copies, format=Cluster.NEWEST)
-            return None if view.cluster else Transaction((Is("cluster", 0),), (Put("cluster", encode(cluster)),))
-
-        await persist(lambda: self._mirror.transact(found), "reading the ledger")
-        member = Put(key, encode(Member(config.url.rstrip("/"), config.zone or config.name, LEVEL, self._memory_bytes)))
+        new = Cluster(secrets.token_hex(8), config.copies)
+        await persist(lambda: self._mirror.transact(lambda view: admin.take_up(view, new)), "reading the ledger")
+        member = Put(key, encode(Member(config.url.rstrip("/"), config.zone or config.name, self._memory_bytes)))
         await persist(
             lambda: self._mirror.transact(lambda view: Transaction((view.unchanged(key),), (member,))), "joining"
         )
@@ -120,12 +115,6 @@ class Membership:
         elif not mirror.problem:
             mirror.confirmed_at = max(mirror.confirmed_at, started - BEAT_S)
         self._behind = revision or 0
-
-    async def raise_format(self) -> None:
-        if not self._mirror.problem and admin.raise_format(self._mirror.view):
-            await self._mirror.transact(admin.raise_format)
-            if self._mirror.view.format == Cluster.NEWEST:
-                log.info("the ledger has format %d; older releases refuse it", Cluster.NEWEST)
 
     async def leave(self) -> None:
         """Lets the others take over at once, rather than when the lease ends."""
