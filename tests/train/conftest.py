@@ -6,6 +6,7 @@ import transformers
 from tokenizers import Tokenizer, models, pre_tokenizers, trainers
 
 from examples.clinic_notes import CLINICS, training_notes
+from tests.train.federation import Federation
 
 # Wider than the largest rank, so that there is a residual as well as a head.
 CONFIGS = {
@@ -43,3 +44,8 @@ def tiny_model(tmp_path_factory):
         return folder
 
     return make
+
+
+@pytest.fixture
+def federation(cluster, tmp_path, tiny_model):
+    return Federation(cluster, tmp_path, tiny_model())

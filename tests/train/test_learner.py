@@ -6,47 +6,11 @@ import pytest
 import torch
 from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
 
-from exactmerge import Admin, Refused, Site
+from exactmerge import Refused
 from exactmerge.deploy.local import down
-from exactmerge.train import Learner, steps
-from examples.clinic_notes import CLINICS, held_out_notes, training_notes
-
-TOKENS = torch.arange(2, 40)[None]
-
-
-class Federation:
-    def __init__(self, cluster, folder, base, targets=None):
-        self.url, self.folder, self.model = cluster.url, folder, folder.name[-60:].strip("_")
-        self.admin, self._tokens = Admin(cluster.url, cluster.admin_token), {}
-        self.admin.create_model(self.model, base, targets, max_update=10)
-
-    def learner(self, name, patience_s=30, **options):
-        if name not in self._tokens:
-            self._tokens[name] = self.admin.add_site(self.model, name)
-        return Learner(Site(self.url, self._tokens[name], self.folder / name, patience_s=patience_s), **options)
-
-    def close(self):
-        return self.admin.close_round(self.model, wait=True)
-
-    def merged(self):
-        self.admin.export(self.model, self.folder / "merged", dtype="float64")
-        return AutoModelForCausalLM.from_pretrained(self.folder / "merged")
-
-
-@pytest.fixture
-def federation(cluster, tmp_path, tiny_model):
-    return Federation(cluster, tmp_path, tiny_model())
-
-
-def train(learner, round, clinic=CLINICS[0], count=3):
-    pieces = steps.tokenize(training_notes(clinic)[:64], learner.tokenizer, 64)
-    steps.train(round.model, steps.shuffled_batches(pieces, 8, str(round.number)), count, 5e-3)
-
-
-@torch.no_grad()
-def gap(model, reference):
-    expected = reference.eval()(input_ids=TOKENS).logits
-    return float((model.eval()(input_ids=TOKENS).logits - expected).norm() / expected.norm())
+from exactmerge.train import steps
+from examples.clinic_notes import CLINICS, held_out_notes
+from tests.train.federation import TOKENS, Federation, gap, train
 
 
 @pytest.mark.parametrize("kind", ["llama", "gpt2"])

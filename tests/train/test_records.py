@@ -6,8 +6,10 @@ from transformers import AutoTokenizer
 
 from exactmerge import Admin, Refused
 from exactmerge.cli.main import run
-from exactmerge.train.records import read_records
+from exactmerge.train import Round
+from exactmerge.train.records import Conversation, read_records
 from exactmerge.train.steps import tokenize
+from tests.train.federation import Federation, train
 
 NOTES = ["Fièvre à 39 °C", "a line\u2028separator"]
 LINES = [json.dumps({"id": 1, "text": note}, ensure_ascii=False) for note in NOTES]
@@ -48,7 +50,70 @@ def test_files_as_people_save_them_give_the_same_records(tmp_path, name, content
     ],
 )
 def test_the_usual_forms_of_a_conversation_are_read(tmp_path, record):
-    assert read(tmp_path, "chat.jsonl", json.dumps(record)) == [CHAT]
+    assert [each.messages for each in read(tmp_path, "chat.jsonl", json.dumps(record))] == [CHAT]
+
+
+CALL = {"id": "7", "type": "function", "function": {"name": "scan", "arguments": '{"part": "KEEP"}'}}
+RICH = [
+    {"instruction": "I", "input": "KEEP", "response": "R"},
+    {"instruction": "I", "context": "KEEP", "output": "R", "category": "qa"},
+    {"context": "KEEP", "question": "Q", "answer": "A", "patient_id": "P7"},
+    {"system": "KEEP", "prompt": "Q", "completion": "A"},
+    {"system": "KEEP", "conversations": [{"from": "human", "value": "Q"}]},
+    {"history": [["KEEP", "A"]], "query": "Q", "response": "A"},
+    {"prompt": "KEEP", "completion": ""},
+    {"instruction": "KEEP", "output": "A", "text": "Task: KEEP. Answer: A"},
+    {"text": None, "messages": [{"role": "user", "content": "KEEP"}]},
+    {"messages": [CHAT[0], {"role": "assistant", "content": None, "tool_calls": [CALL]}]},
+    {"messages": [CHAT[0], {**CHAT[1], "reasoning_content": "KEEP"}]},
+    {"messages": CHAT, "tools": json.dumps([{"name": "KEEP"}])},
+]
+WHOLE = (
+    "{{ tools | tojson }}{% for m in messages %} {{ m.reasoning_content }} {{ m.content }} "
+    "{% for call in m.tool_calls %}{{ call.function.name }} {{ call.function.arguments.part }}{% endfor %}{% endfor %}"
+)
+
+
+@pytest.mark.parametrize("template", [None, WHOLE])
+def test_all_of_a_records_text_is_trained_on(tmp_path, tiny_model, template):
+    tokenizer = AutoTokenizer.from_pretrained(tiny_model(), chat_template=template)
+    tokenizer.add_tokens(["KEEP"])
+    pieces = tokenize(read(tmp_path, "rich.jsonl", "\n".join(map(json.dumps, RICH))), tokenizer, 512)
+    assert [piece.tokens.count(len(tokenizer) - 1) for piece in pieces] == [1] * len(RICH)
+
+
+@pytest.mark.parametrize(
+    ("record", "field"), [(3, "system"), (9, "tool_calls"), (10, "reasoning_content"), (11, "tools")]
+)
+def test_text_that_the_chat_template_drops_is_refused_by_field_and_line(tmp_path, tiny_model, record, field):
+    template = "{% for m in messages if m.role != 'system' %}Age {{ m.content }} {% endfor %}"
+    tokenizer = AutoTokenizer.from_pretrained(tiny_model(), chat_template=template)
+    records = read(tmp_path, "rich.jsonl", "\n" + json.dumps(RICH[record]))
+    with pytest.raises(Refused, match=f"line 2.*{field}"):
+        tokenize(records, tokenizer, 512)
+    assert tokenize(read_records(tmp_path / "rich.jsonl", ignore=[field]), tokenizer, 512)
+
+
+@pytest.mark.parametrize(
+    ("template", "expected"),
+    [
+        (None, "5 mg 6 mg <end>"),
+        (
+            "{% for m in messages %}Age {{ m.content }} <end> {% endfor %}{{ 'Age ' if add_generation_prompt }}",
+            "5 mg <end> 6 mg <end>",
+        ),
+        (  # Like Qwen's, it writes the last answer differently from those before it.
+            "{% for m in messages %}Age {{ '9 ' if loop.last and m.role == 'assistant' }}{{ m.content }}<end>"
+            "{% endfor %}{{ 'Age ' if add_generation_prompt }}",
+            "5 mg <end> 9 6 mg <end>",
+        ),
+    ],
+)
+def test_the_loss_can_cover_the_answers_only(tiny_model, template, expected):
+    tokenizer = AutoTokenizer.from_pretrained(tiny_model(), chat_template=template)
+    chat = Conversation([*CHAT, CHAT[0], {"role": "assistant", "content": "6 mg"}])
+    labels = [label for piece in tokenize([chat], tokenizer, 4, completions_only=True) for label in piece.labels[1:]]
+    assert [label for label in labels if label >= 0] == tokenizer(expected).input_ids
 
 
 @pytest.mark.parametrize(
@@ -58,6 +123,9 @@ def test_the_usual_forms_of_a_conversation_are_read(tmp_path, record):
         ("a.jsonl", '{"text": "secret\n{"text": "y"}', "line 1 is not valid JSON"),
         ("a.jsonl", '{"text": "x"}\n{"note": "secret"}', "line 2.*'note'.*--field"),
         ("a.jsonl", '{"text": {"secret": 1}}', "line 1: expected text"),
+        ("a.jsonl", '{"text": "x", "title": "secret"}', "line 1.*'title'.*--ignore"),
+        ("a.jsonl", '{"text": "x", "Text": "secret"}', "line 1.*--ignore"),
+        ("a.jsonl", '{"prompt": "x", "response": "y", "reasoning": ["secret"]}', "line 1.*'reasoning'"),
         ("a.jsonl", "[" * 100_000, "too deep"),
         ("a.txt", "secret é".encode("cp1252"), "UTF-8"),
         ("a.txt", "secret".encode("utf-16-le"), "UTF-8"),
@@ -65,7 +133,7 @@ def test_the_usual_forms_of_a_conversation_are_read(tmp_path, record):
         ("a.csv", "id,text\n1,secret", "table"),
         ("a.txt", " \n\n", "no text"),
     ],
-    ids=range(10),
+    ids=range(13),
 )
 def test_a_bad_file_is_refused_without_quoting_a_record(tmp_path, name, content, cause):
     with pytest.raises(Refused, match=cause) as refusal:
@@ -76,7 +144,7 @@ def test_a_bad_file_is_refused_without_quoting_a_record(tmp_path, name, content,
 def test_a_long_record_loses_no_token(tiny_model):
     tokenizer = AutoTokenizer.from_pretrained(tiny_model())
     text = " ".join(map(str, range(2, 52)))
-    pieces = tokenize([text], tokenizer, 8)
+    pieces = [piece.tokens for piece in tokenize([text], tokenizer, 8)]
     assert max(map(len, pieces)) == 8
     assert [token for piece in pieces for token in piece[1:]] == [*tokenizer(text).input_ids[1:], 1]
 
@@ -84,7 +152,7 @@ def test_a_long_record_loses_no_token(tiny_model):
 def test_a_conversation_goes_through_the_models_chat_template(tiny_model):
     tokenizer = AutoTokenizer.from_pretrained(tiny_model())
     tokenizer.chat_template = "{% for turn in messages %}Age {{ turn.content }} {% endfor %}"
-    assert tokenize([CHAT], tokenizer, 64) == [tokenizer("Age Dose? Age 5 mg").input_ids]
+    assert tokenize([Conversation(CHAT)], tokenizer, 64)[0].tokens == tokenizer("Age Dose? Age 5 mg").input_ids
 
 
 def test_the_command_trains_on_a_chosen_field(cluster, tiny_model, tmp_path, capsys):
@@ -100,3 +168,21 @@ def test_the_command_trains_on_a_chosen_field(cluster, tiny_model, tmp_path, cap
     assert run([*command, "--field", "note"]) == 0
     lines = [json.loads(line) for line in capsys.readouterr().out.splitlines()]
     assert [(line["round"], line["examples"], line["accepted"]) for line in lines] == [(1, 10, True), (2, 10, True)]
+
+
+def test_the_command_fails_if_no_round_counted(cluster, tiny_model, tmp_path, capsys, monkeypatch):
+    federation = Federation(cluster, tmp_path, tiny_model())
+    other, push = federation.learner("other"), Round.push
+
+    def too_late(round, *arguments, **options):
+        theirs = next(other.rounds())
+        train(other, theirs)
+        push(theirs, 5)
+        federation.close()
+        return push(round, *arguments, **options)
+
+    monkeypatch.setattr(Round, "push", too_late)
+    (tmp_path / "notes.txt").write_text("Triage: arrived by ambulance")
+    command = ["train", str(tmp_path / "notes.txt"), "--dir", str(tmp_path / "work"), "--rounds", "2"]
+    assert run([*command, "--url", cluster.url, "--token", federation.token("late")]) == 3
+    assert "none of its 2 rounds" in capsys.readouterr().err

@@ -21,6 +21,7 @@ def register(commands: Commands) -> None:
     add, count = parser.add_argument, _above(0, int)
     add("file", type=Path, help="UTF-8 text with a record on each line, or JSON Lines; it never leaves this machine")
     add("--field", help="the JSON field that holds the text (default: text, messages, or prompt and completion)")
+    add("--ignore", type=names, default=(), metavar="FIELDS", help="JSON fields whose text is not to be trained on")
     add("--dir", type=Path, default=Path("work"), help="this site's folder (default: work)")
     add("--rank", type=count, default=16, help="the adapter's rank (default: 16)")
     add("--targets", type=names, help="train only these layers, such as q_proj,v_proj")
@@ -38,7 +39,7 @@ def register(commands: Commands) -> None:
 def run(args: argparse.Namespace) -> None:
     from exactmerge.train.records import read_records
 
-    records = read_records(args.file.expanduser(), args.field)
+    records = read_records(args.file.expanduser(), args.field, args.ignore)
     with open_site(args, args.dir) as site:
         notes, log = logging.StreamHandler(), logging.getLogger("exactmerge.train")
         notes.setFormatter(logging.Formatter("exactmerge: %(message)s"))
@@ -64,6 +65,7 @@ def _take_part(args: argparse.Namespace, site: "Site", records: "list[Record]") 
     positions = getattr(learner.model.config, "max_position_embeddings", None) or args.length
     pieces = steps.tokenize(records, learner.tokenizer, min(args.length, positions))
     step_count = args.steps or math.ceil(len(pieces) / args.batch_size)
+    counted = []
     for round in learner.rounds(args.rounds, until=args.until):
         logging.getLogger("exactmerge.train").info("round %d: training for %d steps", round.number, step_count)
         batches = steps.shuffled_batches(pieces, args.batch_size, f"{args.seed}/{round.number}")
@@ -72,6 +74,9 @@ def _take_part(args: argparse.Namespace, site: "Site", records: "list[Record]") 
         result = {"round": round.number, "loss": loss, "examples": len(records), "accepted": accepted}
         text = f"round {round.number}: loss {loss:.4f}, {'accepted' if accepted else 'not counted'}"
         print(json.dumps(result) if args.json else text, flush=True)  # A line for each round, as it ends.
+        counted.append(round.counted)
+    if counted and not any(counted):
+        raise Refused(f"this site's work counted in none of its {len(counted)} rounds", "round_closed")
 
 
 def _loader(device_name: str | None, dtype_name: str | None) -> Callable[[Path], Any]:

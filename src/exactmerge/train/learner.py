@@ -20,6 +20,7 @@ from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import digest
 from exactmerge.formats.upload import record_buffers
+from exactmerge.train import frozen
 from exactmerge.train.live import LiveModel, Lora
 
 log = logging.getLogger(__name__)
@@ -50,12 +51,13 @@ def patiently(action: Callable[[], T]) -> T:
 class Round:
     """One round at one site. Train `model`, then call `push`."""
 
-    def __init__(self, site: Site, live: LiveModel, stamp: Stamp) -> None:
+    def __init__(self, learner: "Learner", stamp: Stamp) -> None:
         self.number = stamp.version + 1
-        self.model = live.model
+        self.model = learner.live.model
         self.receipt: Receipt | None = None
-        self._site, self._live, self._stamp = site, live, stamp
-        self._untrained = _digest(live.records(stamp))
+        self.counted = False  # whether the round has an upload from this site
+        self._learner, self._site, self._live, self._stamp = learner, learner.site, learner.live, stamp
+        self._untrained = _digest(self._live.records(stamp))
         self._sent: str | None = None
         self._over = False
 
@@ -71,14 +73,16 @@ class Round:
                 "the adapter has not changed in this round, so pushing it would only dilute the others. "
                 "Train round.model, with an optimizer made from its parameters"
             )
-        if strays := self._live.strays():
-            raise Refused(f"{strays[0]} is set to train, but only the adapter can be merged; leave the rest frozen")
+        self._learner.check()
         try:
             self.receipt = patiently(lambda: self._site.push_factors(records, examples, self._stamp))
         except ExactMergeError as error:
             if error.code not in MISSED or self._sent:
                 raise
             log.warning("this work is not part of round %d: %s", self.number, MISSED[error.code])
+            self.counted = error.code == "duplicate"
+        else:
+            self.counted = True
         self._sent = trained
         return self.receipt
 
@@ -109,7 +113,7 @@ class Learner:
         self._files = site.workspace.folder / MODEL_FILES
         version = patiently(site.fetch)
         self._shape(version)  # Wrong settings are refused before the slow part.
-        self.live = LiveModel(patiently(lambda: self._load_model(version, load)), version.layout)
+        self.live = patiently(lambda: self._load_model(version, load))
         self._model_id = version.origin.model_id
         self._loaded: Unfolded | None = None
 
@@ -124,7 +128,16 @@ class Learner:
     def tokenizer(self) -> Any:
         if not any(path.name.startswith(("tokenizer", "vocab", "spiece")) for path in self._files.iterdir()):
             raise Refused("the model was created from a folder with no tokenizer; create it from one that has it")
-        return AutoTokenizer.from_pretrained(self._files)
+        tokenizer = AutoTokenizer.from_pretrained(self._files)
+        self._vocabulary = frozen.vocabulary(tokenizer)
+        return tokenizer
+
+    def check(self) -> None:
+        """Refuse a model or tokenizer that has changed in a way that no upload carries. `push` calls this."""
+        self.live.check()
+        if "tokenizer" in vars(self):
+            now = frozen.vocabulary(self.tokenizer)
+            frozen.refuse({part: frozen.CHANGED for part in now if now[part] != self._vocabulary[part]})
 
     def rounds(self, count: int | None = None, *, until: int | None = None) -> Iterator[Round]:
         """Each open round that has no upload from this site yet: `count` of them, or those up to round `until`."""
@@ -143,7 +156,7 @@ class Learner:
             stamp = self.load_newest()
             if stamp.version > latest.version:  # A round ended during the download, so ask again about the next.
                 continue
-            round = Round(self.site, self.live, stamp)
+            round = Round(self, stamp)
             yield round
             round._over = True
             done, last_round = done + 1, round.number
@@ -157,8 +170,9 @@ class Learner:
         if version.origin.model_id != self._model_id:
             raise Refused("the cluster's model was replaced by another of the same name; start again", "wrong_start")
         lora, stamp = self._shape(version)
-        changed, self._loaded = version.changed_since(self._loaded), None  # An interrupted load is redone in full.
-        for matrix in changed:
+        changed = {*version.changed_since(self._loaded), *self.live.spoiled()}
+        self._loaded = None  # An interrupted load is redone in full.
+        for matrix in sorted(changed):
             self.live.set_base(matrix, version.base(matrix))
         self.live.attach(lora, stamp)
         for matrix in range(len(version.layout.matrices)):
@@ -172,14 +186,16 @@ class Learner:
         stamp = version.stamp(0 if self.fresh else rank, self.targets)
         return Lora(rank, stamp.matrices, self.alpha, self.rslora, self.dropout), stamp
 
-    def _load_model(self, version: Unfolded, load: Callable[[Path], Any] | None) -> Any:
+    def _load_model(self, version: Unfolded, load: Callable[[Path], Any] | None) -> LiveModel:
         shutil.rmtree(self._files, ignore_errors=True)
         version.write_base(self._files)
         model = (load or LOADERS.get(version.layout.task_type, AutoModel).from_pretrained)(self._files)
+        live = LiveModel(model, version.layout)
+        frozen.refuse(frozen.differences(model, self._files, live.weights))
         # The config and the tokenizer stay, since transformers and PEFT look for them later.
         for weights in self._files.glob("*.safetensors"):
             weights.unlink()
-        return model
+        return live
 
 
 def _digest(records: Sequence[Factors | None]) -> str:

@@ -10,16 +10,17 @@ from typing import Any
 
 import numpy as np
 import torch
-from peft import LoraConfig, get_peft_model
+from peft import LoraConfig, LoraModel, get_peft_model
 
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.rounding import narrow
 from exactmerge.arithmetic.types import BFLOAT16, Array, Factors, Head
 from exactmerge.checkpoints import starting
-from exactmerge.checkpoints.architecture import spellings
+from exactmerge.checkpoints.names import Names
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout, Matrix
+from exactmerge.train import frozen, tail
 
 ADAPTER_NAME = "default"
 DTYPES = {
@@ -46,15 +47,17 @@ class LiveModel:
         self.model = model  # A PeftModel around the given one, once there is an adapter.
         self._layout = layout
         modules = dict(model.named_modules())
-        self._names = [_own_name(modules, spec) for spec in layout.matrices]
+        names = Names(layout)
+        self._names = [_own_name(modules, spec, names) for spec in layout.matrices]
         self._layers = [modules[name] for name in self._names]
         self._lora: Lora | None = None
         self._wrappers: dict[int, Any] = {}
+        self._body = model
         for layer, spec in zip(self._layers, layout.matrices, strict=True):
-            # Not a second PEFT adapter: that would be saved with the first, and `set_adapter` would thaw or drop it.
-            layer.register_buffer("tail_b", None, persistent=False)
-            layer.register_buffer("tail_a", None, persistent=False)
-            layer.register_forward_hook(_add_embedding_tail if spec.kind == "embedding" else _add_tail)
+            tail.install(layer, spec.kind)
+        frozen.hold_statistics(model)
+        self.weights = [f"{name}.weight" for name in self._names]  # The matrices' names in the state dict.
+        self._watch = frozen.Watch(self._frozen_state())
 
     def set_base(self, matrix: int, values: Array) -> None:
         weight = self._layers[matrix].weight
@@ -63,11 +66,12 @@ class LiveModel:
         tensor = _tensor(values)
         with torch.no_grad():
             weight.copy_(tensor.T if self._layout.matrices[matrix].transposed else tensor)
+        self._watch.note(self.weights[matrix], weight)
 
     def attach(self, lora: Lora, stamp: Stamp) -> None:
         """Give the model an adapter of this shape. It keeps its parameters if the shape is the same as before."""
-        if lora != self._lora:
-            base = self.model.unload() if self._lora else self.model
+        if lora != self._lora or not self._attached():
+            base = LoraModel.unload(self.model.base_model) if self._attached() else self._body  # The tails stay.
             alpha = starting.default_alpha(lora.rank, lora.rslora) if lora.alpha is None else lora.alpha
             config = LoraConfig(
                 task_type=self._layout.task_type,
@@ -80,6 +84,7 @@ class LiveModel:
             with warnings.catch_warnings():
                 warnings.filterwarnings("ignore", "fan_in_fan_out")  # PEFT sets it for each layer, and says so.
                 self.model = get_peft_model(base, config)
+            self.model.base_model.__class__ = tail.TailedLoraModel
             self._wrappers = {matrix: base.get_submodule(self._names[matrix]) for matrix in lora.matrices}
             self._lora = lora
         # So a folder that the user saves from this model can be pushed like any other.
@@ -112,10 +117,33 @@ class LiveModel:
             records[matrix] = Factors(b, a, wrapper.scaling[ADAPTER_NAME], stamp.start_rank(self._layout, matrix))
         return records
 
-    def strays(self) -> list[str]:
-        """Parameters that are set to train, though no upload could carry their change."""
+    def check(self) -> None:
+        """Refuse a model that differs from its version in anything that an upload leaves out."""
+        if not self._attached() or any(wrapper.merged for wrapper in self._wrappers.values()):
+            raise Refused("the adapter has been merged into the model; push first, or merge a copy.deepcopy of it")
+        state = self._frozen_state()
+        frozen.refuse(self._watch.changes(state))
+        frozen.refuse({name: "is set to train" for name, tensor in state.items() if tensor.requires_grad})
+
+    def spoiled(self) -> list[int]:
+        """The matrices that are no longer as they were set, as after a merge. Any other change is refused."""
+        for wrapper in self._wrappers.values() if self._attached() else ():
+            if wrapper.merged:
+                wrapper.unmerge()
+        changes = self._watch.changes(self._frozen_state())
+        matrices = [matrix for matrix, name in enumerate(self.weights) if changes.get(name) == frozen.CHANGED]
+        mended = {self.weights[matrix] for matrix in matrices}
+        frozen.refuse({name: change for name, change in changes.items() if name not in mended})
+        return matrices
+
+    def _attached(self) -> bool:
+        wrappers = self._wrappers.items()
+        return bool(wrappers) and all(self._body.get_submodule(self._names[i]) is each for i, each in wrappers)
+
+    def _frozen_state(self) -> dict[str, torch.Tensor]:
         factors = {id(parameter) for matrix in self._wrappers for parameter in self._parameters(matrix)}
-        return [name for name, each in self.model.named_parameters() if each.requires_grad and id(each) not in factors]
+        state = frozen.state_of(self._body).items()
+        return {name.replace(".base_layer.", "."): tensor for name, tensor in state if id(tensor) not in factors}
 
     def _parameters(self, matrix: int) -> tuple[torch.Tensor, torch.Tensor]:
         wrapper = self._wrappers[matrix]
@@ -124,11 +152,14 @@ class LiveModel:
         return wrapper.lora_B[ADAPTER_NAME].weight, wrapper.lora_A[ADAPTER_NAME].weight
 
 
-def _own_name(modules: dict[str, Any], spec: Matrix) -> str:
-    name = next((name for name in spellings(spec.module) if name in modules), None)
+def _own_name(modules: dict[str, Any], spec: Matrix, names: Names) -> str:
+    name = next((name for name in names.spellings(spec.module) if name in modules), None)
     weight = getattr(modules[name], "weight", None) if name else None
     if name is None or weight is None or weight.dtype not in DTYPES or tuple(weight.shape) != spec.stored_shape:
-        raise Refused(f"the loaded model has no plain layer {spec.module}; load it whole, unquantized and without PEFT")
+        raise Refused(
+            f"the loaded model has no plain layer {spec.module} of the checkpoint's shape. Load the folder that "
+            "`load` is given, with the class that its config names, and add neither PEFT nor tokens"
+        )
     return name
 
 
@@ -136,23 +167,3 @@ def _tensor(values: Array) -> torch.Tensor:
     if values.dtype == BFLOAT16:
         return torch.from_numpy(np.array(values.view(np.int16), order="C")).view(torch.bfloat16)
     return torch.from_numpy(np.array(values, order="C"))
-
-
-def _working_dtype(output: torch.Tensor) -> torch.dtype:
-    # The head is bfloat16, and its small values would vanish in float16.
-    return torch.float32 if output.dtype == torch.float16 else output.dtype
-
-
-def _add_tail(layer: Any, inputs: tuple[torch.Tensor, ...], output: torch.Tensor) -> torch.Tensor:
-    if layer.tail_b is None:
-        return output
-    x, b, a = (tensor.to(_working_dtype(output)) for tensor in (inputs[0], layer.tail_b, layer.tail_a))
-    return (output + x @ a.T @ b.T).to(output.dtype)
-
-
-def _add_embedding_tail(layer: Any, inputs: tuple[torch.Tensor, ...], output: torch.Tensor) -> torch.Tensor:
-    if layer.tail_b is None:
-        return output
-    rows, b = (tensor.to(_working_dtype(output)) for tensor in (layer.tail_a.T[inputs[0]], layer.tail_b))
-    tail: torch.Tensor = rows @ b.T * getattr(layer, "embed_scale", 1)  # Gemma scales what it looks up.
-    return (output + tail).to(output.dtype)

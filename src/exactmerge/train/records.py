@@ -2,41 +2,51 @@
 
 import json
 import re
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from exactmerge.errors import Refused, quote
 
-Chat = list[dict[str, str]]
-Record = str | Chat
+Message = dict[str, Any]
+
+
+class Conversation(NamedTuple):
+    messages: list[Message]
+    tools: list[Any] | None = None
+    where: str = "a conversation"  # its file and line, for errors
+
+
+Record = str | Conversation
 
 FILE_BYTES = 1 << 30
 JSON_SUFFIXES = (".jsonl", ".ndjson", ".json")
 TABLE_SUFFIXES = (".csv", ".tsv", ".xlsx", ".xls", ".parquet")
 TEXT_FIELDS = ("text", "content", "messages", "conversations")
-# The fields that make a question, and the one that answers it.
-PAIRS = (
-    (["prompt"], "completion"),
-    (["prompt"], "response"),
-    (["question"], "answer"),
-    (["instruction", "input"], "output"),
-    (["instruction", "context"], "response"),
-    (["input"], "output"),
+SYSTEM_FIELDS = ("system", "system_prompt")
+# In the order in which they are joined to make the user's turn.
+ASKING_FIELDS = ("instruction", "prompt", "context", "input", "question", "query")
+ANSWER_FIELDS = ("completion", "response", "answer", "output")
+# These say where a record is from. Any other field that holds text is trained on or refused.
+LABELS = re.compile(
+    r"(.*[_ -])?(id|uuid|guid|date|time|timestamp|url)|(created|updated)(_at)?"
+    r"|meta|metadata|source|dataset|split|category|lang|language|license"
 )
 ROLES = {"human": "user", "gpt": "assistant"}
 # Files that were joined with `cat` keep a byte order mark at each seam.
 BETWEEN_RECORDS = re.compile(r"[\s\ufeff]*")
 
 
-def read_records(path: Path, field: str | None = None) -> list[Record]:
-    """`field` names the JSON field that holds the text, if it is none of the usual ones."""
+def read_records(path: Path, field: str | None = None, ignore: Collection[str] = ()) -> list[Record]:
+    """`field` names the one JSON field to train on. `ignore` names fields of records or messages to leave out."""
+    ignore = {_plain(name) for name in ignore}
     if path.suffix.lower() in TABLE_SUFFIXES:
         raise Refused(f"{path.name} is a table; save its text column as plain text or JSON Lines")
     text = _read_text(path)
     looks_like_json = re.match(r'\s*(\[\s*)?\{\s*"', text)
     if field or path.suffix.lower() in JSON_SUFFIXES or looks_like_json:
-        records = [_record(value, field, f"{path.name}, {place}") for place, value in _json_values(text, path.name)]
+        values = _json_values(text, path.name)
+        records = [_record(value, field, ignore, f"{path.name}, {place}") for place, value in values]
     else:
         records = [line.lstrip("\ufeff").strip() for line in text.split("\n")]
     if not any(records):
@@ -84,45 +94,119 @@ def _is_chat(value: list[Any]) -> bool:
     return all(isinstance(turn, dict) and ("role" in turn or "from" in turn) for turn in value)
 
 
-def _record(value: Any, field: str | None, where: str) -> Record:
+def texts_in(value: Any) -> Iterator[str]:
+    """Every string in a JSON value that is not blank, but for the keys."""
+    waiting = [value]
+    while waiting:
+        value = waiting.pop()
+        if isinstance(value, str) and value.strip():
+            yield value.strip()
+        elif isinstance(value, dict | list):
+            waiting += reversed(value.values() if isinstance(value, dict) else value)
+
+
+def _plain(name: str) -> str:
+    return name.strip().lower()
+
+
+def _record(value: Any, field: str | None, ignore: Collection[str], where: str) -> Record:
     if not isinstance(value, dict):
-        return _content(value, where)
-    if field in value:
-        return _content(value[field], where)
-    fields = {key.strip().lower(): item for key, item in value.items()}
-    for asking, answer in () if field else PAIRS:
-        if "text" not in fields and asking[0] in fields and answer in fields:
-            parts = [_content(fields.get(name), where) for name in (*asking, answer)]
-            return _exchange(parts[:-1], parts[-1])
-    for name in (field.lower(),) if field else TEXT_FIELDS:
-        if name in fields:
-            return _content(fields[name], where)
-    wanted = f"field {quote(field)}" if field else "text, messages, or prompt and completion"
-    raise Refused(f"{where}: the record has no {wanted}. Its fields are {quote(list(value))}; choose one with --field")
+        content = _content(value, ignore, where)
+    elif field:
+        key = field if field in value else next((key for key in value if _plain(key) == _plain(field)), None)
+        if key is None:
+            raise _lacks(f"field {quote(field)}", value, where)
+        content = _content(value[key], ignore, where)
+    else:
+        return _whole_record({key: item for key, item in value.items() if _plain(key) not in ignore}, ignore, where)
+    return _as_record(content, None, where)
 
 
-def _exchange(asking: list[Record], answer: Record) -> Record:
-    question = "\n\n".join(part for part in asking if part and isinstance(part, str))
-    turns = [turn for part in asking if isinstance(part, list) for turn in part]
-    turns += [{"role": "user", "content": question}] if question else []
-    if not answer:
-        return ""
-    return turns + ([{"role": "assistant", "content": answer}] if isinstance(answer, str) else answer)
+def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -> Record:
+    keys, left = {_plain(key): key for key in fields}, dict(fields)
+
+    def take(*names: str) -> list[Any]:
+        return [left.pop(keys[name]) for name in names if name in keys]
+
+    def turns(role: str, values: list[Any]) -> list[Message]:
+        parts = [_content(value, ignore, where) for value in values]
+        text = "\n\n".join(part for part in parts if part and isinstance(part, str))
+        messages = [message for part in parts if isinstance(part, list) for message in part]
+        return messages + ([{"role": role, "content": text}] if text else [])
+
+    def present(names: tuple[str, ...]) -> list[str]:
+        """Those that hold text come first: exports often give every record every column."""
+        return sorted((name for name in names if name in keys), key=lambda name: not fields[keys[name]])
+
+    bodies, answers = present(TEXT_FIELDS), present(ANSWER_FIELDS)
+    body: str | list[Message]
+    if answers and present(ASKING_FIELDS) and not fields.get(keys.get("text", "")):
+        body = turns("user", take(*ASKING_FIELDS)) + turns("assistant", take(answers[0]))
+    elif bodies:
+        body = _content(take(bodies[0])[0], ignore, where)
+    else:
+        raise _lacks("text, messages, or prompt and completion", fields, where)
+    tools = None
+    if isinstance(body, list):
+        body = turns("user", [_history(value) for value in take("history")]) + body
+        body = [turn for turn in turns("system", take(*SYSTEM_FIELDS)) if turn not in body] + body
+        tools = next(filter(None, map(_parsed, take("tools"))), None)
+        if tools and not isinstance(tools, list):
+            raise Refused(f"{where}: the field 'tools' must be a list")
+    trained = "\n".join(texts_in(body)) if left else ""
+    for key, item in left.items():
+        # Many data sets repeat the prompt beside the whole text.
+        if not LABELS.fullmatch(_plain(key)) and any(text not in trained for text in texts_in(item)):
+            raise Refused(
+                f"{where}: the text in the field {quote(key)} would not be trained on. Move it into the record's "
+                f"text or messages, or leave it out with --ignore {quote(key)}"
+            )
+    return _as_record(body, tools, where)
 
 
-def _content(value: Any, where: str) -> Record:
+def _as_record(body: str | list[Message], tools: list[Any] | None, where: str) -> Record:
+    return body if isinstance(body, str) else Conversation(body, tools, where) if body else ""
+
+
+def _lacks(wanted: str, fields: dict[str, Any], where: str) -> Refused:
+    return Refused(
+        f"{where}: the record has no {wanted}. Its fields are {quote(list(fields))}; choose one with --field"
+    )
+
+
+def _history(value: Any) -> Any:
+    """Earlier turns, which some data sets give as pairs of a question and its answer."""
+    if isinstance(value, list) and all(isinstance(pair, list) and len(pair) == 2 for pair in value):
+        roles = ("user", "assistant")
+        return [{"role": role, "content": text} for pair in value for role, text in zip(roles, pair, strict=True)]
+    return value
+
+
+def _parsed(value: Any) -> Any:
+    """Tools and their arguments are often JSON within a string, and chat templates take them as values."""
+    try:
+        return json.loads(value) if isinstance(value, str) else value
+    except (ValueError, RecursionError):
+        return value
+
+
+def _content(value: Any, ignore: Collection[str], where: str) -> str | list[Message]:
     if value is None or isinstance(value, str):
-        # JSON can spell half of a surrogate pair, which tokenizers reject.
-        return (value or "").encode(errors="replace").decode().strip()
+        return (value or "").strip()
     if isinstance(value, list) and _is_chat(value):
-        return [_turn(turn, where) for turn in value]
+        return [_message(turn, ignore, where) for turn in value]
     raise Refused(f"{where}: expected text or a list of messages, and found {type(value).__name__}")
 
 
-def _turn(turn: dict[str, Any], where: str) -> dict[str, str]:
-    role, content = turn.get("role", turn.get("from")), turn.get("content", turn.get("value"))
+def _message(turn: Message, ignore: Collection[str], where: str) -> Message:
+    rest = {key: value for key, value in turn.items() if value is not None and _plain(key) not in ignore}
+    role = rest.pop("role" if "role" in rest else "from", None)
+    content = rest.pop("content" if "content" in rest else "value", "")
     if isinstance(content, list) and all(isinstance(part, dict) and "text" in part for part in content):
         content = "".join(str(part["text"]) for part in content)
     if not isinstance(role, str) or not isinstance(content, str):
-        raise Refused(f"{where}: each message needs a role and a content that is text")
-    return {"role": ROLES.get(role, role), "content": str(_content(content, where))}
+        raise Refused(f"{where}: each message needs a role, and its 'content' must be text")
+    for call in calls if isinstance(calls := rest.get("tool_calls"), list) else ():
+        if isinstance(call, dict) and isinstance(function := call.get("function"), dict) and "arguments" in function:
+            function["arguments"] = _parsed(function["arguments"])
+    return {"role": ROLES.get(role, role), "content": content.strip(), **rest}

@@ -1,0 +1,56 @@
+"""The tail: the components of a matrix's head that are past the site's rank, kept beside the layer as frozen factors.
+
+It is not a second PEFT adapter: that would be saved with the first, and `set_adapter` would thaw or drop it.
+"""
+
+from typing import Any
+
+import torch
+from peft import LoraModel
+
+
+def install(layer: Any, kind: str) -> None:
+    layer.register_buffer("tail_b", None, persistent=False)
+    layer.register_buffer("tail_a", None, persistent=False)
+    layer.tail_transposed = kind != "linear"
+    layer.register_forward_hook(_add_to_embedding if kind == "embedding" else _add)
+
+
+class TailedLoraModel(LoraModel):
+    """A model that leaves PEFT takes its tails along in its weights, so that it is whole when it is saved."""
+
+    def merge_and_unload(self, *arguments: Any, **options: Any) -> torch.nn.Module:
+        _fold(self)
+        return super().merge_and_unload(*arguments, **options)
+
+    def unload(self) -> torch.nn.Module:
+        _fold(self)
+        return super().unload()
+
+
+def _fold(model: Any) -> None:
+    for layer in model.modules():
+        if getattr(layer, "tail_b", None) is not None:
+            change = layer.tail_b.float() @ layer.tail_a.float()
+            layer.weight.data.copy_(layer.weight.data + (change.T if layer.tail_transposed else change))
+            layer.tail_b = layer.tail_a = None
+
+
+def _working_dtype(output: torch.Tensor) -> torch.dtype:
+    # The head is bfloat16, and its small values would vanish in float16.
+    return torch.float32 if output.dtype == torch.float16 else output.dtype
+
+
+def _add(layer: Any, inputs: tuple[torch.Tensor, ...], output: torch.Tensor) -> torch.Tensor:
+    if layer.tail_b is None:
+        return output
+    x, b, a = (tensor.to(_working_dtype(output)) for tensor in (inputs[0], layer.tail_b, layer.tail_a))
+    return (output + x @ a.T @ b.T).to(output.dtype)
+
+
+def _add_to_embedding(layer: Any, inputs: tuple[torch.Tensor, ...], output: torch.Tensor) -> torch.Tensor:
+    if layer.tail_b is None:
+        return output
+    rows, b = (tensor.to(_working_dtype(output)) for tensor in (layer.tail_a.T[inputs[0]], layer.tail_b))
+    tail: torch.Tensor = rows @ b.T * getattr(layer, "embed_scale", 1)  # Gemma scales what it looks up.
+    return (output + tail).to(output.dtype)

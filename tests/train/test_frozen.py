@@ -1,0 +1,107 @@
+"""A Learner notices state that no upload carries."""
+
+import copy
+
+import pytest
+import torch
+from transformers import (
+    AutoModelForCausalLM,
+    AutoModelForSequenceClassification,
+    LevitConfig,
+    LevitForImageClassification,
+)
+
+from exactmerge import Refused
+from tests.train.federation import Federation, gap, train
+
+
+def resized(folder):
+    model = AutoModelForCausalLM.from_pretrained(folder)
+    model.resize_token_embeddings(model.config.vocab_size + 2, mean_resizing=False)
+    return model
+
+
+def another_base(folder):
+    return AutoModelForCausalLM.from_config(AutoModelForCausalLM.from_pretrained(folder).config)
+
+
+def test_a_model_that_is_not_the_checkpoint_is_refused_before_any_training(federation):
+    for load, cause in [
+        (resized, "embed_tokens.*another shape"),
+        (another_base, "embed_tokens.*has changed"),
+        (AutoModelForSequenceClassification.from_pretrained, "score.weight is not in the checkpoint"),
+    ]:
+        with pytest.raises(Refused, match=cause):
+            federation.learner("site", load=load)
+    for dtype in (torch.bfloat16, torch.float16):
+        federation.learner("site", load=lambda folder, to=dtype: AutoModelForCausalLM.from_pretrained(folder, dtype=to))
+
+
+def test_a_change_during_a_round_is_refused_at_the_push(federation):
+    changes = {
+        "another shape": lambda body, _: body.resize_token_embeddings(4000, mean_resizing=False),
+        "embed_tokens.weight has changed": lambda body, _: body.model.embed_tokens.weight.data[7].mul_(2),
+        "norm.weight has changed": lambda body, _: body.model.norm.weight.data.add_(1e-4),
+        "up_proj.weight has changed": lambda body, _: body.model.layers[0].mlp.up_proj.weight.data.mul_(1.01),
+        "probe.weight.* is not in": lambda body, _: body.add_module("probe", torch.nn.Linear(2, 2)),
+        "vocabulary": lambda _, tokenizer: tokenizer.add_tokens(["tachycardic"]),
+        "chat template": lambda _, tokenizer: setattr(tokenizer, "chat_template", "{{ messages }}"),
+    }
+    for cause, change in changes.items():
+        learner = federation.learner("site")
+        round = next(learner.rounds())
+        train(learner, round, count=1)
+        change(round.model.get_base_model(), learner.tokenizer)
+        with pytest.raises(Refused, match=cause):
+            round.push(5)
+
+
+def test_harmless_changes_pass(federation):
+    learner = federation.learner("site")
+    round = next(learner.rounds())
+    learner.tokenizer.pad_token = learner.tokenizer.eos_token
+    train(learner, round)
+    round.model.merge_adapter()
+    round.model.unmerge_adapter()
+    round.model.bfloat16()
+    assert round.push(5)
+
+
+def test_batch_norm_trains_with_the_statistics_that_the_export_has(cluster, tmp_path):
+    sizes = {"hidden_sizes": [16, 32, 48], "num_attention_heads": [2] * 3, "depths": [1] * 3, "key_dim": [8] * 3}
+    base, images = LevitForImageClassification(LevitConfig(image_size=64, **sizes)), torch.randn(8, 3, 64, 64)
+    with torch.no_grad():
+        for _ in range(30):
+            base.train()(images)
+    base.save_pretrained(tmp_path / "base")
+    federation = Federation(cluster, tmp_path, tmp_path / "base", ["queries_keys_values.linear"])
+    round = next(federation.learner("site", rank=4, load=LevitForImageClassification.from_pretrained).rounds())
+    round.model.train()(pixel_values=images + 1, labels=torch.arange(8) % 2).loss.backward()
+    torch.optim.Adam(round.model.parameters()).step()
+    round.push(8)
+    federation.close()
+    federation.admin.export(federation.model, tmp_path / "merged")
+    exported = LevitForImageClassification.from_pretrained(tmp_path / "merged")
+    torch.testing.assert_close(round.model.eval()(pixel_values=images).logits, exported(images).logits)
+
+
+@pytest.mark.parametrize("kind", ["llama", "gpt2"])
+def test_merge_and_unload_gives_the_whole_model_and_the_learner_goes_on(kind, cluster, tiny_model, tmp_path):
+    federation = Federation(cluster, tmp_path, tiny_model(kind), ["all-linear", "embed_tokens"])
+    large, small = (
+        federation.learner("large", rank=32),
+        federation.learner("small", rank=2, targets=["up_proj", "c_fc"]),
+    )
+    for round in large.rounds(1):
+        train(large, round)
+        round.push(5)
+    federation.close()
+    merged = federation.merged()
+    small.load_newest()
+    for model in (copy.deepcopy(small.model), small.model):
+        model.merge_and_unload().save_pretrained(tmp_path / "saved")
+        assert gap(AutoModelForCausalLM.from_pretrained(tmp_path / "saved"), merged) < 1e-5
+    round = next(small.rounds())
+    assert gap(round.model, merged) < 1e-5
+    train(small, round)
+    assert round.push(5)
