@@ -153,7 +153,7 @@ class LiveModel:
 
 
 def _own_name(modules: dict[str, Any], spec: Matrix, names: Names) -> str:
-    name = next((name for name in names.spellings(spec.module) if name in modules), None)
+    name = next((name for name in names.spellings(spec) if name in modules), None)
     weight = getattr(modules[name], "weight", None) if name else None
     if name is None or weight is None or weight.dtype not in DTYPES or tuple(weight.shape) != spec.stored_shape:
         raise Refused(
