@@ -91,7 +91,7 @@ class Truth:
         tensors = {f"{name}.weight": self._noise(shape, WEIGHT_RMS).astype(BFLOAT16) for name, shape in shapes.items()}
         folder.mkdir()
         save_file(tensors, folder / "model.safetensors")
-        (folder / "config.json").write_text(json.dumps({"model_type": "llama", "architectures": ["LlamaForCausalLM"]}))
+        (folder / "config.json").write_text(json.dumps({"tie_word_embeddings": False}))
         self._weights = {name: tensors[f"{name}.weight"].astype(float) for name in (self.trained[0], self.trained[-1])}
         self.size, self.entries = folder_bytes(folder), sum(tensors[f"{name}.weight"].size for name in self.trained)
 

@@ -97,7 +97,6 @@ def run(folder: Path, on_round: Callable[[RoundReport], None]) -> list[RoundRepo
         urls = [node.url for node in cluster.nodes]
         admin, random = Admin(urls, cluster.admin_token, progress=False), np.random.default_rng()
         (folder / "base").mkdir()
-        (folder / "base" / "config.json").write_text('{"model_type": "llama"}')
         base = {f"{module}.weight": random.normal(0, 0.02, shape).astype(BFLOAT16) for module, shape in SHAPES.items()}
         _save(folder / "base" / "model.safetensors", base, "BF16")
         admin.create_model(MODEL, base=folder / "base", min_sites=len(RANKS))

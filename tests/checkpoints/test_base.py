@@ -52,13 +52,13 @@ def test_the_default_targets_are_the_linear_layers_but_the_head():
 
 
 def test_published_gpt2_has_its_prefix_restored_and_is_tied_without_saying_so():
-    checkpoint, layout = open_base("gpt2-hub", ["c_attn", "wte", "lm_head", "wpe", "ln_f", "q_proj"])
+    checkpoint, layout = open_base("gpt2-hub", ["c_attn", "wte", "lm_head", "ln_f", "q_proj"])
     first = layout.matrices[0]
     assert (first.key, first.module) == ("h.0.attn.c_attn.weight", "transformer.h.0.attn.c_attn")
     assert (first.kind, first.rows, first.columns) == ("conv1d", 96, 32)
     assert endings(layout) == {"c_attn"}
-    skipped = checkpoint.skipped(["c_attn", "wte", "lm_head", "wpe", "ln_f", "q_proj"])
-    causes = ["tied", "tied", "not a linear layer", "not a linear layer", "matches no layer"]
+    skipped = checkpoint.skipped(["c_attn", "wte", "lm_head", "ln_f", "q_proj"])
+    causes = ["tied", "tied", "not a linear layer", "matches no layer"]
     assert all(cause in sentence for cause, sentence in zip(causes, skipped, strict=True))
 
 
@@ -68,12 +68,13 @@ def test_targets_that_leave_nothing_are_refused(targets, cause):
         open_base("llama-tied", targets)
 
 
-def test_a_silent_config_is_tied_only_if_the_type_is_or_the_head_is_absent(llama, tmp_path):
+def test_a_silent_config_is_tied_only_if_transformers_ties_it(llama, tmp_path):
     tied = shutil.copytree(base_folder("llama-tied"), tmp_path / "tied")
     for folder in (llama, tied):
         edit_config(folder, tie_word_embeddings=None)
     assert Checkpoint(llama).layout(None).tied == ()
-    assert Checkpoint(tied).layout(None).tied == ("model.embed_tokens", "lm_head")
+    with pytest.raises(Refused, match=r"lm_head.weight, so each site would draw its own"):
+        Checkpoint(tied)
 
 
 def test_a_bare_file_is_a_model_and_its_layers_are_in_numeric_order(tmp_path):
@@ -106,6 +107,9 @@ def test_only_the_config_and_tokenizer_travel_even_as_links_into_a_cache(llama, 
         (lambda folder: (folder / "model.safetensors").unlink(), "holds no model.safetensors"),
         (lambda folder: (folder / "model.safetensors").rename(folder / "m-00001-of-00002.safetensors"), "missing"),
         (lambda folder: (folder / "config.json").write_text("{"), "config.json is not valid"),
+        (lambda folder: edit_config(folder, model_type="llama-99"), "does not know the model type 'llama-99'"),
+        (lambda folder: edit_config(folder, intermediate_size=7), "shape that config.json gives"),
+        (lambda folder: edit_config(folder, hidden_size="wide"), "cannot read config.json"),
         (lambda folder: edit_config(folder, quantization_config={"bits": 4}), "quantized"),
     ],
 )

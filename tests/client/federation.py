@@ -25,7 +25,7 @@ def make_base(folder, width=96, layers=2, dtype=ml_dtypes.bfloat16):
     folder.mkdir(parents=True)
     tensors = {key: random.normal(0, 0.02, shape).astype(dtype) for key, shape in shapes.items()}
     save_file(tensors, folder / "model.safetensors", {"format": "pt"})
-    config = {"model_type": "llama", "architectures": ["LlamaForCausalLM"], "tie_word_embeddings": False}
+    config = {"tie_word_embeddings": False}
     (folder / "config.json").write_text(json.dumps(config))
     (folder / "tokenizer.json").write_text("{}")
     return folder

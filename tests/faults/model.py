@@ -34,7 +34,7 @@ def write_base(folder: Path, rng: np.random.Generator, layers: int, width: int, 
         module: (WEIGHT_RMS * rng.standard_normal(shape)).astype(ml_dtypes.bfloat16)
         for module, shape in (matrices | fixed).items()
     }
-    config = {"model_type": "llama", "architectures": ["LlamaForCausalLM"], "tie_word_embeddings": False}
+    config = {"tie_word_embeddings": False}
     folder.mkdir(parents=True)
     (folder / "config.json").write_text(json.dumps(config | {"dtype": "bfloat16"}))
     save_file({f"{module}.weight": tensor for module, tensor in tensors.items()}, folder / "model.safetensors")

@@ -40,7 +40,7 @@ def make_base(folder, rng):
     tensors = {f"{module}.weight": rng.normal(0, 0.02, shape).astype(BF16) for module, shape in MODULES.items()}
     tensors[FIXED] = rng.normal(1, 0.1, 64).astype(BF16)
     write(folder / "model.safetensors", tensors)
-    (folder / "config.json").write_text('{"model_type": "llama"}')
+    (folder / "config.json").write_text('{"tie_word_embeddings": false}')
     return tensors
 
 

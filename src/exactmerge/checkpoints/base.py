@@ -3,18 +3,22 @@
 import re
 from collections.abc import Sequence
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
 
 from exactmerge import limits
 from exactmerge.arithmetic.types import FLOATS, Array
-from exactmerge.checkpoints.architecture import Layer, ModelConfig, ends_in, layers_of, tied_modules
+from exactmerge.checkpoints.architecture import Layer, ModelConfig, ends_in, from_keys
 from exactmerge.checkpoints.tensorfile import open_file, read_header, read_json, transpose
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.layout import Chunk, File, FileName, Layout, Matrix, Tensor
 from exactmerge.formats.pack import Buffer
+
+if TYPE_CHECKING:
+    from exactmerge.checkpoints.inspection import Inspection
 
 CONFIG = "config.json"
 WEIGHTS = "model.safetensors"
@@ -44,27 +48,39 @@ class Checkpoint:
         self._tensors: dict[str, Tensor] = {}
         self._offsets: dict[str, int] = {}
         self._read_headers()
-        self._layers = layers_of(list(self._tensors.values()), self._config)
-        self._tied = tied_modules(self._layers, self._config)
+        tensors, model_type = list(self._tensors.values()), self._config.model_type
+        self._inspection = _inspect(self.folder, model_type, tensors) if model_type else None
+        self._model = self._inspection.architecture if self._inspection else from_keys(tensors, self._config)
+        self._layers, self._tied = self._model.layers, self._model.tied
+        self._objections: dict[str, str] = {}  # PEFT's, by module
 
     def layout(self, targets: Sequence[str] | None, max_rank: int = 64) -> Layout:
         """Targets are name endings, as in PEFT. None means every linear layer but the output head."""
+        if not 1 <= max_rank <= limits.RANK:
+            raise Refused(f"max_rank is {max_rank}; it must be from 1 to {limits.RANK}")
+        layout = self._layout(targets, max_rank)
+        while self._inspection and (objections := self._inspection.objections(layout)):
+            self._objections |= objections
+            layout = self._layout(targets, max_rank)
+        return layout
+
+    def _layout(self, targets: Sequence[str] | None, max_rank: int) -> Layout:
         chosen = [layer for layer in self._layers if _wanted(layer, targets) and not self._obstacle(layer)]
         if not chosen:
             reasons = "; ".join(self.skipped(targets)) or "it has no linear layer that the targets name"
             raise Refused(f"the model has nothing to train: {reasons}. {_choices(self._trainable())}")
         if len(chosen) > limits.MATRICES:
             raise Refused(f"the targets name {len(chosen)} matrices; the limit is {limits.MATRICES}", "too_large")
-        if not 1 <= max_rank <= limits.RANK:
-            raise Refused(f"max_rank is {max_rank}; it must be from 1 to {limits.RANK}")
         files = [path for path in sorted(self.folder.iterdir()) if TRAVELS.fullmatch(path.name) and path.is_file()]
         layout = Layout(
-            tensors=tuple(self._tensors.values()),
+            tensors=tuple(self._model.tensors),
             files=tuple(File(path.name, path.stat().st_size) for path in files),
-            matrices=tuple(_matrix(layer) for layer in chosen),
+            matrices=tuple(layer.matrix() for layer in chosen),
             tied=self._tied,
-            task_type=self._config.task_type,
+            task_type=self._model.task_type,
             max_rank=max_rank,
+            model_class=self._model.model_class,
+            partial_classes=self._model.partial_classes,
         )
         # Field limits are only enforced by decoding, and a node will decode it.
         decode(encode(layout), Layout, "the checkpoint").check()
@@ -73,7 +89,7 @@ class Checkpoint:
     def skipped(self, targets: Sequence[str] | None) -> list[str]:
         """A sentence for each target, or part of one, that `layout` leaves out."""
         sentences = []
-        for target in dict.fromkeys(_names(targets or ())):
+        for target in dict.fromkeys(_names([ALL_LINEAR] if targets is None else targets)):
             obstacles = [self._obstacle(layer) for layer in self._layers if _wanted(layer, [target])]
             if not obstacles:
                 tied = [module for module in self._tied if ends_in(module, target)]
@@ -131,7 +147,9 @@ class Checkpoint:
         if layer.module in self._tied:
             return _tied_sentence(layer.module)
         if layer.role == "other" or not layer.tensor.size:
-            return f"{layer.module} is not a linear layer or a token embedding"
+            return f"{layer.module} {layer.why_not}"
+        if layer.module in self._objections:
+            return f"PEFT cannot adapt {layer.module}: {self._objections[layer.module]}"
         if layer.tensor.dtype not in MATRIX_DTYPES:
             return f"{layer.module} is stored as {layer.tensor.dtype}, not as float32, float16 or bfloat16"
         return None
@@ -186,10 +204,15 @@ def _wanted(layer: Layer, targets: Sequence[str] | None) -> bool:
     return any(ends_in(layer.module, name) for name in names)
 
 
-def _matrix(layer: Layer) -> Matrix:
-    kind = "linear" if layer.role == "output_head" else layer.role
-    rows, columns = layer.tensor.shape if kind == "linear" else layer.tensor.shape[::-1]
-    return Matrix(layer.tensor.key, layer.module, kind, layer.tensor.dtype, rows, columns)  # type: ignore[arg-type]
+def _inspect(folder: Path, model_type: str, tensors: Sequence[Tensor]) -> "Inspection":
+    try:
+        from exactmerge.checkpoints.inspection import Inspection
+    except ImportError as error:
+        raise Refused(
+            f"creating a {quote(model_type)} model asks transformers and PEFT for the names of its layers ({error}); "
+            "run `pip install 'exactmerge[train]'` on this machine. It needs no GPU, and loads no weights"
+        ) from error
+    return Inspection(folder, model_type, tensors)
 
 
 def _tied_sentence(module: str) -> str:

@@ -18,6 +18,7 @@ class Names:
         self._keys = {name: key for key in self.shapes for name in self._with_bare(key)[1:]}
         self._keys |= {key: key for key in self.shapes}
         self._keys |= {name: key for key in self.shapes for name in self._names[key]}
+        self._keys |= {name: key for key in self.shapes for name in self._names[key][:1]}
         self._keys |= {_parameter(matrix): matrix.key for matrix in layout.matrices}
 
     def spellings(self, spec: Matrix) -> list[str]:

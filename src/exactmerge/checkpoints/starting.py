@@ -1,7 +1,7 @@
 """The adapter that a site starts from, as PEFT's two files."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from exactmerge import limits
@@ -36,12 +36,14 @@ def adapter_config(layout: Layout, stamp: Stamp, alpha: float, rslora: bool, bas
     return {
         "peft_type": "LORA",
         "task_type": layout.task_type,
+        "auto_mapping": layout.model_class
+        and {"base_model_class": layout.model_class, "parent_library": "transformers"},
         "base_model_name_or_path": base_path,
         "revision": stamp.text(),
         "r": stamp.rank,
         "lora_alpha": int(alpha) if alpha == int(alpha) else alpha,
         "use_rslora": rslora,
-        "target_modules": _target_modules(layout, {matrix.module for matrix in matrices}),
+        "target_modules": target_modules(layout, matrices),
         "fan_in_fan_out": any(matrix.kind == "conv1d" for matrix in matrices),
         "lora_dropout": 0.0,
         "bias": "none",
@@ -50,29 +52,41 @@ def adapter_config(layout: Layout, stamp: Stamp, alpha: float, rslora: bool, bas
     }
 
 
-def factor_key(matrix: Matrix, side: str) -> str:
-    """The key under which PEFT saves factor "A" or "B"."""
+def factor_key(matrix: Matrix, side: str, module: str | None = None) -> str:
+    """The key under which PEFT saves factor "A" or "B", by default for the matrix's own module."""
     name = f"lora_embedding_{side}" if matrix.kind == "embedding" else f"lora_{side}.weight"
-    return f"{KEY_PREFIX}{matrix.module}.{name}"
+    return f"{KEY_PREFIX}{module or matrix.module}.{name}"
 
 
-def adapter_file(layout: Layout, factors: Mapping[int, tuple[Array, Array]]) -> list[Buffer]:
-    """The bytes of adapter_model.safetensors, from each matrix's (b, a)."""
+def adapter_file(layout: Layout, factors: Mapping[int, tuple[Array, Array]], aliases: bool = True) -> list[Buffer]:
+    """The bytes of adapter_model.safetensors, from each matrix's (b, a).
+
+    With `aliases`, a factor is there under each name that its layer may have. PEFT loads the one that fits.
+    """
     arrays = {
-        factor_key(layout.matrices[matrix], side): values
+        factor_key(layout.matrices[matrix], side, module): values
         for matrix in sorted(factors)
+        for module in (None, layout.matrices[matrix].alias if aliases else None)
         for side, values in zip("BA", factors[matrix], strict=True)
     }
     tensors = (Tensor(key, _DTYPE_NAMES[array.dtype], array.shape, ADAPTER_WEIGHTS) for key, array in arrays.items())
     return [header_for(tensors), *map(raw_bytes, arrays.values())]
 
 
-def _target_modules(layout: Layout, modules: set[str]) -> list[str]:
-    """Short endings such as `q_proj` where they name just these modules, and whole names elsewhere."""
-    keys = {matrix.key for matrix in layout.matrices if matrix.module in modules}
-    others = [tensor.key.rpartition(".")[0] for tensor in layout.tensors if tensor.key not in keys]
-    own = {key.rpartition(".")[0] for key in keys}
-    # A name also matches a block of layers, so every part of another layer's name is taken.
-    taken = {part for stem in (*others, *layout.tied) if stem not in own for part in stem.split(".")}
-    endings = {module: module.rpartition(".")[2] for module in modules}
-    return sorted({module if ending in taken or ending.isdigit() else ending for module, ending in endings.items()})
+def target_modules(layout: Layout, matrices: Sequence[Matrix]) -> list[str]:
+    """For each module the shortest ending, such as `q_proj`, that names none but these."""
+    keys = {matrix.key for matrix in matrices}
+    own = [name for tensor in layout.tensors if tensor.key in keys for name in (tensor.key, *tensor.names)]
+    modules = {name.rpartition(".")[0] for name in own} | {matrix.module for matrix in matrices}
+    others = {*layout.tied, *(name for tensor in layout.tensors for name in (tensor.key, *tensor.names))}
+    # A name also matches a block of layers, or a parameter that stands for packed experts.
+    paths = {".".join(parts[: end + 1]) for parts in (name.split(".") for name in others) for end in range(len(parts))}
+    taken = {ending for path in paths - modules for ending in _endings(path)}
+    free = ([ending for ending in _endings(matrix.module) if ending not in taken] for matrix in matrices)
+    return sorted({(endings or [matrix.module])[0] for matrix, endings in zip(matrices, free, strict=True)})
+
+
+def _endings(name: str) -> list[str]:
+    """Shortest first. A number alone is no name."""
+    parts = name.split(".")
+    return [".".join(parts[-size:]) for size in range(1 + parts[-1].isdigit(), len(parts) + 1)]

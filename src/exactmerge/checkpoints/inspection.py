@@ -1,0 +1,169 @@
+"""What transformers and PEFT make of a checkpoint. They are asked once, when the model is created.
+
+No weight is loaded. The answers go into the layout, so neither nodes nor sites need torch to follow them.
+"""
+
+import contextlib
+import functools
+import re
+from collections import defaultdict
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import peft
+import torch
+import transformers
+from msgspec.structs import replace
+from transformers.pytorch_utils import Conv1D
+
+from exactmerge.checkpoints import starting
+from exactmerge.checkpoints.architecture import Architecture, Layer, Role, in_order
+from exactmerge.checkpoints.skeleton import Skeleton, auto_classes, cause_of, quietly, read_config
+from exactmerge.errors import Refused, quote
+from exactmerge.formats.layout import Layout, Tensor
+
+# PEFT's names and transformers'. Other tasks go unnamed, since PEFT would then train their heads unasked.
+TASK_TYPES = {"CAUSAL_LM": "FOR_CAUSAL_LM", "SEQ_2_SEQ_LM": "FOR_SEQ_TO_SEQ_CAUSAL_LM"}
+
+
+class Inspection:
+    def __init__(self, folder: Path, model_type: str, tensors: Sequence[Tensor]) -> None:
+        with quietly():
+            self._config = read_config(folder, model_type)
+            skeletons = _skeletons(self._config, tensors)
+            self._own = skeletons[0]
+            _check_loads(self._own)
+            self.architecture = self._describe(tensors, skeletons)
+
+    def objections(self, layout: Layout) -> dict[str, str]:
+        """For each module of the layout that a pulled adapter would not reach, the reason."""
+        with quietly():
+            if not self._objection(layout):
+                return {}
+            alike = defaultdict(list)
+            for matrix in layout.matrices:
+                alike[re.sub(r"\d+", "", matrix.module)].append(matrix)
+            found = [(group, self._objection(replace(layout, matrices=tuple(group)))) for group in alike.values()]
+        return {matrix.module: reason for group, reason in found if reason for matrix in group}
+
+    def _objection(self, layout: Layout) -> str | None:
+        """Loads an adapter like a pulled one, and saves it again."""
+        matrices = [matrix for matrix in layout.matrices if not matrix.whole]
+        if not matrices:
+            return None
+        targets = starting.target_modules(layout, matrices)
+        config = peft.LoraConfig(task_type=layout.task_type, r=1, target_modules=targets)
+        try:
+            with torch.device("meta"):
+                model = peft.get_peft_model(self._own.build(), config)
+            saved = peft.get_peft_model_state_dict(model, save_embedding_layers=False)
+            loaded: Any = peft.set_peft_model_state_dict(model, saved)
+        except Exception as error:  # PEFT and each model raise what they like.
+            return cause_of(error)
+        wanted = {starting.factor_key(matrix, side) for matrix in matrices for side in "AB"}
+        if odd := [*loaded.unexpected_keys, *sorted(wanted ^ saved.keys())]:
+            return f"its name also leads PEFT to {odd[0].removeprefix(starting.KEY_PREFIX)}"
+        return None
+
+    def _describe(self, tensors: Sequence[Tensor], skeletons: Sequence[Skeleton]) -> Architecture:
+        own, whole = self._own, [each for each in skeletons if not each.missing and not each.misshapen]
+        causal = auto_classes(self._config, TASK_TYPES["CAUSAL_LM"])
+        text = next((each for each in whole if each.name in causal), own)
+        named = [replace(tensor, names=_names(tensor.key, whole)) for tensor in tensors]
+        heads, layers = _heads(own.model), {}
+        for tensor in named:
+            name = own.names.get(tensor.key, "")
+            module = (name or tensor.key).removesuffix(".weight")
+            if name.endswith(".weight"):
+                alias = text.names.get(tensor.key, name).removesuffix(".weight")
+                role = _role(own.model.get_submodule(module), heads)
+                layers[module] = Layer(module, role, tensor, alias=None if alias == module else alias)
+            elif not name and tensor.key.endswith(".weight"):
+                converted = "is split, fused or reordered as transformers loads it"
+                why_not = converted if tensor.key in own.converted else f"is no part of {own.name}"
+                layers.setdefault(module, Layer(module, "other", tensor, why_not))
+        shared = (name for name, twins in own.twins.items() if len(twins) > 1 and name.endswith(".weight"))
+        tasks = (task for task, auto in TASK_TYPES.items() if own.name in auto_classes(self._config, auto))
+        return Architecture(
+            named,
+            in_order(list(layers.values())),
+            tuple(name.removesuffix(".weight") for name in shared),
+            next(tasks, None),
+            own.name,
+            tuple((each.name, each.missing[0]) for each in skeletons if each.missing),
+        )
+
+
+def _skeletons(config: Any, tensors: Sequence[Tensor]) -> list[Skeleton]:
+    """First the model's own class: the one that the config names, or else the one that fits the tensors best."""
+    named = [name for name in config.architectures or () if hasattr(transformers, name)][:1]
+    try:
+        skeletons = [Skeleton(name, config, tensors) for name in named]
+    except Exception as error:
+        raise Refused(f"transformers cannot build {named[0]} from config.json: {cause_of(error)}") from error
+    others = []
+    for name in auto_classes(config):
+        with contextlib.suppress(Exception):  # No site can load such a class either.
+            others += [] if name in named else [Skeleton(name, config, tensors)]
+    skeletons += sorted(others, key=lambda each: (len(each.missing), -len(each.names), -len(each.twins)))
+    if not skeletons:
+        raise Refused(f"transformers cannot build a {config.model_type} model from config.json")
+    return skeletons
+
+
+def _check_loads(own: Skeleton) -> None:
+    if own.missing:
+        raise Refused(
+            f"the checkpoint lacks {len(own.missing)} weights of {own.name}, such as {own.missing[0]}, so each site "
+            "would draw its own at random. Load the model once, and create it from what save_pretrained writes"
+        )
+    if own.misshapen:
+        raise Refused(f"tensor {quote(own.misshapen[0])} does not have the shape that config.json gives it")
+
+
+def _names(key: str, skeletons: Sequence[Skeleton]) -> tuple[str, ...]:
+    found = [(each, each.names[key]) for each in skeletons if key in each.names]
+    return tuple(dict.fromkeys(name for each, own in found for name in (own, *each.twins[own])))
+
+
+def _heads(model: Any) -> list[Any]:
+    """The layers that give the model's answer: over its vocabulary, or over its labels."""
+    parts = [part for part in model.modules() if isinstance(part, transformers.PreTrainedModel)]
+    heads = [part.get_output_embeddings() for part in parts]  # type: ignore[no-untyped-call]
+    body = set(model.base_model.modules())
+    answers = (model.config.num_labels, getattr(model.config, "vocab_size", None))
+    return heads + [
+        each for each in model.modules() if each not in body and getattr(each, "out_features", 0) in answers
+    ]
+
+
+def _role(layer: Any, heads: Sequence[Any]) -> Role:
+    if isinstance(layer, Conv1D):
+        return "conv1d"
+    if isinstance(layer, torch.nn.Linear) and _acts_plainly(layer, torch.nn.Linear):
+        return "output_head" if layer in heads else "linear"
+    if isinstance(layer, torch.nn.Embedding) and _acts_plainly(layer, torch.nn.Embedding):
+        return "embedding"
+    return "other"
+
+
+def _acts_plainly(layer: Any, plain: Any) -> bool:
+    """Whether the layer computes what PEFT takes it to. Routers and position tables inherit, and do something else."""
+    if type(layer).forward is plain.forward:
+        return True
+    rows, columns = layer.weight.shape
+    ones = functools.partial(torch.ones_like, device="cpu", dtype=torch.float32)
+    state = {
+        name: 2 * ones(each) for name, each in (*layer.named_buffers(), *layer.named_parameters()) if each.ndim < 2
+    }
+    if plain is torch.nn.Linear:
+        state["weight"], inputs = torch.arange(float(columns)).expand(rows, columns), torch.eye(2, columns)[None]
+        expected = torch.nn.functional.linear(inputs, state["weight"], state.get("bias"))
+    else:
+        state["weight"], inputs = torch.arange(float(rows))[:, None].expand(rows, columns), torch.tensor([[1, 0]])
+        expected = state["weight"][inputs] * state.get("embed_scale", getattr(layer, "embed_scale", 1))
+    try:
+        return torch.allclose(torch.func.functional_call(layer, state, (inputs,)), expected)
+    except Exception:  # It takes other arguments, or gives more than a tensor.
+        return False

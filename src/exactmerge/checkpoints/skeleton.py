@@ -1,0 +1,101 @@
+"""A model as transformers builds it, with no memory behind its weights, and where a checkpoint's tensors go in it."""
+
+import contextlib
+import copy
+import warnings
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import torch
+import transformers
+from transformers.conversion_mapping import get_model_conversion_mapping
+from transformers.core_model_loading import WeightConverter, WeightRenaming, rename_source_key
+from transformers.models.auto import modeling_auto
+
+from exactmerge.errors import Refused, quote
+from exactmerge.formats.layout import Tensor
+
+
+@contextlib.contextmanager
+def quietly() -> Iterator[None]:
+    """Building classes that nobody asked for draws advice that is not meant for the user."""
+    settings: Any = transformers.logging
+    level = settings.get_verbosity()
+    settings.set_verbosity_error()
+    try:
+        with warnings.catch_warnings(action="ignore"), torch.random.fork_rng(devices=[]):
+            yield
+    finally:
+        settings.set_verbosity(level)
+
+
+def cause_of(error: Exception) -> str:
+    return " ".join(str(error).split())[:300] or type(error).__name__
+
+
+def read_config(folder: Path, model_type: str) -> Any:
+    if model_type not in transformers.CONFIG_MAPPING:
+        raise Refused(
+            f"transformers {transformers.__version__} does not know the model type {quote(model_type)}; upgrade it. If "
+            "sites load the model with code of their own, whose modules are named as the file's keys are, take "
+            "model_type out of config.json"
+        )
+    try:
+        return transformers.AutoConfig.from_pretrained(folder, trust_remote_code=False)
+    except Exception as error:  # Each config class checks its own fields, and raises what it likes.
+        raise Refused(f"transformers cannot read config.json: {cause_of(error)}") from error
+
+
+def auto_classes(config: Any, task: str = "") -> list[str]:
+    """The classes that the Auto classes would load: for one task, as in "CAUSAL_LM", or for any."""
+    tables = (table for name, table in vars(modeling_auto).items() if name.endswith(f"{task}_MAPPING_NAMES"))
+    found = (table.get(config.model_type, ()) for table in tables)
+    names = (name for entry in found for name in ([entry] if isinstance(entry, str) else entry))
+    return [name for name in dict.fromkeys(names) if not name.endswith("Config")]
+
+
+class Skeleton:
+    def __init__(self, name: str, config: Any, tensors: Sequence[Tensor]) -> None:
+        self.name, self._config = name, config
+        self.model = self.build()
+        state = self.model.state_dict(keep_vars=True)
+        self.twins: dict[str, list[str]] = {}  # for each name, all the names of the same parameter
+        groups: dict[int, list[str]] = defaultdict(list)
+        for own, parameter in state.items():
+            self.twins[own] = groups[id(parameter)]
+            self.twins[own].append(own)
+        self.names: dict[str, str] = {}  # by key, for the tensors that are loaded as they are stored
+        self.converted: dict[str, str] = {}  # likewise for those that are split, fused or permuted on the way
+        loaded = self._follow(tensors, state)
+        parameters = dict(self.model.named_parameters(remove_duplicate=False))
+        self.missing = [own for own in parameters if loaded.isdisjoint(self.twins[own])]
+        shapes = {tensor.key: tensor.shape for tensor in tensors}
+        self.misshapen = [key for key, own in self.names.items() if tuple(state[own].shape) != shapes[key]]
+
+    def build(self) -> Any:
+        kind, config = getattr(transformers, self.name), copy.deepcopy(self._config)
+        if kind.config_class is type(config.get_text_config()):
+            config = config.get_text_config()
+        with torch.device("meta"):
+            return kind(config)
+
+    def _follow(self, tensors: Sequence[Tensor], state: dict[str, Any]) -> set[str]:
+        """Renames each key as `from_pretrained` does, and returns the names that get a value."""
+        rules = get_model_conversion_mapping(self.model)
+        renamings = [rule for rule in rules if isinstance(rule, WeightRenaming)]
+        converters = [rule for rule in rules if isinstance(rule, WeightConverter)]
+        targets = {source: rule.target_patterns for rule in converters for source in rule.source_patterns}
+        prefix, loaded = self.model.base_model_prefix, set()
+        for key in sorted(tensor.key for tensor in tensors):
+            own, pattern = rename_source_key(key, renamings, converters, prefix, state)
+            if own not in state and key in state:
+                own, pattern = rename_source_key(key, [], [], prefix, state)
+            if own not in state:
+                continue
+            (self.converted if pattern else self.names)[key] = own
+            loaded.add(own)
+            if pattern:
+                loaded.update(own.replace(targets[pattern][0], target) for target in targets[pattern])
+        return loaded
