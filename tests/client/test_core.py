@@ -9,9 +9,9 @@ from aiohttp import web
 
 from exactmerge.client.http import download as downloading
 from exactmerge.client.http import transport as transporting
+from exactmerge.client.http.body import blocks
 from exactmerge.client.http.download import Span, coalesce, download
 from exactmerge.client.http.transport import Transport
-from exactmerge.client.http.uploading import blocks
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import NODES_HEADER
 from exactmerge.formats.pack import digest

@@ -14,11 +14,12 @@ from tests.ops.tools import connect, logs_of, request
 MODEL = "/v1/models/{model}"
 UPLOAD = MODEL + "/rounds/{round}/uploads/{name}"
 # Written out, not read from the table: a new route is for the admin alone until it is added here.
-OPEN = {"GET /live", "GET /ready", "GET /", "GET /static/{file}", "GET /metrics", "GET /v1/openapi.json"}
+OPEN = {"PUT /live", "GET /live", "GET /ready", "GET /", "GET /static/{file}", "GET /metrics", "GET /v1/openapi.json"}
 READ_BY_SITES = {
     f"GET {MODEL}/{tail}" for tail in ("latest", "origin", "versions/{version}/{file}", "versions/{version}/pull.tar")
 }
-SITES_ONLY = {f"PUT {UPLOAD}", f"GET {UPLOAD}", f"POST {MODEL}/adapters"}
+SITES_ONLY = {f"PUT {UPLOAD}", f"GET {UPLOAD}", f"POST {MODEL}/adapters", f"PUT {MODEL}/trial"}
+ANY_TOKEN = {"GET /v1/me", "GET /v1/staged/{name}", "PUT /v1/staged/{name}"}
 
 
 def label(route):
@@ -63,6 +64,7 @@ class World:
         method, path = name.split()
         values = {"model": self.federation.model, "site": "owner", "round": 2, "version": 1, "name": self.upload}
         values |= {"file": "page.js" if "static" in path else "head", "node": "node0", "number": 0, "blob": self.blob}
+        values |= {"key": "none", "ticket": "00"}
         path += f"?id={self.model_id}" if name == f"DELETE {MODEL}" else ""
         body = None if method == "GET" else b"{}"
         return request(self.cluster.url, method, path.format(**values | changes), self.tokens[caller], body)
@@ -84,7 +86,7 @@ def may_call(name, caller):
         return caller == "peer"
     if caller == "admin":
         return name not in SITES_ONLY
-    if name == "GET /v1/me":
+    if name in ANY_TOKEN:
         return caller in ("another site", "another model")
     return caller == "another site" and name in READ_BY_SITES | SITES_ONLY
 

@@ -1,7 +1,9 @@
+import http.client
 import json
 import os
 import re
 import subprocess
+from contextlib import closing
 
 from exactmerge import Admin
 from exactmerge.server.gateway.app import ROUTES
@@ -42,3 +44,31 @@ def test_openapi_describes_every_public_route(cluster):
     delete = paths["/v1/models/{model}"]["delete"]
     assert [item["name"] for item in delete["parameters"] if item["required"]] == ["model", "id"]
     assert paths["/ready"]["get"]["security"] == []
+
+
+def test_nodes_follow_rfc_9110(federation):
+    url, token, model = federation.urls[0], federation.cluster.admin_token, f"/v1/models/{federation.model}"
+    file = f"{model}/versions/0/base"
+    with closing(http.client.HTTPConnection(url.removeprefix("http://"))) as node:  # A stray body would spoil the next.
+        for path in ("/ready", file, f"{model}/versions/0/manifest", f"{model}/versions/0/pull.tar?rank=2"):
+            found = {}
+            for method in ("HEAD", "GET"):
+                node.request(method, path, headers={"Authorization": f"Bearer {token}"})
+                answer = node.getresponse()
+                found[method] = (answer.status, answer.getheader("Content-Type"), answer.getheader("Content-Length"))
+                body = answer.read()
+            assert found["HEAD"] == found["GET"] == (200, found["GET"][1], str(len(body)))
+
+    def ask(**headers):
+        return request(url, "GET", file, token, headers={k.replace("_", "-"): v for k, v in headers.items()})
+
+    whole, wrong = ask(), request(url, "POST", "/ready")
+    etag = whole.headers["ETag"]
+    assert (wrong.status, wrong.headers["Allow"], request(url, "GET", "/nowhere").status) == (405, "GET, HEAD", 404)
+    assert request(url, "GET", file).headers["WWW-Authenticate"].startswith("Bearer")
+    assert ask(Range="bytes=99999999-").headers["Content-Range"] == f"bytes */{len(whole.body)}"
+    assert [ask(If_None_Match=tag).status for tag in ("*", f'"x", W/{etag}', '"x"')] == [304, 304, 200]
+    assert [ask(If_Match=tag).status for tag in ("*", f'"x", {etag}', f"W/{etag}")] == [200, 200, 412]
+    assert request(url, "PATCH", f"{model}/policy", token, iter([b'{"keep_', b'versions": 5}'])).status == 200
+    assert federation.admin.model_status(federation.model).policy.keep_versions == 5
+    assert request(url, "PUT", "/live", body=iter([b"."])).status == 411

@@ -114,6 +114,11 @@ class UploadState(Struct, frozen=True):
     offset: int  # the bytes that the cluster already has, after which sending may resume
 
 
+class Trial(Struct, frozen=True):
+    hash: str  # the BLAKE3 of the bytes that arrived
+    max_update: float  # of the model's policy, by which a real upload would be judged
+
+
 class Closed(Struct, frozen=True):
     round: int
     sites: int | None  # None if the round's version is no longer kept

@@ -17,6 +17,7 @@ from exactmerge.formats.names import check_name, check_site_name
 from exactmerge.formats.pack import digest
 from exactmerge.rounds import admin, history, rules
 from exactmerge.rounds.facts import BlobId, BlobKind, Cluster, Enrolment, Entry, Placed, Round, Version
+from exactmerge.rounds.history import Point
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
 
@@ -40,7 +41,7 @@ class SavedModel(Document, frozen=True):
     entries: dict[str, Entry]  # in ledger order, which decides the bytes of the next version
     versions: dict[int, Version]
     pins: list[int]
-    history: list[history.Point]
+    history: list[Point]
     blobs: list[SavedBlob]
     lost: list[str]  # sites whose accepted upload had no reachable copy, and will be asked for again
 

@@ -13,6 +13,7 @@ from exactmerge.wire import _pump
 from exactmerge.wire.transport import Transport
 
 MOST_THREADS = 4
+TCP_NOTSENT_LOWAT = 25  # Linux's number for it. Pythons that are built against old headers lack the name.
 # In the kernel, for each socket. With its default of megabytes, a thousand downloads use up all that TCP may have.
 UNSENT_BYTES = 256 << 10
 
@@ -54,7 +55,7 @@ class Pumps:
         try:
             connection.setblocking(False)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+            connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
             link = _pump.open(pump, connection.fileno(), self._context, host)
         except OSError:
             connection.close()

@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import logging
+import mmap
 import os
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -14,6 +15,7 @@ from exactmerge import limits
 from exactmerge.client import files
 from exactmerge.client.admin.admin import Admin
 from exactmerge.client.http.attempt import Attempt
+from exactmerge.client.http.body import Body
 from exactmerge.client.http.download import Progress, together
 from exactmerge.client.http.transport import Transport, route
 from exactmerge.errors import Damaged, Refused, Unavailable
@@ -213,16 +215,9 @@ async def _send(
     async def send(blob: SavedBlob, lane: int) -> None:
         path = route("restore", "models", model.name, "blobs", model.id_of(blob), kind=blob.kind)
 
-        async def action(attempt: Attempt) -> None:
-            async def body() -> AsyncIterator[bytes]:
-                with (folder / BLOBS / str(model.id_of(blob))).open("rb") as file:
-                    while data := await asyncio.to_thread(file.read, STEP_BYTES):
-                        attempt.touch()
-                        yield data
-
-            await attempt.read("PUT", path, {"Content-Length": str(blob.size)}, data=body(), expect100=True)
-
-        await transport.call(action, writes=True, hold_s=WORK_S, lane=lane)
+        with (folder / BLOBS / str(model.id_of(blob))).open("rb") as file:
+            body = Body([memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))], name=model.id_of(blob).hash)
+        await transport.call(lambda attempt: body.put(attempt, path), writes=True, hold_s=WORK_S, lane=lane)
         if progress:
             progress(blob.size)
 

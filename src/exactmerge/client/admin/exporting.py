@@ -16,6 +16,7 @@ from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.writer import WIDER, CheckpointWriter, dtype_name, plan
 from exactmerge.client import files
 from exactmerge.client.blas import one_blas_thread
+from exactmerge.client.files import Listing
 from exactmerge.client.http.download import Progress, Span, download
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.versions import Version, fixed_spans
@@ -36,7 +37,7 @@ class ExportRecord(Document, frozen=True):
     model: str
     version: int
     manifest: str
-    files: files.Listing
+    files: Listing
 
 
 def dtype_code(dtype: object) -> str | None:

@@ -2,24 +2,36 @@
 
 import asyncio
 import contextlib
+import copy
 from collections.abc import AsyncIterator, Mapping
-from typing import Any
+from typing import Any, Self, TypeVar
 
 import aiohttp
 from yarl import URL
 
 from exactmerge import limits
+from exactmerge.client.http.links import EXPECT_AGAIN_S, Links
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, quote
 from exactmerge.formats.api import NODES_HEADER, Problem
 from exactmerge.formats.documents import decode
 
+T = TypeVar("T")
+
 PROBLEM_BYTES = 1 << 16
 # What a proxy answers while it has no node to talk to, or is itself overloaded.
 PASSING_STATUSES = frozenset({408, 425, 429, 500, 502, 503, 504})
+# The longest that a slow request leaves its connection idle: usually, and once a proxy has given up on one.
+PENDING_S, SHORT_PENDING_S = 10, 1
 
 
 class Unusable(ExactMergeError):
     """This address cannot serve the request, and will not on a retry. Another address may."""
+
+
+class TurnedAway(Unusable):
+    """The answer of a proxy or a firewall, and not of a node."""
+
+    status = 0
 
 
 class Postponed(Unavailable):
@@ -29,6 +41,13 @@ class Postponed(Unavailable):
     down: tuple[str, ...] = ()
 
 
+def parse(data: bytes, kind: type[T]) -> T:
+    try:
+        return decode(data, kind, "the answer")
+    except Refused as error:
+        raise Unusable(f"{error}; check that the URL is that of an exactmerge cluster") from error
+
+
 class Attempt:
     """A node may rightly be silent for a long time, so silence alone ends nothing.
 
@@ -36,24 +55,46 @@ class Attempt:
     One that lives may be silent for `hold_s` plus the idle limit. Without `probes`, the limit is `hold_s + quiet_s`.
     """
 
-    def __init__(self, session: aiohttp.ClientSession, url: str, quiet_s: float, hold_s: float, probes: bool) -> None:
-        self.url = url
+    def __init__(
+        self, session: aiohttp.ClientSession, links: Links, url: str, quiet_s: float, hold_s: float, probes: bool
+    ) -> None:
+        self.url, self.link = url, links[url]
         self.advanced = False  # whether it got further than any attempt before it
-        self.asks_for_nodes = False
+        self.headers: dict[str, str] = {}  # of every request
         self.nodes_named: str | None = None
-        self._session = session
-        self._quiet_s = quiet_s
-        self._probes = probes
+        self._session, self._links = session, links
+        self._first: Attempt | None = None  # that this one is a fork of
+        self._quiet_s, self._probes = quiet_s, probes
+        self._is_slow = hold_s > limits.IDLE_S
         self._longest_s = hold_s + (limits.IDLE_S if probes else quiet_s)
         self._loop = asyncio.get_running_loop()
         self._heard_at = self._loop.time()
+        self._is_uninvited = False
         self._timeout: asyncio.Timeout | None = None
         self._watcher: asyncio.TimerHandle | asyncio.Task[None] | None = None
+
+    def fork(self) -> Self:
+        """For a request beside this one's, whose progress counts as this one's."""
+        other = copy.copy(self)
+        other._first = self
+        return other
 
     def touch(self, advanced: bool = False) -> None:
         """Note that bytes have moved."""
         self._heard_at = self._loop.time()
-        self.advanced = self.advanced or advanced
+        if advanced:
+            (self._first or self).advanced = True
+
+    def sending(self, advanced: bool) -> None:
+        """The same, for bytes of the request's body."""
+        self._is_uninvited = False
+        self.touch(advanced)
+
+    def may_expect(self) -> bool:
+        return self._links.invites(self.url, self._loop.time())
+
+    def stop_expecting(self) -> None:
+        self.link.uninviting_until = self._loop.time() + EXPECT_AGAIN_S
 
     def abandon(self) -> None:
         """End the request that is under way with a TimeoutError."""
@@ -68,16 +109,17 @@ class Attempt:
         self.touch()
         # A task for each request would cost more than most requests do, so a timer comes first.
         self._watcher = self._loop.call_later(self._quiet_s if self._probes else self._longest_s, self._start_watch)
+        self._is_uninvited = options.get("expect100", False)
         url = URL(self.url + path, encoded=True)
-        if self.asks_for_nodes:
-            headers = {**(headers or {}), NODES_HEADER: ""}
+        options.update(headers={**self.headers, **(headers or {})}, allow_redirects=False, proxy=self.link.proxy)
         try:
             async with (
                 asyncio.timeout(None) as self._timeout,
-                self._session.request(method, url, headers=headers, allow_redirects=False, **options) as response,
+                self._session.request(method, url, **options) as response,
             ):
-                self.touch()
+                self.sending(advanced=False)
                 if response.status >= 300:
+                    self.link.is_impatient |= response.status == 504
                     raise await _error_in(response)
                 self.nodes_named = response.headers.get(NODES_HEADER) or self.nodes_named
                 yield response
@@ -86,12 +128,22 @@ class Attempt:
             self._watcher.cancel()
 
     async def read(self, method: str, path: str, headers: Mapping[str, str] | None = None, **options: Any) -> bytes:
-        chunks = []
-        async with self.request(method, path, headers, **options) as response:
-            while chunk := await response.content.readany():
-                chunks.append(chunk)
-                self.touch()
-        return b"".join(chunks)
+        """The answer's body. A slow request is followed by short ones for its answer, so no proxy sees it as idle."""
+        if self._is_slow:
+            wait_s = 0 if self.link.is_impatient else PENDING_S
+            headers = {**(headers or {}), "Prefer": f"respond-async, wait={wait_s}"}
+        while True:
+            chunks = []
+            async with self.request(method, path, headers, **options) as response:
+                while chunk := await response.content.readany():
+                    chunks.append(chunk)
+                    self.touch()
+            if response.status != 202:
+                return b"".join(chunks)
+            # A proxy may have made the address absolute.
+            where = "/v1/pending/" + response.headers.get("Location", "").rpartition("/v1/pending/")[2]
+            path = f"{where}?wait={SHORT_PENDING_S if self.link.is_impatient else PENDING_S}"
+            method, headers, options = "GET", None, {}
 
     def _start_watch(self) -> None:
         self._watcher = self._loop.create_task(self._watch())
@@ -107,10 +159,24 @@ class Attempt:
         self.abandon()
 
     async def _lives(self) -> bool:
+        """An uninvited body may be queued, or behind a proxy that invites none. So the probe waits for one too."""
+        expects = self._is_uninvited
+        options: dict[str, Any] = {"data": b".", "expect100": True} if expects else {}
         try:
-            async with asyncio.timeout(self._quiet_s), self._session.get(f"{self.url}/live", allow_redirects=False):
+            async with (
+                asyncio.timeout(self._quiet_s),
+                self._session.request(
+                    "PUT" if expects else "GET",
+                    f"{self.url}/live",
+                    allow_redirects=False,
+                    proxy=self.link.proxy,
+                    **options,
+                ),
+            ):
                 return True
-        except (aiohttp.ClientError, OSError):
+        except (aiohttp.ClientError, OSError) as error:
+            if self._is_uninvited and isinstance(error, TimeoutError):
+                self.stop_expecting()
             return False
 
 
@@ -125,7 +191,9 @@ async def _error_in(response: aiohttp.ClientResponse) -> ExactMergeError:
         text = f"HTTP {response.status} {quote(response.reason or '', 60)} from something other than an exactmerge node"
         if response.status in PASSING_STATUSES:
             return Unavailable(text)
-        return Unusable(f"{text}; check the URL, and the limits and access rules of any proxy on the way")
+        refusal = TurnedAway(f"{text}; check the URL, and the limits and access rules of any proxy on the way")
+        refusal.status = response.status
+        return refusal
     if problem.outcome == "refused":
         return Refused(problem.message, problem.code)
     if problem.outcome == "error":

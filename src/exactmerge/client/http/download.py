@@ -10,6 +10,8 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from exactmerge.client.http.attempt import Attempt, Unusable
+from exactmerge.client.http.tasks import Progress as Progress
+from exactmerge.client.http.tasks import together as together
 from exactmerge.client.http.transport import Transport
 from exactmerge.errors import Damaged, Unavailable
 from exactmerge.formats.pack import Buffer
@@ -39,7 +41,6 @@ class Span(NamedTuple):
 
 # Gets each checked piece as buffers to put end to end, in no fixed order. Its lane waits for it.
 Receiver = Callable[[Span, list[Buffer]], Awaitable[None]]
-Progress = Callable[[int], object]
 
 
 def coalesce(spans: Iterable[Span], run_bytes: int = RUN_BYTES) -> list[list[Span]]:
@@ -222,15 +223,3 @@ async def download(
         await together(job.lane(number) for number in range(lanes))
     finally:
         review.cancel()
-
-
-async def together(jobs: Iterable[Awaitable[object]]) -> None:
-    """Run all. The first error stops the others and is raised as itself, where a TaskGroup would wrap it."""
-    tasks = [asyncio.ensure_future(job) for job in jobs]
-    try:
-        await asyncio.gather(*tasks)
-    except BaseException:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-        raise

@@ -2,12 +2,10 @@
 
 import asyncio
 import contextlib
-import functools
 import logging
 import os
 import random
 import secrets
-import ssl
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Self, TypeVar
@@ -18,10 +16,13 @@ import aiohttp
 from exactmerge import limits
 from exactmerge.client.http.addresses import Urls, parse_urls
 from exactmerge.client.http.attempt import Attempt, Postponed, Unusable
+from exactmerge.client.http.attempt import parse as parse
+from exactmerge.client.http.body import Body
+from exactmerge.client.http.links import Links, tls_context
 from exactmerge.client.http.nodes import Nodes
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
-from exactmerge.formats.api import REQUEST_HEADER
-from exactmerge.formats.documents import decode, encode
+from exactmerge.formats.api import NODES_HEADER, REQUEST_HEADER
+from exactmerge.formats.documents import encode
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -35,6 +36,7 @@ MENTION_AFTER_S = 5.0
 INCONCLUSIVE = frozenset({"unauthorized", "forbidden", "not_found", "too_few_sites"})
 # A node gives these answers before it does anything.
 WITHOUT_EFFECT = frozenset({"busy", "not_ready", "behind"})
+UNCONNECTED = (aiohttp.ClientConnectorError, aiohttp.ClientHttpProxyError)
 JSON = {"Content-Type": "application/json"}
 
 
@@ -45,13 +47,6 @@ def route(*segments: object, **query: object) -> str:
     return f"{path}?{urlencode(options)}" if options else path
 
 
-def parse(data: bytes, kind: type[T]) -> T:
-    try:
-        return decode(data, kind, "the answer")
-    except Refused as error:
-        raise Unusable(f"{error}; check that the URL is that of an exactmerge cluster") from error
-
-
 def in_doubt(refusal: Refused) -> ExactMergeError:
     """What a refusal means after an attempt whose fate is unknown."""
     if refusal.code not in INCONCLUSIVE:
@@ -60,11 +55,6 @@ def in_doubt(refusal: Refused) -> ExactMergeError:
     if refusal.code == "too_few_sites":  # That passes, so a repeat can still settle it.
         return Unavailable(message, "unknown")
     return ExactMergeError(f"{message}; an admin can check", "unknown")
-
-
-@functools.lru_cache(maxsize=16)
-def _tls_context(ca: str, _changed_ns: int) -> ssl.SSLContext:
-    return ssl.create_default_context(cafile=ca)
 
 
 class Transport:
@@ -86,10 +76,8 @@ class Transport:
         self.token = token.strip()
         if not (0 < len(self.token) < limits.HTTP_LINE_BYTES // 2 and all("!" <= c <= "~" for c in self.token)):
             raise Refused("that is not a token: a token is one word of ASCII; copy it again", "unauthorized")
-        try:
-            self._tls = _tls_context(os.path.abspath(ca), os.stat(ca).st_mtime_ns) if ca else None
-        except OSError as error:
-            raise Refused(f"cannot use {ca} as the cluster's CA certificate: {error}") from error
+        self._tls = tls_context(ca) if ca else None
+        self.links = Links()
         self.traces: list[aiohttp.TraceConfig] = []  # for connections that are opened from now on
         self._session: aiohttp.ClientSession | None = None
 
@@ -108,7 +96,7 @@ class Transport:
         if self._session is None:
             self._session = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(limit=0, ssl=self._tls or True, keepalive_timeout=limits.IDLE_S / 2),
-                headers={"Authorization": f"Bearer {self.token}", "Accept-Encoding": "identity"},
+                headers={"Accept-Encoding": "identity"},  # Not the token: a web proxy is sent these too, in the clear.
                 timeout=aiohttp.ClientTimeout(total=None),
                 cookie_jar=aiohttp.DummyCookieJar(),
                 trace_configs=self.traces,
@@ -135,8 +123,10 @@ class Transport:
         while True:
             began_at = clock()
             url = self.nodes.pick(lane, tried, began_at, wary=not probes)
-            attempt = Attempt(self._open(), url, quiet_s, hold_s, probes)
-            attempt.asks_for_nodes = self.nodes.asking and url in self.nodes.urls
+            attempt = Attempt(self._open(), self.links, url, quiet_s, hold_s, probes)
+            attempt.headers["Authorization"] = f"Bearer {self.token}"
+            if self.nodes.asking and url in self.nodes.urls:
+                attempt.headers[NODES_HEADER] = ""
             try:
                 result = await action(attempt)
             except Refused as refusal:
@@ -145,13 +135,13 @@ class Transport:
                 failure: ExactMergeError = Unusable(str(refusal))  # A spare's address may be another cluster's by now.
             except (Unavailable, Unusable, aiohttp.ClientError, OSError) as error:
                 failure = _explain(error)
-                unsent = isinstance(error, aiohttp.ClientConnectorError) or failure.code in WITHOUT_EFFECT
+                unsent = isinstance(error, UNCONNECTED) or failure.code in WITHOUT_EFFECT
                 unsure = unsure or (writes and not unsent)
                 if isinstance(error, TimeoutError):  # If every node seems silent, the link or the load is the cause.
                     quiet_s = min(1.5 * quiet_s, limits.IDLE_S / 2)
             else:
                 self.nodes.answered(url)
-                if attempt.asks_for_nodes and attempt.nodes_named:
+                if NODES_HEADER in attempt.headers and attempt.nodes_named:
                     self.nodes.asking = False
                     with contextlib.suppress(Refused):
                         self.nodes.learn(parse_urls(attempt.nodes_named))
@@ -169,16 +159,16 @@ class Transport:
             if isinstance(failure, Unusable):
                 unusable.add(url)
                 if unusable.issuperset(self.nodes.urls):
-                    raise ExactMergeError(f"{url}: {failure}", failure.code) from None
+                    raise ExactMergeError(f"{attempt.link}: {failure}", failure.code) from None
             if failure.code == "busy":
                 alive_at = now
             left_s = min(alive_at + self.patience_s, stuck_at + BUSY_PATIENCE * self.patience_s) - now
             if left_s <= 0:
                 advice = f"gave up after {now - stuck_at:.0f} s without progress; it is safe to try again"
-                raise Unavailable(f"{url}: {failure} ({advice})", failure.code) from None
+                raise Unavailable(f"{attempt.link}: {failure} ({advice})", failure.code) from None
             if not mentioned and now - alive_at > MENTION_AFTER_S and len(tried) >= len(self.nodes):
                 mentioned = True
-                log.warning("%s: %s; still trying", url, failure)
+                log.warning("%s: %s; still trying", attempt.link, failure)
             if len(tried) >= min(3, len(self.nodes)):
                 backoff_s = min(2 * backoff_s, LONGEST_BACKOFF_S)
                 asked_s = failure.retry_after_s if isinstance(failure, Postponed) else 0.0
@@ -194,12 +184,12 @@ class Transport:
 
     async def ask(self, method: str, path: str, kind: type[T], body: object = None, hold_s: float = 0.0) -> T:
         """A request that may change something and is safe to repeat. An empty answer reads as None."""
-        data = None if body is None else encode(body)
+        data = None if body is None else Body([encode(body)])
         headers = {REQUEST_HEADER: secrets.token_hex(16), **(JSON if data else {})}
 
         async def action(attempt: Attempt) -> T:
-            content = None if data is None else aiohttp.BytesPayload(data)
-            return parse(await attempt.read(method, path, headers, data=content) or b"null", kind)
+            sent = attempt.read(method, path, headers) if data is None else data.send(attempt, method, path, headers)
+            return parse(await sent or b"null", kind)
 
         return await self.call(action, writes=True, hold_s=hold_s)
 
@@ -207,6 +197,14 @@ class Transport:
 def _explain(error: Exception) -> ExactMergeError:
     if isinstance(error, ExactMergeError):
         return error
+    if isinstance(error, aiohttp.ClientHttpProxyError):
+        text = f"the proxy answered HTTP {error.status}"
+        if error.status == 407:
+            return Unusable(f"{text}; give your login in HTTPS_PROXY, like http://name:password@proxy:3128", "proxy")
+        advice = "have it allow this host and port, or list the host in NO_PROXY"
+        return (Unavailable if error.status >= 500 else Unusable)(f"{text}; {advice}", "proxy")
+    if isinstance(error, aiohttp.ClientProxyConnectionError):
+        return Unavailable("cannot connect to the proxy; check HTTPS_PROXY, or list the host in NO_PROXY", "proxy")
     if isinstance(error, aiohttp.ClientConnectorCertificateError):
         cause = getattr(error.certificate_error, "verify_message", error.certificate_error)
         advice = "give the cluster's CA certificate with --ca or EXACTMERGE_CA, and use the host name that it is for"

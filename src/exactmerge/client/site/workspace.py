@@ -19,6 +19,7 @@ from typing import TypeVar
 
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client import files
+from exactmerge.client.files import Listing
 from exactmerge.client.site.folding import ADAPTER, BASE
 from exactmerge.client.site.history import History
 from exactmerge.client.site.outbox import Outbox
@@ -36,7 +37,7 @@ UNUSED = ".unused"  # ends the name of a start that no user can have reached
 
 class StartRecord(Document, frozen=True):
     stamp: Stamp
-    files: files.Listing
+    files: Listing
 
 
 def _read(path: Path, kind: type[D]) -> D | None:

@@ -1,14 +1,15 @@
 """Puts the routes together, and turns values and errors into responses."""
 
 import logging
+import re
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 
 from aiohttp import web
 
-from exactmerge import failpoints
-from exactmerge.errors import ExactMergeError, Refused, Unavailable
+from exactmerge import failpoints, limits
+from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import NODES_HEADER, Problem
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
@@ -26,23 +27,25 @@ from exactmerge.server.gateway import (
     models,
     openapi,
     plain,
+    proxied,
     uploads,
 )
-from exactmerge.server.gateway.call import Access, Call, Route
+from exactmerge.server.gateway.call import Access, BadRange, Call, HeadersSent, Route
 from exactmerge.server.gateway.services import Refusal, Services
+from exactmerge.server.store.waiting import spawn
 from exactmerge.wire.transport import Transport
 
 ROUTES: list[Route] = [
     route for part in (cluster, creating, models, plain, archive, downloads, uploads, internal) for route in part.routes
 ]
-ROUTES += [*backups.routes, *dashboard.routes, *metrics.routes, openapi.route_for(ROUTES)]
+ROUTES += [*backups.routes, *dashboard.routes, *metrics.routes, *proxied.routes, openapi.route_for(ROUTES)]
 # How many requests one site may have under way on one route of one node, so that it cannot crowd out the others.
 SITE_WRITES, SITE_READS = 4, 64
 OTHER_NODES_NAMED = 8
 STATUS = {
     **dict.fromkeys(("conflict", "round_closed", "duplicate", "wrong_start", "too_few_sites"), 409),
     **{"unauthorized": 401, "forbidden": 403, "not_found": 404, "no_method": 405, "forgotten": 410},
-    **{"too_large": 413, "bad_range": 416},
+    **{"length_required": 411, "changed": 412, "too_large": 413, "bad_range": 416},
 }
 
 log = logging.getLogger(__name__)
@@ -60,7 +63,12 @@ def _problem(error: ExactMergeError, down: tuple[str, ...] = ()) -> web.Response
         return response
     refused = isinstance(error, Refused)
     problem = Problem("refused" if refused else "error", error.code, str(error))
-    return _json(problem, STATUS.get(error.code, 400 if refused else 500))
+    response = _json(problem, STATUS.get(error.code, 400 if refused else 500))
+    if response.status == 401:
+        response.headers["WWW-Authenticate"] = 'Bearer realm="exactmerge"'
+    if isinstance(error, BadRange):
+        response.headers["Content-Range"] = f"bytes */{error.size}"
+    return response
 
 
 @contextmanager
@@ -80,9 +88,33 @@ def _one_of_a_few(call: Call, route: Route) -> Iterator[None]:
             del under_way[key]
 
 
+@contextmanager
+def _using_up_staged(call: Call, route: Route) -> Iterator[None]:
+    """Staged pieces stay only for a repeat that could use them."""
+    staged, keep = call.staged, False
+    if staged and route.access is Access.ANYONE:
+        raise Refused("this route takes no staged body")
+    try:
+        yield
+    except Unavailable as error:
+        keep = not isinstance(error, Damaged)
+        raise
+    finally:
+        if staged and not keep:
+            spawn(call.services.staging.discard_everywhere(call.staging_key(staged.name)))
+
+
+def _patience_s(call: Call, route: Route) -> float | None:
+    """After how long the caller would rather be told where to ask for the answer (RFC 7240)."""
+    preferred = call.request.headers.get("Prefer", "")
+    if "respond-async" not in preferred or route.access is not Access.ADMIN or route.method == "GET":
+        return None
+    wait = re.search("wait=([0-9]{1,9})", preferred)
+    return min(int(wait[1]), limits.LONGEST_WAIT_S) if wait else 0
+
+
 async def _answer(call: Call, route: Route) -> web.StreamResponse:
-    await access.admit(call, route)
-    with _one_of_a_few(call, route):
+    with _one_of_a_few(call, route), _using_up_staged(call, route):
         value = await route.handler(call)
     if isinstance(value, web.StreamResponse):
         return value
@@ -104,6 +136,8 @@ async def _answer(call: Call, route: Route) -> web.StreamResponse:
 
 
 def _failure(call: Call, route: Route, error: Exception) -> web.StreamResponse:
+    if isinstance(error, HeadersSent) and call.response is not None:
+        return call.response
     if not isinstance(error, ExactMergeError):
         if not isinstance(error, ConnectionError | TimeoutError):
             log.error("%s %s failed", route.method, route.path, exc_info=error)
@@ -119,10 +153,18 @@ def _failure(call: Call, route: Route, error: Exception) -> web.StreamResponse:
 
 
 def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
+    async def answer(call: Call) -> web.StreamResponse:
+        try:
+            return await _answer(call, route)
+        except Exception as error:
+            return _failure(call, route, error)
+
     async def handle(request: web.Request) -> web.StreamResponse:
         call, began = Call(request, services), time.monotonic()
         try:
-            response = await _answer(call, route)
+            await access.admit(call, route)
+            wait_s = _patience_s(call, route)
+            response = await (answer(call) if wait_s is None else proxied.answer_within(call, answer(call), wait_s))
         except Exception as error:
             response = _failure(call, route, error)
         services.timings.answered(route.method, route.path, response.status, time.monotonic() - began)
@@ -138,13 +180,20 @@ async def _leave_to_handler(request: web.Request) -> None:
 
 
 async def _no_route(request: web.Request) -> web.Response:
-    return _problem(Refused(f"there is no such route for {request.method}; see /v1/openapi.json", "not_found"))
+    found = [await resource.resolve(request) for resource in request.app.router.resources()]
+    allowed = ", ".join(sorted({method for match, methods in found if match is None for method in methods}))
+    if not allowed:
+        return _problem(Refused("there is no such route; see /v1/openapi.json", "not_found"))
+    response = _problem(Refused(f"this route takes {allowed}, and not {request.method}", "no_method"))
+    response.headers["Allow"] = allowed
+    return response
 
 
 def build_app(services: Services) -> web.Application:
     app = web.Application()
     for route in ROUTES:
-        for method in (route.method, "HEAD") if route.handler is downloads.version_file else (route.method,):
-            app.router.add_route(method, route.path, _serve(route, services), expect_handler=_leave_to_handler)
+        path = route.path.replace("{site}", "{site:[^/]+}")  # By default a segment cannot hold braces.
+        for method in (route.method, "HEAD") if route.method == "GET" else (route.method,):
+            app.router.add_route(method, path, _serve(route, services), expect_handler=_leave_to_handler)
     app.router.add_route("*", "/{path:.*}", _no_route, expect_handler=_leave_to_handler)
     return app

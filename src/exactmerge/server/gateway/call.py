@@ -14,7 +14,9 @@ from msgspec import Meta
 from exactmerge import limits
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import decode
+from exactmerge.formats.names import named_in, token_hash
 from exactmerge.formats.pack import Buffer
+from exactmerge.formats.staging import STAGED_HEADER, Staged
 from exactmerge.rounds.facts import Life
 from exactmerge.rounds.view import Model
 from exactmerge.server.gateway.services import Services
@@ -38,6 +40,16 @@ class Access(Enum):
     PEER = "another node"
 
 
+class HeadersSent(Exception):
+    """Ends the handler of a HEAD request, where it would begin the body."""
+
+
+class BadRange(Refused):
+    def __init__(self, size: int) -> None:
+        super().__init__(f"the range is outside the file's {size} bytes", "bad_range")
+        self.size = size
+
+
 class Call:
     def __init__(self, request: web.Request, services: Services) -> None:
         self.request, self.services = request, services
@@ -46,7 +58,22 @@ class Call:
         self.site: str | None = None  # once its token is checked; None for the admin
         self.life: Life | None = None  # of the model that the token is for, or that the call first saw
         self.response: web.StreamResponse | None = None  # once its headers have gone out
-        self._invited = request.headers.get("Expect", "").lower() != "100-continue"
+        self._invited = request.headers.get("Expect", "").lower() != "100-continue" or request.version < (1, 1)
+
+    @property
+    def staged(self) -> Staged | None:
+        """The body, if it was sent ahead in pieces."""
+        named = self.request.headers.get(STAGED_HEADER)
+        return None if named is None else Staged.parse(named)
+
+    def staging_key(self, name: str) -> str:
+        return f"{token_hash(self.token)[:32]}.{name}"
+
+    @property
+    def site_model(self) -> Model | None:
+        """Of a site's token, on a route that names no model."""
+        named = named_in(self.token) if self.site else None
+        return named and self.services.view.model(named.model)
 
     def path(self, name: str) -> str:
         return self.request.match_info[name]
@@ -73,20 +100,28 @@ class Call:
             self.request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
     def body(self, idle_s: float = limits.IDLE_S, *meters: Meter) -> AsyncIterator[bytes]:
+        if staged := self.staged:
+            return self.services.staging.body(self.staging_key(staged.name), staged.start, staged.end)
         self.invite()
         return intake.body_chunks(self.request.content, idle_s, self.services.store.meters.received, *meters)
 
     def length(self, limit: int) -> int:
-        length = self.request.content_length
+        length = staged.end - staged.start if (staged := self.staged) else self.request.content_length
         if length is None:
-            raise Refused("the request needs a Content-Length header")
+            raise Refused("the request needs a Content-Length header", "length_required")
         if length > limit:
             raise Refused(f"the body has {length} bytes; the limit here is {limit}", "too_large")
         return length
 
-    async def json(self, kind: type[T]) -> T:
-        size = self.length(limits.JSON_BYTES) if self.request.body_exists else 0
-        return decode(await intake.Source(self.body()).read(size) or b"{}", kind, "the request's JSON")
+    async def json(self, kind: type[T], limit: int = limits.JSON_BYTES) -> T:
+        if self.request.content_length is not None or self.staged:
+            self.length(limit)
+        data = bytearray()
+        async for chunk in self.body():
+            data += chunk
+            if len(data) > limit:
+                raise Refused(f"the body has over {limit} bytes, which is the limit here", "too_large")
+        return decode(data or b"{}", kind, "the request's JSON")
 
     async def start(self, size: int | None, status: int = 200, **headers: str) -> web.StreamResponse:
         """Begin a streamed answer. An error after this can only cut the connection."""
@@ -95,6 +130,8 @@ class Call:
         response.content_length = size
         self.response = response
         await response.prepare(self.request)
+        if self.request.method == "HEAD":
+            raise HeadersSent
         return response
 
     async def write(self, data: Buffer) -> None:

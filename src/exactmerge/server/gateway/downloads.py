@@ -17,7 +17,7 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.rounds import rules
 from exactmerge.rounds.view import Model
-from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Number, Routes, Wait
+from exactmerge.server.gateway.call import BYTES, MODEL, Access, BadRange, Call, Number, Routes, Wait
 from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, Address, Catalog, PieceCache, version_blob
 from exactmerge.server.store.waiting import all_of
 from exactmerge.wire.transport import PAUSE_BYTES
@@ -88,8 +88,12 @@ def byte_range(header: str | None, size: int) -> tuple[int, int] | None:
     first, last = match.groups()
     start, end = (int(first), min(size, int(last or size) + 1)) if first else (max(0, size - int(last)), size)
     if start >= end:
-        raise Refused(f"the range is outside the file's {size} bytes", "bad_range")
+        raise BadRange(size)
     return start, end
+
+
+def _tags(header: str) -> set[str]:
+    return {tag.strip() for tag in header.split(",")}
 
 
 async def _send(call: Call, tag: str, pieces: Sequence[Address] | memoryview, cache: PieceCache) -> web.StreamResponse:
@@ -98,7 +102,9 @@ async def _send(call: Call, tag: str, pieces: Sequence[Address] | memoryview, ca
     sizes = [len(pieces)] if isinstance(pieces, memoryview) else [piece.size for piece in pieces]
     offsets, etag = list(accumulate(sizes, initial=0)), f'"{tag}"'
     fixed = {"ETag": etag, "Cache-Control": IMMUTABLE, "Accept-Ranges": "bytes"}
-    if etag in headers.get("If-None-Match", ""):
+    if not {etag, "*"} & _tags(headers.get("If-Match", "*")):
+        raise Refused("the file has another ETag than If-Match names", "changed")
+    if {etag, f"W/{etag}", "*"} & _tags(headers.get("If-None-Match", "")):
         return web.Response(status=304, headers=fixed)
     asked = byte_range(headers.get("Range"), offsets[-1]) if headers.get("If-Range", etag) == etag else None
     start, end = asked or (0, offsets[-1])
@@ -108,10 +114,11 @@ async def _send(call: Call, tag: str, pieces: Sequence[Address] | memoryview, ca
     async def begin() -> web.StreamResponse:
         return call.response or await call.start(end - start, 206 if asked else 200, **fixed)
 
+    if isinstance(pieces, memoryview):
+        fixed["Content-Type"] = "application/json"
     if call.request.method == "HEAD":
         return await begin()
     if isinstance(pieces, memoryview):
-        fixed["Content-Type"] = "application/json"
         await begin()
         await call.write(pieces[start:end])
         return await begin()

@@ -6,14 +6,17 @@ import time
 from collections import Counter, deque
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Any, TypeVar
 
 import psutil
+from aiohttp import web
 from msgspec import Struct
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import Usage
 from exactmerge.rounds.view import View
+from exactmerge.server.gateway.staging import Staging
 from exactmerge.server.gateway.timings import Timings
 from exactmerge.server.store import turns
 from exactmerge.server.store.blobs import Store
@@ -48,7 +51,12 @@ class Services:
     large_copies: Budget = field(default_factory=lambda: Budget(turns.LARGE_COPIES, "copies"))
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
     refusals: deque[Refusal] = field(default_factory=lambda: deque(maxlen=200))
+    pending: dict[str, asyncio.Task[web.StreamResponse]] = field(default_factory=dict)  # slow requests, by ticket
     timings: Timings = field(default_factory=Timings)
+
+    @cached_property
+    def staging(self) -> Staging:
+        return Staging(self.store)
 
     @property
     def mirror(self) -> Mirror:

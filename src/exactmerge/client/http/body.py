@@ -1,0 +1,120 @@
+"""The bytes of a request. Where a proxy limits bodies, they are staged in pieces, and the request names them."""
+
+import secrets
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+
+from exactmerge.client.http.attempt import Attempt, TurnedAway, parse
+from exactmerge.client.http.tasks import Progress, together
+from exactmerge.formats.pack import Buffer
+from exactmerge.formats.staging import STAGED_HEADER, Range, Staged, gaps
+from exactmerge.limits import MIB
+
+BLOCK_BYTES = 1 << 18
+PIECE_BYTES, SMALLEST_PIECE_BYTES = MIB, 8 << 10  # nginx's default limit, and that of AWS's firewall
+LANES = 3  # so that the link is not idle while a piece is answered
+# How proxies and firewalls say that a body is too large.
+LIMIT_STATUSES = frozenset({400, 403, 413})
+BYTES = {"Content-Type": "application/octet-stream"}
+
+
+def blocks(buffers: Sequence[Buffer], offset: int, end: int | None = None) -> Iterator[Buffer]:
+    """The bytes from `offset` on. Large buffers are cut without a copy, and small ones joined to save system calls."""
+    small, end = bytearray(), sum(map(len, buffers)) if end is None else end
+    for buffer in buffers:
+        view = memoryview(buffer)[offset:end]
+        offset, end = max(0, offset - len(buffer)), max(0, end - len(buffer))
+        large = len(view) >= BLOCK_BYTES // 2
+        if not large:
+            small += view
+        if small and (large or len(small) >= BLOCK_BYTES):
+            yield small
+            small = bytearray()
+        if large:
+            yield from (view[start : start + BLOCK_BYTES] for start in range(0, len(view), BLOCK_BYTES))
+    if small:
+        yield small
+
+
+class Body:
+    """The bytes of one request, over all its attempts. With their hash as `name`, a later process can go on too."""
+
+    def __init__(self, buffers: Sequence[Buffer], progress: Progress | None = None, name: str | None = None) -> None:
+        self.size = sum(map(len, buffers))
+        self.furthest, self._least_missing = 0, self.size
+        self._buffers, self._progress, self._name = buffers, progress, name or secrets.token_hex(16)
+
+    async def put(self, attempt: Attempt, path: str, offset: int = 0) -> bytes:
+        """Waits to be invited, so that a refusal or a queue costs no bytes."""
+        return await self.send(attempt, "PUT", path, BYTES, offset, expects=True)
+
+    async def send(
+        self,
+        attempt: Attempt,
+        method: str,
+        path: str,
+        headers: Mapping[str, str],
+        offset: int = 0,
+        expects: bool = False,
+    ) -> bytes:
+        """Makes the request with the bytes from `offset` on, and returns the answer."""
+        while True:
+            try:
+                if self.size - offset < attempt.link.refused_bytes:
+                    return await self._request(attempt, method, path, headers, (offset, self.size), expects)
+                await self._stage(attempt, offset)
+                self.furthest, staged = self.size, Staged(self._name, offset, self.size)
+                return await attempt.read(method, path, {**headers, STAGED_HEADER: str(staged)})
+            except _TryAgain:
+                continue
+
+    async def _request(
+        self, attempt: Attempt, method: str, path: str, headers: Mapping[str, str], part: Range, expects: bool = False
+    ) -> bytes:
+        size = part[1] - part[0]
+        if not size:
+            self.furthest = self.size
+            return await attempt.read(method, path, headers)
+        expects = expects and attempt.may_expect()
+        try:
+            headers = {**headers, "Content-Length": str(size)}
+            return await attempt.read(method, path, headers, data=self._stream(attempt, part), expect100=expects)
+        except TurnedAway as error:
+            if error.status == 417 and expects:
+                attempt.stop_expecting()
+            elif error.status in LIMIT_STATUSES and size > SMALLEST_PIECE_BYTES:
+                attempt.link.refused_bytes = min(attempt.link.refused_bytes, size)
+            else:
+                raise
+            raise _TryAgain from None
+
+    async def _stage(self, attempt: Attempt, offset: int) -> None:
+        path, step = f"/v1/staged/{self._name}", PIECE_BYTES
+        while step >= attempt.link.refused_bytes:
+            step //= 2
+        missing = gaps(parse(await attempt.read("GET", path), list[Range]), offset, self.size)
+        missing_bytes = sum(end - start for start, end in missing)
+        attempt.touch(advanced=missing_bytes < self._least_missing)
+        self._least_missing = min(self._least_missing, missing_bytes)
+        pieces = ((at, min(at + step, end)) for start, end in missing for at in range(start, end, step))
+
+        async def lane(beside: Attempt) -> None:
+            for piece in pieces:
+                await self._request(beside, "PUT", f"{path}?offset={piece[0]}", BYTES, piece)
+
+        await together(lane(attempt.fork()) for _ in range(LANES))
+
+    async def _stream(self, attempt: Attempt, part: Range) -> AsyncIterator[Buffer]:
+        position = part[0]
+        for block in blocks(self._buffers, *part):
+            position += len(block)
+            gained = position - self.furthest
+            attempt.sending(advanced=gained > 0)
+            if gained > 0:
+                self.furthest = position
+                if self._progress:
+                    self._progress(gained)
+            yield block
+
+
+class _TryAgain(Exception):
+    """Something was learnt about the link, so the same attempt can do better."""

@@ -1,0 +1,88 @@
+"""The way to one URL: the web proxy that it goes through, and what the things in between have turned out to do."""
+
+import functools
+import ipaddress
+import math
+import os
+import ssl
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.request import getproxies_environment, proxy_bypass_environment  # type: ignore[attr-defined]
+
+from yarl import URL
+
+from exactmerge.errors import Refused
+
+EXPECT_AGAIN_S = 3600.0  # A paused node looks like a proxy that never invites a body, so that verdict must lapse.
+
+
+def tls_context(ca: str | Path) -> ssl.SSLContext:
+    """Trusts only the certificates in this file, which may be PEM or DER."""
+    try:
+        path = Path(ca).expanduser().absolute()
+        return _tls_context(path, os.stat(path).st_mtime_ns)
+    except (OSError, ValueError) as error:
+        cause = "it is not a certificate in PEM or DER" if isinstance(error, ssl.SSLError | ValueError) else error
+        raise Refused(f"cannot use {ca} as the cluster's CA certificate: {cause}", "certificate") from error
+
+
+@functools.lru_cache(maxsize=16)
+def _tls_context(path: Path, _changed_ns: int) -> ssl.SSLContext:
+    data = path.read_bytes()
+    if data and b"-----BEGIN" not in data:
+        return ssl.create_default_context(cadata=data)
+    return ssl.create_default_context(cafile=path)
+
+
+def _is_in_a_network(host: str, listed: str) -> bool:
+    for entry in listed.split(","):
+        with suppress(ValueError):
+            if ipaddress.ip_address(host) in ipaddress.ip_network(entry.strip(), strict=False):
+                return True
+    return False
+
+
+def proxy_for(url: str) -> URL | None:
+    """By HTTPS_PROXY and NO_PROXY. Plain HTTP never goes to a proxy, which could read the token."""
+    target = URL(url)
+    settings = getproxies_environment() if target.scheme == "https" else {}
+    named, host = settings.get("https") or settings.get("all"), target.host or ""
+    if not named or _is_in_a_network(host, settings.get("no", "")):
+        return None
+    if proxy_bypass_environment(f"{host}:{target.port}", settings):
+        return None
+    with suppress(ValueError):
+        proxy = URL(named if "://" in named else f"http://{named}")
+        if proxy.scheme in ("http", "https") and proxy.host and proxy.port:
+            return proxy
+    # The setting may hold a password, so it is not shown.
+    raise Refused(
+        f"{'HTTPS_PROXY' if 'https' in settings else 'ALL_PROXY'} is not the URL of a web proxy: write it like "
+        f"http://proxy.example.org:3128, or list {host} in NO_PROXY",
+        "proxy",
+    )
+
+
+@dataclass
+class Link:
+    url: str
+    proxy: URL | None
+    refused_bytes: float = math.inf  # the smallest body that something in between has turned away
+    uninviting_until: float = -math.inf  # while it is thought not to pass on `100 Continue`
+    is_impatient: bool = False  # whether something in between has given up waiting for an answer
+
+    def __str__(self) -> str:
+        return f"{self.url} (through the proxy {self.proxy.origin()})" if self.proxy else self.url
+
+
+class Links(dict[str, Link]):
+    """By URL."""
+
+    def __missing__(self, url: str) -> Link:
+        return self.setdefault(url, Link(url, proxy_for(url)))
+
+    def invites(self, url: str, now: float) -> bool:
+        """Whether to send `Expect: 100-continue`. If two URLs fail at it, the cause is likely on the way to all."""
+        failing = [link.url for link in self.values() if link.uninviting_until > now]
+        return url not in failing and len(failing) < 2

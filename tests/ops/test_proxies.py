@@ -1,0 +1,188 @@
+"""A hospital's network: web proxies, limits on bodies and on idle time, and proxies that mishandle `Expect`."""
+
+import base64
+import contextlib
+import http.client
+import http.server
+import itertools
+import select
+import socket
+import ssl
+import threading
+from pathlib import Path
+
+import pytest
+
+from exactmerge import Admin, Site
+from exactmerge.client.admin.audit import audit
+from exactmerge.client.http.links import proxy_for
+from exactmerge.client.site.check import check
+from exactmerge.errors import ExactMergeError, Refused
+from exactmerge.formats.staging import STAGED_HEADER, gaps
+from tests.client.federation import Federation, make_base
+from tests.ops.tools import request, until
+
+
+@contextlib.contextmanager
+def serving(handler):
+    handler.protocol_version, handler.log_message = "HTTP/1.1", lambda *_: None
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        server.handle_error = lambda *_: None
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def balancer(cluster, objection=lambda request: None, expect=100):
+    """Reads each request whole and gives it to the next node, unless `objection` returns a status."""
+    nodes = itertools.cycle(node.url.removeprefix("http://") for node in cluster.nodes)
+
+    class Balancer(http.server.BaseHTTPRequestHandler):
+        def handle_expect_100(self):
+            if expect == 417:
+                return self.send_error(417)
+            return expect is None or super().handle_expect_100()
+
+        def forward(self):
+            self.body = self.rfile.read(size := int(self.headers.get("Content-Length", 0)))
+            if len(self.body) < size:
+                return None
+            if status := objection(self):
+                return self.send_error(status)
+            headers = {name: value for name, value in self.headers.items() if name != "Expect"}
+            answer = request(f"http://{next(nodes)}", self.command, self.path, None, self.body or None, headers)
+            self.send_response_only(answer.status)
+            for name, value in answer.headers.items():
+                if name not in ("Transfer-Encoding", "Content-Length"):
+                    self.send_header(name, value)
+            self.send_header("Content-Length", len(answer.body))
+            self.end_headers()
+            return self.wfile.write(answer.body)
+
+        do_GET = do_PUT = do_POST = forward
+
+    return serving(Balancer)
+
+
+def failures(url, token, folder, ca=None):
+    return {item.check: item.message for item in check(url, token, ca, folder) if item.state == "failed"}
+
+
+@pytest.mark.parametrize("status", [413, 403])
+def test_a_model_is_created_and_trained_behind_a_limit_on_bodies(cluster, tmp_path, status):
+    federation = Federation(cluster, tmp_path, width=256)
+    with balancer(cluster, lambda request: len(request.body) > 40_000 and status) as url:
+        admin = Admin(url, cluster.admin_token)
+        admin.create_model(f"limited{status}", make_base(tmp_path / "base", width=256))
+        site = federation.site("a", url)
+        receipt = site.push(federation.train(site.pull(rank=64)), examples=5)
+    federation.close()
+    report = audit(federation.admin, federation.model)
+    assert (report.verdict, [item.upload for item in report.counted]) == ("passed", [receipt.upload])
+    assert audit(federation.admin, f"limited{status}").verdict == "passed"
+
+
+def test_a_push_in_pieces_goes_on_where_it_stopped_and_leaves_no_pieces(cluster, tmp_path):
+    federation, pieces, allowed = Federation(cluster, tmp_path, width=256), [], 6
+
+    def objection(request):
+        if len(request.body) > 40_000:
+            return 413
+        if request.body:
+            if len(pieces) >= allowed:
+                return 405
+            pieces.append(request.path)
+        return None
+
+    trained = federation.train(federation.site("a").pull(rank=64))
+    with balancer(cluster, objection) as url:
+        with pytest.raises(ExactMergeError, match="405"):
+            federation.site("a", url).push(trained, examples=5)
+        path, token, allowed = pieces[0].partition("?")[0], federation.tokens["a"], 1000
+        held = until(lambda: request(cluster.url, "GET", path, token).json, "pieces")
+        assert request(cluster.url, "GET", path, cluster.admin_token).json == []
+        federation.site("a", url).push(trained, examples=5)
+    assert pieces.count(f"{path}?offset={held[0][0]}") == 1
+    until(lambda: request(cluster.url, "GET", path, token).json == [], "the pieces to go")
+
+
+def test_staged_bodies_are_bounded_and_must_be_whole(federation):
+    federation.site("a")
+    url, token, name = federation.urls[0], federation.tokens["a"], "ab" * 8
+    assert request(url, "PUT", f"/v1/staged/{name}?offset={1 << 40}", token, b"x").status == 413
+    assert request(url, "PUT", f"/v1/staged/{name}?offset=1", token, b"x").status == 204
+    trial = f"/v1/models/{federation.model}/trial"
+    assert request(url, "PUT", trial, token, headers={STAGED_HEADER: f"{name} 0 2"}).json["code"] == "resume"
+    assert request(url, "PUT", trial, token, headers={STAGED_HEADER: f"{name} 2 0"}).status == 400
+    assert request(url, "PUT", f"/v1/staged/{'cd' * 8}?offset=0", token, b"x").status == 204
+    assert request(url, "GET", f"/v1/staged/{name}", token).json == []
+    assert gaps([(5, 9), (0, 2), (8, 30)], 1, 20) == [(2, 5)]
+
+
+@pytest.mark.parametrize("expect", [None, 417])
+def test_a_push_needs_no_invitation(federation, expect):
+    with balancer(federation.cluster, expect=expect) as url:
+        site = federation.site("a", url, patience_s=2)
+        assert site.push(federation.train(site.pull(rank=4)), examples=5).round == 1
+
+
+def test_an_audit_holds_no_request_open_once_a_proxy_has_given_up_on_one(federation):
+    federation.advance()
+    paths = []
+
+    def objection(request):
+        paths.append(request.path)
+        return request.path.endswith("/check") and not request.headers["Prefer"].endswith("wait=0") and 504
+
+    with balancer(federation.cluster, objection) as url:
+        report = audit(Admin(url, federation.cluster.admin_token), federation.model)
+    assert (report.verdict, {copy.state for copy in report.copies}) == ("passed", {"good"})
+    assert any(path.startswith("/v1/pending/") for path in paths)
+
+
+def test_a_site_whose_only_way_out_is_a_web_proxy(start_cluster, tmp_path, monkeypatch):
+    cluster, heard = start_cluster(nodes=1, tls=True), []
+    federation = Federation(cluster, tmp_path)
+    federation.site("a")
+    token, der = federation.tokens["a"], tmp_path / "ca.cer"
+    der.write_bytes(ssl.PEM_cert_to_DER_cert(Path(cluster.ca).read_text()))
+
+    class Tunnel(http.server.BaseHTTPRequestHandler):
+        def do_CONNECT(self):
+            heard.append(str(self.headers))
+            if self.headers["Proxy-Authorization"] != f"Basic {base64.b64encode(b'ann:p@ss').decode()}":
+                return self.send_error(407)
+            with socket.create_connection(("127.0.0.1", int(cluster.url.rpartition(":")[2]))) as node:
+                self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
+                while data := (side := select.select([self.connection, node], [], [])[0][0]).recv(65536):
+                    (node if side is self.connection else self.connection).sendall(data)
+            self.close_connection = True
+            return None
+
+    with serving(Tunnel) as proxy, socket.socket() as blocked:
+        blocked.bind(("127.0.0.1", 0))
+        url = f"https://127.0.0.1:{blocked.getsockname()[1]}"
+        monkeypatch.setenv("HTTPS_PROXY", proxy.replace("//", "//ann:wrong@"))
+        message = failures(url, token, tmp_path, str(der))["link"]
+        assert "your login" in message and proxy in message and "wrong" not in message
+        monkeypatch.setenv("HTTPS_PROXY", proxy.replace("//", "//ann:p%40ss@"))
+        site = Site(url, token, tmp_path / "a", ca=der)
+        assert site.push(federation.train(site.pull(rank=4)), examples=5).round == 1
+    assert not any(token in headers for headers in heard)
+
+
+def test_which_urls_go_through_the_proxy(monkeypatch):
+    monkeypatch.setenv("https_proxy", "proxy.example.org:3128")
+    monkeypatch.setenv("no_proxy", ".inside.example.org, 10.0.0.0/8,other.example.org:7420")
+    assert str(proxy_for("https://merge.example.org")) == "http://proxy.example.org:3128"
+    assert proxy_for("https://other.example.org")
+    direct = [
+        "https://a.inside.example.org",
+        "https://10.1.2.3:7420",
+        "https://other.example.org:7420",
+        "http://a.test",
+    ]
+    assert [proxy_for(url) for url in direct] == [None] * 4
+    monkeypatch.setenv("https_proxy", "socks5://ann:secret@proxy.example.org:1080")
+    with pytest.raises(Refused, match="not the URL of a web proxy"):
+        proxy_for("https://merge.example.org")
