@@ -40,3 +40,8 @@ def test_imports_run_one_way(layer):
 @pytest.mark.parametrize("layer", sorted(WITHOUT_IO))
 def test_arithmetic_and_rules_do_no_io(layer):
     assert not {name[0] for name in imports(layer)} & IO
+
+
+@pytest.mark.parametrize("layer", ["client", "train"])
+def test_what_runs_at_a_site_needs_nothing_of_a_node(layer):
+    assert not {name[1] for name in imports(layer) if name[0] == "exactmerge"} & {"server", "deploy"}

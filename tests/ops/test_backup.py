@@ -157,9 +157,9 @@ def test_nothing_is_overwritten(federation, start_cluster):
 def test_a_restore_whose_model_the_nodes_refuse_leaves_no_line_in_the_log(federation, start_cluster, monkeypatch):
     folder, other = federation.folder / "backup", admin_of(start_cluster(nodes=1))
     back_up(federation.admin, folder)
-    saved = backup._checked(folder)
-    force_setattr(saved.models[0], "format", 3)
-    monkeypatch.setattr(backup, "_checked", lambda _: saved)
+    saved = backup._read_index(folder)
+    force_setattr(saved.models[0], "format", saved.models[0].NEWEST + 1)
+    monkeypatch.setattr(backup, "_read_index", lambda _: saved)
     with pytest.raises(Refused, match="upgrade exactmerge"):
         restore(other, folder)
     assert saved.log and not other.log()

@@ -144,7 +144,7 @@ def test_deletions_at_any_moment_of_busy_rounds_leave_nothing_behind(start_clust
     assert "Traceback" not in logs_of(cluster)
 
 
-def test_a_backup_undoes_a_deletion_until_its_next_run(start_cluster, tmp_path):
+def test_a_backup_undoes_a_deletion_until_it_is_told_to_forget(start_cluster, tmp_path):
     cluster, folder = start_cluster(nodes=3), tmp_path / "backup"
     federation = Federation(cluster, tmp_path)
     federation.advance()
@@ -157,6 +157,7 @@ def test_a_backup_undoes_a_deletion_until_its_next_run(start_cluster, tmp_path):
     assert federation.close().round == 2
     until(lambda: not federation.admin.status().blobs_short_of_copies, "every copy")
     assert audit(federation.admin, federation.model).verdict == "passed"
-    delete(federation)
-    assert back_up(federation.admin, folder).versions == {}
+    model_id = delete(federation)
+    assert back_up(federation.admin, folder).deleted == {model_id: federation.model}
+    assert back_up(federation.admin, folder, forget=[model_id]).deleted == {}
     assert list((folder / "blobs").iterdir()) == []

@@ -118,3 +118,13 @@ def test_a_token_that_was_replaced_is_not_revived_for_a_model_of_the_same_name(f
     assert Site(federation.urls, tokens_in(out)["a"]).whoami().site == "a"
     with pytest.raises(Refused):
         Site(federation.urls, leaked).whoami()
+
+
+@pytest.mark.parametrize("name", ["Clinic {north}", "}{", "50% a?b#c", "%2F%7B", "a\\b;c+d&e=f", "...", "北京 {1}"])
+def test_any_site_that_can_be_enrolled_can_be_capped_rotated_and_revoked(federation, name):
+    admin, model = federation.admin, federation.model
+    admin.add_site(model, name)
+    admin.cap_site(model, name, 5)
+    assert Site(federation.urls, admin.rotate_token(model, name)).whoami().site == name
+    admin.revoke_token(model, name)
+    assert [(site.name, site.max_examples, site.revoked) for site in admin.sites(model)] == [(name, 5, True)]

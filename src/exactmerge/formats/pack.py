@@ -112,3 +112,23 @@ class Header:
             view = view[self.sizes[part] :]
             self.check(part, found[-1])
         return found
+
+
+class Checker:
+    """Checks a pack's parts against its header, however the bytes after the header are cut."""
+
+    def __init__(self, header: Header) -> None:
+        self._header, self._part, self._left, self._hasher = header, 0, header.sizes[0], blake3()
+
+    def feed(self, data: Buffer) -> None:
+        view = memoryview(data)
+        while self._part < len(self._header.sizes) and (view or not self._left):
+            taken, view = view[: self._left], view[self._left :]
+            self._hasher.update(taken)
+            self._left -= len(taken)
+            if not self._left:
+                if self._hasher.hexdigest() != self._header.hash_of(self._part):
+                    raise Damaged(f"part {self._part} of blob {self._header.name} does not match its hash")
+                self._part += 1
+                self._left = sum(self._header.sizes[self._part : self._part + 1])
+                self._hasher.reset()

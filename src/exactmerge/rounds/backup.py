@@ -4,8 +4,8 @@ A restore begins by creating the model as unfinished, under its old id. So its b
 no site can use it. The write that ends the restore moves the model to its old round, as a publish would.
 """
 
-from collections.abc import Iterator, Sequence
-from typing import ClassVar
+from collections.abc import Iterable, Iterator, Sequence
+from typing import ClassVar, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -20,6 +20,8 @@ from exactmerge.rounds.facts import BlobId, BlobKind, Cluster, Enrolment, Entry,
 from exactmerge.rounds.history import Point
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
+
+T = TypeVar("T")
 
 AT_ONCE = 40  # facts in one transaction; lines of the log can be long
 
@@ -68,6 +70,23 @@ class Backup(Document, frozen=True):
     models: list[SavedModel]
     log: list[Action]
     deleted: tuple[str, ...] = ()  # ids of the models that were deleted on purpose
+    deleted_models: tuple[SavedModel, ...] = ()  # as earlier backups in the same folder had them
+
+    @property
+    def every_model(self) -> list[SavedModel]:
+        return [*self.models, *self.deleted_models]
+
+
+def at_version(name: str, version: int) -> str:
+    """The detail of a line in the log that says where a restore, or an older ledger, has put a model."""
+    return f"{name}: version {version}"
+
+
+def went_back_to(log: Iterable[Action], name: str) -> list[int]:
+    """The versions in those lines."""
+    lead = at_version(name, 0).removesuffix("0")
+    details = (line.detail for line in log if line.action in ("restore", "accept_ledger"))
+    return [int(detail.removeprefix(lead)) for detail in details if detail.startswith(lead)]
 
 
 def _saved(view: View, model: Model) -> SavedModel:
@@ -151,7 +170,7 @@ def add_blob(view: View, name: str, placed: Placed, kind: BlobKind) -> Transacti
     return Transaction((view.unchanged(f"model/{name}"), *guards), (copies,))
 
 
-def _batches(facts: Sequence[Put]) -> Iterator[Sequence[Put]]:
+def batches(facts: Sequence[T]) -> Iterator[Sequence[T]]:
     return (facts[start : start + AT_ONCE] for start in range(0, len(facts), AT_ONCE))
 
 
@@ -161,10 +180,10 @@ def fact_batches(saved: SavedModel) -> Iterator[Sequence[Put]]:
     entries = {site: Put(f"entry/{name}/{site}", encode(entry)) for site, entry in saved.entries.items()}
     current = [entries.pop(site) for site, entry in saved.entries.items() if entry.round == saved.round.number]
     yield [Put(f"policy/{name}", encode(saved.policy)), Put(f"history/{name}", encode(saved.history))]
-    yield from _batches([Put(f"version/{name}/{number}", encode(item)) for number, item in saved.versions.items()])
-    yield from _batches([Put(f"pin/{name}/{number}", b"1") for number in saved.pins])
-    yield from _batches([Put(f"site/{name}/{site}", encode(item)) for site, item in saved.sites.items()])
-    yield from _batches(list(entries.values()))
+    yield from batches([Put(f"version/{name}/{number}", encode(item)) for number, item in saved.versions.items()])
+    yield from batches([Put(f"pin/{name}/{number}", b"1") for number in saved.pins])
+    yield from batches([Put(f"site/{name}/{site}", encode(item)) for site, item in saved.sites.items()])
+    yield from batches(list(entries.values()))
     yield from ([entry] for entry in current)
 
 
@@ -188,10 +207,10 @@ def finish(view: View, saved: SavedModel, now: float) -> Transaction | None:
     # An open round gets its whole time again, or the outage would have used it up.
     current = replace(saved.round, opened_at=now) if saved.round.open else saved.round
     transaction = add_facts(view, [Put(f"model/{saved.name}", encode(current))], saved)
-    return admin.logged(transaction, now, "restore", f"{saved.name}: version {saved.version}")
+    return admin.logged(transaction, now, "restore", at_version(saved.name, saved.version))
 
 
 def log_batches(view: View, log: Sequence[Action]) -> Iterator[Sequence[Put]]:
     """The lines that the log lacks, under keys that sort in their order."""
     known, prefix = set(view.log.values()), digest(encode(log))[:8]
-    return _batches([Put(f"log/{prefix}{n:08}", encode(line)) for n, line in enumerate(log) if line not in known])
+    return batches([Put(f"log/{prefix}{n:08}", encode(line)) for n, line in enumerate(log) if line not in known])

@@ -6,6 +6,7 @@ A revision number is not enough, since a restored ledger catches up with it. Fac
 from msgspec import Struct
 
 from exactmerge.formats.documents import Document
+from exactmerge.rounds.retention import LOG_LINES
 from exactmerge.rounds.view import View
 
 
@@ -19,10 +20,29 @@ class Seen(Struct, frozen=True):
     sites: int
 
 
+class SeenAction(Struct, frozen=True):
+    """The admin's last change. Each is written with a line in the log, so a ledger with this line has them all."""
+
+    line: str
+    revision: int
+    text: str
+
+    @classmethod
+    def of(cls, view: View) -> "SeenAction | None":
+        for line, action in reversed(view.log.items()):  # They are in the order of their revisions.
+            return cls(line, view.revision_of(f"log/{line}"), f"{action.action} ({action.detail})")
+        return None
+
+    def is_in(self, view: View) -> bool:
+        trimmed = len(view.log) >= LOG_LINES and view.revision_of(f"log/{next(iter(view.log))}") >= self.revision
+        return trimmed or self.line in view.log
+
+
 class Witness(Document, frozen=True):
     cluster: str | None = None
     models: dict[str, Seen] = {}  # noqa: RUF012 - msgspec copies the default
     deletions: dict[str, int] = {}  # noqa: RUF012
+    action: SeenAction | None = None
 
     @classmethod
     def of(cls, view: View) -> "Witness":
@@ -39,7 +59,7 @@ class Witness(Document, frozen=True):
             for name, model in view.models.items()
             if model.version >= 0
         }
-        return cls(view.cluster.id if view.cluster else None, models, dict(view.deletions))
+        return cls(view.cluster.id if view.cluster else None, models, dict(view.deletions), SeenAction.of(view))
 
     def missing_from(self, view: View) -> str | None:
         """The first remembered fact that the view lacks, in words."""
@@ -65,4 +85,6 @@ class Witness(Document, frozen=True):
                 return f"it lacks uploads accepted in round {seen.version + 1} of model {name}"
             if seen.closed and model.round.open:
                 return f"it lacks the close of round {seen.version + 1} of model {name}"
+        if self.action and not self.action.is_in(view):
+            return f"it lacks the admin's action {self.action.text}"
         return None

@@ -2,14 +2,14 @@
 
 import asyncio
 import contextlib
-import logging
 import mmap
 import os
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from exactmerge import limits
 from exactmerge.client import files
@@ -18,15 +18,15 @@ from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.body import Body
 from exactmerge.client.http.download import Progress, together
 from exactmerge.client.http.transport import Transport, route
-from exactmerge.errors import Damaged, Refused, Unavailable
+from exactmerge.errors import Damaged, Refused, Unavailable, quote
 from exactmerge.formats import pack
+from exactmerge.formats.api import ModelStatus
 from exactmerge.formats.documents import Document, decode, encode
+from exactmerge.rounds import superseding
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
 from exactmerge.rounds.facts import BlobId
-from exactmerge.server.store.intake import Checker
 
 T = TypeVar("T")
-log = logging.getLogger(__name__)
 
 INDEX, BLOBS, LOCK = "backup.json", "blobs", ".lock"
 LANES = 4
@@ -48,16 +48,23 @@ class Summary(msgspec.Struct, frozen=True):
     blobs: int
     bytes: int
     moved_bytes: int  # by this run
+    lost: dict[str, list[str]]  # by model, the sites whose accepted upload could not be reached and is not in it
+    deleted: dict[str, str]  # by id, the names of the models that the cluster has deleted and the backup keeps
+    restored: tuple[str, ...] = ()  # the models that this run put on a cluster
 
 
-def _sizes(backup: Backup) -> dict[BlobId, int]:
-    return {model.id_of(blob): blob.size for model in backup.models for blob in model.blobs}
+def _sizes(models: Iterable[SavedModel]) -> dict[BlobId, int]:
+    return {model.id_of(blob): blob.size for model in models for blob in model.blobs}
 
 
 def _summary(folder: Path, backup: Backup, moved_bytes: int) -> Summary:
-    sizes, versions = _sizes(backup), {model.name: model.version for model in backup.models}
+    sizes, versions = _sizes(backup.every_model), {model.name: model.version for model in backup.models}
     manifests = {model.name: model.versions[model.version].manifest for model in backup.models}
-    return Summary(folder, backup.time, versions, manifests, len(sizes), sum(sizes.values()), moved_bytes)
+    lost = {model.name: model.lost for model in backup.models if model.lost}
+    deleted = {model.round.model_id: model.name for model in backup.deleted_models}
+    return Summary(
+        folder, backup.time, versions, manifests, len(sizes), sum(sizes.values()), moved_bytes, lost, deleted
+    )
 
 
 def _read_index(folder: Path) -> Backup:
@@ -67,7 +74,7 @@ def _read_index(folder: Path) -> Backup:
     if pack.digest(bytes(index.backup)) != index.digest:
         raise Refused(f"{folder / INDEX} does not match its hash; use another copy of the backup")
     backup = decode(bytes(index.backup), Backup, str(folder / INDEX))
-    for model in backup.models:
+    for model in backup.every_model:
         model.check()
     return backup
 
@@ -77,7 +84,7 @@ def _is_whole(path: Path, blob: BlobId) -> bool:
         with path.open("rb") as file:
             prefix = file.read(pack.PREFIX.size)
             header = pack.Header.parse(prefix + file.read(pack.header_size(prefix) - len(prefix)), blob.hash)
-            checker = Checker(header)
+            checker = pack.Checker(header)
             while data := file.read(STEP_BYTES):
                 checker.feed(data)
             return file.tell() == header.total_size
@@ -129,18 +136,12 @@ async def _fetch(transport: Transport, folder: Path, blobs: list[BlobId], progre
     await _each(blobs, fetch)
 
 
-def _check_follows(old: Backup, new: Backup, folder: Path) -> None:
+def _superseding(folder: Path, new: Backup, forget: Sequence[str]) -> Backup:
     """A nightly job that meets an empty or rolled-back cluster must not overwrite the last good backup."""
-    models = {model.round.model_id: model for model in new.models}
-    for was in (model for model in old.models if model.round.model_id not in new.deleted):
-        now = models.get(was.round.model_id)
-        kept = now and now.versions.get(was.version, was.versions[was.version])
-        if not (now and kept and now.version >= was.version and kept.manifest == was.versions[was.version].manifest):
-            raise Refused(
-                f"{folder} holds version {was.version} of model {was.name}, which this cluster lacks; "
-                "back up to another folder",
-                "conflict",
-            )
+    old = _read_index(folder) if (folder / INDEX).exists() else Backup(new.time, [], [])
+    if missing := superseding.lacks(old, new):
+        raise Refused(f"{folder} holds {missing}, which this cluster lacks; back up to another folder", "conflict")
+    return superseding.carried_over(old, new, forget)
 
 
 @contextlib.contextmanager
@@ -153,15 +154,16 @@ def _claim(folder: Path) -> Iterator[None]:
         yield
 
 
-def back_up(admin: Admin, out: str | Path) -> Summary:
-    """Bring the folder up to date. Until that is done, it holds the backup that it held before."""
+def back_up(admin: Admin, out: str | Path, forget: Sequence[str] = ()) -> Summary:
+    """Bring the folder up to date. Until that is done, it holds the backup that it held before.
+
+    It keeps the models that the cluster has deleted, until `forget` gives their ids.
+    """
     folder, whole, moved_bytes = Path(out).expanduser().resolve(), set[BlobId](), 0
     with files.disk_errors(folder, "the backup"), _claim(folder):
         for _ in range(SNAPSHOTS):
-            backup = admin.run(admin.transport.get(route("backup"), Backup))
-            if (folder / INDEX).exists():
-                _check_follows(_read_index(folder), backup, folder)
-            sizes = _sizes(backup)
+            backup = _superseding(folder, admin.run(admin.transport.get(route("backup"), Backup)), forget)
+            sizes = _sizes(backup.models)
             wanted = sorted(admin.run(_not_whole(folder, sizes.keys() - whole)))
             whole |= sizes.keys() - set(wanted)
             wanted_bytes = sum(sizes[blob] for blob in wanted)
@@ -180,33 +182,29 @@ def back_up(admin: Admin, out: str | Path) -> Summary:
         files.sync(folder / BLOBS)
         text = encode(backup)
         files.write_whole(folder / INDEX, [encode(_Index(pack.digest(text), msgspec.Raw(text)))], mode=0o600)
+        needed = _sizes(backup.every_model)
         for path in (folder / BLOBS).iterdir():
             with contextlib.suppress(ValueError):  # A file of another name is not ours to delete.
-                if path.suffix == files.DRAFT or BlobId.parse(path.name) not in sizes:
+                if path.suffix == files.DRAFT or BlobId.parse(path.name) not in needed:
                     path.unlink()
-    for model in backup.models:
-        if model.lost:
-            log.warning(
-                "%d uploads to %s have no reachable copy and are not in the backup", len(model.lost), model.name
-            )
     return _summary(folder, backup, moved_bytes)
 
 
-def _checked(folder: Path) -> Backup:
-    backup = _read_index(folder)
-    if bad := Admin.run(_not_whole(folder, _sizes(backup))):
+def _check_blobs(folder: Path, models: Iterable[SavedModel]) -> None:
+    if bad := Admin.run(_not_whole(folder, _sizes(models))):
         raise Refused(
             f"{len(bad)} blobs of the backup are missing or damaged, such as {folder / BLOBS / str(bad[0])}; "
             "use another copy of the backup"
         )
-    return backup
 
 
 def verify(source: str | Path) -> Summary:
     """Read and hash all of a backup. It needs no cluster."""
     folder = Path(source).expanduser().resolve()
     with files.disk_errors(folder, "the check"):
-        return _summary(folder, _checked(folder), 0)
+        backup = _read_index(folder)
+        _check_blobs(folder, backup.every_model)
+    return _summary(folder, backup, 0)
 
 
 async def _send(
@@ -224,27 +222,72 @@ async def _send(
     await _each(blobs, send)
 
 
-def restore(admin: Admin, source: str | Path) -> Summary:
-    """Put every model of a backup on a cluster that lacks it. A restore that was cut goes on where it was."""
+def _chosen(backup: Backup, name: str) -> SavedModel:
+    """A name means the model that had it at the last backup, if there was one."""
+    for models in (backup.models, backup.deleted_models):
+        found = [model for model in models if name in (model.name, model.round.model_id)]
+        if len(found) > 1:
+            ids = " and ".join(model.round.model_id for model in found)
+            raise Refused(f"the backup has several deleted models {name}; name one by its id: {ids}")
+        if found:
+            return found[0]
+    held = ", ".join(sorted({model.name for model in backup.every_model})) or "none"
+    raise Refused(f"the backup has no model {quote(name)}; it has {held}", "not_found")
+
+
+def _is_there(saved: SavedModel, present: ModelStatus | None) -> bool:
+    """Whether the cluster has this very model, and has not gone back on it. Refuses if its name is taken otherwise."""
+    if present is None or present.version is None:
+        return False
+    if present.id != saved.round.model_id:
+        raise Refused(
+            f"this cluster already has another model {saved.name}; restore on a new one, or choose others with --model",
+            "conflict",
+        )
+    same = (
+        kept.manifest == saved.versions[saved.version].manifest
+        for kept in present.versions
+        if kept.version == saved.version
+    )
+    if present.version < saved.version or not all(same):
+        raise Refused(
+            f"model {saved.name} is here at version {present.version}, without the backup's version {saved.version}; "
+            "to put the backup in its place, delete the model first. Or choose others with --model",
+            "conflict",
+        )
+    return True
+
+
+def restore(admin: Admin, source: str | Path, models: Sequence[str] = ()) -> Summary:
+    """Put those of a backup's models on the cluster that it lacks. A restore that was cut goes on where it was.
+
+    `models` chooses some, by name or id. A model that was deleted before the last backup comes back only if chosen.
+    """
     folder, transport, moved_bytes = Path(source).expanduser().resolve(), admin.transport, 0
-    present = {model.name: model for model in admin.status().models if model.version is not None}
+    present = {model.name: model for model in admin.status().models}
     with files.disk_errors(folder, "the restore"):
-        backup = _checked(folder)
-    for model in backup.models:
-        manifest = model.versions[model.version].manifest
-        if model.name in present and all(kept.manifest != manifest for kept in present[model.name].versions):
-            raise Refused(f"this cluster already has another model {model.name}; restore on a new one", "conflict")
+        backup = _read_index(folder)
+        picked = {model.round.model_id: model for model in (_chosen(backup, name) for name in models)}
+        chosen = list(picked.values()) or backup.models
+        if len({model.name for model in chosen}) < len(chosen):
+            raise Refused("two of those models have the same name, and a cluster can hold only one of them")
+        lacking = [model for model in chosen if not _is_there(model, present.get(model.name))]
+        _check_blobs(folder, lacking)
 
     def begin(model: SavedModel) -> list[SavedBlob]:
         return admin.run(transport.ask("POST", route("restore", "models"), list[SavedBlob], model))
 
-    if backup.models:  # Nodes may refuse the models' format, so that comes before anything that would stay.
-        begin(backup.models[0])
-    admin.run(transport.ask("POST", route("restore", "log"), object, backup.log, WORK_S))
-    for model in backup.models:
+    if lacking:
+        begin(lacking[0])  # Nodes may refuse the models' format, so that comes before anything that would stay.
+        subjects = ("",) if chosen == backup.models else tuple(f"{model.name}: " for model in lacking)
+        lines = [line for line in backup.log if line.detail.startswith(subjects)]
+        admin.run(transport.ask("POST", route("restore", "log"), object, lines, WORK_S))
+    for model in lacking:
         wanted = begin(model)
         with admin.progress_bar(model.name, sum(blob.size for blob in wanted)) as bar:
             admin.run(_send(transport, folder, model, wanted, bar))
         admin.run(transport.ask("POST", route("restore", "models", "finish"), object, model, WORK_S))
         moved_bytes += sum(blob.size for blob in wanted)
-    return _summary(folder, backup, moved_bytes)
+    left_out = tuple(model for model in backup.deleted_models if model.round.model_id not in picked)
+    summary = _summary(folder, replace(backup, models=chosen, deleted_models=left_out), moved_bytes)
+    return replace(summary, restored=tuple(model.name for model in lacking))

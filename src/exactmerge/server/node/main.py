@@ -28,7 +28,7 @@ from exactmerge.server.merger.job import Tools
 from exactmerge.server.merger.publishing import Driver
 from exactmerge.server.merger.scheduler import Scheduler
 from exactmerge.server.node.config import NodeConfig, load_config
-from exactmerge.server.node.folder import FolderLock, keep_witness, load_witness
+from exactmerge.server.node.folder import FolderLock, keep_models, keep_witness, load_witness, mend_ledger
 from exactmerge.server.node.logs import log_to_stderr
 from exactmerge.server.node.membership import Membership
 from exactmerge.server.node.tuning import memory_limit, tune_process
@@ -40,7 +40,7 @@ from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.peers import Peers
 from exactmerge.server.store.turns import BEHIND_STEPS, LOOK_S
 from exactmerge.server.store.upkeep import Upkeep
-from exactmerge.server.store.waiting import Budget, all_of, cancel_spawned, forever, spawn
+from exactmerge.server.store.waiting import Budget, all_of, cancel_spawned, forever, persist, spawn
 from exactmerge.wire.listener import Listener
 from exactmerge.wire.pumps import Pumps
 
@@ -60,10 +60,11 @@ def run(config_path: Path, accept_ledger: bool = False) -> None:
         threadpoolctl.threadpool_limits(1),
         asyncio.Runner(loop_factory=new_loop) as runner,
     ):
-        runner.run(_serve(config, Witness() if accept_ledger else load_witness(config.dir), lock))
+        runner.run(_serve(config, accept_ledger, lock))
 
 
-async def _serve(config: NodeConfig, witness: Witness, lock: FolderLock) -> None:
+async def _serve(config: NodeConfig, accept_ledger: bool, lock: FolderLock) -> None:
+    witness = Witness() if accept_ledger else load_witness(config.dir)
     pumps = Pumps((config.tls.ca, config.tls.certificate, config.tls.key) if config.tls else None)
     tls = config.tls.client_context() if config.tls else None
     ledger: Ledger = SqliteLedger(config.sqlite) if config.sqlite else EtcdLedger(config.etcd, tls)
@@ -82,7 +83,7 @@ async def _serve(config: NodeConfig, witness: Witness, lock: FolderLock) -> None
     )
     listener, runner = await _listen(config, pumps, services)
     history = forever(lambda: keep_history(services), 0, "keeping the figures of rounds")
-    working = asyncio.ensure_future(all_of(mirror.run(), _work(membership, tools, services), history))
+    working = asyncio.ensure_future(all_of(mirror.run(), _work(membership, tools, services, accept_ledger), history))
     stop = asyncio.get_running_loop().create_future()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.cancel)
@@ -120,7 +121,9 @@ async def _listen(config: NodeConfig, pumps: Pumps, services: Services) -> tuple
     return listener, runner
 
 
-async def _work(membership: Membership, tools: Tools, services: Services) -> None:
+async def _work(membership: Membership, tools: Tools, services: Services, accept_ledger: bool) -> None:
+    if accept_ledger:
+        await persist(lambda: mend_ledger(tools.store), "mending the ledger")
     await membership.join()
     log.info("joined the cluster as incarnation %d", tools.store.incarnation)
     await all_of(
@@ -129,6 +132,7 @@ async def _work(membership: Membership, tools: Tools, services: Services) -> Non
         forever(membership.check_reach, 0.25, "checking this node's reach"),
         forever(membership.compare_pace, 0.5, "comparing this node's pace"),
         forever(lambda: keep_witness(tools.store), 1, "saving what this node has seen"),
+        forever(lambda: keep_models(tools.store), 1, "saving this node's note of the models"),
         *(
             forever(partial(services.make_way_for_merging, tools.behind_bytes, steps), LOOK_S, "making way for merging")
             for steps in range(1, BEHIND_STEPS + 1)

@@ -6,12 +6,12 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 
 from aiohttp import ClientError, StreamReader
 from aiohttp.http import HttpProcessingError
-from blake3 import blake3
 
 from exactmerge import limits
-from exactmerge.errors import Damaged, Unavailable
+from exactmerge.errors import Unavailable
 from exactmerge.formats import pack
-from exactmerge.formats.pack import Buffer, Header
+from exactmerge.formats.pack import Checker as Checker
+from exactmerge.formats.pack import Header
 from exactmerge.server.store.disk import STEP_BYTES, Partial
 from exactmerge.server.store.meter import Meter
 from exactmerge.server.store.turns import Turn
@@ -80,26 +80,6 @@ class Source:
     async def header(self, name: str) -> Header:
         prefix = await self.read(pack.PREFIX.size)
         return Header.parse(prefix + await self.read(pack.header_size(prefix) - len(prefix)), name)
-
-
-class Checker:
-    """Checks a pack's parts against its header, however the bytes after the header are cut."""
-
-    def __init__(self, header: Header) -> None:
-        self._header, self._part, self._left, self._hasher = header, 0, header.sizes[0], blake3()
-
-    def feed(self, data: Buffer) -> None:
-        view = memoryview(data)
-        while self._part < len(self._header.sizes) and (view or not self._left):
-            taken, view = view[: self._left], view[self._left :]
-            self._hasher.update(taken)
-            self._left -= len(taken)
-            if not self._left:
-                if self._hasher.hexdigest() != self._header.hash_of(self._part):
-                    raise Damaged(f"part {self._part} of blob {self._header.name} does not match its hash")
-                self._part += 1
-                self._left = sum(self._header.sizes[self._part : self._part + 1])
-                self._hasher.reset()
 
 
 def runs_of_parts(header: Header, first: int) -> Iterator[range]:
