@@ -55,10 +55,10 @@ def test_the_default_scale_is_exactly_two():
     [
         (None, 4, START, "no stamp", True),
         ("main", 4, START, "no stamp", True),
-        (replace(START, rank=8).text(), 8, START, "rank 8, not 4", True),
-        (START.text(), 4, replace(START, rank=0), "rank 4, not 0", True),
+        (replace(START, rank=8).text(), 8, START, "rank 8, not 4", False),
+        (START.text(), 4, replace(START, rank=0), "rank 4, not 0", False),
         (START.text(), 8, START, "factors have rank 8", True),
-        (replace(START, matrices=(0, 1)).text(), 4, START, "other targets", True),
+        (replace(START, matrices=(0, 1)).text(), 4, START, "other targets", False),
         (replace(START, version=6).text(), 4, START, "version 6.*version 7", False),
         (replace(START, version=6).text(), 4, replace(START, rank=0), "version 6.*version 7", False),
         (replace(START, manifest="cd" * 32).text(), 4, START, "another history", False),

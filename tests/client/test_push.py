@@ -221,3 +221,57 @@ def test_one_url_outlives_its_node(start_cluster, tmp_path):
     federation.site(urls=node.url).push(trained, examples=1)
     admin.close_round(federation.model, wait=True)
     assert federation.site(urls=node.url).pull(rank=4).version == 1
+
+
+def rewrite(trained, change):
+    save_file({key: change(key, value) for key, value in load_file(trained / WEIGHTS).items()}, trained / WEIGHTS)
+    return trained
+
+
+@pytest.mark.parametrize("afresh", ["", "layers.1.self_attn.v_proj"])
+def test_factors_made_afresh_under_the_pulled_config_are_refused_even_if_vouched_for(federation, afresh):
+    federation.advance()
+    site, random = federation.site(), np.random.default_rng(2)
+
+    def initialise(key, value):
+        fresh = random.uniform(-1, 1, value.shape) * (0.1 if "lora_A" in key else 1e-4)
+        return fresh.astype(np.float32) if afresh in key else value
+
+    trained = rewrite(federation.train(site.pull(rank=4)), initialise)
+    assert wrong_start(site, trained) and wrong_start(site, trained, assume_start=True)
+
+
+def test_an_adapter_without_a_layer_that_was_pulled_is_refused(federation):
+    federation.advance()
+    site = federation.site()
+    trained = federation.train(site.pull(rank=4))
+    save_file({key: value for key, value in load_file(trained / WEIGHTS).items() if ".1." in key}, trained / WEIGHTS)
+    assert wrong_start(site, trained)
+
+
+def test_last_rounds_checkpoint_is_refused_however_it_was_trained_on(federation):
+    site = federation.site()
+    federation.advance()
+    old = federation.train(site.pull(rank=4))
+    site.push(old, examples=10)
+    federation.advance(2)
+    resumed, checkpoint = federation.train(site.pull(rank=4)), load_file(old / WEIGHTS)
+    assert wrong_start(site, rewrite(resumed, lambda key, _: checkpoint[key] + np.float32(1e-3)))
+
+
+def test_an_adapter_that_did_not_move_counts_only_if_vouched_for(federation):
+    federation.advance()
+    site = federation.site()
+    idle = federation.train(site.pull(rank=4), step=0)
+    with pytest.raises(Refused) as refusal:
+        site.push(idle, examples=1)
+    assert refusal.value.code == "untrained"
+    assert site.push(idle, examples=1, assume_start=True).round == 2
+
+
+def test_a_fresh_adapter_of_the_model_that_the_folder_held_before_is_refused(federation, cluster):
+    trained = federation.train(federation.site().pull(rank=0), fresh_rank=2)
+    os.utime(trained / WEIGHTS, ns=(0, (trained / WEIGHTS).stat().st_mtime_ns - 10**8))
+    site = Federation(cluster, federation.folder).site()
+    site.pull(rank=0)
+    assert wrong_start(site, trained)

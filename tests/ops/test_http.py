@@ -3,6 +3,7 @@ import json
 import os
 import re
 import subprocess
+import sys
 from contextlib import closing
 
 from exactmerge import Admin
@@ -16,6 +17,9 @@ def test_the_examples_of_the_manual_run(start_cluster, tmp_path):
     admin = Admin(cluster.url, cluster.admin_token, ca=cluster.ca)
     admin.create_model("notes", make_base(tmp_path / "checkpoint"))
     script = "\n".join(re.findall(r"```sh\n(.*?)```", (ROOT / "docs/http.md").read_text(), re.DOTALL))
+    train = "from safetensors.numpy import *; f = 'adapter/adapter_model.safetensors'; "
+    train += "save_file({key: value + 1e-4 for key, value in load_file(f).items()}, f)"
+    script = script.replace('site "$MODEL/adapters', f'{sys.executable} -c "{train}"\nsite "$MODEL/adapters')
     settings = {"URL": cluster.url, "ADMIN_TOKEN": cluster.admin_token, "CURL_CA_BUNDLE": cluster.ca}
     command = ["bash", "-euo", "pipefail", "-c", script]
     done = subprocess.run(command, cwd=tmp_path, env=os.environ | settings, capture_output=True, text=True, timeout=120)

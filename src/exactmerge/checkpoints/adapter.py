@@ -1,7 +1,7 @@
 """Reading a PEFT adapter's folder. Every tensor in it is used, checked or refused."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -9,10 +9,10 @@ import numpy as np
 
 from exactmerge import limits
 from exactmerge.arithmetic.types import FLOATS, Array, Factors
-from exactmerge.checkpoints.architecture import spellings
+from exactmerge.checkpoints.names import Names
 from exactmerge.checkpoints.options import Options, read_mergeable_options, read_options
 from exactmerge.checkpoints.patterns import Patterns
-from exactmerge.checkpoints.stamp import WAY_THROUGH, Stamp, check_start
+from exactmerge.checkpoints.stamp import Stamp, check_start
 from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS, KEY_PREFIX, scale
 from exactmerge.checkpoints.tensorfile import TensorFile
 from exactmerge.errors import Refused, quote
@@ -48,22 +48,26 @@ def read_adapter(
     base_matrix: Callable[[int], Array],
     base_tensor: Callable[[str], Array],
     assume_start: bool = False,
+    learnt: Collection[int] = (),
 ) -> Adapter:
     """The adapter's factors, as views of its file. Their values are not looked at.
 
     `stamp` is the start that the site claims. With None, the folder is checked alone, as a fresh adapter.
     `base_matrix` gives an (out, in) matrix as the site trained on it, and `base_tensor` any other tensor by its key.
+    `learnt` are the matrices whose head is not zero.
     """
     folder = Path(folder)
     options = read_mergeable_options(folder)
     file = _open_weights(folder)
-    names = _Names(layout)
+    names = Names(layout)
     pairs, copies = _sort_tensors(file, names)
     records: list[Factors | None] = [None] * len(layout.matrices)
     for matrix, (b, a, factor_scale) in _scaled_factors(file, pairs, layout, options).items():
         records[matrix] = Factors(b, a, factor_scale, stamp.start_rank(layout, matrix) if stamp else 0)
     # Before the copies: those of an adapter from another version differ too, but that is not the cause.
-    stamped = stamp is not None and _check_stamp(Stamp.parse(options.revision), stamp, records, layout, assume_start)
+    stamped = stamp is not None and _check_stamp(
+        Stamp.parse(options.revision), stamp, records, layout, assume_start, learnt
+    )
     for key, base_key in copies.items():
         if (matrix := names.matrices.get(base_key, -1)) < 0:
             base = base_tensor(base_key).reshape(names.shapes[base_key])
@@ -90,43 +94,6 @@ def _open_weights(folder: Path) -> TensorFile:
     return TensorFile(folder / ADAPTER_WEIGHTS)
 
 
-class _Names:
-    """Finds the base's tensors by the names of the model's modules."""
-
-    def __init__(self, layout: Layout) -> None:
-        self.layout = layout
-        self.matrices = {matrix.key: number for number, matrix in enumerate(layout.matrices)}
-        self.shapes = {tensor.key: tensor.shape for tensor in layout.tensors if tensor.dtype in FLOATS}
-        own_names = {f"{matrix.module}.weight": matrix.key for matrix in layout.matrices}
-        self._keys = {name: key for key in self.shapes for name in spellings(key)[1:]}
-        self._keys |= {key: key for key in self.shapes} | own_names
-
-    def key(self, module: str, parameter: str = "weight") -> str | None:
-        names = (f"{spelling}.{parameter}" for spelling in spellings(module))
-        return next((self._keys[name] for name in names if name in self._keys), None)
-
-    def is_tied(self, module: str) -> bool:
-        return any(set(spellings(module)) & set(spellings(tied)) for tied in self.layout.tied)
-
-    def matrix(self, module: str) -> int:
-        if self.is_tied(module):
-            raise Refused(
-                f"{quote(module)} has factors, but its weight is tied to another layer's (tie_word_embeddings), so no "
-                "merge equals the model that was trained. Leave it out of target_modules"
-            )
-        key = self.key(module)
-        if key is None:
-            raise Refused(f"module {quote(module)} is not in the base model; was the adapter made for another model?")
-        if key not in self.matrices:
-            raise Refused(f"module {quote(module)} is not among the model's targets; leave it out of target_modules")
-        return self.matrices[key]
-
-    def copied_key(self, module: str, parameter: str) -> str | None:
-        """A tied pair is stored once, under either name."""
-        twins = self.layout.tied if parameter == "weight" and self.is_tied(module) else ()
-        return next(filter(None, (self.key(name, parameter) for name in (module, *twins))), None)
-
-
 @dataclass(slots=True)
 class _Pair:
     module: str  # as the adapter names it
@@ -138,7 +105,7 @@ def _clean(key: str) -> str:
     return re.sub(rf"^(module\.)*({re.escape(KEY_PREFIX)})?(module\.)*", "", name)
 
 
-def _sort_tensors(file: TensorFile, names: _Names) -> tuple[dict[int, _Pair], dict[str, str]]:
+def _sort_tensors(file: TensorFile, names: Names) -> tuple[dict[int, _Pair], dict[str, str]]:
     """The keys of the factors, by matrix, and for each copy of a base tensor the key of its original."""
     pairs: dict[int, _Pair] = {}
     others = []
@@ -163,7 +130,7 @@ def _sort_tensors(file: TensorFile, names: _Names) -> tuple[dict[int, _Pair], di
     return pairs, copies
 
 
-def _original_of(key: str, file: TensorFile, names: _Names) -> str:
+def _original_of(key: str, file: TensorFile, names: Names) -> str:
     match = COPY.fullmatch(name := _clean(key))
     base_key = match and names.copied_key(*match.groups())
     if not base_key:
@@ -227,27 +194,44 @@ def _factors(file: TensorFile, pair: _Pair, spec: Matrix) -> tuple[Array, Array]
 
 
 def _check_stamp(
-    found: Stamp | None, start: Stamp, records: list[Factors | None], layout: Layout, assume_start: bool
+    found: Stamp | None,
+    start: Stamp,
+    records: list[Factors | None],
+    layout: Layout,
+    assume_start: bool,
+    learnt: Collection[int],
 ) -> bool:
     """Whether the adapter showed its start, as against being taken at its word."""
-    check_start(found, start, assume_start)
+    vouched = False
     for matrix, factors in enumerate(records):
-        if factors and start.trains(matrix) and factors.rank != start.rank:
-            if assume_start:
-                return False
-            raise Refused(
-                f"{layout.matrices[matrix].module}: the factors have rank {factors.rank}, but the adapter was pulled "
-                f"at rank {start.rank}. To change rank, pull at the new rank and train that. {WAY_THROUGH}",
-                "wrong_start",
+        module = layout.matrices[matrix].module
+        if not start.trains(matrix) or found not in (None, start):
+            continue
+        if factors and factors.rank != start.rank:
+            problem = (
+                f"{module}: the factors have rank {factors.rank}, but the adapter was pulled at rank {start.rank}. "
+                "To change rank, pull at the new rank and train that"
             )
-    return found == start
+        elif not factors and matrix in learnt:
+            problem = (
+                f"{module} was pulled but has no factors, so the model was trained without what earlier rounds "
+                "taught that layer. PEFT leaves out a layer that the loaded class lacks or names differently. Load the "
+                "base's own class, or pull with --targets for the layers that you train, and train again"
+            )
+        else:
+            continue
+        if not assume_start:
+            raise Refused(problem, "wrong_start")
+        vouched = True
+    check_start(found, start, assume_start)
+    return found == start and not vouched
 
 
 def _same_values(copy: Array, base: Array) -> bool:
-    """By value, since a site may hold the base in a wider dtype. In strips, since an embedding can be large."""
+    """By value, since a site may hold the base in another dtype. In strips, since an embedding can be large."""
     copy, base = np.atleast_1d(copy, base)
     rows = max(1, COMPARED_ENTRIES * len(copy) // copy.size)
     return all(
-        np.array_equal(copy[row : row + rows].astype(np.float64), base[row : row + rows].astype(np.float64))
+        np.array_equal(copy[row : row + rows], base[row : row + rows].astype(copy.dtype))
         for row in range(0, len(copy), rows)
     )

@@ -64,25 +64,23 @@ class Stamp:
         return cls(model_id, int(version), manifest, int(rank), matrices)
 
 
-WAY_THROUGH = (
-    "If it did begin from the pulled adapter's factors, and your trainer rebuilt its config, "
-    "push with --assume-start (assume_start=True)"
-)
-
-
 def check_start(found: Stamp | None, start: Stamp, assume_start: bool) -> None:
-    """Refuse an adapter whose own stamp does not show that it began at `start`."""
+    """Refuse an adapter whose stamp shows another start, or shows none and is not vouched for.
+
+    The cluster also judges the factors themselves, so vouching cannot let a fresh adapter through.
+    """
     if found is None:
         if start.rank and not assume_start:
             raise Refused(
                 f"the adapter has no stamp, so it looks like a fresh one, but this start's base lacks the {start.rank} "
-                "components that the pulled adapter holds. Train the pulled adapter, or pull at rank 0 to train "
-                f"a fresh one. {WAY_THROUGH}",
+                "components that the pulled adapter holds. Train the pulled adapter, or pull at rank 0 and train "
+                "a fresh one on that base. If it did begin from the pulled adapter's factors, and your trainer "
+                "rebuilt its config, push with --assume-start (assume_start=True)",
                 "wrong_start",
             )
         return
     if found.model_id != start.model_id:
-        raise Refused("the adapter started from another model; push it there, or pull and train again", "wrong_start")
+        raise Refused("the adapter started from another model; pull from this one and train again", "wrong_start")
     if (found.version, found.manifest) != (start.version, start.manifest):
         other = f"version {start.version}" if found.version != start.version else "another history of that version"
         raise Refused(
@@ -90,12 +88,10 @@ def check_start(found: Stamp | None, start: Stamp, assume_start: bool) -> None:
             "train again from the newest pull",
             "wrong_start",
         )
-    if assume_start:
-        return
     if found.rank != start.rank or (start.rank and found.matrices != start.matrices):
         difference = f"rank {found.rank}, not {start.rank}" if found.rank != start.rank else "other targets"
         raise Refused(
             f"the adapter's stamp shows that it started from a pull with {difference}; push it with the start that "
-            f"it was trained from. {WAY_THROUGH}",
+            "it was trained from",
             "wrong_start",
         )

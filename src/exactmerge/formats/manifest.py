@@ -69,6 +69,11 @@ class Manifest(Document, frozen=True):
     examples: int = 0
     restores: int | None = None  # the earlier version whose weights a rollback repeats
 
+    @property
+    def learnt(self) -> set[int]:
+        """The matrices whose head is not zero."""
+        return {matrix for matrix, result in enumerate(self.matrices) if result.head_norm}
+
 
 class Receipt(Struct, frozen=True):
     model: str

@@ -33,6 +33,7 @@ class Cover(Document, frozen=True):
     manifest: str  # the digest of that version's manifest
     examples: Annotated[int, Meta(ge=1, le=limits.EXAMPLES)]
     stamped: bool  # whether the adapter itself showed where it started
+    vouched: bool = False  # the site means to send this adapter even if it did not move
 
 
 def cover_part(cover: Cover) -> bytes:

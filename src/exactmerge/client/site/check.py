@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 
 from msgspec import Struct
 
+from exactmerge.arithmetic.ancestry import Ancestry
 from exactmerge.arithmetic.bounds import check_factors
 from exactmerge.checkpoints.adapter import read_adapter, stamp_of
 from exactmerge.client import files
@@ -118,10 +119,31 @@ def _adapter(client: Client, folder: Path, workspace: Path, origin: Origin, vers
             raise Refused(f"it started from version {start.version} and the newest is {now.version}; pull again")
         pulled = Unfolded(client, space.pieces if space.stamp() else Pieces(Path(scratch)), origin, version)
         seen = start or pulled.stamp(0, None)
-        records = read_adapter(folder, layout, start, lambda matrix: pulled.folded(matrix, seen), pulled.tensor).records
-    for matrix, factors in enumerate(records):
-        if factors:  # Only the cluster knows max_update, so this finds just what no setting of it would allow.
-            check_factors(factors, layout.matrices[matrix].module, 1e9 * max(*origin.norms, 1.0), 0.0)
+        records = read_adapter(
+            folder,
+            layout,
+            start,
+            lambda matrix: pulled.folded(matrix, seen),
+            pulled.tensor,
+            False,
+            version.manifest.learnt,
+        ).records
+        ancestry = Ancestry(version.number, vouched=False)
+        last = now.receipt.round - 1 if now.receipt else -1
+        older = {
+            number: Unfolded(
+                client, Pieces(Path(scratch)), origin, client.run(get_version(client.transport, origin.model, number))
+            )
+            for number in {version.number - 1, last} & set(now.kept) - {version.number}
+        }
+        for matrix, factors in enumerate(records):
+            if factors:  # Only the cluster knows max_update, so this finds just what no setting of it would allow.
+                module, head = layout.matrices[matrix].module, pulled.head(matrix)
+                check_factors(factors, module, 1e9 * max(*origin.norms, 1.0), 0.0)
+                ancestry.add(factors, head, module)
+                if ancestry.takes_as_sample(factors):
+                    ancestry.compare(factors, head, {number: old.head(matrix) for number, old in older.items()})
+        ancestry.finish()
     ranks = sorted({factors.rank for factors in records if factors})
     text = f"{folder} trains {sum(map(bool, records))} of {len(records)} matrices at rank {', '.join(map(str, ranks))}"
     if not now.open or (now.receipt and now.receipt.round > now.version):

@@ -3,6 +3,7 @@
 from msgspec import Struct
 from msgspec.structs import replace
 
+from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document
 
 PULLS_KEPT = 64
@@ -11,13 +12,13 @@ PULLS_KEPT = 64
 class Pulled(Struct, frozen=True):
     version: int
     at_ns: int  # when it was first pulled, by the file system's clock
-    pushed: bool = False
 
 
 class History(Document, frozen=True):
     origin: str | None = None  # which tells one model from another of the same name
     seen: int | None = None  # the newest version that the cluster has shown
     pulls: tuple[Pulled, ...] = ()
+    reused: bool = False  # whether the folder held another model before
     nodes: tuple[str, ...] = ()  # the lone URL that the site was given, then its spares
 
     @property
@@ -32,14 +33,13 @@ class History(Document, frozen=True):
             return self
         return replace(self.saw(version), pulls=(*self.pulls, Pulled(version, at_ns))[-PULLS_KEPT:])
 
-    def pushed(self, version: int) -> "History":
-        pulls = tuple(replace(pull, pushed=True) if pull.version == version else pull for pull in self.pulls)
-        return replace(self.saw(version), pulls=pulls)
-
-    def straggled_from(self, saved_ns: int, version: int) -> int | None:
-        """The older version that an adapter with no stamp was trained from, if its time shows that.
-
-        That is so if the workspace held that version when the adapter was saved, and nothing was pushed from it.
-        """
-        held = [pull for pull in self.pulls if pull.at_ns <= saved_ns]
-        return held[-1].version if held and held[-1].version < version and not held[-1].pushed else None
+    def check_saved_at(self, saved_ns: int, version: int) -> None:
+        """Refuse an adapter with no stamp if the workspace held another start than `version` when it was saved."""
+        held = [pull.version for pull in self.pulls if pull.at_ns <= saved_ns]
+        if held[-1] < version if held else self.reused:
+            start = f"version {held[-1]}, whose round is closed" if held else "the model that this folder held before"
+            raise Refused(
+                f"the adapter was saved before version {version} was pulled, so it started from {start}; train "
+                "again from the new pull, or push it from the folder that it was trained from",
+                "wrong_start",
+            )

@@ -95,7 +95,8 @@ class Site(Client):
             if history.origin != origin:
                 if history.origin is not None:
                     log.warning("%s was used for another model or cluster; starting afresh", self.workspace.folder)
-                self.workspace.remember(lambda old: old if old.origin == origin else History(origin=origin))
+                fresh = History(origin=origin, reused=history.origin is not None)
+                self.workspace.remember(lambda old: old if old.origin == origin else fresh)
             elif latest.version < (history.seen or 0):
                 # `seen` is sent only now that the model is known to be the one that it was seen of.
                 latest = self.run(get_latest(self.transport, self.model, history.seen))
@@ -148,7 +149,7 @@ class Site(Client):
     ) -> Receipt:
         """Upload a folder that PEFT saved, trained from `start`: by default the workspace's last pull.
 
-        `assume_start` vouches for that where the adapter itself cannot show it.
+        `assume_start` vouches for that where the adapter has no stamp, and for an adapter that did not move.
         """
         examples = whole_number(examples, "examples", 1)
         folder = Path(adapter).expanduser()
@@ -161,22 +162,23 @@ class Site(Client):
             )
         version = self._started_from(stamp)
         read = read_adapter(
-            folder, version.layout, stamp, lambda matrix: version.folded(matrix, stamp), version.tensor, assume_start
+            folder,
+            version.layout,
+            stamp,
+            lambda matrix: version.folded(matrix, stamp),
+            version.tensor,
+            assume_start,
+            version.published.manifest.learnt,
         )
         if not (read.stamped or assume_start):
-            saved_ns = (folder / ADAPTER_WEIGHTS).stat().st_mtime_ns
-            if (older := self.workspace.history().straggled_from(saved_ns, stamp.version)) is not None:
-                raise Refused(
-                    f"the adapter was saved before version {stamp.version} was pulled, so it started from version "
-                    f"{older}, whose round is closed; train again from the new pull, or use --assume-start if it "
-                    f"did start from version {stamp.version}",
-                    "wrong_start",
-                )
-        return self._send(read.records, examples, stamp, read.stamped)
+            self.workspace.history().check_saved_at((folder / ADAPTER_WEIGHTS).stat().st_mtime_ns, stamp.version)
+        return self._send(read.records, examples, stamp, read.stamped, assume_start)
 
-    def push_factors(self, records: Sequence[Factors | None], examples: int, stamp: Stamp) -> Receipt:
+    def push_factors(
+        self, records: Sequence[Factors | None], examples: int, stamp: Stamp, *, assume_start: bool = False
+    ) -> Receipt:
         """Upload factors from memory: one entry for each matrix of the model, None where it was not trained."""
-        return self._send(records, whole_number(examples, "examples", 1), stamp, stamped=True)
+        return self._send(records, whole_number(examples, "examples", 1), stamp, True, assume_start)
 
     def _published(self, number: int, manifest: str) -> Unfolded:
         pieces = self.workspace.pieces
@@ -203,10 +205,10 @@ class Site(Client):
             f"the start was pulled from another model or cluster than this token's model, {self.model}", "wrong_start"
         )
 
-    def _send(self, records: Sequence[Factors | None], examples: int, stamp: Stamp, stamped: bool) -> Receipt:
-        cover = Cover(
-            site=self.name, version=stamp.version, manifest=stamp.manifest, examples=examples, stamped=stamped
-        )
+    def _send(
+        self, records: Sequence[Factors | None], examples: int, stamp: Stamp, stamped: bool, vouched: bool
+    ) -> Receipt:
+        cover = Cover(self.name, stamp.version, stamp.manifest, examples, stamped, vouched)
         header, buffers = upload_buffers(cover, records)
         round, outbox = stamp.version + 1, self.workspace.outbox
         with disk_errors(self.workspace.folder, "this push"):
@@ -221,7 +223,7 @@ class Site(Client):
                     with contextlib.suppress(ExactMergeError):
                         self.latest()
                 raise
-            self.workspace.remember(lambda history: history.pushed(stamp.version))
+            self.workspace.remember(lambda history: history.saw(stamp.version))
         return receipt
 
     def _send_kept(self, round: int, name: str, tried_before: bool) -> Receipt:

@@ -5,12 +5,11 @@ import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from exactmerge.arithmetic.bounds import check_factors, check_update
-from exactmerge.arithmetic.types import Factors
+from exactmerge.arithmetic.types import Head
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.formats import upload
 from exactmerge.formats.documents import decode
-from exactmerge.formats.manifest import Manifest, Origin, Receipt
+from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.names import token_hash
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.rounds import rules
@@ -18,6 +17,7 @@ from exactmerge.rounds.facts import Placed
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
 from exactmerge.server.gateway.call import Call
+from exactmerge.server.gateway.inspecting import Inspection
 from exactmerge.server.store import intake
 from exactmerge.server.store.disk import Partial
 from exactmerge.server.store.intake import Source
@@ -93,14 +93,18 @@ class Incoming:
         if not resent:
             rules.check_offer(self.model, offer)
         # Bytes that were accepted once are not judged again, whatever the policy has become.
-        bounds = None if resent else Bounds(origin, await services.catalog.manifest(self.model, self.round - 1), offer)
+        inspection = None
+        if not resent:
+            inspection = Inspection(
+                self.call, origin, await services.catalog.manifest(self.model, self.round - 1), offer
+            )
         blob = self.model.blob(self.name, self.round)
         partial = await store.begin(blob, size, "upload")
         copying = spawn(store.copy_out(blob, size, "upload", partial.follow))
 
         async def place() -> Placed:
             nonlocal copying
-            writing = self._write(partial, header, source, [header.raw, cover_part], bounds)
+            writing = self._write(partial, header, source, [header.raw, cover_part], inspection)
             await intake.keeping_the_rest(partial, source, writing)
             await partial.commit()
             if copying.done() and copying.exception():  # Nodes may have come back during a long upload.
@@ -126,50 +130,28 @@ class Incoming:
         return Receipt(offer.model, self.site, self.round, self.name, offer.cover.examples)
 
     async def _write(
-        self, partial: Partial, header: Header, source: Source, lead: list[Buffer], bounds: "Bounds | None"
+        self, partial: Partial, header: Header, source: Source, lead: list[Buffer], inspection: Inspection | None
     ) -> None:
-        services = self.call.services
         await partial.append(lambda: lead)
-        doubtful: list[tuple[int, Factors]] = []
 
-        def prepare(parts: range, chunks: list[bytes]) -> Sequence[Buffer]:
+        def prepare(parts: range, chunks: list[bytes], heads: dict[int, Head]) -> Sequence[Buffer]:
             data = b"".join(chunks)
             for part, record in zip(parts, header.split(data, parts), strict=True):
-                if bounds and (factors := bounds.in_doubt(part - 1, record)):
-                    doubtful.append((part - 1, factors))
+                if inspection and record:
+                    inspection.check(part - 1, record, heads[part])
             return [data]
 
         for parts in intake.runs_of_parts(header, 1):
+            heads = {part: await inspection.head(part - 1) for part in parts if inspection and header.sizes[part]}
             chunks = await source.take(header.offsets[parts.stop] - header.offsets[parts.start])
-            await partial.append(functools.partial(prepare, parts, chunks))
-            while bounds and doubtful:
-                matrix, factors = doubtful.pop()
-                head = await services.catalog.head(self.model, self.round - 1, matrix)
-                module = bounds.origin.layout.matrices[matrix].module
-                await services.threads.run(check_update, factors, head, module, bounds.largest_update(matrix))
+            await partial.append(functools.partial(prepare, parts, chunks, heads))
+            if inspection:
+                await inspection.compare()
             self.check_room()
+        if inspection:
+            inspection.finish()
 
     def check_room(self) -> None:
         """Stop early if the round has closed, or if the site is better off with another node."""
         rules.earlier_receipt(self.model, self.site, self.round, self.name)
         self.call.services.check_not_aside()
-
-
-@dataclass(frozen=True)
-class Bounds:
-    """An upload that could not be merged would block its round for ever, so finite is not enough."""
-
-    origin: Origin
-    start: Manifest
-    offer: rules.Offer
-
-    def largest_update(self, matrix: int) -> float:
-        return self.offer.max_update * (self.origin.norms[matrix] or max(self.origin.norms) or 1.0)
-
-    def in_doubt(self, matrix: int, record: Buffer) -> Factors | None:
-        """Refuses a bad record. Returns its factors if it takes the head to tell."""
-        factors = upload.parse_record(record, self.origin.layout, matrix)
-        module, head_norm = self.origin.layout.matrices[matrix].module, self.start.matrices[matrix].head_norm
-        if factors is None or check_factors(factors, module, self.largest_update(matrix), head_norm):
-            return None
-        return factors

@@ -7,7 +7,7 @@ import tempfile
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import asynccontextmanager
 from pathlib import Path
-from typing import Annotated, Any, cast
+from typing import Annotated, Any, TypeVar, cast
 
 import numpy as np
 from aiohttp import BodyPartReader
@@ -31,6 +31,8 @@ from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
 from exactmerge.server.gateway.uploads import buffer_bytes
 from exactmerge.server.store.disk import STEP_BYTES, Partial
 from exactmerge.server.store.intake import Cut, Source
+
+T = TypeVar("T")
 
 FILES = {"config": ADAPTER_CONFIG, "weights": ADAPTER_WEIGHTS}
 
@@ -156,7 +158,7 @@ async def push_adapter(call: Call) -> Receipt:
     layout = await services.catalog.layout(call.model)
     size = call.length(largest_form(layout))
 
-    def fetch(work: Coroutine[Any, Any, Array]) -> Array:
+    def fetch(work: Coroutine[Any, Any, T]) -> T:
         return asyncio.run_coroutine_threadsafe(work, loop).result(limits.IDLE_S)
 
     def convert(start: Stamp) -> tuple[Header, list[Buffer]]:
@@ -167,8 +169,11 @@ async def push_adapter(call: Call) -> Receipt:
             lambda matrix: fetch(starting_matrix(call, start, matrix)),
             lambda key: fetch(_fixed_tensor(call, layout, key)),
             asked.assume_start,
+            fetch(services.catalog.manifest(call.model, start.version)).learnt,
         )
-        cover = upload.Cover(call.site or "", start.version, start.manifest, asked.examples, adapter.stamped)
+        cover = upload.Cover(
+            call.site or "", start.version, start.manifest, asked.examples, adapter.stamped, asked.assume_start
+        )
         return upload.upload_buffers(cover, adapter.records)
 
     async with (

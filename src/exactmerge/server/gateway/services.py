@@ -16,6 +16,7 @@ from msgspec import Struct
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import Usage
 from exactmerge.rounds.view import View
+from exactmerge.server.gateway.heads import Heads
 from exactmerge.server.gateway.staging import Staging
 from exactmerge.server.gateway.timings import Timings
 from exactmerge.server.store import turns
@@ -52,6 +53,7 @@ class Services:
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
     refusals: deque[Refusal] = field(default_factory=lambda: deque(maxlen=200))
     pending: dict[str, asyncio.Task[web.StreamResponse]] = field(default_factory=dict)  # slow requests, by ticket
+    heads: Heads = field(default_factory=Heads)
     timings: Timings = field(default_factory=Timings)
 
     @cached_property

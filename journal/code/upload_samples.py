@@ -1,0 +1,65 @@
+"""Real uploads to study: eight sites train SmolLM2-135M's last four layers, merged by the product's own arithmetic.
+
+    python journal/code/upload_samples.py OUT RATE STEPS ROUNDS notes|prose
+
+Writes OUT/ROUND.pickle, which holds the round's heads and each site's factors.
+"""
+
+import pickle
+import random
+import sys
+from pathlib import Path
+from pydoc_data.topics import topics
+
+import numpy as np
+import torch
+from transformers import AutoModelForCausalLM, AutoTokenizer
+
+from exactmerge.arithmetic.accumulate import Accumulator
+from exactmerge.arithmetic.head import advance, first_head, starting_factors
+from exactmerge.arithmetic.types import Factors
+from examples.clinic_notes import CLINICS, training_notes
+
+NAME, TOKENS, BATCH, SAMPLES = "HuggingFaceTB/SmolLM2-135M-Instruct", 32, 4, 64
+out, rate, steps, rounds, text = Path(sys.argv[1]), float(sys.argv[2]), int(sys.argv[3]), int(sys.argv[4]), sys.argv[5]
+out.mkdir(parents=True, exist_ok=True)
+torch.manual_seed(0)
+model = AutoModelForCausalLM.from_pretrained(NAME, dtype=torch.bfloat16).requires_grad_(False)
+tokenizer, layers = AutoTokenizer.from_pretrained(NAME), model.model.layers
+prose = " ".join("".join(topics.values()).split())
+data = []
+for number, clinic in enumerate(CLINICS):
+    own = " ".join(training_notes(clinic)) if text == "notes" else prose[number * 30000 :]
+    ids = torch.tensor(tokenizer(own[:20000]).input_ids[: SAMPLES * TOKENS]).view(SAMPLES, TOKENS)
+    data.append((ids, model.model(ids, output_hidden_states=True).hidden_states[-5]))
+model.model.layers = layers[-4:]
+linears = [module for module in model.model.layers.modules() if isinstance(module, torch.nn.Linear)]
+for linear in linears:
+    linear.register_forward_hook(lambda m, x, y: y + (2 * (x[0].float() @ m.a.T) @ m.b.T).to(y.dtype))
+originals = [linear.weight.double().numpy() for linear in linears]
+heads = [first_head(*weight.shape, 64, seed) for seed, weight in enumerate(originals)]
+residuals = [np.zeros_like(weight) for weight in originals]
+
+for round in range(1, rounds + 1):
+    sites, sums = [], [Accumulator(head, round) for head in heads]
+    for clinic, (ids, hidden) in zip(CLINICS, data, strict=True):
+        rank = clinic.rank
+        for linear, original, residual, head in zip(linears, originals, residuals, heads, strict=True):
+            tail = head.b[:, rank:].astype(np.float32) @ head.a[rank:].astype(np.float32)
+            linear.weight.copy_(torch.from_numpy(original + residual + tail))
+            linear.b, linear.a = (torch.tensor(x, requires_grad=True) for x in starting_factors(head, rank, 2.0, 0))
+        optimizer = torch.optim.AdamW([x for linear in linears for x in (linear.b, linear.a)], rate, weight_decay=0)
+        for _ in range(steps):
+            batch = random.sample(range(SAMPLES), BATCH)
+            loss = model(inputs_embeds=hidden[batch], labels=ids[batch], use_cache=False).loss
+            loss.backward()
+            optimizer.step()
+            optimizer.zero_grad()
+        sites.append([Factors(linear.b.detach().numpy(), linear.a.detach().numpy(), 2.0, rank) for linear in linears])
+        for total, factors in zip(sums, sites[-1], strict=True):
+            total.add(factors, clinic.records)
+    (out / f"{round}.pickle").write_bytes(pickle.dumps((heads, sites)))
+    print(round, float(loss.detach()), flush=True)
+    for matrix, total in enumerate(sums):
+        update = total.mean(sum(clinic.records for clinic in CLINICS)).update
+        heads[matrix], residuals[matrix] = advance(heads[matrix], residuals[matrix], update, round)

@@ -1,0 +1,170 @@
+"""Whether an adapter's factors descend from the start that it claims. journal/judging-starts.md has the margins.
+
+The merge subtracts the claimed start, so an adapter that began elsewhere erases earlier rounds or repeats them.
+Training adds to a row of A and leaves what was there, so each row still shows which row it began as. Rows are compared
+by their cosines, which rescaling a component does not change.
+"""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from exactmerge.arithmetic.types import BFLOAT16, Array, Factors, Head
+from exactmerge.errors import Refused
+
+# Unrelated rows of length n have a cosine of about 1 / sqrt(n). A row counts as kept from this many times that.
+KEPT_DEVIATIONS = 4.0
+KEPT_COSINE = 0.6  # which is enough however short the rows are
+QUICK_COMPONENTS = 4
+# On a scale from -1, for the claimed start, to 1 for an older one.
+RESUMED_LEANING = 1 / 3
+SAMPLED_VALUES = 1 << 17
+
+
+def _unit(rows: Array) -> Array:
+    wide = rows.astype(np.float64)
+    return wide / np.maximum(np.sqrt(_dots(wide, wide)), 1e-300)[:, None]
+
+
+def _dots(one: Array, other: Array) -> Array:
+    dots: Array = np.einsum("ij,ij->i", one, other)
+    return dots
+
+
+def _are_kept(rows: Array, starts: Array) -> Array:
+    least = min(KEPT_DEVIATIONS / math.sqrt(rows.shape[1]), KEPT_COSINE)
+    return np.abs(_dots(_unit(rows), _unit(starts))) >= least
+
+
+def _holds_half(factors: Factors, b: Array, a: Array) -> bool:
+    """Whether the adapter's product is at least as near to `b @ a` as to zero. Mixing components does not change it."""
+    b, a = b.astype(np.float64), a.astype(np.float64)
+    held = factors.scale * np.vdot(b.T @ factors.b.astype(np.float64), a @ factors.a.astype(np.float64).T)
+    return bool(2 * held >= np.vdot(b.T @ b, a @ a.T))
+
+
+def has_lost_its_start(factors: Factors, head: Head) -> bool:
+    shared = min(factors.rank, factors.start_rank)
+    quick = min(shared, QUICK_COMPONENTS)
+    if _are_kept(factors.a[:quick], head.a[:quick]).all():
+        return False
+    kept = _are_kept(factors.a[:shared], head.a[:shared])[factors.a[:shared].any(axis=1)]
+    if kept.any() and 2 * kept.sum() >= len(kept):
+        return False
+    return not _holds_half(factors, head.b[:, : factors.start_rank], head.a[: factors.start_rank])
+
+
+def repeats_the_tail(factors: Factors, head: Head) -> bool:
+    """Whether the adapter holds components of the head that its base is said to hold already."""
+    first = slice(factors.start_rank, min(factors.rank, head.rank, factors.start_rank + QUICK_COMPONENTS))
+    b, a = head.b[:, first], head.a[first]
+    if not len(a) or np.abs(_dots(_unit(factors.a[first]), _unit(a))).min() < 0.9 or not b.any():
+        return False
+    return np.abs(_dots(_unit(factors.b[:, first].T), _unit(b.T))).min() >= 0.5 and _holds_half(factors, b, a)
+
+
+def has_moved(factors: Factors, head: Head) -> bool:
+    """False if the adapter is its start, in any dtype that it may have passed through."""
+    shared = min(factors.rank, factors.start_rank)
+    if factors.rank < factors.start_rank or not factors.scale:
+        return bool(factors.start_rank)
+    if (factors.b[:, shared:].any(axis=0) & factors.a[shared:].any(axis=1)).any():
+        return True
+    b, a = (head.b[:, :shared].astype(np.float64) / factors.scale).astype(np.float32), head.a[:shared]
+    used = b.any(axis=0)
+    with np.errstate(over="ignore"):
+        return not any(
+            np.array_equal(factors.b[:, :shared], b.astype(dtype).astype(factors.b.dtype))
+            and np.array_equal(factors.a[:shared][used], a[used].astype(dtype).astype(factors.a.dtype))
+            for dtype in (np.float32, np.float16, BFLOAT16)
+        )
+
+
+@dataclass
+class _Comparison:
+    """Sums over rows of A, against the claimed start and one older start."""
+
+    rows: int = 0
+    values: int = 0
+    apart: float = 0.0  # the two starts' squared distance
+    moved: float = 0.0  # the squared distance from the nearer one
+    toward_older: float = 0.0
+    if_older: float = 0.0  # what `toward_older` would be for an adapter that began at the older one
+
+    def add(self, rows: Array, claimed: Array, older: Array) -> None:
+        rows, claimed, older = _unit(rows), _unit(claimed), _unit(older)
+        new, old, alike = _dots(rows, claimed) ** 2, _dots(rows, older) ** 2, _dots(claimed, older) ** 2
+        self.rows += int(rows.any(axis=1).sum())
+        self.values += rows.size
+        self.apart += float(np.sum(1 - alike))
+        self.moved += float(np.sum(_dots(rows, rows) - np.maximum(new, old)))
+        self.toward_older += float(np.sum(old - new))
+        self.if_older += float(np.sum((old + new) * (1 - alike) / (1 + alike)))
+
+    def leaning(self) -> float:
+        """0 if the rows are far from both starts, or if training could have carried one start to the other."""
+        blurred = max(1 / 16, 100 / max(self.values, 1)) * self.moved + 1e-9
+        if self.moved >= 0.75 * self.rows or self.apart <= blurred:
+            return 0.0
+        return self.toward_older / self.if_older
+
+
+@dataclass
+class Ancestry:
+    """Judges one upload. Give it each record, then call `finish`. The records' values must be finite."""
+
+    version: int  # that the upload claims to have started from
+    vouched: bool  # whether the site says that it means to send an adapter that did not move
+    _moved: bool = False
+    _sampled: int = 0
+    _comparisons: dict[int, _Comparison] = field(default_factory=dict)
+
+    def add(self, factors: Factors, head: Head, module: str) -> None:
+        if has_lost_its_start(factors, head):
+            raise Refused(
+                f"{module}: the factors did not start from those of version {self.version}, so merging them would "
+                "erase earlier rounds. The adapter was made afresh from the pulled config, or resumed from an old "
+                "checkpoint, or PEFT did not load these factors (it then warns of missing adapter keys). Train again "
+                "from the pulled adapter, loaded with PeftModel.from_pretrained",
+                "wrong_start",
+            )
+        if repeats_the_tail(factors, head):
+            raise Refused(
+                f"{module}: the factors come from a pull at a higher rank or with more targets, so earlier rounds "
+                "would count twice. Push them with the start that they were trained from",
+                "wrong_start",
+            )
+        self._moved = self._moved or has_moved(factors, head)
+
+    def takes_as_sample(self, factors: Factors) -> bool:
+        """Whether to `compare` this record too. A whole adapter is resumed or not, so a few records tell."""
+        if not factors.start_rank or self._sampled >= SAMPLED_VALUES:
+            return False
+        self._sampled += factors.a[: factors.start_rank].size
+        return True
+
+    def compare(self, factors: Factors, head: Head, older: Mapping[int, Head]) -> None:
+        """`older` holds the same matrix's head in some earlier versions."""
+        shared = min(factors.rank, factors.start_rank)
+        for version, old in older.items():
+            comparison = self._comparisons.setdefault(version, _Comparison())
+            comparison.add(factors.a[:shared], head.a[:shared], old.a[:shared])
+
+    def finish(self) -> None:
+        for version, comparison in self._comparisons.items():
+            if comparison.leaning() > RESUMED_LEANING:
+                raise Refused(
+                    f"the factors descend from version {version}, not from version {self.version}, so an old update "
+                    "would count again. A Trainer does this when it resumes an earlier round's checkpoint. Train "
+                    "again from the pulled adapter, with an empty output_dir",
+                    "wrong_start",
+                )
+        if not (self._moved or self.vouched):
+            raise Refused(
+                "the adapter did not move from its start, so it would only dilute the other sites' updates. Check "
+                "that it was loaded with is_trainable=True and that training ran. To send no change on purpose, "
+                "push with --assume-start (assume_start=True)",
+                "untrained",
+            )

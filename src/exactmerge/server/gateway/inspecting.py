@@ -1,0 +1,65 @@
+"""Judges an upload's records as they arrive. One that could not be merged would block its round for ever."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+
+from exactmerge.arithmetic.ancestry import Ancestry
+from exactmerge.arithmetic.bounds import check_factors, check_update
+from exactmerge.arithmetic.types import Factors, Head
+from exactmerge.errors import ExactMergeError
+from exactmerge.formats import upload
+from exactmerge.formats.manifest import Manifest, Origin
+from exactmerge.formats.pack import Buffer
+from exactmerge.rounds.rules import Offer
+from exactmerge.server.gateway.call import Call
+
+
+class Inspection:
+    """For each run of records: `await head` for each, `check` each on a thread, `await compare`. Then `finish`."""
+
+    def __init__(self, call: Call, origin: Origin, start: Manifest, offer: Offer) -> None:
+        self._call, self._origin, self._start, self._offer = call, origin, start, offer
+        self._ancestry = Ancestry(start.version, offer.cover.vouched)
+        self._to_compare: list[tuple[int, Factors, Head]] = []
+        # A checkpoint that a trainer resumes is from the last round, or from the last that the site took part in.
+        entry = call.model.entries.get(offer.cover.site)
+        older = {start.version - 1, entry.round - 1 if entry else -1}
+        self._older = sorted(older & set(call.model.versions) - {start.version})
+
+    async def head(self, matrix: int, version: int | None = None) -> Head:
+        services = self._call.services
+        version = self._start.version if version is None else version
+        return await services.heads.get(services.catalog, self._call.model, version, matrix)
+
+    def check(self, matrix: int, record: Buffer, head: Head) -> None:
+        factors = upload.parse_record(record, self._origin.layout, matrix)
+        if factors is None:
+            return
+        module, norms = self._origin.layout.matrices[matrix].module, self._origin.norms
+        largest_update = self._offer.max_update * (norms[matrix] or max(norms) or 1.0)
+        if not check_factors(factors, module, largest_update, self._start.matrices[matrix].head_norm):
+            check_update(factors, head, module, largest_update)
+        self._ancestry.add(factors, head, module)
+        if self._older and self._ancestry.takes_as_sample(factors):
+            self._to_compare.append((matrix, factors, head))
+
+    async def compare(self) -> None:
+        samples, self._to_compare = self._to_compare, []
+        if samples:
+            older = [await self._older_heads(matrix) for matrix, _, _ in samples]
+            await self._call.services.threads.run(self._compare, samples, older)
+
+    def _compare(self, samples: Sequence[tuple[int, Factors, Head]], older: Sequence[dict[int, Head]]) -> None:
+        for (_, factors, head), heads in zip(samples, older, strict=True):
+            self._ancestry.compare(factors, head, heads)
+
+    async def _older_heads(self, matrix: int) -> dict[int, Head]:
+        heads = {}
+        for version in list(self._older):
+            with suppress(ExactMergeError):  # An old version that has expired or is lost must not stop new rounds.
+                heads[version] = await self.head(matrix, version)
+        self._older = list(heads)
+        return heads
+
+    def finish(self) -> None:
+        self._ancestry.finish()
