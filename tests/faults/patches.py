@@ -10,13 +10,13 @@ from exactmerge.rounds import placement, rules
 from exactmerge.rounds.view import Model
 from exactmerge.server.gateway import downloads
 from exactmerge.server.merger import job
-from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.waiting import spawn
+from exactmerge.server.store.writing import Writer
 
 
 def acknowledge_before_the_copy() -> None:
     """The second copy of an upload is taken on trust, and made a second later."""
-    copy_out = Store.copy_out
+    copy_out = Writer.copy_out
 
     async def hasty(self, blob, size, kind, *args, **options):
         if kind != "upload":
@@ -27,10 +27,10 @@ def acknowledge_before_the_copy() -> None:
             await copy_out(self, blob, size, kind, *args, **options)
 
         spawn(later())
-        peer = min(self.mirror.view.live - {self.node})
-        return {peer: self.mirror.view.incarnation(peer)}
+        peer = min(self._mirror.view.live - {self._node})
+        return {peer: self._mirror.view.incarnation(peer)}
 
-    Store.copy_out = hasty
+    Writer.copy_out = hasty
 
 
 def no_duplicate_check() -> None:

@@ -12,14 +12,14 @@ import pytest
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.view import View
 from exactmerge.server.gateway.services import Services
-from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.health import Health
 from exactmerge.server.store.turns import LARGE_COPIES
 from tests.ops.tools import connect
 
 
 def test_a_slow_node_steps_aside_before_the_ledger_knows_unless_it_is_needed():
     view = View(fit=frozenset("abc"))
-    store = Store("a", SimpleNamespace(view=view), None, None, None)
+    store = Health("a", SimpleNamespace(view=view), None)
     assert not store.is_aside()
     store.slow_until = time.monotonic() + 60
     assert store.is_aside()
@@ -29,7 +29,7 @@ def test_a_slow_node_steps_aside_before_the_ledger_knows_unless_it_is_needed():
 
 async def test_work_that_waits_on_the_disk_ends_once_the_node_steps_aside():
     aside, ended = [], []
-    services = Services(SimpleNamespace(node="a", is_aside=lambda: bool(aside)), None, None, "", "")
+    services = Services(SimpleNamespace(node="a", is_aside=lambda: bool(aside)), None, None, "", "", None, None)
 
     async def stuck():
         try:

@@ -5,15 +5,21 @@ import threading
 
 import pytest
 
-from exactmerge import durable
 from exactmerge.rounds.facts import BlobId
+from exactmerge.server.files import Files
+from exactmerge.server.host import Threads
 from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.meter import Meters
 
 
 @pytest.mark.parametrize("step", ["append", "commit"])
 async def test_a_cancelled_write_leaves_no_unknown_file(tmp_path, monkeypatch, step):
-    disk, reached, go_on = Disk(tmp_path, None, Meters().written), threading.Event(), threading.Event()
+    files = Files()
+    disk, reached, go_on = (
+        Disk(tmp_path, None, Meters().written, files, Threads(4, "disk")),
+        threading.Event(),
+        threading.Event(),
+    )
     partial = await disk.begin(BlobId("m", 1, "hash"), 4, 0)
 
     def hold(*_):
@@ -28,7 +34,7 @@ async def test_a_cancelled_write_leaves_no_unknown_file(tmp_path, monkeypatch, s
         finally:
             partial.abandon(keep=False)
 
-    monkeypatch.setattr(durable, "sync", hold)
+    monkeypatch.setattr(files, "sync_folder", hold)
     writing = asyncio.create_task(write())
     await asyncio.to_thread(reached.wait, 30)
     writing.cancel()
@@ -36,4 +42,5 @@ async def test_a_cancelled_write_leaves_no_unknown_file(tmp_path, monkeypatch, s
     go_on.set()
     await asyncio.to_thread(disk.threads.shutdown)
     await asyncio.sleep(0.1)
+    files.close()
     assert {path.name for path in tmp_path.glob("*/*")} == set(map(str, disk.blobs))

@@ -1,19 +1,28 @@
 import asyncio
 import os
 import time
+from contextlib import closing
 from itertools import accumulate, pairwise
 
 import pytest
 
 from exactmerge.errors import Damaged, Unavailable
-from exactmerge.formats.pack import Header
+from exactmerge.formats.pack import Checker, Header
 from exactmerge.rounds.facts import BlobId
+from exactmerge.server.files import File, Files
+from exactmerge.server.host import Threads
 from exactmerge.server.store import disk, turns
-from exactmerge.server.store.intake import Checker, Cut, Source
+from exactmerge.server.store.intake import Cut, Source
 from exactmerge.server.store.meter import Meter
 from exactmerge.server.store.waiting import Budget
 
 PARTS = [b"", os.urandom(50), b"", b"", os.urandom(7), b""]
+
+
+@pytest.fixture
+def files():
+    with closing(Files()) as opened:
+        yield opened
 
 
 @pytest.mark.parametrize("step", [1, 7, 50, 1000])
@@ -98,11 +107,11 @@ async def test_a_stream_is_called_slow_only_if_the_node_had_time_to_read_it(loop
         assert (called, turn.bytes, turn.is_waiting) == ([] if loop_is_busy else [True], 4, False)
 
 
-async def test_only_the_newest_blobs_stay_cached_and_all_read_back_whole(tmp_path, monkeypatch):
+async def test_only_the_newest_blobs_stay_cached_and_all_read_back_whole(tmp_path, monkeypatch, files):
     monkeypatch.setattr(disk, "WARM_BYTES", 500)
     let_go = []
-    monkeypatch.setattr(disk.OpenFile, "uncache", lambda file: let_go.append(os.fstat(file.fd).st_ino))
-    store, blobs = disk.Disk(tmp_path, None, Meter()), []
+    monkeypatch.setattr(File, "uncache", lambda file: let_go.append(os.fstat(file.fd).st_ino))
+    store, blobs = disk.Disk(tmp_path, None, Meter(), files, Threads(4, "disk")), []
     for number in range(4):
         parts = [bytes([number]) * 40, b"", b"other"]
         header = Header.of(parts)
@@ -117,11 +126,11 @@ async def test_only_the_newest_blobs_stay_cached_and_all_read_back_whole(tmp_pat
     assert len(let_go) == 4
 
 
-async def test_a_cold_blob_leaves_the_cache_as_it_is_written(tmp_path, monkeypatch):
+async def test_a_cold_blob_leaves_the_cache_as_it_is_written(tmp_path, monkeypatch, files):
     monkeypatch.setattr(disk, "COLD_SYNC_BYTES", 100)
     let_go = []
-    monkeypatch.setattr(disk.OpenFile, "uncache", lambda file: let_go.append(os.fstat(file.fd).st_size))
-    store, parts = disk.Disk(tmp_path, None, Meter()), [os.urandom(950), b"", b"other"]
+    monkeypatch.setattr(File, "uncache", lambda file: let_go.append(os.fstat(file.fd).st_size))
+    store, parts = disk.Disk(tmp_path, None, Meter(), files, Threads(4, "disk")), [os.urandom(950), b"", b"other"]
     header = Header.of(parts)
     partial = await store.begin(BlobId("m", 1, header.name), header.total_size, 0, is_cold=True)
     await partial.extend([header.raw, *parts])

@@ -14,8 +14,8 @@ from exactmerge.deploy.local import down
 from exactmerge.flow.memory import MemoryPlan, least_memory
 from exactmerge.formats.layout import Matrix
 from exactmerge.limits import MIB
+from exactmerge.server.files import Files
 from exactmerge.server.merger.reserving import SumMemory
-from exactmerge.server.node.folder import FolderLock
 from tests.client.federation import Federation
 from tests.ops.tools import until
 
@@ -41,7 +41,7 @@ def test_a_running_node_whose_files_are_removed_disowns_them_and_gets_them_back(
     federation.advance()
     assert (data / "witness.json").exists()
     with pytest.raises(Refused, match="already using"):
-        FolderLock(data)
+        Files().lock(data)
 
 
 def test_two_nodes_of_one_zone_keep_rounds_going_and_the_copies_spread_out_later(start_cluster, tmp_path, monkeypatch):

@@ -10,9 +10,10 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Usage
 from exactmerge.formats.pack import Header
 from exactmerge.rounds.facts import BlobId, BlobKind
+from exactmerge.server.files import File
 from exactmerge.server.gateway.call import Access, Call, Number, Routes
 from exactmerge.server.gateway.services import Refusal
-from exactmerge.server.store.disk import OpenFile, Span
+from exactmerge.server.store.disk import Span, header_of
 from exactmerge.server.store.intake import Source
 from exactmerge.server.store.meter import Paces
 from exactmerge.server.store.turns import Turn
@@ -60,7 +61,7 @@ def blob_in_path(call: Call) -> BlobId:
         raise Refused("that is not the name of a blob") from error
 
 
-async def _send(call: Call, file: OpenFile, spans: list[Span]) -> web.StreamResponse:
+async def _send(call: Call, file: File, spans: list[Span]) -> web.StreamResponse:
     response = await call.start(sum(size for _, size in spans))
     async for data in call.services.store.disk.stream(file, spans):
         await call.write(data)
@@ -74,9 +75,9 @@ async def get_blob(call: Call) -> web.StreamResponse:
     if call.query(OptionalQuery).optional and store.is_busy():
         raise Unavailable("the node is busy with sites", "busy")
 
-    def find() -> tuple[OpenFile, Header]:
-        file = OpenFile(store.disk.path(blob))
-        return file, file.header(blob)
+    def find() -> tuple[File, Header]:
+        file = store.disk.open(blob)
+        return file, header_of(file, blob)
 
     try:
         file, header = await store.disk.run(find)
@@ -136,7 +137,7 @@ async def get_start(call: Call) -> web.StreamResponse:
     size, path = disk.longest_start(blob_in_path(call))
     if path is None or size < wanted:
         raise Unavailable("the start of this upload is gone", "resume")
-    return await _send(call, await disk.run(lambda: OpenFile(path)), [(0, wanted)])
+    return await _send(call, await disk.run(lambda: disk.files.open(path)), [(0, wanted)])
 
 
 @routes.add("DELETE", "/peer/starts/{blob}", Access.PEER)

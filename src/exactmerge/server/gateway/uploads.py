@@ -21,7 +21,7 @@ from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Number, R
 from exactmerge.server.gateway.internal import PartsQuery, parts_asked
 from exactmerge.server.store import intake
 from exactmerge.server.store.blobs import Store
-from exactmerge.server.store.disk import STEP_BYTES, OpenFile
+from exactmerge.server.store.disk import STEP_BYTES
 from exactmerge.server.store.intake import Source
 from exactmerge.server.store.turns import Turn, places_for, priority_of, queue_s
 from exactmerge.server.store.waiting import all_of
@@ -67,7 +67,7 @@ async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[byte
     store = call.services.store
     size, path = store.disk.longest_start(blob)
     if offset and path and size >= offset:
-        async for chunk in store.disk.stream(await store.disk.run(lambda: OpenFile(path)), [(0, offset)]):
+        async for chunk in store.disk.stream(await store.disk.run(lambda: store.disk.files.open(path)), [(0, offset)]):
             yield chunk
     elif offset:
         node = store.peers.best([node for node, size in (await _starts(store, blob)).items() if size >= offset])

@@ -1,13 +1,13 @@
 """Reads some matrices' parts of a round's uploads, in ledger order, while the uploads are still arriving."""
 
 import asyncio
-import time
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Collection
 from dataclasses import dataclass
 
 from exactmerge.formats.manifest import Receipt
 from exactmerge.rounds.facts import BlobId
+from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.slices import read_slices
 from exactmerge.server.store.waiting import persist, spawn
@@ -33,7 +33,7 @@ async def follow(
     """
     mirror = store.mirror
     waves: deque[asyncio.Task[list[Slice]]] = deque()
-    started, next_wave_at = 0, time.monotonic() + GATHER_S
+    started, next_wave_at = 0, host.now() + GATHER_S
 
     async def read(receipts: list[Receipt], sizes: dict[BlobId, float]) -> list[Slice]:
         wanted = sorted(matrices)
@@ -56,9 +56,9 @@ async def follow(
                 sizes[blob] = share * mirror.view.blobs[blob].size
                 if (room := room - sizes[blob]) <= 0:
                     break
-            if room > 0 and model.round.open and time.monotonic() < next_wave_at:
+            if room > 0 and model.round.open and host.now() < next_wave_at:
                 break
-            next_wave_at = time.monotonic() + GATHER_S
+            next_wave_at = host.now() + GATHER_S
             waves.append(spawn(read(counted[started : started + len(sizes)], sizes)))
             started += len(sizes)
         return started < len(counted) or model.round.open

@@ -2,9 +2,7 @@
 
 import asyncio
 import logging
-import os
 import statistics
-import time
 from collections.abc import Callable, Collection, Sequence
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, suppress
 from dataclasses import dataclass, field
@@ -22,13 +20,15 @@ from exactmerge.formats.upload import parse_record
 from exactmerge.rounds import rules
 from exactmerge.rounds.facts import Recorded
 from exactmerge.rounds.view import Model
+from exactmerge.server import host
+from exactmerge.server.host import Pool, Threads
 from exactmerge.server.merger import results
 from exactmerge.server.merger.following import Slice, follow
 from exactmerge.server.merger.reserving import SumMemory
 from exactmerge.server.merger.results import Made, Weights
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
-from exactmerge.server.store.waiting import Budget, Threads, all_of, persist, spawn
+from exactmerge.server.store.waiting import Budget, all_of, persist, spawn
 
 CALM_S = 0.1
 SIZES_SAMPLED = 64
@@ -60,11 +60,10 @@ class Tools:
     summing: set["Job"] = field(default_factory=set)
 
     @classmethod
-    def create(cls, store: Store, catalog: Catalog, threads: int | None, memory: MemoryPlan) -> "Tools":
-        count = threads or len(os.sched_getaffinity(0))
+    def create(cls, store: Store, catalog: Catalog, count: int, memory: MemoryPlan, pool: Pool = Threads) -> "Tools":
         finishing, early = Budget(memory.finishing, "results"), Budget(memory.prefetch, "early reads")
-        finishers = Threads(min(count, MOST_FINISHERS), "finish")
-        summers, block_threads = Threads(count, "merge", NICENESS), Threads(count, "block", NICENESS)
+        finishers = pool(min(count, MOST_FINISHERS), "finish", 0)
+        summers, block_threads = pool(count, "merge", NICENESS), pool(count, "block", NICENESS)
         return cls(store, catalog, summers, block_threads, finishers, finishing, early, memory, SumMemory(memory.sums))
 
     def window_bytes(self) -> int:
@@ -83,7 +82,7 @@ class Job:
         self._store, self._catalog, self._mirror = tools.store, tools.catalog, tools.store.mirror
         self._read_early: dict[int, asyncio.Task[Earlier]] = {}
         self._summed: list[Receipt] = []
-        self._summed_at = time.monotonic()
+        self._summed_at = host.now()
 
     @property
     def _model(self) -> Model:
@@ -130,7 +129,7 @@ class Job:
         """About how much of the accepted uploads this job has still to add. Making way would not help a stuck one."""
         view = self._mirror.view
         model = view.models.get(self._name)
-        if model is None or model.round != self.round or time.monotonic() > self._summed_at + STUCK_S:
+        if model is None or model.round != self.round or host.now() > self._summed_at + STUCK_S:
             return 0
         waiting = model.counted[len(self._summed) :]
         sizes = [view.blobs[model.blob(receipt.upload)].size for receipt in waiting[:SIZES_SAMPLED]]
@@ -186,7 +185,7 @@ class Job:
 
         sums = dict(await all_of(*map(start, sorted(matrices))))
         uploads = self._summed = []
-        self._summed_at = time.monotonic()
+        self._summed_at = host.now()
         share = self._share(matrices)
         async with aclosing(
             follow(self._store, self._name, number, matrices, share, self._tools.window_bytes)
@@ -198,7 +197,7 @@ class Job:
                 spread = self._spread(len(sums)) if large else map
                 await all_of(*(self._tools.threads.run(add, work[lane::lanes], group, spread) for lane in range(lanes)))
                 uploads += [item.receipt for item in group]
-                self._summed_at = time.monotonic()
+                self._summed_at = host.now()
         return sums, uploads
 
     async def _merge(self, matrices: set[int], precise: bool) -> set[int]:

@@ -1,7 +1,6 @@
 """Keeps a node's jobs in step with the matrices that the ledger's view gives it."""
 
 import asyncio
-import time
 from collections.abc import Iterator
 
 from exactmerge.flow.memory import MemoryPlan
@@ -10,6 +9,7 @@ from exactmerge.limits import MIB
 from exactmerge.rounds import placement, rules
 from exactmerge.rounds.facts import Round
 from exactmerge.rounds.view import Model, View
+from exactmerge.server import host
 from exactmerge.server.merger.job import Job, Tools
 from exactmerge.server.store.waiting import forever, spawn
 
@@ -82,7 +82,7 @@ class Scheduler:
 
     def _overdue(self, view: View, model: Model, missing: set[int]) -> set[int]:
         """For a merger that holds its lease and still gets nowhere, such as one that is cut off from the blobs."""
-        now = time.monotonic()
+        now = host.now()
         # Once it is overdue, results that the stand-ins record do not start the wait afresh.
         if self._progress[0] != model.round or (self._progress[1] != len(missing) and now < self._overdue_at):
             self._progress = (model.round, len(missing))

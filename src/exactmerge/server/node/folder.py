@@ -1,22 +1,19 @@
-"""The node's own folder: its lock, and what it remembers of the ledger."""
+"""What a node remembers of the ledger, in its own folder."""
 
 import asyncio
-import fcntl
 import logging
-import os
-import time
 from functools import partial
-from pathlib import Path
-from typing import BinaryIO, TypeVar
+from typing import TypeVar
 
-from exactmerge.durable import write_private
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.pack import digest
 from exactmerge.rounds import resuming
 from exactmerge.rounds.backup import Backup
 from exactmerge.rounds.witness import SeenAction, Witness
+from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.disk import Disk
 
 T = TypeVar("T")
 
@@ -25,37 +22,10 @@ WITNESS, MODELS = "witness.json", "models.json"  # each one line of JSON, and on
 log = logging.getLogger(__name__)
 
 
-class FolderLock:
-    """Keeps a second node out of the folder."""
-
-    def __init__(self, folder: Path) -> None:
-        self._path = folder / "lock"
-        self._file = self._take()
-
-    def _take(self) -> BinaryIO:
-        self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        file = self._path.open("wb")
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            file.close()
-            raise Refused(f"another node is already using {self._path.parent}") from None
-        return file
-
-    def renew(self) -> None:
-        """The file may have been removed with the rest."""
-        if not (self._path.exists() and os.path.samestat(self._path.stat(), os.fstat(self._file.fileno()))):
-            taken = self._take()
-            self._file.close()
-            self._file = taken
-
-    def close(self) -> None:
-        self._file.close()
-
-
-def _load(path: Path, kind: type[T]) -> T | None:
+def _load(disk: Disk, name: str, kind: type[T]) -> T | None:
+    path = disk.folder / name
     try:
-        text, _, checksum = path.read_bytes().partition(b"\n")
+        text, _, checksum = disk.files.read_whole(path).partition(b"\n")
         if checksum != digest(text).encode():
             raise Refused(f"{path} does not match its hash")
         return decode(text, kind, str(path))
@@ -68,11 +38,13 @@ def _load(path: Path, kind: type[T]) -> T | None:
 
 async def _save(store: Store, name: str, value: object) -> None:
     text = encode(value)
-    await store.disk.run(partial(write_private, store.disk.folder / name, text + b"\n" + digest(text).encode()))
+    await store.disk.run(
+        partial(store.disk.files.write_whole, store.disk.folder / name, text + b"\n" + digest(text).encode())
+    )
 
 
-def load_witness(folder: Path) -> Witness:
-    return _load(folder / WITNESS, Witness) or Witness()
+def load_witness(disk: Disk) -> Witness:
+    return _load(disk, WITNESS, Witness) or Witness()
 
 
 async def keep_witness(store: Store) -> None:
@@ -93,15 +65,15 @@ async def keep_models(store: Store) -> None:
         view = store.mirror.view
         state = (store.incarnation, SeenAction.of(view), [tuple(model.versions) for model in view.models.values()])
         if state != saved:
-            await _save(store, MODELS, resuming.note(view, time.time()))
+            await _save(store, MODELS, resuming.note(view, host.wall()))
             saved = state
         await asyncio.sleep(1)
 
 
 async def mend_ledger(store: Store) -> None:
     """For a ledger that an operator has accepted, before this node serves from it."""
-    noted, mirror = _load(store.disk.folder / MODELS, Backup), store.mirror
+    noted, mirror = _load(store.disk, MODELS, Backup), store.mirror
     await mirror.sync()
-    for rule in resuming.steps(noted, time.time()) if noted else ():
+    for rule in resuming.steps(noted, host.wall()) if noted else ():
         if rule(mirror.view):
             await mirror.transact(rule)

@@ -2,10 +2,7 @@
 
 import asyncio
 import logging
-import random
-import secrets
 import statistics
-import time
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 
@@ -14,11 +11,10 @@ from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin
 from exactmerge.rounds.facts import Cluster, Member, Presence
 from exactmerge.rounds.ledger import Delete, Is, Put, Transaction
+from exactmerge.server import host
 from exactmerge.server.node.config import NodeConfig
-from exactmerge.server.node.folder import FolderLock
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.meter import Pace, Paces
-from exactmerge.server.store.upkeep import disown_missing
 from exactmerge.server.store.waiting import persist
 
 LEASE_S = 3
@@ -52,8 +48,8 @@ def is_slow(own: Paces, others: Collection[Paces]) -> bool:
 
 
 class Membership:
-    def __init__(self, config: NodeConfig, store: Store, memory_bytes: int, lock: FolderLock) -> None:
-        self._memory_bytes, self._lock, self._joined_as = memory_bytes, lock, 0
+    def __init__(self, config: NodeConfig, store: Store, memory_bytes: int) -> None:
+        self._memory_bytes, self._joined_as = memory_bytes, 0
         self._config, self._store, self._mirror, self._name = config, store, store.mirror, config.name
         self._lease: int | None = None
         self._slow_looks = self._unheard_looks = 0
@@ -62,7 +58,7 @@ class Membership:
     async def join(self) -> None:
         """Take a new incarnation, then own up to what the disk has lost. Only then does this node count."""
         config, key = self._config, f"node/{self._name}"
-        new = Cluster(secrets.token_hex(8), config.copies)
+        new = Cluster(host.token(8), config.copies)
         await persist(lambda: self._mirror.transact(lambda view: admin.take_up(view, new)), "reading the ledger")
         member = Put(key, encode(Member(config.url.rstrip("/"), config.zone or config.name, self._memory_bytes)))
         await persist(
@@ -70,21 +66,20 @@ class Membership:
         )
         incarnation = self._mirror.view.incarnation(self._name)
         await persist(self._mend_folder, "opening the data folder")
-        await persist(lambda: disown_missing(self._store), "comparing the disk")
-        self._store.incarnation = self._joined_as = incarnation
+        await persist(self._store.holdings.disown_missing, "comparing the disk")
+        self._store.holdings.incarnation = self._joined_as = incarnation
 
     async def _mend_folder(self) -> None:
         disk = self._store.disk
-        await disk.run(self._lock.renew)
         await disk.run(disk.make_folders)
         await disk.forget_missing()
 
     async def watch_folder(self) -> None:
         """A node that has lost files stops counting at once, and joins again as if it had been restarted."""
         disk = self._store.disk
-        if self._store.incarnation and await disk.forget_missing():
+        if self._store.holdings.incarnation and await disk.forget_missing():
             log.error("files are missing from %s, so this node joins again without them", disk.folder)
-            self._store.incarnation = 0
+            self._store.holdings.incarnation = 0
         await asyncio.sleep(len(disk.blobs) / LISTED_BLOBS_PER_S)
 
     async def stay(self) -> None:
@@ -92,7 +87,7 @@ class Membership:
         while True:
             if self._mirror.view.incarnation(self._name) != self._joined_as:
                 raise Refused(f"node {self._name} was removed from the cluster, or another process has its name")
-            if not self._store.incarnation:
+            if not self._store.holdings.incarnation:
                 await self.join()
             try:
                 await self._beat()
@@ -102,14 +97,18 @@ class Membership:
                 await asyncio.sleep(BEAT_S / 2)
 
     async def _beat(self) -> None:
-        mirror, started = self._mirror, time.monotonic()
+        mirror, started = self._mirror, host.now()
         revision = await mirror.ledger.renew(self._lease) if self._lease else None
         if revision is None:
             self._lease = await mirror.ledger.grant(LEASE_S)
-        presence = Presence(self._store.incarnation, started < self._store.slow_until or self._unheard_looks >= 2)
+        presence = Presence(
+            self._store.holdings.incarnation, started < self._store.health.slow_until or self._unheard_looks >= 2
+        )
         if revision is None or mirror.view.presence.get(self._name) != presence:
             alive = Put(f"alive/{self._name}", encode(presence), self._lease or 0)
-            await mirror.ledger.commit(Transaction((Is(f"node/{self._name}", self._store.incarnation),), (alive,)))
+            await mirror.ledger.commit(
+                Transaction((Is(f"node/{self._name}", self._store.holdings.incarnation),), (alive,))
+            )
         if revision is None or mirror.view.revision < self._behind:
             mirror.sync_soon()  # It also finds a watch that is stuck.
         elif not mirror.problem:
@@ -118,7 +117,7 @@ class Membership:
 
     async def leave(self) -> None:
         """Lets the others take over at once, rather than when the lease ends."""
-        guard = Is(f"node/{self._name}", self._store.incarnation)
+        guard = Is(f"node/{self._name}", self._store.holdings.incarnation)
         with suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(1):
                 await self._mirror.ledger.commit(Transaction((guard,), (Delete(f"alive/{self._name}"),)))
@@ -126,7 +125,7 @@ class Membership:
     async def check_reach(self) -> None:
         """A node that reaches the ledger but hardly any peer steps aside, for just as long as that lasts."""
         peers, others = self._store.peers, sorted(self._mirror.view.live - {self._name})
-        asked = random.sample(others, min(PEERS_COMPARED, len(others)))
+        asked = host.random().sample(others, min(PEERS_COMPARED, len(others)))
         in_doubt = self._unheard_looks or peers.is_avoiding_any()
         unheard = in_doubt and 2 * len(await peers.ask_all("GET", "paces", Paces, asked)) < len(asked)
         self._unheard_looks = self._unheard_looks + 1 if unheard else 0
@@ -136,14 +135,14 @@ class Membership:
         own, view = self._store.meters.paces(), self._mirror.view
         others = sorted(view.fit - {self._name})
         can_be_spared = len(others) >= max(view.copies, 0.75 * len(view.live))
-        if not can_be_spared or not (own.link.each or own.disk.each) or time.monotonic() < self._store.slow_until:
+        if not can_be_spared or not (own.link.each or own.disk.each) or host.now() < self._store.health.slow_until:
             self._slow_looks = 0
             return
-        compared = random.sample(others, min(PEERS_COMPARED, len(others)))
+        compared = host.random().sample(others, min(PEERS_COMPARED, len(others)))
         paces = (await self._store.peers.ask_all("GET", "paces", Paces, compared)).values()
         self._slow_looks = self._slow_looks + 1 if is_slow(own, paces) else 0
         if self._slow_looks >= SLOW_AFTER_LOOKS:
             log.warning(
                 "stepping aside for %.0f s, since this node is slow: %s against %s", SLOW_FOR_S, own, list(paces)
             )
-            self._store.slow_until = time.monotonic() + SLOW_FOR_S
+            self._store.health.slow_until = host.now() + SLOW_FOR_S

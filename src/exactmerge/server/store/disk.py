@@ -2,25 +2,24 @@
 
 import asyncio
 import errno
+import fnmatch
 import functools
-import os
-import secrets
-import shutil
-import time
-import weakref
 from collections.abc import AsyncIterator, Callable, Sequence
 from itertools import groupby
 from pathlib import Path
 from typing import TypeVar
 
-from exactmerge import durable, failpoints
+from exactmerge import failpoints
 from exactmerge.errors import Damaged, Refused, Unavailable
 from exactmerge.formats import pack
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.limits import MIB
 from exactmerge.rounds.facts import BlobId
+from exactmerge.server import host
+from exactmerge.server.files import File, Files
+from exactmerge.server.host import Threads
 from exactmerge.server.store.meter import Meter
-from exactmerge.server.store.waiting import Signal, Threads, spawn
+from exactmerge.server.store.waiting import Signal, spawn
 
 T = TypeVar("T")
 Span = tuple[int, int]  # offset and size
@@ -33,37 +32,23 @@ KEEP_FREE_BYTES = 1 * MIB
 # pages: on a VM that hands free memory back to its host, fresh ones cost more than all else that a write does.
 WARM_BYTES = 1024 * MIB
 COLD_SYNC_BYTES = 8 * MIB  # A blob that nobody reads soon is let go as it is written, so it reuses its own pages.
+FOLDERS = ("blobs", "partial", "forms")  # The last is for adapters that are being converted.
 
 
-class OpenFile:
-    """Closed only when nothing refers to it, since a thread may outlive the cancelled task that started it."""
+def read_exactly(file: File, offset: int, size: int) -> bytes:
+    data = file.read(offset, size)
+    if len(data) != size:
+        raise Damaged("a stored blob is cut short")
+    return data
 
-    def __init__(self, path: Path, flags: int = os.O_RDONLY) -> None:
-        self.fd = os.open(path, flags, 0o600)
-        weakref.finalize(self, os.close, self.fd)
 
-    def read(self, offset: int, size: int) -> bytes:
-        data = os.pread(self.fd, size, offset)
-        if len(data) != size:
-            raise Damaged("a stored blob is cut short")
-        return data
-
-    def uncache(self) -> None:
-        os.posix_fadvise(self.fd, 0, 0, os.POSIX_FADV_DONTNEED)
-
-    def header(self, blob: BlobId) -> Header:
-        try:
-            start = os.pread(self.fd, USUAL_HEADER_BYTES, 0)
-            size = pack.header_size(start)
-            return Header.parse(start if size <= len(start) else self.read(0, size), blob.hash)
-        except Refused as error:
-            raise Damaged(f"blob {blob} is damaged: {error}") from error
-
-    def write(self, buffers: Sequence[Buffer]) -> None:
-        for buffer in buffers:
-            view = memoryview(buffer)
-            while view:
-                view = view[os.write(self.fd, view) :]
+def header_of(file: File, blob: BlobId) -> Header:
+    try:
+        start = file.read(0, USUAL_HEADER_BYTES)
+        size = pack.header_size(start)
+        return Header.parse(start if size <= len(start) else read_exactly(file, 0, size), blob.hash)
+    except Refused as error:
+        raise Damaged(f"blob {blob} is damaged: {error}") from error
 
 
 def _neighbours(parts: Sequence[int]) -> list[list[int]]:
@@ -72,40 +57,46 @@ def _neighbours(parts: Sequence[int]) -> list[list[int]]:
 
 
 class Disk:
-    def __init__(self, folder: Path, limit_bytes: int | None, meter: Meter) -> None:
+    def __init__(self, folder: Path, limit_bytes: int | None, meter: Meter, files: Files, threads: Threads) -> None:
         self.folder, self.meter, self._limit = folder, meter, limit_bytes
-        self.threads = Threads(48, "disk")  # Many, because most of them are waiting for a sync.
+        self.files, self.threads = files, threads
         self.blobs: dict[BlobId, int] = {}
         self.arriving: set[Partial] = set()
         self._warm: dict[BlobId, int] = {}  # oldest first
         self._warm_bytes = 0
         self.cut: dict[Path, tuple[BlobId, int]] = {}
-        shutil.rmtree(folder / "forms", ignore_errors=True)  # Adapters that were being converted.
+        files.lock(folder)
+        files.remove_folder(folder / "forms")
         self.make_folders()
-        for path in (folder / "blobs").glob("*.*.*"):
-            self.blobs[BlobId.parse(path.name)] = path.stat().st_size
-        for path in (folder / "partial").glob("*.*.*.*"):
-            self.cut[path] = (BlobId.parse(path.stem), path.stat().st_size)
+        for path in self._paths("blobs", "*.*.*"):
+            self.blobs[BlobId.parse(path.name)] = files.size(path)
+        for path in self._paths("partial", "*.*.*.*"):
+            self.cut[path] = (BlobId.parse(path.stem), files.size(path))
         self._stored_bytes = sum(self.blobs.values())
 
+    def _paths(self, folder: str, pattern: str) -> list[Path]:
+        names = fnmatch.filter(self.files.names(self.folder / folder), pattern)
+        return [self.folder / folder / name for name in sorted(names)]
+
     def make_folders(self) -> None:
-        for name in ("blobs", "partial", "forms"):
-            (self.folder / name).mkdir(mode=0o700, parents=True, exist_ok=True)
-        durable.sync(self.folder)
-        durable.sync(self.folder.parent)
+        self.files.lock(self.folder)
+        for name in FOLDERS:
+            self.files.make_folder(self.folder / name)
+        self.files.sync_folder(self.folder)
+        self.files.sync_folder(self.folder.parent)
 
     async def forget_missing(self) -> bool:
         """Whether something else has removed blobs or folders. The disk then no longer claims those blobs."""
 
         def names() -> set[str] | None:
-            has_folders = all((self.folder / name).is_dir() for name in ("blobs", "partial", "forms"))
-            return set(os.listdir(self.folder / "blobs")) if has_folders else None
+            has_folders = all(self.files.exists(self.folder / name) for name in FOLDERS)
+            return set(self.files.names(self.folder / "blobs")) if has_folders else None
 
         known = list(self.blobs)
         present = await self.run(names)
         missing = [blob for blob in known if blob in self.blobs and str(blob) not in (present or ())]
         if present is None:
-            missing = await self.run(lambda: [blob for blob in missing if not self.path(blob).exists()])
+            missing = await self.run(lambda: [blob for blob in missing if not self.files.exists(self.path(blob))])
         for blob in missing:
             self._unlist(blob)
         if missing or present is None:
@@ -115,14 +106,17 @@ class Disk:
     def path(self, blob: BlobId) -> Path:
         return self.folder / "blobs" / str(blob)
 
+    def open(self, blob: BlobId) -> File:
+        return self.files.open(self.path(blob))
+
     def read_runs(self, blob: BlobId, parts: Sequence[int]) -> tuple[Header, list[bytes]]:
         """The parts' bytes, unchecked, with neighbours joined. It blocks, so call it through `run`."""
-        file, is_cold = OpenFile(self.path(blob)), blob not in self._warm
+        file, is_cold = self.open(blob), blob not in self._warm
         if is_cold:
-            os.posix_fadvise(file.fd, 0, 0, os.POSIX_FADV_RANDOM)
-        header = file.header(blob)
+            file.expect_seeks()
+        header = header_of(file, blob)
         spans = [(header.offsets[run[0]], header.offsets[run[-1] + 1]) for run in _neighbours(parts)]
-        runs = [file.read(start, end - start) for start, end in spans]
+        runs = [read_exactly(file, start, end - start) for start, end in spans]
         if is_cold:
             file.uncache()
         return header, runs
@@ -148,7 +142,7 @@ class Disk:
     @property
     def free_bytes(self) -> int:
         promised = sum(partial.size - partial.written for partial in self.arriving)
-        free = shutil.disk_usage(self.folder).free - promised - KEEP_FREE_BYTES
+        free = self.files.free_bytes(self.folder) - promised - KEEP_FREE_BYTES
         return max(0, free if self._limit is None else min(free, self._limit - self.used_bytes))
 
     async def begin(self, blob: BlobId, size: int, spare_bytes: int, is_cold: bool = False) -> "Partial":
@@ -170,7 +164,7 @@ class Disk:
         self._warm[blob] = size
         while self._warm_bytes > WARM_BYTES and (oldest := next(iter(self._warm))) != blob:
             self._warm_bytes -= self._warm.pop(oldest)
-            self.threads.submit(lambda path: OpenFile(path).uncache(), self.path(oldest))
+            self.threads.submit(lambda blob: self.open(blob).uncache(), oldest)
 
     def _unlist(self, blob: BlobId) -> None:
         self._stored_bytes -= self.blobs.pop(blob, 0)
@@ -178,14 +172,14 @@ class Disk:
 
     async def delete(self, blob: BlobId) -> None:
         self._unlist(blob)
-        await self.run(lambda: self.path(blob).unlink(missing_ok=True))
+        await self.run(lambda: self.files.remove(self.path(blob)))
 
     async def discard_cut(self, unwanted: Callable[[BlobId], bool]) -> None:
         paths = [path for path, (blob, _) in self.cut.items() if unwanted(blob)]
         for path in paths:
             del self.cut[path]
         for path in paths:
-            await self.run(functools.partial(path.unlink, missing_ok=True))
+            await self.run(functools.partial(self.files.remove, path))
 
     def longest_start(self, blob: BlobId) -> tuple[int, Path | None]:
         """The most that this disk has of a blob, checked or not."""
@@ -195,7 +189,7 @@ class Disk:
             starts.append((self.blobs[blob], self.path(blob)))
         return max(starts, default=(0, None))
 
-    async def stream(self, file: OpenFile, spans: Sequence[Span]) -> AsyncIterator[bytes]:
+    async def stream(self, file: File, spans: Sequence[Span]) -> AsyncIterator[bytes]:
         """The spans' bytes, unchecked, in few trips to a thread."""
         steps = [
             (at, min(STEP_BYTES, offset + size - at))
@@ -206,7 +200,7 @@ class Disk:
         for number, step in enumerate(steps, 1):
             batch.append(step)
             if number == len(steps) or sum(size for _, size in batch) >= STEP_BYTES:
-                for data in await self.run(lambda: [file.read(*span) for span in batch]):  # noqa: B023
+                for data in await self.run(lambda: [read_exactly(file, *span) for span in batch]):  # noqa: B023
                     yield data
                 batch = []
 
@@ -216,19 +210,19 @@ class Partial:
 
     def __init__(self, disk: Disk, blob: BlobId, size: int, is_cold: bool) -> None:
         self.blob, self.size, self.written, self._is_cold = blob, size, 0, is_cold
-        self.path = disk.folder / "partial" / f"{blob}.{secrets.token_hex(4)}"
+        self.path = disk.folder / "partial" / f"{blob}.{host.token(4)}"
         self._disk, self._synced, self._grew = disk, 0, Signal()
-        self._file: OpenFile | None = None
+        self._file: File | None = None
 
     async def append(self, prepare: Callable[[], Sequence[Buffer]]) -> None:
         """Write what `prepare` returns. It runs on the same thread, while the bytes are in that core's cache."""
 
-        def work() -> tuple[OpenFile, int]:
+        def work() -> tuple[File, int]:
             buffers = prepare()
-            file = self._file or OpenFile(self.path, os.O_RDWR | os.O_CREAT | os.O_EXCL)
+            file = self._file or self._disk.files.create(self.path)
             if self._file is None and self not in self._disk.arriving:  # Abandoned before there was a file to remove.
-                self.path.unlink(missing_ok=True)
-            file.write(buffers)
+                self._disk.files.remove(self.path)
+            file.append(buffers)
             return file, sum(map(len, buffers))
 
         self._file, size = await self._disk.run(work)
@@ -247,19 +241,18 @@ class Partial:
                 await self.append(lambda: [memoryview(buffer)[offset : offset + COLD_SYNC_BYTES]])  # noqa: B023
 
     async def _sync(self, then: Callable[[], None]) -> None:
-        def work() -> float:
-            started = time.monotonic()
+        def work() -> None:
             if self._file:
-                os.fdatasync(self._file.fd)
+                self._file.sync()
                 if self._is_cold:
                     self._file.uncache()
             then()
-            return time.monotonic() - started
 
+        started = host.now()
         with self._disk.meter.timing(self.written - self._synced):
-            seconds = await self._disk.run(work)
+            await self._disk.run(work)
         self._disk.meter.bytes += self.written - self._synced
-        self._disk.meter.sample(self.written - self._synced, seconds)
+        self._disk.meter.sample(self.written - self._synced, host.now() - started)
         self._synced = self.written
 
     async def commit(self) -> None:
@@ -271,8 +264,8 @@ class Partial:
         target = self._disk.path(self.blob)
 
         def rename() -> None:
-            os.replace(self.path, target)
-            durable.sync(target.parent)
+            self._disk.files.rename(self.path, target)
+            self._disk.files.sync_folder(target.parent)
 
         failpoints.reach("before_blob_sync")
         await self._sync(rename)
@@ -288,7 +281,7 @@ class Partial:
         if keep:
             self._disk.cut[self.path] = (self.blob, self.written)
         else:
-            self._disk.threads.submit(self.path.unlink, missing_ok=True)
+            self._disk.threads.submit(self._disk.files.remove, self.path)
 
     async def follow(self) -> AsyncIterator[bytes]:
         """The whole blob, as fast as it arrives."""

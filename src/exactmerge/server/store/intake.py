@@ -1,7 +1,6 @@
 """Takes a pack from a stream to the disk, in bounded memory, checking every part on the way."""
 
 import asyncio
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 
 from aiohttp import ClientError, StreamReader
@@ -10,8 +9,8 @@ from aiohttp.http import HttpProcessingError
 from exactmerge import limits
 from exactmerge.errors import Unavailable
 from exactmerge.formats import pack
-from exactmerge.formats.pack import Checker as Checker
-from exactmerge.formats.pack import Header
+from exactmerge.formats.pack import Checker, Header
+from exactmerge.server import host
 from exactmerge.server.store.disk import STEP_BYTES, Partial
 from exactmerge.server.store.meter import Meter
 from exactmerge.server.store.turns import Turn
@@ -27,11 +26,11 @@ async def body_chunks(body: StreamReader, idle_s: float, *meters: Meter) -> Asyn
     left_s, gained = idle_s, 0
     try:
         while not body.at_eof():
-            started = time.monotonic()
+            started = host.now()
             async with asyncio.timeout(left_s):
                 chunk, _ = await body.readchunk()
             # A byte now and then must not hold a buffer for ever.
-            left_s, gained = left_s - (time.monotonic() - started), gained + len(chunk)
+            left_s, gained = left_s - (host.now() - started), gained + len(chunk)
             if gained >= limits.PROGRESS_BYTES:
                 left_s, gained = idle_s, 0
             for meter in meters:

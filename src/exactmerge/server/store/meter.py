@@ -1,12 +1,13 @@
 """How much a node has moved lately, and how quickly."""
 
 import statistics
-import time
 from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from msgspec import Struct
+
+from exactmerge.server import host
 
 WINDOW_S = 2.0
 DRAGS_S = 1.0
@@ -39,19 +40,19 @@ class Meter:
 
     def __init__(self) -> None:
         self.bytes = 0
-        self._marks: deque[tuple[float, int]] = deque([(time.monotonic(), 0)])
+        self._marks: deque[tuple[float, int]] = deque([(host.now(), 0)])
         self._totals: deque[tuple[float, float]] = deque()
         self._samples: deque[tuple[float, float, str]] = deque(maxlen=256)
         self._under_way: list[tuple[float, int]] = []
 
     def sample(self, size: int, seconds: float, source: str = "") -> None:
         if size >= SMALLEST_SAMPLE and seconds > 0:
-            self._samples.append((time.monotonic(), size / seconds, source))
+            self._samples.append((host.now(), size / seconds, source))
 
     @contextmanager
     def timing(self, size: int) -> Iterator[None]:
         """For a transfer that shows no progress until its end. One that drags on is a sample even before that."""
-        transfer = (time.monotonic(), size)
+        transfer = (host.now(), size)
         self._under_way.append(transfer)
         try:
             yield
@@ -60,7 +61,7 @@ class Meter:
 
     def pace(self) -> Pace:
         """Call it at least once a second."""
-        now = time.monotonic()
+        now = host.now()
         self._marks.append((now, self.bytes))
         while len(self._marks) > 2 and self._marks[1][0] <= now - WINDOW_S:
             self._marks.popleft()
@@ -75,14 +76,14 @@ class Meter:
 
     def each_source(self) -> float | None:
         """Like `each`, but every source has one say, so that a single slow one cannot make this node seem slow."""
-        since, speeds = time.monotonic() - WINDOW_S, defaultdict[str, list[float]](list)
+        since, speeds = host.now() - WINDOW_S, defaultdict[str, list[float]](list)
         for at, speed, source in self._samples:
             if at > since:
                 speeds[source].append(speed)
         return statistics.median(map(statistics.median, speeds.values())) if len(speeds) >= FEWEST_SAMPLES else None
 
     def each(self) -> float | None:
-        now = time.monotonic()
+        now = host.now()
         speeds = [speed for at, speed, _ in self._samples if at > now - WINDOW_S]
         speeds += [size / (now - at) for at, size in self._under_way if at < now - DRAGS_S and size >= SMALLEST_SAMPLE]
         return statistics.median(speeds) if len(speeds) >= FEWEST_SAMPLES else None

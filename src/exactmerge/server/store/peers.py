@@ -1,9 +1,7 @@
 """Calls to other nodes, and going round those that stall."""
 
 import asyncio
-import random
 import statistics
-import time
 from collections import Counter, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable
 from contextlib import asynccontextmanager
@@ -17,10 +15,9 @@ from exactmerge import limits
 from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.formats.api import Problem
 from exactmerge.formats.documents import decode
+from exactmerge.server import host
 from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.waiting import spawn
-from exactmerge.wire.connector import Connector
-from exactmerge.wire.pumps import Pumps
 
 T = TypeVar("T")
 
@@ -33,12 +30,12 @@ CRAWL_S, CRAWL_TIMES = 1.0, 4  # A small read is given up once it has taken this
 @dataclass
 class Transfer:
     node: str
-    began_at: float = field(default_factory=time.monotonic)
-    stalls_at: float = field(default_factory=lambda: time.monotonic() + STALL_S)
+    began_at: float = field(default_factory=host.now)
+    stalls_at: float = field(default_factory=lambda: host.now() + STALL_S)
     is_outpaced: bool = False  # It goes on, but beside another.
 
     def progress(self, patience_s: float = STALL_S) -> None:
-        self.stalls_at = time.monotonic() + patience_s
+        self.stalls_at = host.now() + patience_s
 
 
 def is_crawling(taken_s: float, others_s: Collection[float]) -> bool:
@@ -47,13 +44,13 @@ def is_crawling(taken_s: float, others_s: Collection[float]) -> bool:
 
 
 class Peers:
-    def __init__(self, node: str, mirror: Mirror, secret: str, pumps: Pumps) -> None:
+    def __init__(self, node: str, mirror: Mirror, secret: str, connector: aiohttp.BaseConnector) -> None:
         self._node, self._mirror = node, mirror
         self._avoid_until: dict[str, float] = {}
         self._busy: Counter[str] = Counter()
         self._reads: deque[tuple[str, float]] = deque(maxlen=64)  # the latest through `once`: the node, and seconds
         self._session = aiohttp.ClientSession(
-            connector=Connector(pumps),
+            connector=connector,
             headers={"Authorization": f"Bearer {secret}"},
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
             timeout=aiohttp.ClientTimeout(total=None, sock_connect=10),
@@ -91,21 +88,21 @@ class Peers:
 
     async def ask_all(self, method: str, path: str, kind: type[T], nodes: Iterable[str] | None = None) -> dict[str, T]:
         """The answers of those nodes that give one in time; by default of all the other live nodes."""
-        asked = list(self._mirror.view.live - {self._node} if nodes is None else nodes)
+        asked = sorted(self._mirror.view.live - {self._node} if nodes is None else nodes)
         answers = await asyncio.gather(*(self.ask(node, method, path, kind) for node in asked), return_exceptions=True)
         return {
             node: answer for node, answer in zip(asked, answers, strict=True) if not isinstance(answer, BaseException)
         }
 
     def avoid(self, node: str) -> None:
-        self._avoid_until[node] = time.monotonic() + AVOID_S
+        self._avoid_until[node] = host.now() + AVOID_S
 
     def is_avoiding_any(self) -> bool:
-        return any(self._avoid_until.get(node, 0) > time.monotonic() for node in self._mirror.view.live)
+        return any(self._avoid_until.get(node, 0) > host.now() for node in self._mirror.view.live)
 
     def best(self, nodes: Collection[str], favourite: str | None = None) -> str | None:
         """A healthy node if there is one: the favourite, or else the one that this node is asking least of."""
-        view, now = self._mirror.view, time.monotonic()
+        view, now = self._mirror.view, host.now()
 
         def cost(node: str) -> tuple[bool, bool, bool, bool, int, float]:
             avoided = self._avoid_until.get(node, 0) > now
@@ -115,10 +112,10 @@ class Peers:
                 node not in view.fit,
                 node != favourite,
                 self._busy[node],
-                random.random(),
+                host.random().random(),
             )
 
-        return min(nodes, key=cost, default=None)
+        return min(sorted(nodes), key=cost, default=None)
 
     async def gather(
         self,
@@ -155,7 +152,7 @@ class Peers:
                 if len(done) + len(running) < need:
                     raise failure
                 finished, _ = await asyncio.wait(running, timeout=0.25, return_when=asyncio.FIRST_COMPLETED)
-                for task in finished:
+                for task in [task for task in running if task in finished]:
                     node = running.pop(task).node
                     if task.cancelled():
                         failure = Unavailable(f"node {node} stopped answering")
@@ -180,11 +177,11 @@ class Peers:
                 if not self._moving({task: transfer}):
                     raise Unavailable(f"node {node} has stalled")
                 others_s = [seconds for other, seconds in self._reads if other != node]
-                if is_crawling(time.monotonic() - transfer.began_at, others_s):
+                if is_crawling(host.now() - transfer.began_at, others_s):
                     break
             result = [task.result()] if task.done() else []
             # A failure is no sample: it comes at once, and would make every other node seem slow.
-            self._reads.append((node, time.monotonic() - transfer.began_at))
+            self._reads.append((node, host.now() - transfer.began_at))
             if not result:
                 self.avoid(node)
                 raise Unavailable(f"node {node} is slow")
@@ -194,7 +191,7 @@ class Peers:
 
     def _moving(self, running: dict["asyncio.Task[T]", Transfer]) -> list[str]:
         """The nodes whose transfers can still be expected to end soon. Gives up on the hopeless."""
-        view, now, moving = self._mirror.view, time.monotonic(), []
+        view, now, moving = self._mirror.view, host.now(), []
         for task, transfer in running.items():
             late_s = now - transfer.stalls_at
             if late_s > 0:

@@ -48,7 +48,7 @@ async def _read_batch(store: Store, node: str | None, blobs: Sequence[BlobId], p
     async def fetch(transfer: Transfer) -> Slices:
         path = f"slices?parts={','.join(map(str, parts))}&blobs={','.join(map(str, blobs))}"
         async with store.peers.call(transfer.node, "GET", path) as response:
-            chunks = await store.source(response.content, transfer).take(response.content_length or 0)
+            chunks = await store.reader.source(response.content, transfer).take(response.content_length or 0)
         transfer.progress(math.inf)
         return await store.disk.run(lambda: _unpack(chunks, blobs, parts))
 
@@ -59,7 +59,7 @@ async def _read_batch(store: Store, node: str | None, blobs: Sequence[BlobId], p
             return await store.peers.once(node, fetch)
     except ExactMergeError:
         pass  # One blob at a time finds the other copies, and reports the damaged one.
-    return await all_of(*(store.read(blob, parts) for blob in blobs))
+    return await all_of(*(store.reader.read(blob, parts) for blob in blobs))
 
 
 async def read_slices(store: Store, sizes: Mapping[BlobId, float], parts: Sequence[int]) -> Slices:

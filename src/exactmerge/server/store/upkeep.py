@@ -1,7 +1,6 @@
 """Background care of the blobs: making missing copies, scrubbing, and deleting what the ledger has let go."""
 
 import asyncio
-import time
 from collections.abc import Callable
 from functools import partial
 
@@ -11,8 +10,12 @@ from exactmerge.rounds import placement, retention
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
-from exactmerge.server.store.blobs import BUSY_BYTES_PER_S, Store
+from exactmerge.server import host
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.health import BUSY_BYTES_PER_S
+from exactmerge.server.store.peers import Transfer
 from exactmerge.server.store.waiting import all_of, forever, spawn
+from exactmerge.server.store.writing import SYNC_PATIENCE_S
 
 PUT_OFF_S = 120.0  # the longest that a copy beyond a quorum waits for a calm moment
 CALM_S = 2.0  # after a burst of uploads anywhere, or after a holder says that it is busy
@@ -90,32 +93,48 @@ class Upkeep:
     async def _repair(self) -> None:
         if self._mirror.problem or self._node not in self._mirror.view.live:
             return
-        started = time.monotonic()
+        started = host.now()
         due = self._copies_due(self._mirror.view, started)
-        await asyncio.sleep(20 * (time.monotonic() - started))  # A large table is looked through less often.
+        await asyncio.sleep(20 * (host.now() - started))  # A large table is looked through less often.
         for blob in due:
             while len(self._copying) >= COPIES_AT_ONCE:
                 await asyncio.wait(self._copying.values(), return_when=asyncio.FIRST_COMPLETED)
             if blob not in self._copying:
                 self._copying[blob] = spawn(self._copy(blob))
-            if time.monotonic() - started > 2:
+            if host.now() - started > 2:
                 break
 
     async def _copy(self, blob: BlobId) -> None:
         try:
             if blob in self._mirror.view.blobs and placement.is_short(self._mirror.view, blob):
-                now, view = time.monotonic(), self._mirror.view
+                now, view = host.now(), self._mirror.view
                 can_wait = (
                     len(view.live_holders(blob)) >= view.quorum and now < self._short_since.get(blob, 0) + PUT_OFF_S
                 )
                 if not can_wait or now >= self._calm_at:
-                    await self._store.copy_here(blob, can_wait)
+                    await self._copy_here(blob, can_wait)
         except Unavailable as error:
-            self._retry_at[blob] = time.monotonic() + 1
+            self._retry_at[blob] = host.now() + 1
             if error.code == "busy":
-                self._calm_at = time.monotonic() + CALM_S
+                self._calm_at = host.now() + CALM_S
         finally:
             del self._copying[blob]
+
+    async def _copy_here(self, blob: BlobId, can_wait: bool = False) -> None:
+        """Become one of a blob's holders. With `can_wait`, a holder that is busy may say so."""
+        store, copies = self._store, self._mirror.view.blobs.get(blob)
+        if copies is None:
+            return
+
+        async def fetch(transfer: Transfer) -> None:
+            async with store.peers.call(transfer.node, "GET", f"blobs/{blob}?optional={can_wait}") as response:
+                partial = await store.writer.begin(blob, copies.size, copies.kind)
+                source = store.reader.source(response.content, transfer)
+                await store.writer.take_in(partial, source, lambda: transfer.progress(SYNC_PATIENCE_S))
+
+        if not (blob in self._disk.blobs and await asyncio.shield(store.holdings.check(blob))):
+            await store.reader.from_a_holder(blob, fetch)
+        await store.holdings.declare([blob], holds=True)
 
     async def _collect(self) -> None:
         await asyncio.sleep(0.25 + min(20, placement.turn(self._mirror.view, "collect", self._node)))
@@ -133,8 +152,8 @@ class Upkeep:
         if self._mirror.problem or (view.revision == self._swept and not self._orphans_since):
             return
         self._swept = -1
-        revision, now = view.revision, time.monotonic()
-        await disown_missing(self._store)
+        revision, now = view.revision, host.now()
+        await self._store.holdings.disown_missing()
         strays = [blob for blob in self._disk.blobs if blob not in view.blobs]
         orphans = (blob for blob in strays if retention.is_orphan(view, blob))
         self._orphans_since = {blob: self._orphans_since.get(blob, now) for blob in orphans}
@@ -196,12 +215,3 @@ class Upkeep:
         await asyncio.sleep(COMPACT_EVERY_S)
         if not self._mirror.problem and placement.turn(self._mirror.view, "collect", self._node) == 0:
             await self._mirror.ledger.compact(revision)
-
-
-async def disown_missing(store: Store) -> None:
-    """Tell the ledger which of the blobs that it expects on this node's disk are not there, or are cut short."""
-    listed, sizes = store.mirror.view.blobs.items(), store.disk.blobs
-    missing = [blob for blob, copies in listed if store.node in copies.holders and sizes.get(blob) != copies.size]
-    for blob in [blob for blob in missing if blob in sizes]:
-        await asyncio.shield(store.check(blob))
-    await store.declare(missing, holds=False)

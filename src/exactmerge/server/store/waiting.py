@@ -2,18 +2,17 @@
 
 import asyncio
 import logging
-import os
 from bisect import insort
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
 from functools import partial
-from typing import Any, NamedTuple, ParamSpec, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from exactmerge.errors import ExactMergeError, Unavailable
+from exactmerge.server import host
+from exactmerge.server.host import Threads as Threads
 
-P = ParamSpec("P")
 T = TypeVar("T")
 
 log = logging.getLogger(__name__)
@@ -100,41 +99,24 @@ class Budget:
                 granted.set_result(None)
 
 
-def _be_nice(niceness: int) -> None:
-    """On Linux this concerns only the calling thread. It may have inherited as much from the one that started it."""
-    if (more := niceness - os.nice(0)) > 0:
-        os.nice(more)
-
-
-class Threads(ThreadPoolExecutor):
-    def __init__(self, count: int, name: str, niceness: int = 0) -> None:
-        super().__init__(count, name, partial(_be_nice, niceness) if niceness else None)
-        self.count = count
-
-    def run(self, function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> "asyncio.Future[T]":
-        return asyncio.get_running_loop().run_in_executor(self, partial(function, *args, **kwargs))
-
-
-_background: set["asyncio.Task[Any]"] = set()
-
-
 def spawn(work: Coroutine[Any, Any, T]) -> "asyncio.Task[T]":
     """A task that nobody is obliged to await. Only a failure that is not one of ours is logged."""
     task = asyncio.create_task(work)
-    _background.add(task)
-    task.add_done_callback(_reap)
+    background = host.tasks()
+    background[task] = None
+    task.add_done_callback(partial(_reap, background))
     return task
 
 
 async def cancel_spawned() -> None:
-    tasks = list(_background)
+    tasks = list(host.tasks())
     for task in tasks:
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
 
 
-def _reap(task: "asyncio.Task[Any]") -> None:
-    _background.discard(task)
+def _reap(background: dict["asyncio.Task[Any]", None], task: "asyncio.Task[Any]") -> None:
+    del background[task]
     if not task.cancelled() and (error := task.exception()) and not isinstance(error, ExactMergeError):
         log.error("a background task failed", exc_info=error)
 

@@ -1,0 +1,107 @@
+"""A node's files. Every call blocks, so it is made on a thread, and a failure is an OSError."""
+
+import fcntl
+import os
+import shutil
+import weakref
+from collections.abc import Sequence
+from pathlib import Path
+from typing import BinaryIO
+
+from exactmerge import durable
+from exactmerge.errors import Refused
+from exactmerge.formats.pack import Buffer
+
+
+class File:
+    """Closed only when nothing refers to it, since a thread may outlive the cancelled task that started it."""
+
+    def __init__(self, path: Path, flags: int) -> None:
+        self.fd = os.open(path, flags, 0o600)
+        weakref.finalize(self, os.close, self.fd)
+
+    def read(self, offset: int, size: int) -> bytes:
+        """Fewer bytes only at the end of the file."""
+        return os.pread(self.fd, size, offset)
+
+    def append(self, buffers: Sequence[Buffer]) -> None:
+        for buffer in buffers:
+            view = memoryview(buffer)
+            while view:
+                view = view[os.write(self.fd, view) :]
+
+    def sync(self) -> None:
+        os.fdatasync(self.fd)
+
+    def uncache(self) -> None:
+        os.posix_fadvise(self.fd, 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def expect_seeks(self) -> None:
+        os.posix_fadvise(self.fd, 0, 0, os.POSIX_FADV_RANDOM)
+
+
+class Files:
+    def __init__(self) -> None:
+        self._locks: dict[Path, BinaryIO] = {}
+
+    def open(self, path: Path) -> File:
+        return File(path, os.O_RDONLY)
+
+    def create(self, path: Path) -> File:
+        return File(path, os.O_RDWR | os.O_CREAT | os.O_EXCL)
+
+    def read_whole(self, path: Path) -> bytes:
+        return path.read_bytes()
+
+    def write_whole(self, path: Path, data: bytes) -> None:
+        """Atomic and durable."""
+        durable.write_private(path, data)
+
+    def rename(self, path: Path, target: Path) -> None:
+        """Durable once the target's folder is synced."""
+        os.replace(path, target)
+
+    def remove(self, path: Path) -> None:
+        """It need not exist."""
+        path.unlink(missing_ok=True)
+
+    def size(self, path: Path) -> int:
+        return path.stat().st_size
+
+    def exists(self, path: Path) -> bool:
+        return path.exists()
+
+    def names(self, folder: Path) -> list[str]:
+        return os.listdir(folder)
+
+    def make_folder(self, folder: Path) -> None:
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+
+    def remove_folder(self, folder: Path) -> None:
+        shutil.rmtree(folder, ignore_errors=True)
+
+    def sync_folder(self, folder: Path) -> None:
+        durable.sync(folder)
+
+    def free_bytes(self, folder: Path) -> int:
+        return shutil.disk_usage(folder).free
+
+    def lock(self, folder: Path) -> None:
+        """Keep other nodes out until `close`. Call it again if the folder may have been emptied."""
+        path, held = folder / "lock", self._locks.get(folder)
+        if held and path.exists() and os.path.samestat(path.stat(), os.fstat(held.fileno())):
+            return
+        self.make_folder(folder)
+        file = path.open("wb")
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            file.close()
+            raise Refused(f"another node is already using {folder}") from None
+        if held:
+            held.close()
+        self._locks[folder] = file
+
+    def close(self) -> None:
+        while self._locks:
+            self._locks.popitem()[1].close()

@@ -1,0 +1,105 @@
+"""All that a node takes from the machine under it. A simulation gives it another `Host`, and runs the same code.
+
+The clock and randomness are wanted everywhere, so they follow the task: see `Host.enter`. The rest is handed on.
+"""
+
+import asyncio
+import os
+import secrets
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextvars import ContextVar
+from dataclasses import dataclass, field
+from functools import partial
+from random import Random
+from typing import Any, ParamSpec, TypeVar
+
+import aiohttp
+import numpy as np
+
+from exactmerge.rounds.ledger import Ledger
+from exactmerge.server.files import Files
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+def _be_nice(niceness: int) -> None:
+    """On Linux this concerns only the calling thread. It may have inherited as much from the one that started it."""
+    if (more := niceness - os.nice(0)) > 0:
+        os.nice(more)
+
+
+class Threads(ThreadPoolExecutor):
+    """A node uses `count`, `run`, `submit` for what nobody waits for, and `map` from within another thread's work."""
+
+    def __init__(self, count: int, name: str, niceness: int = 0) -> None:
+        super().__init__(count, name, partial(_be_nice, niceness) if niceness else None)
+        self.count = count
+
+    def run(self, function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> "asyncio.Future[T]":
+        return asyncio.get_running_loop().run_in_executor(self, partial(function, *args, **kwargs))
+
+
+Pool = Callable[[int, str, int], Threads]  # from a count, a name and a niceness
+
+
+def core_flops() -> float:
+    """What one core does just now, from about a millisecond of work."""
+    square = np.ones((320, 320), np.float32)
+    product = square @ square  # Untimed, since it pays for the pages.
+    started = time.thread_time()
+    np.matmul(square, square, out=product)
+    return 2 * len(square) ** 3 / max(1e-6, time.thread_time() - started)
+
+
+@dataclass(frozen=True)
+class Ambient:
+    monotonic: Callable[[], float] = time.monotonic
+    wall: Callable[[], float] = lambda: time.time()
+    random: Random = field(default_factory=Random)
+    token: Callable[[int], str] = secrets.token_hex
+    tasks: dict["asyncio.Task[Any]", None] = field(default_factory=dict)  # in the background, oldest first
+
+
+_ambient = ContextVar("ambient", default=Ambient())  # noqa: B039 - for code that runs outside any node
+
+
+@dataclass(frozen=True, kw_only=True)
+class Host:
+    ledger: Ledger
+    connector: aiohttp.BaseConnector  # to peers
+    files: Files
+    cores: int
+    memory_bytes: int
+    threads: Pool = Threads
+    core_flops: Callable[[], float] = core_flops
+    ambient: Ambient = field(default_factory=Ambient)
+
+    def enter(self) -> None:
+        """From here on the calling task, and every task and connection that it starts, runs on this host."""
+        _ambient.set(self.ambient)
+
+
+def now() -> float:
+    """Seconds that only go forward."""
+    return _ambient.get().monotonic()
+
+
+def wall() -> float:
+    """The time of day, which may be wrong."""
+    return _ambient.get().wall()
+
+
+def random() -> Random:
+    return _ambient.get().random
+
+
+def token(size: int) -> str:
+    """So many random bytes, in hex."""
+    return _ambient.get().token(size)
+
+
+def tasks() -> dict["asyncio.Task[Any]", None]:
+    return _ambient.get().tasks

@@ -1,0 +1,144 @@
+"""A node's parts, put together on a host."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from functools import partial
+from typing import Any, cast
+
+from aiohttp import web
+
+from exactmerge import limits
+from exactmerge.flow.memory import MemoryPlan
+from exactmerge.formats.names import token_hash
+from exactmerge.rounds.facts import Life
+from exactmerge.rounds.witness import Witness
+from exactmerge.server.gateway.app import build_app
+from exactmerge.server.gateway.dashboard import keep_history
+from exactmerge.server.gateway.downloads import warm
+from exactmerge.server.gateway.services import Services
+from exactmerge.server.host import Host
+from exactmerge.server.merger.job import Tools
+from exactmerge.server.merger.publishing import Driver
+from exactmerge.server.merger.scheduler import Scheduler
+from exactmerge.server.node.config import NodeConfig
+from exactmerge.server.node.folder import keep_models, keep_witness, load_witness, mend_ledger
+from exactmerge.server.node.membership import Membership
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.catalog import Catalog
+from exactmerge.server.store.disk import Disk
+from exactmerge.server.store.meter import Meters
+from exactmerge.server.store.mirror import Mirror
+from exactmerge.server.store.peers import Peers
+from exactmerge.server.store.turns import BEHIND_STEPS, LOOK_S
+from exactmerge.server.store.upkeep import Upkeep
+from exactmerge.server.store.waiting import Budget, all_of, cancel_spawned, forever, persist, spawn
+
+STOP_S = 3.0  # for requests under way to finish; a cut upload resumes elsewhere
+DISK_THREADS = 48  # Many, because most of them are waiting for a sync.
+
+log = logging.getLogger(__name__)
+
+
+class Node:
+    """Make it, `start` it, hand connections to what that returns, and `run` it. All within one task."""
+
+    def __init__(self, config: NodeConfig, host: Host, accept_ledger: bool = False) -> None:
+        host.enter()
+        self._host, self._accept_ledger, meters = host, accept_ledger, Meters()
+        disk = Disk(config.dir, config.disk_bytes, meters.written, host.files, host.threads(DISK_THREADS, "disk", 0))
+        mirror = Mirror(host.ledger, config.name, Witness() if accept_ledger else load_witness(disk))
+        self.store = Store(
+            config.name, mirror, disk, Peers(config.name, mirror, config.peer_secret, host.connector), meters
+        )
+        memory = MemoryPlan(min(host.memory_bytes, config.memory_bytes or host.memory_bytes))
+        catalog = Catalog(self.store, config.cache_bytes or memory.cache, memory.sums + memory.finishing)
+        self._tools = Tools.create(self.store, catalog, config.threads or host.cores, memory, host.threads)
+        self._membership = Membership(config, self.store, memory.total)
+        uploads, bulk = Budget(memory.transfers, "uploads"), Budget(memory.transfers, "large requests", 1000)
+        hashes = (config.admin_token_hash, token_hash(config.peer_secret))
+        self.services = Services(self.store, catalog, self._tools.threads, *hashes, uploads, bulk)
+        self._runner = web.AppRunner(
+            build_app(self.services),
+            access_log=None,
+            auto_decompress=False,
+            keepalive_timeout=limits.IDLE_S,
+            shutdown_timeout=STOP_S / 2,
+            max_line_size=limits.HTTP_LINE_BYTES,
+            max_field_size=limits.HTTP_LINE_BYTES,
+            max_headers=limits.HTTP_HEADERS,
+        )
+
+    async def start(self) -> web.Server:
+        """Returns the factory of a protocol for each connection."""
+        await self._runner.setup()
+        return cast(web.Server, self._runner.server)
+
+    async def run(self, stop: "asyncio.Future[Any]", stop_listening: Callable[[], object]) -> None:
+        """Until `stop` is done. Raises Refused if the node may not go on."""
+        mirror, services = self.store.mirror, self.services
+        history = forever(lambda: keep_history(services), 0, "keeping the figures of rounds")
+        work = _work(self._membership, self._tools, services, self._accept_ledger)
+        working = asyncio.ensure_future(all_of(mirror.run(), work, history))
+        try:
+            await asyncio.wait([working, stop], return_when=asyncio.FIRST_COMPLETED)
+            if working.done():
+                working.result()
+        finally:
+            services.stopping = True
+            mirror.milestone.fire()
+            await self._membership.leave()
+            stop_listening()
+            await self._runner.cleanup()
+            working.cancel()
+            await asyncio.wait([working])
+            await cancel_spawned()
+            await self.store.peers.close()
+
+
+async def _work(membership: Membership, tools: Tools, services: Services, accept_ledger: bool) -> None:
+    if accept_ledger:
+        await persist(lambda: mend_ledger(tools.store), "mending the ledger")
+    await membership.join()
+    log.info("joined the cluster as incarnation %d", tools.store.incarnation)
+    await all_of(
+        membership.stay(),
+        forever(membership.watch_folder, 0.5, "looking through the data folder"),
+        forever(membership.check_reach, 0.25, "checking this node's reach"),
+        forever(membership.compare_pace, 0.5, "comparing this node's pace"),
+        forever(lambda: keep_witness(tools.store), 1, "saving what this node has seen"),
+        forever(lambda: keep_models(tools.store), 1, "saving this node's note of the models"),
+        *(
+            forever(partial(services.make_way_for_merging, tools.behind_bytes, steps), LOOK_S, "making way for merging")
+            for steps in range(1, BEHIND_STEPS + 1)
+        ),
+        Upkeep(tools.store).run(),
+        _tend_models(tools, services),
+    )
+
+
+async def _tend_models(tools: Tools, services: Services) -> None:
+    """Gives each model its scheduler and driver, and fills the cache with each new version."""
+    store, catalog, versions = tools.store, tools.catalog, dict[str, int]()
+    tended: dict[tuple[str, Life], list[asyncio.Task[None]]] = {}
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            view = store.mirror.view
+            for name, life in tended.keys() - {(name, view.life(model)) for name, model in view.models.items()}:
+                for task in tended.pop((name, life)):
+                    task.cancel()
+                del versions[name]
+                services.timings.forget(name)
+                catalog.updates.forget(lambda blob: blob not in view.blobs)  # noqa: B023
+            for name, model in view.models.items():
+                if name not in versions and model.version >= 0:
+                    tended[name, view.life(model)] = [
+                        tasks.create_task(Scheduler(tools, name).run()),
+                        tasks.create_task(forever(Driver(store, catalog, name).step, 0, "moving the round on")),
+                    ]
+                elif model.version > versions.get(name, 0) and not store.is_aside():
+                    spawn(warm(catalog, model))
+                if model.version >= 0:
+                    versions[name] = model.version
+            catalog.bases.forget(lambda blob: blob not in view.blobs)  # noqa: B023
+            await store.mirror.milestone.wait(5)
