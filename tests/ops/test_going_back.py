@@ -164,3 +164,36 @@ def test_a_ledger_older_than_the_kept_versions_resumes_from_the_newest(start_clu
     assert audit(admin, model).verdict == "passed"
     until(lambda: not admin.status().blobs_short_of_copies, "every copy")
     assert "Traceback" not in logs_of(federation.cluster)
+
+
+def test_a_site_is_never_given_other_weights_under_a_number_that_it_has_seen(federation, caplog):
+    folder, sites = federation.folder / "backup", [federation.site(name) for name in "abc"]
+    federation.advance()
+    back_up(federation.admin, folder)
+    federation.advance()
+    held = [contents(site.pull(rank=4).adapter) for site in sites]
+    replace_with_backup(federation, folder)
+    federation.advance()
+    for attempt in (sites[0].latest, sites[0].pull, sites[0].fetch):
+        with pytest.raises(Refused) as refusal:
+            attempt()
+        assert refusal.value.code == "restored"
+    assert contents(sites[0].workspace.adapter) == held[0]
+    for site in sites[1:]:
+        federation.advance()
+        caplog.clear()
+        start, fresh = site.pull(rank=4), federation.site(site.name, folder=f"new-{site.name}").pull(rank=4)
+        assert "does not build on the version 2" in caplog.text
+        assert contents(start.base) == contents(fresh.base)
+
+
+def test_status_gives_the_way_out_when_no_disk_has_the_newest_version(federation):
+    federation.advance()
+    back_up(federation.admin, federation.folder / "backup")
+    down(federation.cluster.dir)
+    for blob in Path(federation.cluster.dir).glob("node*/data/blobs/*.1.*"):
+        blob.unlink()
+    up(federation.cluster.dir)
+    assert "restore --model" in federation.admin.model_status(federation.model).waiting_for
+    replace_with_backup(federation, federation.folder / "backup")
+    federation.advance()

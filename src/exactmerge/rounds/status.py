@@ -20,6 +20,11 @@ def waiting_for(view: View, model: Model, matrices: int, lost: list[str], now: f
         return f"a storage quorum: {len(view.live)} of {len(view.members)} nodes are up and {view.quorum} are needed"
     if model.version < 0:
         return "the rest of the base: repeat `exactmerge model create` or `restore` if it was interrupted"
+    if not view.live_holders(model.blob(model.versions[model.version].blob, model.version)):
+        return (
+            f"a copy of version {model.version}: start the nodes that hold it or, if their disks are lost, delete the "
+            f"model and run `exactmerge restore --model {model.name}`"
+        )
     if lost:
         return (
             f"{_count(len(lost), 'accepted upload')} with no reachable copy: the nodes that hold them must return, "

@@ -20,13 +20,24 @@ class History(Document, frozen=True):
     pulls: tuple[Pulled, ...] = ()
     reused: bool = False  # whether the folder held another model before
     nodes: tuple[str, ...] = ()  # the lone URL that the site was given, then its spares
+    seen_manifest: str | None = None  # of `seen`, since a cluster that was restored gives that number again
 
     @property
     def last_pulled(self) -> int | None:
         return self.pulls[-1].version if self.pulls else None
 
-    def saw(self, version: int) -> "History":
-        return replace(self, seen=max(version, self.seen or 0))
+    def saw(self, version: int, manifest: str | None = None) -> "History":
+        if self.seen is None or version > self.seen:
+            return replace(self, seen=version, seen_manifest=manifest)
+        if version == self.seen and manifest:
+            if self.seen_manifest not in (None, manifest):
+                raise Refused(
+                    f"the cluster was restored to an earlier state, and its version {version} is not the one that this "
+                    f"site saw; pull into a new folder, or again once version {version + 1} is published",
+                    "restored",
+                )
+            return replace(self, seen_manifest=manifest)
+        return self
 
     def pulled(self, version: int, at_ns: int) -> "History":
         if version == self.last_pulled:

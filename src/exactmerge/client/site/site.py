@@ -21,7 +21,7 @@ from exactmerge.client.http.addresses import Urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import PATIENCE_S
 from exactmerge.client.http.uploading import send_upload
-from exactmerge.client.http.versions import get_latest, wait_for_version
+from exactmerge.client.http.versions import get_latest, get_version, wait_for_version
 from exactmerge.client.site.folding import Folding, Scaling
 from exactmerge.client.site.history import History
 from exactmerge.client.site.pulling import Output, Pull, load_origin, load_version
@@ -100,6 +100,8 @@ class Site(Client):
             elif latest.version < (history.seen or 0):
                 # `seen` is sent only now that the model is known to be the one that it was seen of.
                 latest = self.run(get_latest(self.transport, self.model, history.seen))
+            elif history.seen_manifest and history.seen in latest.kept and history.seen != latest.version:
+                self._say_if_made_anew(history.seen, history.seen_manifest, latest)
             return self._heed(latest)
 
     def wait(self, after: int | None = None, timeout: float | str | None = None) -> int:
@@ -233,10 +235,26 @@ class Site(Client):
                 send_upload(self.transport, self.model, round, name, [data], tried_before=tried_before, progress=bar)
             )
 
+    def _say_if_made_anew(self, seen: int, manifest: str, latest: Latest) -> None:
+        """The site may go on, since the newest version has a number that is new to it."""
+        now: str | None = manifest
+        if seen == latest.version - 1:
+            now = self._published(latest.version, latest.manifest).published.manifest.parent
+        else:
+            with contextlib.suppress(Refused):  # It has just expired.
+                now = self.run(get_version(self.transport, self.model, seen)).digest
+        if now != manifest:
+            log.warning(
+                "the cluster was restored to an earlier state: version %d does not build on the version %d that this "
+                "site saw, and uploads that it accepted before the restore may not be in it",
+                latest.version,
+                seen,
+            )
+
     def _heed(self, latest: Latest) -> Latest:
         nodes = self.transport.nodes
         named = (*nodes.urls, *sorted(nodes.spares)) if nodes.spares else ()
-        self.workspace.remember(lambda history: replace(history.saw(latest.version), nodes=named))
+        self.workspace.remember(lambda history: replace(history.saw(latest.version, latest.manifest), nodes=named))
         self.workspace.outbox.discard_published(latest.version)
         if latest.resend and latest.receipt and latest.receipt.upload != self._unsendable:
             round, name = latest.receipt.round, latest.receipt.upload
