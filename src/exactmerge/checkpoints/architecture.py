@@ -1,8 +1,8 @@
 """A checkpoint as the model that a site loads: its layers, their names and kinds, and which of them are tied."""
 
 import re
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Any, Literal
 
 from msgspec import Struct
@@ -11,6 +11,7 @@ from exactmerge.checkpoints.names import BODIES
 from exactmerge.formats.layout import Matrix, Tensor
 
 Role = Literal["linear", "conv1d", "embedding", "output_head", "other"]
+MATRIX_DTYPES = ("F32", "F16", "BF16")
 
 
 class ModelConfig(Struct, frozen=True):
@@ -27,12 +28,11 @@ class Layer:
     role: Role
     tensor: Tensor
     why_not: str = "is not a linear layer or an embedding"  # if the role is "other"
-    alias: str | None = None
 
-    def matrix(self) -> Matrix:
+    def matrix(self, alias: str | None) -> Matrix:
         kind = "linear" if self.role == "output_head" else self.role
         rows, columns = self.tensor.shape if kind == "linear" else self.tensor.shape[::-1]
-        return Matrix(self.tensor.key, self.module, kind, self.tensor.dtype, rows, columns, self.alias)  # type: ignore[arg-type]
+        return Matrix(self.tensor.key, self.module, kind, self.tensor.dtype, rows, columns, alias)  # type: ignore[arg-type]
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +43,16 @@ class Architecture:
     task_type: str | None = None
     model_class: str | None = None
     partial_classes: tuple[tuple[str, str], ...] = ()
+    own_names: Mapping[str, str] | None = None  # by key, in `model_class`; None where the keys are the names
+    aliases: Mapping[str, str] = field(default_factory=dict)  # by key: other names in the text model
+
+    def name_of(self, tensor: Tensor) -> str | None:
+        """None if the model does not load it as it is."""
+        return tensor.key if self.own_names is None else self.own_names.get(tensor.key)
+
+    def matrix(self, layer: Layer) -> Matrix:
+        alias = self.aliases.get(layer.tensor.key)
+        return layer.matrix(alias and alias.removesuffix(".weight"))
 
 
 def ends_in(module: str, target: str) -> bool:

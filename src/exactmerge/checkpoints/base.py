@@ -1,17 +1,20 @@
 """A base model's folder: its tensors, the files that travel with them, and the matrices that sites may train."""
 
+import json
 import re
 from collections.abc import Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from exactmerge import limits
-from exactmerge.arithmetic.types import FLOATS, Array
-from exactmerge.checkpoints.architecture import Layer, ModelConfig, ends_in, from_keys
+from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
+from exactmerge.checkpoints.architecture import MATRIX_DTYPES, Layer, ModelConfig, ends_in, from_keys
 from exactmerge.checkpoints.tensorfile import open_file, read_header, read_json, transpose
+from exactmerge.checkpoints.whole import BIAS, whole_matrices, within
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.layout import Chunk, File, FileName, Layout, Matrix, Tensor
@@ -23,15 +26,20 @@ if TYPE_CHECKING:
 CONFIG = "config.json"
 WEIGHTS = "model.safetensors"
 INDEX = "model.safetensors.index.json"
-MATRIX_DTYPES = ("F32", "F16", "BF16")
 ALL_LINEAR = "all-linear"  # PEFT's name for the default targets
 # Every site receives these, so they are listed by name: a model's folder often holds notes, data and logs too.
-TRAVELS = re.compile(
-    r"((generation_|tokenizer_|processor_|(video_)?preprocessor_)?config|tokenizer|special_tokens_map|added_tokens"
-    r"|vocab|chat_template|tekken|normalizer)\.json|(vocab|merges)\.txt|chat_template\.jinja|bpe\.codes"
-    r"|(tokenizer|spiece|sentencepiece(\.bpe)?|spm)\.model|\w{1,64}\.(tiktoken|spm)"
-    r"|(LICEN[CS]E|NOTICE|USE_POLICY)(\.txt|\.md)?",
-    re.ASCII,
+TRAVELS = (
+    *("config.json", "generation_config.json", "processor_config.json", "*preprocessor_config.json"),
+    *("tokenizer.json", "tokenizer_config.json", "special_tokens_map.json", "added_tokens.json", "normalizer.json"),
+    *("vocab.json", "vocab-src.json", "vocab-tgt.json", "target_vocab.json", "entity_vocab.json", "tekken.json"),
+    *("vocab.txt", "merges.txt", "bpe.codes", "*.tiktoken", "*.spm", "chat_template.json", "chat_template.jinja"),
+    *("tokenizer.model", "spiece.model", "sentencepiece.model", "sentencepiece.bpe.model", "spm.model"),
+    *(f"{name}{ending}" for name in ("LICEN[CS]E", "NOTICE", "USE_POLICY") for ending in ("", ".txt", ".md")),
+)
+PICKLES = (".bin", ".pt", ".pth", ".ckpt")
+PICKLED = (
+    "the model's weights are a pickle, which can run code when it is loaded. Convert them with transformers: "
+    "AutoModelForCausalLM.from_pretrained(source).save_pretrained(folder), or likewise with the model's own class"
 )
 
 
@@ -40,51 +48,69 @@ class _Index(msgspec.Struct):
 
 
 class Checkpoint:
-    def __init__(self, folder: Path) -> None:
+    """With a `task`, the checkpoint as it is with that task's head in place of its own."""
+
+    def __init__(self, folder: Path, task: str | None = None, labels: Sequence[str] | int | None = None) -> None:
         self.folder = Path(folder)
         if not self.folder.is_dir():
             raise Refused(f"{quote(str(folder))} is not a folder; give the folder that holds the model's {WEIGHTS}")
-        self._config = self._read_config()
+        config = self._read_config()
         self._tensors: dict[str, Tensor] = {}
         self._offsets: dict[str, int] = {}
         self._read_headers()
-        tensors, model_type = list(self._tensors.values()), self._config.model_type
-        self._inspection = _inspect(self.folder, model_type, tensors) if model_type else None
-        self._model = self._inspection.architecture if self._inspection else from_keys(tensors, self._config)
+        self._made: dict[tuple[str, str], Buffer] = {}  # by kind and name: what is not read from the folder
+        self._head: list[str] = []
+        self._inspection: Inspection | None = None
+        if labels is not None and task is None:
+            raise Refused("labels are for a new head; give its task with --task")
+        if config.model_type:
+            self._inspection = self._inspect(config.model_type, task, labels)
+        elif task:
+            raise Refused(f"a task's head comes from transformers, which needs a {CONFIG} with a model_type")
+        tensors = list(self._tensors.values())
+        self._model = self._inspection.architecture if self._inspection else from_keys(tensors, config)
         self._layers, self._tied = self._model.layers, self._model.tied
         self._objections: dict[str, str] = {}  # PEFT's, by module
 
-    def layout(self, targets: Sequence[str] | None, max_rank: int = 64) -> Layout:
-        """Targets are name endings, as in PEFT. None means every linear layer but the output head."""
+    def layout(self, targets: Sequence[str] | None, max_rank: int = 64, extras: Sequence[str] = ()) -> Layout:
+        """Targets and extras are name endings, as in PEFT. No targets means every linear layer but the output head."""
         if not 1 <= max_rank <= limits.RANK:
             raise Refused(f"max_rank is {max_rank}; it must be from 1 to {limits.RANK}")
-        layout = self._layout(targets, max_rank)
+        extras = list(dict.fromkeys([*self._head, *_names(extras)]))
+        whole, modules = whole_matrices(self._model, extras), tuple(extra for extra in extras if extra != BIAS)
+        layout = self._layout(targets, max_rank, modules)
         while self._inspection and (objections := self._inspection.objections(layout)):
             self._objections |= objections
-            layout = self._layout(targets, max_rank)
+            layout = self._layout(targets, max_rank, modules)
+        layout = replace(layout, matrices=(*layout.matrices, *whole), extras=modules, biases=BIAS in extras)
+        if (count := len(layout.matrices)) > limits.MATRICES:
+            raise Refused(f"the model would train {count} matrices; the limit is {limits.MATRICES}", "too_large")
+        # Field limits are only enforced by decoding, and a node will decode it.
+        decode(encode(layout), Layout, "the checkpoint").check()
+        if whole and self._inspection:
+            self._inspection.check_extras(layout)
         return layout
 
-    def _layout(self, targets: Sequence[str] | None, max_rank: int) -> Layout:
-        chosen = [layer for layer in self._layers if _wanted(layer, targets) and not self._obstacle(layer)]
+    def _layout(self, targets: Sequence[str] | None, max_rank: int, extras: Sequence[str]) -> Layout:
+        """Of the matrices that get factors."""
+        wanted = [layer for layer in self._layers if _wanted(layer, targets) and not within(layer.module, extras)]
+        chosen = [layer for layer in wanted if not self._obstacle(layer)]
         if not chosen:
             reasons = "; ".join(self.skipped(targets)) or "it has no linear layer that the targets name"
             raise Refused(f"the model has nothing to train: {reasons}. {_choices(self._trainable())}")
-        if len(chosen) > limits.MATRICES:
-            raise Refused(f"the targets name {len(chosen)} matrices; the limit is {limits.MATRICES}", "too_large")
-        files = [path for path in sorted(self.folder.iterdir()) if TRAVELS.fullmatch(path.name) and path.is_file()]
-        layout = Layout(
+        paths = [path for path in sorted(self.folder.iterdir()) if _travels(path)]
+        sizes = {path.name: path.stat().st_size for path in paths}
+        sizes |= {name: len(data) for (kind, name), data in self._made.items() if kind == "file"}
+        return Layout(
             tensors=tuple(self._model.tensors),
-            files=tuple(File(path.name, path.stat().st_size) for path in files),
-            matrices=tuple(layer.matrix() for layer in chosen),
+            files=tuple(File(name, size) for name, size in sizes.items()),
+            matrices=tuple(self._model.matrix(layer) for layer in chosen),
             tied=self._tied,
             task_type=self._model.task_type,
             max_rank=max_rank,
             model_class=self._model.model_class,
             partial_classes=self._model.partial_classes,
         )
-        # Field limits are only enforced by decoding, and a node will decode it.
-        decode(encode(layout), Layout, "the checkpoint").check()
-        return layout
 
     def skipped(self, targets: Sequence[str] | None) -> list[str]:
         """A sentence for each target, or part of one, that `layout` leaves out."""
@@ -100,6 +126,8 @@ class Checkpoint:
         return sentences
 
     def read(self, chunk: Chunk) -> Buffer:
+        if (made := self._made.get((chunk.kind, chunk.name))) is not None:
+            return made[chunk.offset : chunk.offset + chunk.size]
         if chunk.kind == "tensor":
             name, start = self._tensors[chunk.name].file, self._offsets[chunk.name]
         else:
@@ -119,8 +147,29 @@ class Checkpoint:
 
     def matrix(self, spec: Matrix) -> Array:
         """As (out, in)."""
-        stored = self.tensor(spec.key)
+        stored = self.tensor(spec.key).reshape(spec.stored_shape)
         return transpose(stored) if spec.transposed else stored
+
+    def _inspect(self, model_type: str, task: str | None, labels: Sequence[str] | int | None) -> "Inspection":
+        try:
+            from exactmerge.checkpoints.inspection import Inspection
+            from exactmerge.checkpoints.tasks import for_task
+        except ImportError as error:
+            raise Refused(
+                f"creating a {quote(model_type)} model asks transformers and PEFT for the names of its layers "
+                f"({error}); run `pip install 'exactmerge[train]'` on this machine. It needs no GPU"
+            ) from error
+        changes = {}
+        if task:
+            model = for_task(self.folder, model_type, list(self._tensors.values()), task, labels)
+            changes, self._head = model.config, model.modules
+            self._tensors = {tensor.key: tensor for tensor in model.tensors}
+            self._made = {("tensor", key): raw_bytes(values) for key, values in model.drawn.items()}
+        if changes:
+            config = read_json(self.folder / CONFIG, dict[str, Any], limits.JSON_BYTES) | changes
+            config.pop("num_labels", None)  # It would overrule the labels' names.
+            self._made["file", CONFIG] = (json.dumps(config, indent=2) + "\n").encode()
+        return Inspection(self.folder, model_type, list(self._tensors.values()), changes)
 
     def _read_config(self) -> ModelConfig:
         if not (self.folder / CONFIG).exists():
@@ -159,14 +208,14 @@ class Checkpoint:
 
 
 def select(layout: Layout, targets: Sequence[str] | None) -> list[int]:
-    """The matrices whose module ends in one of the targets. None means all."""
-    modules = [matrix.module for matrix in layout.matrices]
+    """The matrices that get factors, of those whose module ends in one of the targets. None means all."""
+    modules = {number: matrix.module for number, matrix in enumerate(layout.matrices) if not matrix.whole}
     if targets is None or ALL_LINEAR in targets:
-        return list(range(len(modules)))
+        return list(modules)
     names = _names(targets)
-    chosen = [number for number, module in enumerate(modules) if any(ends_in(module, name) for name in names)]
+    chosen = [number for number, module in modules.items() if any(ends_in(module, name) for name in names)]
     if not chosen:
-        raise Refused(f"the targets {quote(names)} match none of the model's matrices. {_choices(modules)}")
+        raise Refused(f"the targets {quote(names)} match none of the model's matrices. {_choices([*modules.values()])}")
     return chosen
 
 
@@ -184,12 +233,13 @@ def _weight_files(folder: Path) -> tuple[list[str], set[str]]:
         raise Refused(f"the folder has {quote(names)} but neither {WEIGHTS} nor {INDEX}; add the missing file")
     if names:
         return names, set()
-    if any(path.suffix in (".bin", ".pt", ".pth", ".ckpt") for path in folder.iterdir()):
-        raise Refused(
-            "the model's weights are a pickle, which can run code when it is loaded. Convert them with transformers: "
-            "AutoModelForCausalLM.from_pretrained(folder).save_pretrained(folder)"
-        )
+    if any(path.suffix in PICKLES for path in folder.iterdir()):
+        raise Refused(PICKLED)
     raise Refused(f"{quote(str(folder))} holds no {WEIGHTS}")
+
+
+def _travels(path: Path) -> bool:
+    return path.is_file() and not path.name.startswith(".") and any(map(path.match, TRAVELS))
 
 
 def _names(targets: Sequence[str]) -> list[str]:
@@ -202,17 +252,6 @@ def _wanted(layer: Layer, targets: Sequence[str] | None) -> bool:
     if ALL_LINEAR in names and layer.role in ("linear", "conv1d"):
         return True
     return any(ends_in(layer.module, name) for name in names)
-
-
-def _inspect(folder: Path, model_type: str, tensors: Sequence[Tensor]) -> "Inspection":
-    try:
-        from exactmerge.checkpoints.inspection import Inspection
-    except ImportError as error:
-        raise Refused(
-            f"creating a {quote(model_type)} model asks transformers and PEFT for the names of its layers ({error}); "
-            "run `pip install 'exactmerge[train]'` on this machine. It needs no GPU, and loads no weights"
-        ) from error
-    return Inspection(folder, model_type, tensors)
 
 
 def _tied_sentence(module: str) -> str:

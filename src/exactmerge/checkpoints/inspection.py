@@ -19,6 +19,7 @@ from transformers.pytorch_utils import Conv1D
 
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.architecture import Architecture, Layer, Role, in_order
+from exactmerge.checkpoints.names import Names, parameter_name
 from exactmerge.checkpoints.skeleton import Skeleton, auto_classes, cause_of, quietly, read_config
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Tensor
@@ -28,9 +29,10 @@ TASK_TYPES = {"CAUSAL_LM": "FOR_CAUSAL_LM", "SEQ_2_SEQ_LM": "FOR_SEQ_TO_SEQ_CAUS
 
 
 class Inspection:
-    def __init__(self, folder: Path, model_type: str, tensors: Sequence[Tensor]) -> None:
+    def __init__(self, folder: Path, model_type: str, tensors: Sequence[Tensor], changes: dict[str, Any]) -> None:
         with quietly():
             self._config = read_config(folder, model_type)
+            self._config.update(changes)
             skeletons = _skeletons(self._config, tensors)
             self._own = skeletons[0]
             _check_loads(self._own)
@@ -47,24 +49,40 @@ class Inspection:
             found = [(group, self._objection(replace(layout, matrices=tuple(group)))) for group in alike.values()]
         return {matrix.module: reason for group, reason in found if reason for matrix in group}
 
+    def check_extras(self, layout: Layout) -> None:
+        """Refuse extras with which PEFT would train anything that no upload carries."""
+        with quietly():
+            try:
+                saved = self._round_trip(layout, starting.whole_options(layout))
+            except Exception as error:
+                raise Refused(f"PEFT cannot train these extras: {cause_of(error)}") from error
+        names, keys = Names(layout), {matrix.key for matrix in layout.matrices if matrix.whole}
+        for name in (parameter_name(key.removeprefix(starting.KEY_PREFIX)) for key in saved if ".lora_" not in key):
+            if names.key(*name.rpartition(".")[::2]) not in keys:
+                raise Refused(
+                    f"with these extras sites would train {name}, which the checkpoint does not store as such"
+                )
+
     def _objection(self, layout: Layout) -> str | None:
-        """Loads an adapter like a pulled one, and saves it again."""
-        matrices = [matrix for matrix in layout.matrices if not matrix.whole]
-        if not matrices:
-            return None
-        targets = starting.target_modules(layout, matrices)
-        config = peft.LoraConfig(task_type=layout.task_type, r=1, target_modules=targets)
         try:
-            with torch.device("meta"):
-                model = peft.get_peft_model(self._own.build(), config)
-            saved = peft.get_peft_model_state_dict(model, save_embedding_layers=False)
-            loaded: Any = peft.set_peft_model_state_dict(model, saved)
+            saved = self._round_trip(layout, {})
         except Exception as error:  # PEFT and each model raise what they like.
             return cause_of(error)
-        wanted = {starting.factor_key(matrix, side) for matrix in matrices for side in "AB"}
-        if odd := [*loaded.unexpected_keys, *sorted(wanted ^ saved.keys())]:
-            return f"its name also leads PEFT to {odd[0].removeprefix(starting.KEY_PREFIX)}"
-        return None
+        wanted = {starting.factor_key(matrix, side) for matrix in layout.matrices for side in "AB"}
+        odd = min(wanted ^ saved, default=None)
+        return odd and f"its name also leads PEFT to {odd.removeprefix(starting.KEY_PREFIX)}"
+
+    def _round_trip(self, layout: Layout, options: dict[str, Any]) -> set[str]:
+        """Makes an adapter like a pulled one, and returns the keys that PEFT saves and loads again."""
+        targets = starting.target_modules(layout, [matrix for matrix in layout.matrices if not matrix.whole])
+        config = peft.LoraConfig(task_type=layout.task_type, r=1, target_modules=targets, **options)
+        with torch.device("meta"):
+            model = peft.get_peft_model(self._own.build(), config)
+        saved = peft.get_peft_model_state_dict(model, save_embedding_layers=False)
+        loaded: Any = peft.set_peft_model_state_dict(model, saved)
+        if lost := [key for key in loaded.unexpected_keys if ".lora_" in key]:
+            raise ValueError(f"it saves factors that it then loads as {lost[0]}")
+        return set(saved)
 
     def _describe(self, tensors: Sequence[Tensor], skeletons: Sequence[Skeleton]) -> Architecture:
         own, whole = self._own, [each for each in skeletons if not each.missing and not each.misshapen]
@@ -76,9 +94,8 @@ class Inspection:
             name = own.names.get(tensor.key, "")
             module = (name or tensor.key).removesuffix(".weight")
             if name.endswith(".weight"):
-                alias = text.names.get(tensor.key, name).removesuffix(".weight")
                 role = _role(own.model.get_submodule(module), heads)
-                layers[module] = Layer(module, role, tensor, alias=None if alias == module else alias)
+                layers[module] = Layer(module, role, tensor)
             elif not name and tensor.key.endswith(".weight"):
                 converted = "is split, fused or reordered as transformers loads it"
                 why_not = converted if tensor.key in own.converted else f"is no part of {own.name}"
@@ -92,6 +109,8 @@ class Inspection:
             next(tasks, None),
             own.name,
             tuple((each.name, each.missing[0]) for each in skeletons if each.missing),
+            own.names,
+            {key: name for key, name in text.names.items() if name != own.names.get(key)},
         )
 
 
@@ -116,7 +135,8 @@ def _check_loads(own: Skeleton) -> None:
     if own.missing:
         raise Refused(
             f"the checkpoint lacks {len(own.missing)} weights of {own.name}, such as {own.missing[0]}, so each site "
-            "would draw its own at random. Load the model once, and create it from what save_pretrained writes"
+            "would draw its own at random. Give a new head with --task, or load the model once and create it from "
+            "what save_pretrained writes"
         )
     if own.misshapen:
         raise Refused(f"tensor {quote(own.misshapen[0])} does not have the shape that config.json gives it")

@@ -1,5 +1,7 @@
 """Finds the base's tensors by the names of a loaded model's modules, which depend on the class that was loaded."""
 
+import re
+
 from exactmerge.arithmetic.types import FLOATS
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Matrix
@@ -55,6 +57,11 @@ class Names:
     def _with_bare(self, name: str) -> list[str]:
         body, _, rest = name.partition(".")
         return [name, rest] if body in BODIES and not self.layout.model_class else [name]
+
+
+def parameter_name(saved: str) -> str:
+    """The model's own name for a parameter that PEFT has wrapped."""
+    return re.sub(r"\.(base_layer|original_module|modules_to_save\.[^.]+)(?=\.)", "", saved)
 
 
 def _parameter(spec: Matrix) -> str:

@@ -69,6 +69,7 @@ class Skeleton:
         self.names: dict[str, str] = {}  # by key, for the tensors that are loaded as they are stored
         self.converted: dict[str, str] = {}  # likewise for those that are split, fused or permuted on the way
         loaded = self._follow(tensors, state)
+        loaded.update(self.model._keys_to_ignore_on_save or ())  # such as sinusoids, which are computed
         parameters = dict(self.model.named_parameters(remove_duplicate=False))
         self.missing = [own for own in parameters if loaded.isdisjoint(self.twins[own])]
         shapes = {tensor.key: tensor.shape for tensor in tensors}

@@ -8,6 +8,7 @@ from exactmerge import limits
 from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import header_for
+from exactmerge.checkpoints.whole import within
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout, Matrix, Tensor
 from exactmerge.formats.pack import Buffer
@@ -46,10 +47,15 @@ def adapter_config(layout: Layout, stamp: Stamp, alpha: float, rslora: bool, bas
         "target_modules": target_modules(layout, matrices),
         "fan_in_fan_out": any(matrix.kind == "conv1d" for matrix in matrices),
         "lora_dropout": 0.0,
-        "bias": "none",
+        **whole_options(layout),
         "init_lora_weights": True,
         "inference_mode": False,
     }
+
+
+def whole_options(layout: Layout) -> dict[str, Any]:
+    """The options of `LoraConfig` that train the model's extras."""
+    return {"modules_to_save": list(layout.extras) or None, "bias": "all" if layout.biases else "none"}
 
 
 def factor_key(matrix: Matrix, side: str, module: str | None = None) -> str:
@@ -58,17 +64,32 @@ def factor_key(matrix: Matrix, side: str, module: str | None = None) -> str:
     return f"{KEY_PREFIX}{module or matrix.module}.{name}"
 
 
-def adapter_file(layout: Layout, factors: Mapping[int, tuple[Array, Array]], aliases: bool = True) -> list[Buffer]:
-    """The bytes of adapter_model.safetensors, from each matrix's (b, a).
+def saved_whole(layout: Layout) -> list[int]:
+    """The matrices that PEFT expects in the adapter's file as they are. Other biases are only in the base."""
+    return [number for number, spec in enumerate(layout.matrices) if spec.whole and within(spec.module, layout.extras)]
 
-    With `aliases`, a factor is there under each name that its layer may have. PEFT loads the one that fits.
+
+def adapter_file(
+    layout: Layout,
+    factors: Mapping[int, tuple[Array, Array]],
+    whole: Mapping[int, Array] | None = None,
+    aliases: bool = True,
+) -> list[Buffer]:
+    """The bytes of adapter_model.safetensors, from each matrix's (b, a) and the values of those in `saved_whole`.
+
+    With `aliases`, a tensor is there under each name that its layer may have. PEFT loads the one that fits.
     """
-    arrays = {
-        factor_key(layout.matrices[matrix], side, module): values
-        for matrix in sorted(factors)
-        for module in (None, layout.matrices[matrix].alias if aliases else None)
-        for side, values in zip("BA", factors[matrix], strict=True)
-    }
+    arrays: dict[str, Array] = {}
+    for matrix, pair in sorted(factors.items()):
+        spec = layout.matrices[matrix]
+        for module in (None, spec.alias if aliases else None):
+            arrays |= {factor_key(spec, side, module): values for side, values in zip("BA", pair, strict=True)}
+    shapes = {tensor.key: tensor.shape for tensor in layout.tensors}
+    # Widest first keeps every tensor aligned.
+    for matrix, values in sorted((whole or {}).items(), key=lambda item: (-item[1].itemsize, item[0])):
+        spec = layout.matrices[matrix]
+        for name in (spec.module, (aliases and spec.alias) or spec.module):
+            arrays[KEY_PREFIX + name] = values.reshape(shapes[spec.key])
     tensors = (Tensor(key, _DTYPE_NAMES[array.dtype], array.shape, ADAPTER_WEIGHTS) for key, array in arrays.items())
     return [header_for(tensors), *map(raw_bytes, arrays.values())]
 

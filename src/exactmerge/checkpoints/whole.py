@@ -1,18 +1,47 @@
 """Tensors that are trained whole. Their change is written as factors, so it is merged as any other update is."""
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 
 from exactmerge.arithmetic.types import Array, Factors
+from exactmerge.checkpoints.architecture import MATRIX_DTYPES, Architecture
+from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import WHOLE_COLUMNS, Matrix, Tensor
 
+BIAS = "bias"  # As an extra, it means every bias.
 
-def whole_matrix(tensor: Tensor, name: str) -> Matrix:
+
+def within(name: str, extras: Sequence[str]) -> bool:
+    """Whether a module or parameter is part of one of these modules, which are name endings."""
+    return any(f".{extra}." in f".{name}." for extra in extras)
+
+
+def whole_matrices(model: Architecture, extras: Sequence[str]) -> list[Matrix]:
+    named = [(tensor, model.name_of(tensor)) for tensor in model.tensors]
+    chosen: dict[str, Tensor] = {}
+    for extra in extras:
+        if extra == BIAS:
+            found = [(tensor, name) for tensor, name in named if name and name.rpartition(".")[2] == BIAS]
+        else:
+            found = [(tensor, name) for tensor, name in named if name and within(name.rpartition(".")[0], [extra])]
+            if tied := [module for module in model.tied if within(module, [extra])]:
+                raise Refused(f"extra {quote(extra)} cannot be trained: {tied[0]} is tied to another layer")
+        if not found:
+            raise Refused(f"extra {quote(extra)} matches no module of the model. For a new head, give --task")
+        for tensor, name in found:
+            if tensor.dtype not in MATRIX_DTYPES or not tensor.size:
+                raise Refused(f"extra {quote(extra)} cannot be averaged: {name} is {tensor.dtype} {tensor.shape}")
+            chosen[name] = tensor
+    return [_whole_matrix(tensor, name, model.aliases.get(tensor.key)) for name, tensor in chosen.items()]
+
+
+def _whole_matrix(tensor: Tensor, name: str, alias: str | None) -> Matrix:
     """Rows as long as divide the tensor, up to the limit, and so short that the identity is no larger than the rest."""
     entries = math.prod(tensor.shape)
     columns = max(size for size in range(1, min(WHOLE_COLUMNS, math.isqrt(entries)) + 1) if entries % size == 0)
-    return Matrix(tensor.key, name, "whole", tensor.dtype, entries // columns, columns)  # type: ignore[arg-type]
+    return Matrix(tensor.key, name, "whole", tensor.dtype, entries // columns, columns, alias)  # type: ignore[arg-type]
 
 
 @np.errstate(all="ignore")  # Values that are not finite are refused with the rest of the upload's.

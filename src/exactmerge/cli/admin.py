@@ -73,6 +73,17 @@ def _register_models(commands: Commands) -> None:
         "--targets", type=names, metavar="A,B", help="name endings (by default every linear layer but the output head)"
     )
     create.add_argument("--max-rank", type=int, default=64, metavar="N", help="the largest rank of a site (default 64)")
+    create.add_argument(
+        "--extras",
+        type=names,
+        default=(),
+        metavar="A,B",
+        help="modules that sites train whole, or `bias` for all biases",
+    )
+    create.add_argument(
+        "--task", help="add a head that sites train, as for text-classification or token-classification"
+    )
+    create.add_argument("--labels", type=_labels, metavar="A,B", help="the names of the head's labels, or their number")
     for parser in (create, _add(commands, "policy", "show or change the rules of a model's rounds", _policy)):
         for name, (parse, metavar, help) in POLICY.items():
             option = "--" + name.replace("_", "-")
@@ -113,10 +124,17 @@ def _given_policy(args: argparse.Namespace) -> dict[str, Any]:
     return {name: getattr(args, name) for name in POLICY if hasattr(args, name)}
 
 
+def _labels(text: str) -> list[str] | int:
+    return int(text) if text.isdecimal() else names(text)
+
+
 def _create(args: argparse.Namespace) -> None:
     spare_blas_threads()
     admin = open_admin(args)
-    model = admin.create_model(args.model, args.base, args.targets, max_rank=args.max_rank, **_given_policy(args))
+    head = {"extras": args.extras, "task": args.task, "labels": args.labels}
+    model = admin.create_model(
+        args.model, args.base, args.targets, max_rank=args.max_rank, **head, **_given_policy(args)
+    )
     show(args, model, f"Created {model.name} with {model.matrices} matrices. {policy_text(model.policy)}")
 
 

@@ -112,10 +112,15 @@ class Admin(Client):
         targets: Sequence[str] | None = None,
         *,
         max_rank: int = 64,
+        extras: Sequence[str] = (),
+        task: str | None = None,
+        labels: Sequence[str] | int | None = None,
         **policy: Any,
     ) -> api.ModelStatus:
         """Publish a checkpoint as version 0. `base` is its folder, or its name on the Hugging Face Hub.
 
+        `extras` are modules that sites train whole, or "bias" for every bias. `task` gives the model that task's head
+        for these `labels`, names or a number, and makes it an extra.
         `policy` takes the fields of `Policy`, and `round_every` in seconds or as text such as "20m".
         """
         # These load numpy, which most admin commands can start without.
@@ -126,8 +131,8 @@ class Admin(Client):
         check_name(name, "model")
         rules = api.Policy(**_policy_fields(policy))
         max_rank = whole_number(max_rank, "max_rank", 1, limits.RANK)
-        checkpoint = Checkpoint(base_folder(base))
-        layout = checkpoint.layout(target_list(targets), max_rank)
+        checkpoint = Checkpoint(base_folder(base), task, target_list(labels) if isinstance(labels, str) else labels)
+        layout = checkpoint.layout(target_list(targets), max_rank, extras or ())
         for sentence in checkpoint.skipped(target_list(targets)):
             log.warning("%s", sentence)
         with self.progress_bar("upload", sum(chunk.size for chunk in layout.chunks())) as bar:

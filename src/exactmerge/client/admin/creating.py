@@ -5,7 +5,7 @@ import secrets
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from exactmerge.checkpoints.base import Checkpoint
+from exactmerge.checkpoints.base import INDEX, PICKLED, PICKLES, TRAVELS, Checkpoint
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.download import Progress, together
 from exactmerge.client.http.transport import Transport, route
@@ -19,7 +19,8 @@ from exactmerge.limits import MIB
 LANES = 8
 BATCH_BYTES = 8 * MIB
 STORING_S = 120.0  # for which a node may be silent while it makes a chunk or the first version durable
-HUB_FILES = ["*.safetensors", "*.json", "*.jinja", "*.model", "*.tiktoken", "*.txt"]
+HUB_FILES = ["*.safetensors", INDEX, *TRAVELS]
+LOG_IN = "log in with `hf auth login` or set HF_TOKEN"
 
 
 def base_folder(base: str | Path) -> Path:
@@ -31,16 +32,28 @@ def base_folder(base: str | Path) -> Path:
     if isinstance(base, Path) or name.count("/") > 1 or name.startswith((".", "/", "~")) or name.endswith("/"):
         raise Refused(f"there is no folder {quote(name)}; give a checkpoint's folder or a model's name on the hub")
     try:
-        from huggingface_hub import snapshot_download
+        from huggingface_hub import errors, list_repo_files, snapshot_download
     except ImportError:
         raise Refused(
             f"there is no folder {quote(name)}; if that is a model's name on the hub, `pip install huggingface_hub`"
         ) from None
     try:
-        return Path(snapshot_download(name, allow_patterns=HUB_FILES, ignore_patterns=["*/*", "consolidated*"]))
+        folder = Path(snapshot_download(name, allow_patterns=HUB_FILES, ignore_patterns=["*/*", "consolidated*"]))
+        pickled = not any(folder.glob("*.safetensors")) and any(
+            file.endswith(PICKLES) for file in list_repo_files(name)
+        )
+    except errors.GatedRepoError as error:
+        raise Refused(f"{name} is a gated model: accept its terms on its page on the hub, and {LOG_IN}") from error
+    except errors.RepositoryNotFoundError as error:
+        raise Refused(
+            f"there is no folder {quote(name)}, nor such a public model. For a private one, {LOG_IN}"
+        ) from error
     except Exception as error:  # The library passes on the errors of whichever HTTP client it uses.
         cause = str(error).strip().partition("\n")[0]
         raise Refused(f"there is no folder {quote(name)}, and the hub did not give that model: {cause}") from error
+    if pickled:
+        raise Refused(PICKLED)
+    return folder
 
 
 def batches(chunks: Sequence[Chunk], most: int) -> Iterator[range]:

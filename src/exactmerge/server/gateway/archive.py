@@ -47,9 +47,10 @@ async def _adapter(call: Call, layout: Layout, stamp: Stamp, asked: PullQuery) -
     for matrix in stamp.matrices:
         head = await call.services.catalog.head(call.model, stamp.version, matrix)
         factors[matrix] = await call.services.threads.run(starting_factors, head, stamp.rank, scale, matrix)
+    whole = {matrix: await starting_matrix(call, stamp, matrix) for matrix in starting.saved_whole(layout)}
     files: dict[str, list[Buffer]] = {
         starting.ADAPTER_CONFIG: [config],
-        starting.ADAPTER_WEIGHTS: starting.adapter_file(layout, factors),
+        starting.ADAPTER_WEIGHTS: starting.adapter_file(layout, factors, whole),
     }
     buffers: list[Buffer] = []
     for name, content in files.items():
@@ -90,7 +91,9 @@ async def pull_archive(call: Call) -> web.StreamResponse:
     (model, version), asked = await kept_version(call), call.query(PullQuery)
     layout = await call.services.catalog.layout(model)
     stamp, plan = stamp_for(call, layout, version, asked.rank, asked.targets), writer.plan(layout)
-    adapter_bytes = sum(4 * stamp.rank * (spec.rows + spec.columns) for spec in layout.matrices)
+    adapter_bytes = sum(
+        spec.size if spec.whole else 4 * stamp.rank * (spec.rows + spec.columns) for spec in layout.matrices
+    )
     async with call.services.bulk.claim(adapter_bytes + 2 * max(spec.size for spec in layout.matrices), limits.QUEUE_S):
         adapter = await _adapter(call, layout, stamp, asked) if stamp.rank else []
         base_bytes = sum(

@@ -1,0 +1,89 @@
+"""Gives a checkpoint the head for a task. It is drawn once, from a fixed seed, so that all sites share it."""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import torch
+
+from exactmerge.arithmetic.types import FLOATS, Array
+from exactmerge.checkpoints.skeleton import Skeleton, auto_classes, quietly, read_config
+from exactmerge.errors import Refused, quote
+from exactmerge.formats.layout import Tensor
+
+# By the Hugging Face Hub's names, and by PEFT's.
+TASKS = {
+    "text-classification": "SEQUENCE_CLASSIFICATION",
+    "token-classification": "TOKEN_CLASSIFICATION",
+    "question-answering": "QUESTION_ANSWERING",
+    "image-classification": "IMAGE_CLASSIFICATION",
+    "audio-classification": "AUDIO_CLASSIFICATION",
+}
+PEFT_TASKS = {"SEQ_CLS": "text-classification", "TOKEN_CLS": "token-classification"}
+MOST_LABELS = 100_000
+
+Labels = Sequence[str] | int | None
+
+
+@dataclass(frozen=True, slots=True)
+class TaskModel:
+    config: dict[str, Any]  # what changes in config.json
+    tensors: list[Tensor]  # those of the checkpoint that the task's class uses, then the new ones
+    drawn: dict[str, Array]  # by key
+    modules: list[str]  # of the head
+
+
+def for_task(folder: Path, model_type: str, tensors: Sequence[Tensor], task: str, labels: Labels) -> TaskModel:
+    """A head that the checkpoint already has for this task and these labels is kept."""
+    if (task := PEFT_TASKS.get(task, task)) not in TASKS:
+        raise Refused(f"there is no task {quote(task)}; choose from {', '.join(TASKS)}")
+    with quietly():
+        config = read_config(folder, model_type)
+        names = auto_classes(config, f"MODEL_FOR_{TASKS[task]}")
+        if not names:
+            raise Refused(f"transformers has no {task} class for a {model_type} model")
+        own = [config.id2label[number] for number in sorted(config.id2label)]
+        has_head = names[0] in (config.architectures or ()) and labels in (None, len(own), own)
+        changes: dict[str, Any] = {}
+        if not has_head:
+            by_number = dict(enumerate(_label_names(2 if task == "question-answering" else labels)))
+            numbers = {label: number for number, label in by_number.items()}
+            changes = {"architectures": names[:1], "id2label": by_number, "label2id": numbers, "problem_type": None}
+            config.update(changes)
+        found = Skeleton(names[0], config, tensors)
+        body = f"{found.model.base_model_prefix}."
+        used = {key for key, name in (found.names | found.converted).items() if has_head or name.startswith(body)}
+        kept = [tensor for tensor in tensors if tensor.key in used]
+        missing = Skeleton(names[0], config, kept).missing
+        if lost := [name for name in missing if name.startswith(body) and ".pooler." not in name]:
+            raise Refused(f"the checkpoint lacks more of {names[0]} than its head, such as {lost[0]}")
+        outside = [name.partition(".")[0] for name, _ in found.model.named_parameters() if not name.startswith(body)]
+        inside = [name.rpartition(".")[0] for name in missing if name.startswith(body)]
+        modules = list(dict.fromkeys([*inside, *outside]))
+        dtype = Counter(tensor.dtype for tensor in kept if tensor.dtype in FLOATS).most_common(1)[0][0]
+        drawn = {name: values.astype(FLOATS[dtype]) for name, values in _draw(found.model, modules, missing).items()}
+    new = [Tensor(key, dtype, values.shape, kept[-1].file) for key, values in drawn.items()]
+    return TaskModel(changes, [*kept, *new], drawn, modules)
+
+
+def _label_names(labels: Labels) -> list[str]:
+    if labels is None:
+        raise Refused("a new head needs its labels: give their names or their number with --labels")
+    if not 1 <= (count := labels if isinstance(labels, int) else len(labels)) <= MOST_LABELS:
+        raise Refused(f"a head has 1 to {MOST_LABELS} labels, not {count}")
+    names = [f"LABEL_{number}" for number in range(labels)] if isinstance(labels, int) else list(map(str, labels))
+    if twice := [name for name, times in Counter(names).items() if times > 1]:
+        raise Refused(f"label {quote(twice[0])} is listed twice")
+    return names
+
+
+def _draw(model: Any, modules: Sequence[str], missing: Sequence[str]) -> dict[str, Array]:
+    """As `from_pretrained` would initialise them."""
+    torch.default_generator.manual_seed(0)
+    for name in modules:
+        for part in model.get_submodule(name).to_empty(device="cpu").float().modules():
+            getattr(part, "reset_parameters", lambda: None)()
+        model.get_submodule(name).apply(model._init_weights)
+    return {name: model.get_parameter(name).detach().numpy() for name in missing}
