@@ -21,7 +21,7 @@ def test_a_sound_site_passes_and_uploads_nothing(start_cluster, tmp_path, comman
     for workspace in ("a", "never-pulled"):
         report = command(cluster, "check", trained, "--from", tmp_path / workspace, "--json", "--token", token)
         assert [(item["check"], item["state"]) for item in report["findings"]] == [
-            (name, "ok") for name in ("link", "certificate", "token", "download", "disk", "adapter")
+            (name, "ok") for name in ("link", "certificate", "token", "download", "upload", "disk", "adapter")
         ]
     assert federation.admin.model_status(federation.model).accepted == 0
     assert "--ca" in failures(cluster.url, token)["certificate"]
@@ -45,11 +45,15 @@ def test_it_finds_a_full_disk_and_a_revoked_token(federation, tmp_path, monkeypa
     assert "copy it again" in failures(federation.urls, "two words")["token"]
 
 
-@pytest.mark.parametrize(("fault", "cause"), [("nan", "NaN"), ("missing", "nowhere"), ("late", "pull again")])
+@pytest.mark.parametrize(
+    ("fault", "cause"), [("nan", "NaN"), ("missing", "nowhere"), ("late", "pull again"), ("large", "max_update")]
+)
 def test_it_says_what_is_wrong_with_an_adapter(federation, tmp_path, fault, cause):
     trained = federation.train(federation.site("a").pull(rank=4))
     if fault == "nan":
         save_file({key: value * np.nan for key, value in load_file(trained / WEIGHTS).items()}, trained / WEIGHTS)
+    elif fault == "large":
+        federation.admin.set_policy(federation.model, max_update=1e-6)
     elif fault == "late":
         federation.advance()
     adapter = tmp_path / "nowhere" if fault == "missing" else trained

@@ -140,6 +140,14 @@ def test_an_audit_holds_no_request_open_once_a_proxy_has_given_up_on_one(federat
     assert any(path.startswith("/v1/pending/") for path in paths)
 
 
+def test_check_finds_a_firewall_that_lets_only_reads_through(federation, tmp_path):
+    federation.site("a")
+    with balancer(federation.cluster, lambda request: request.command == "PUT" and 405) as url:
+        assert list(failures(url, federation.tokens["a"], tmp_path)) == ["upload"]
+    with balancer(federation.cluster, lambda request: len(request.body) > 1 << 20 and 413) as url:
+        assert failures(url, federation.tokens["a"], tmp_path) == {}
+
+
 def test_a_site_whose_only_way_out_is_a_web_proxy(start_cluster, tmp_path, monkeypatch):
     cluster, heard = start_cluster(nodes=1, tls=True), []
     federation = Federation(cluster, tmp_path)
@@ -166,6 +174,7 @@ def test_a_site_whose_only_way_out_is_a_web_proxy(start_cluster, tmp_path, monke
         message = failures(url, token, tmp_path, str(der))["link"]
         assert "your login" in message and proxy in message and "wrong" not in message
         monkeypatch.setenv("HTTPS_PROXY", proxy.replace("//", "//ann:p%40ss@"))
+        assert {item.state for item in check(url, token, str(der), tmp_path / "a")} == {"ok"}
         site = Site(url, token, tmp_path / "a", ca=der)
         assert site.push(federation.train(site.pull(rank=4)), examples=5).round == 1
     assert not any(token in headers for headers in heard)

@@ -1,7 +1,6 @@
-"""Tests a site's set-up before any training, and says what to mend. It uploads nothing."""
+"""Tests a site's set-up before any training, and says what to mend. It uploads nothing of the site's."""
 
 import shutil
-import ssl
 import tempfile
 import time
 from collections.abc import Iterator
@@ -9,15 +8,18 @@ from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
 
+import aiohttp
 from msgspec import Struct
 
 from exactmerge.arithmetic.ancestry import Ancestry
-from exactmerge.arithmetic.bounds import check_factors
+from exactmerge.arithmetic.bounds import check_factors, check_update
 from exactmerge.checkpoints.adapter import read_adapter, stamp_of
 from exactmerge.client import files
 from exactmerge.client.http.addresses import Urls, parse_urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import download
+from exactmerge.client.http.links import proxy_for
+from exactmerge.client.http.trial import TRIAL_BYTES, certificate_of, try_upload
 from exactmerge.client.http.versions import Version, get_latest, get_origin, get_version
 from exactmerge.client.site.pieces import Pieces
 from exactmerge.client.site.unfolded import Unfolded
@@ -35,7 +37,7 @@ PATIENCE_S = 3.0
 
 
 class Finding(Struct, frozen=True):
-    check: Literal["link", "certificate", "token", "download", "disk", "adapter"]
+    check: Literal["link", "certificate", "token", "download", "upload", "disk", "adapter"]
     state: Literal["ok", "warning", "failed"]
     message: str
 
@@ -50,28 +52,29 @@ def _certificate(url: str, ca: str | None) -> Finding:
             return Finding("certificate", "ok", f"{url} is on this machine and needs none")
         return Finding("certificate", "failed", f"{url} is not encrypted; ask the admin for the https:// address")
     try:
-        pem = ssl.get_server_certificate((parts.hostname or "", parts.port or 443), timeout=PATIENCE_S)
-    except OSError as error:
+        der = Client.run(certificate_of(url, ca, PATIENCE_S))
+    except (OSError, aiohttp.ClientError) as error:
         return Finding("certificate", "warning", f"{url} is trusted, but its expiry could not be read: {error}")
-    days = (x509.load_pem_x509_certificate(pem.encode()).not_valid_after_utc.timestamp() - time.time()) // 86400
+    days = (x509.load_der_x509_certificate(der).not_valid_after_utc.timestamp() - time.time()) // 86400
     text = f"{url} is trusted by {ca or 'this system'} and valid for {days:.0f} more days"
     return Finding("certificate", "ok", text) if days > RENEW_DAYS else Finding("certificate", "warning", text)
 
 
 def _connect(url: str, token: str, ca: str | None) -> tuple[list[Finding], Identity | None]:
-    started, me, refusal = time.monotonic(), None, None
+    started, client, me, refusal = time.monotonic(), None, None, None
     try:
         with Client(url, token, ca=ca, patience_s=PATIENCE_S) as client:
             me = client.whoami()
     except ExactMergeError as error:
-        if error.code == "certificate" or "CA certificate" in str(error):
+        if error.code == "certificate":
             return [Finding("certificate", "failed", str(error))], None
         if error.code != "unauthorized":
             return [Finding("link", "failed", str(error))], None
         refusal = Finding("token", "failed", str(error))
-        if "not a token" in str(error):  # Nothing was sent.
+        if client is None:  # Nothing was sent.
             return [refusal], None
-    link = Finding("link", "ok", f"{url} answers in {1000 * (time.monotonic() - started):.0f} ms")
+    via = f" through the proxy {proxy.origin()}" if (proxy := proxy_for(url)) else ""
+    link = Finding("link", "ok", f"{url} answers{via} in {1000 * (time.monotonic() - started):.0f} ms")
     return [link, _certificate(url, ca), *filter(None, [refusal])], me
 
 
@@ -91,6 +94,18 @@ def _download(client: Client, version: Version) -> Finding:
     return Finding("download", "ok", text)
 
 
+def _upload(client: Client, origin: Origin) -> tuple[Finding, float]:
+    """Also gives the model's max_update, or else the most that it can be."""
+    largest = largest_upload(origin.layout)
+    try:
+        trial, bytes_per_s = client.run(try_upload(client.transport, origin.model, largest))
+    except ExactMergeError as error:
+        return Finding("upload", "failed", str(error)), 1e9
+    text = f"a trial of {size_text(TRIAL_BYTES)} arrived whole at {8e-6 * bytes_per_s:.0f} Mbit/s"
+    text += f", so a push takes at most about {time_text(largest / bytes_per_s)}"
+    return Finding("upload", "ok", text), trial.max_update
+
+
 def _disk(folder: Path, origin: Origin) -> Finding:
     checkpoint = sum(chunk.size for chunk in origin.layout.chunks())
     used = sum(size for size, _ in files.listing(folder).values())
@@ -108,7 +123,9 @@ def _disk(folder: Path, origin: Origin) -> Finding:
     return Finding("disk", "ok", text)
 
 
-def _adapter(client: Client, folder: Path, workspace: Path, origin: Origin, version: Version, now: Latest) -> Finding:
+def _adapter(
+    client: Client, folder: Path, workspace: Path, origin: Origin, version: Version, now: Latest, max_update: float
+) -> Finding:
     layout, space = origin.layout, Workspace(workspace)
     stamp = stamp_of(folder, layout)
     if stamp and stamp.model_id != origin.model_id:
@@ -137,9 +154,11 @@ def _adapter(client: Client, folder: Path, workspace: Path, origin: Origin, vers
             for number in {version.number - 1, last} & set(now.kept) - {version.number}
         }
         for matrix, factors in enumerate(records):
-            if factors:  # Only the cluster knows max_update, so this finds just what no setting of it would allow.
+            if factors:
                 module, head = layout.matrices[matrix].module, pulled.head(matrix)
-                check_factors(factors, module, 1e9 * max(*origin.norms, 1.0), 0.0)
+                largest = max_update * (origin.norms[matrix] or max(origin.norms) or 1.0)
+                if not check_factors(factors, module, largest, version.manifest.matrices[matrix].head_norm):
+                    check_update(factors, head, module, largest)
                 ancestry.add(factors, head, module)
                 if ancestry.takes_as_sample(factors):
                     ancestry.compare(factors, head, {number: old.head(matrix) for number, old in older.items()})
@@ -178,9 +197,11 @@ def check(
         except ExactMergeError as error:
             yield Finding("download", "failed", str(error))
             return
+        finding, max_update = _upload(client, origin)
+        yield finding
         yield _disk(folder, origin)
         if adapter is not None:
             try:
-                yield _adapter(client, Path(adapter).expanduser(), folder, origin, version, latest)
+                yield _adapter(client, Path(adapter).expanduser(), folder, origin, version, latest, max_update)
             except ExactMergeError as error:
                 yield Finding("adapter", "failed", f"{adapter}: {error}")
