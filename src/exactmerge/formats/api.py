@@ -107,6 +107,8 @@ class Latest(Struct, frozen=True):
     resend: bool = False  # no copy of that upload can be reached, so the site should send the same bytes again
     model_id: str = ""
     down: tuple[str, ...] = ()  # the URLs of nodes that are not worth asking just now
+    now: float = 0.0  # by the cluster's clock, which `deadline` is on
+    round_s: float | None = None  # from a round's opening to its deadline
 
 
 class UploadState(Struct, frozen=True):

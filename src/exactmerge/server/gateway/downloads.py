@@ -72,6 +72,8 @@ async def latest(call: Call) -> Latest:
         manifest=model.versions[model.version].manifest,
         open=model.round.open,
         deadline=model.deadline,
+        now=time.time(),
+        round_s=model.policy.round_every_s,
         kept=sorted(model.versions),
         receipt=model.receipt(call.site) if call.site else None,
         resend=resend(),
