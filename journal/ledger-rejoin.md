@@ -55,7 +55,17 @@ write that the log no longer has, and newcomers replay the log.
 The restored log begins at the snapshot, so newcomers are sent the database itself. The forced start stays, because the
 log can also be ahead of the database. It runs on a copy and listens on socket files, so nobody can join it and a kill
 costs nothing. Two renames put the result in place, and the next start finishes them: a member left with no data beside
-two blank ones would found an empty ledger. A write that neither the mark nor the database had reached is still lost.
+two blank ones would found an empty ledger.
+
+That still lost a write that neither the mark nor the database had reached, as was first seen on etcd 3.6 and 3.7. It is not
+their fault alone. etcd syncs an entry before it answers, but writes the mark only with the next entry and commits its
+database every 100 ms. The newest source cuts the log at the later of the two, so any release loses a write that is killed
+within that time. With the members stopped straight after the answer, 3.4.23 and 3.5.30 each lost it in three tries of three.
+
+The recovery now appends a state record to the copy's log, with the mark at the last whole entry. That depends on no
+release's timing, and both releases keep the write, also behind a torn record. A plain start as the only voter would have
+committed the log too, but the voters can only be changed by the forced start that cuts it. No build of 3.6 or 3.7 could be
+had from Debian or conda-forge, so on those the record's layout and checksum were only read in the source.
 
 A majority can be wrong, so a member that rejoins now sets its data aside. It keeps three, to bound the disk.
 
