@@ -9,12 +9,14 @@ import numpy as np
 
 from exactmerge import limits
 from exactmerge.arithmetic.types import FLOATS, Array, Factors
-from exactmerge.checkpoints.names import Names
+from exactmerge.checkpoints import mlx
+from exactmerge.checkpoints.names import Names, parameter_name
 from exactmerge.checkpoints.options import Options, read_mergeable_options, read_options
 from exactmerge.checkpoints.patterns import Patterns
 from exactmerge.checkpoints.stamp import Stamp, check_start
 from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS, KEY_PREFIX, scale
 from exactmerge.checkpoints.tensorfile import TensorFile
+from exactmerge.checkpoints.whole import was_drawn_anew, whole_factors
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Matrix
 
@@ -25,7 +27,7 @@ COMPARED_ENTRIES = 1 << 20
 WRAPPERS = {"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"}
 LINEAR_FACTOR = re.compile(r"(.+)\.(lora_[AB])(?:\.[^.]+)?\.weight")
 EMBEDDING_FACTOR = re.compile(r"(.+)\.(lora_embedding_[AB])(?:\.[^.]+)?")
-COPY = re.compile(r"(.+?)(?:\.base_layer)?\.(weight|bias)")
+WHOLE_COPIES = 4  # with PEFT's wrappers and a tied twin
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,31 +59,54 @@ def read_adapter(
     `learnt` are the matrices whose head is not zero.
     """
     folder = Path(folder)
-    options = read_mergeable_options(folder)
-    file = _open_weights(folder)
-    names = Names(layout)
+    options = read_mergeable_options(folder, layout)
+    names, path = Names(layout), _checked_weights(folder)
+    file = mlx.MlxFile(path, names) if options.from_mlx else TensorFile(path)
     pairs, copies = _sort_tensors(file, names)
     records: list[Factors | None] = [None] * len(layout.matrices)
     for matrix, (b, a, factor_scale) in _scaled_factors(file, pairs, layout, options).items():
         records[matrix] = Factors(b, a, factor_scale, stamp.start_rank(layout, matrix) if stamp else 0)
+    if any(pair.module == layout.matrices[matrix].alias for matrix, pair in pairs.items()):
+        learnt = [matrix for matrix in learnt if layout.matrices[matrix].alias]  # The text model has no other layers.
     # Before the copies: those of an adapter from another version differ too, but that is not the cause.
     stamped = stamp is not None and _check_stamp(
         Stamp.parse(options.revision), stamp, records, layout, assume_start, learnt
     )
-    for key, base_key in copies.items():
-        if (matrix := names.matrices.get(base_key, -1)) < 0:
-            base = base_tensor(base_key).reshape(names.shapes[base_key])
-        else:
-            base = base_matrix(matrix).T if layout.matrices[matrix].transposed else base_matrix(matrix)
-        if not _same_values(file.floats(key), base):
+    for base_key, keys in copies.items():
+        matrix = names.matrices.get(base_key, -1)
+        base = base_tensor(base_key) if matrix < 0 else base_matrix(matrix)
+        base = (base.T if matrix >= 0 and layout.matrices[matrix].transposed else base).reshape(names.shapes[base_key])
+        # PEFT also saves the frozen original of a module that it trains whole.
+        if names.is_whole(base_key) and (trained := [key for key in keys if ".original_module." not in key]):
+            records[matrix] = _whole_change(file, trained, layout.matrices[matrix], base, assume_start)
+        elif changed := [key for key in keys if not _same_values(file.floats(key), base)]:
             raise Refused(
-                f"{quote(_clean(key))} differs from the base: the site changed that tensor or trained on another base"
+                f"{quote(_clean(changed[0]))} differs from the base: the site trained on another base, or changed a "
+                "tensor that is not among the model's extras"
             )
     return Adapter(records, stamped)
 
 
-def _open_weights(folder: Path) -> TensorFile:
-    if not (folder / ADAPTER_WEIGHTS).exists():
+def weights_path(folder: Path) -> Path:
+    """PEFT's file, or else MLX's."""
+    return path if (path := folder / ADAPTER_WEIGHTS).exists() else folder / mlx.WEIGHTS
+
+
+def _whole_change(file: TensorFile, keys: list[str], spec: Matrix, start: Array, assume_start: bool) -> Factors | None:
+    trained = file.floats(keys[0])
+    if any(file.floats(key).tobytes() != trained.tobytes() for key in keys[1:]):
+        raise Refused(f"the file holds {spec.module} twice, with different values; save one adapter only")
+    if not assume_start and was_drawn_anew(trained, start):
+        raise Refused(
+            f"{spec.module} holds nothing of the tensor that was pulled, so it was initialised anew. Load the pulled "
+            "base as it is, and train again",
+            "wrong_start",
+        )
+    return whole_factors(spec, trained, start)
+
+
+def _checked_weights(folder: Path) -> Path:
+    if not (path := weights_path(folder)).exists():
         if (folder / ADAPTER_PICKLE).exists():
             raise Refused(
                 f"{ADAPTER_PICKLE} is a pickle, which can run code when it is loaded. Save with "
@@ -89,9 +114,9 @@ def _open_weights(folder: Path) -> TensorFile:
                 f"torch.load('{ADAPTER_PICKLE}', weights_only=True), '{ADAPTER_WEIGHTS}')"
             )
         raise Refused(f"the folder has no {ADAPTER_WEIGHTS}; save the PEFT model with save_pretrained")
-    if (folder / ADAPTER_WEIGHTS).stat().st_size > limits.UPLOAD_BYTES:
-        raise Refused(f"{ADAPTER_WEIGHTS} is over the limit of {limits.UPLOAD_BYTES} bytes", "too_large")
-    return TensorFile(folder / ADAPTER_WEIGHTS)
+    if path.stat().st_size > limits.UPLOAD_BYTES:
+        raise Refused(f"{path.name} is over the limit of {limits.UPLOAD_BYTES} bytes", "too_large")
+    return path
 
 
 @dataclass(slots=True)
@@ -105,8 +130,8 @@ def _clean(key: str) -> str:
     return re.sub(rf"^(module\.)*({re.escape(KEY_PREFIX)})?(module\.)*", "", name)
 
 
-def _sort_tensors(file: TensorFile, names: Names) -> tuple[dict[int, _Pair], dict[str, str]]:
-    """The keys of the factors, by matrix, and for each copy of a base tensor the key of its original."""
+def _sort_tensors(file: TensorFile, names: Names) -> tuple[dict[int, _Pair], dict[str, list[str]]]:
+    """The keys of the factors, by matrix, and those of the other tensors, by the key of their original."""
     pairs: dict[int, _Pair] = {}
     others = []
     for key in file.entries:
@@ -123,23 +148,25 @@ def _sort_tensors(file: TensorFile, names: Names) -> tuple[dict[int, _Pair], dic
         raise Refused(
             "the adapter is empty: its file has no LoRA factors. With sharded training, gather them before saving"
         )
-    copies = {key: _original_of(key, file, names) for key in others}
-    # Each copy costs a read of the base, so a file cannot ask for one tensor over and over.
-    if len(copies) > len(set(copies.values())) + len(names.layout.tied):
+    copies: dict[str, list[str]] = {}
+    for key in others:
+        copies.setdefault(_original_of(key, file, names), []).append(key)
+    spare = (len(keys) - (WHOLE_COPIES if names.is_whole(base_key) else 1) for base_key, keys in copies.items())
+    if sum(max(count, 0) for count in spare) > len(names.layout.tied):
         raise Refused("the file holds a copy of one base tensor several times; save one adapter only")
     return pairs, copies
 
 
 def _original_of(key: str, file: TensorFile, names: Names) -> str:
-    match = COPY.fullmatch(name := _clean(key))
-    base_key = match and names.copied_key(*match.groups())
+    module, _, parameter = parameter_name(name := _clean(key)).rpartition(".")
+    base_key = names.copied_key(module, parameter)
     if not base_key:
         raise Refused(f"tensor {quote(name)} is unknown: it is neither a LoRA factor nor a copy of a base tensor")
     entry, shape = file.entries[key], names.shapes[base_key]
     if entry.shape != shape or entry.dtype not in FLOATS or not entry.size:
         raise Refused(
             f"{quote(name)} differs from the base: it is {entry.dtype} of shape {entry.shape}, and the base has shape "
-            f"{shape}. A resized vocabulary must be part of the model from its creation"
+            f"{shape}. A resized vocabulary or head must be part of the model from its creation"
         )
     return base_key
 
@@ -228,10 +255,12 @@ def _check_stamp(
 
 
 def _same_values(copy: Array, base: Array) -> bool:
-    """By value, since a site may hold the base in another dtype. In strips, since an embedding can be large."""
+    """Whether it is the base, or the base as cast to a dtype that a site may have loaded it in."""
     copy, base = np.atleast_1d(copy, base)
-    rows = max(1, COMPARED_ENTRIES * len(copy) // copy.size)
-    return all(
-        np.array_equal(copy[row : row + rows], base[row : row + rows].astype(copy.dtype))
-        for row in range(0, len(copy), rows)
-    )
+    rows = max(1, COMPARED_ENTRIES * len(copy) // copy.size)  # An embedding can be large.
+    strips = [slice(row, row + rows) for row in range(0, len(copy), rows)]
+    with np.errstate(over="ignore"):
+        return any(
+            all(np.array_equal(copy[strip], base[strip].astype(loaded).astype(copy.dtype)) for strip in strips)
+            for loaded in (base.dtype, FLOATS["BF16"], FLOATS["F16"])
+        )

@@ -7,7 +7,6 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
-from exactmerge.checkpoints.names import BODIES
 from exactmerge.formats.layout import Matrix, Tensor
 
 Role = Literal["linear", "conv1d", "embedding", "output_head", "other"]
@@ -57,11 +56,6 @@ class Architecture:
 
 def ends_in(module: str, target: str) -> bool:
     return module == target or module.endswith(f".{target}")
-
-
-def spellings(module: str) -> list[str]:
-    body, _, rest = module.partition(".")
-    return [module, rest] if body in BODIES else [module]
 
 
 def in_order(layers: Sequence[Layer]) -> list[Layer]:

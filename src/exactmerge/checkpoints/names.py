@@ -32,6 +32,9 @@ class Names:
         names = self._with_bare(f"{module}.{parameter}" if module else parameter)
         return next((self._keys[name] for name in names if name in self._keys), None)
 
+    def is_whole(self, key: str) -> bool:
+        return key in self.matrices and self.layout.matrices[self.matrices[key]].whole
+
     def is_tied(self, module: str) -> bool:
         return any(set(self._with_bare(module)) & set(self._with_bare(tied)) for tied in self.layout.tied)
 
@@ -45,7 +48,7 @@ class Names:
         key = self.key(module)
         if key is None:
             raise Refused(f"module {quote(module)} is not in the base model; was the adapter made for another model?")
-        if key not in self.matrices or self.layout.matrices[self.matrices[key]].whole:
+        if key not in self.matrices or self.is_whole(key):
             raise Refused(f"module {quote(module)} is not among the model's targets; leave it out of target_modules")
         return self.matrices[key]
 

@@ -6,9 +6,11 @@ from typing import Annotated, Any
 import msgspec
 
 from exactmerge import limits
+from exactmerge.checkpoints import mlx
 from exactmerge.checkpoints.starting import ADAPTER_CONFIG
 from exactmerge.checkpoints.tensorfile import read_json
 from exactmerge.errors import Refused, quote
+from exactmerge.formats.layout import Layout
 
 Rank = Annotated[int, msgspec.Meta(ge=0, le=1 << 30)]
 Alpha = Annotated[float, msgspec.Meta(ge=-1e30, le=1e30)]
@@ -23,6 +25,7 @@ class Options(msgspec.Struct, frozen=True):
     rank_pattern: dict[str, Rank] | None = None
     alpha_pattern: dict[str, Alpha] | None = None
     revision: str | None = None
+    from_mlx: bool = False
 
 
 # These choose modules, which the tensors show anyway, or act only before or during training.
@@ -31,11 +34,19 @@ HARMLESS = {
     *("peft_type", "peft_version", "task_type", "auto_mapping", "base_model_name_or_path", "inference_mode"),
     *("target_modules", "exclude_modules", "layers_to_transform", "layers_pattern", "fan_in_fan_out"),
     *("lora_dropout", "ensure_weight_tying", "runtime_config", "megatron_core", "qalora_group_size"),
-    *("bias", "init_lora_weights", "eva_config", "corda_config", "astra_config", "lora_ga_config", "loftq_config"),
+    *(
+        "modules_to_save",
+        "bias",
+        "init_lora_weights",
+        "eva_config",
+        "corda_config",
+        "astra_config",
+        "lora_ga_config",
+        "loftq_config",
+    ),
 }
 REFUSED = {
     "use_dora": "DoRA rescales each row of the base, so its change is not low-rank",
-    "modules_to_save": "whole layers were trained beside the factors",
     "trainable_token_indices": "rows of the embedding were trained beside the factors",
     "lora_bias": "lora_B has a bias, which is no part of a weight",
     "alora_invocation_tokens": "aLoRA acts only after certain tokens, so it cannot be merged",
@@ -54,15 +65,25 @@ def read_options(folder: Path) -> Options:
     return _convert(_read_config(folder))
 
 
-def read_mergeable_options(folder: Path) -> Options:
+def read_mergeable_options(folder: Path, layout: Layout) -> Options:
     config = _read_config(folder)
     if config.get("peft_type") != "LORA":
         raise Refused(f"the adapter's peft_type is {quote(config.get('peft_type'))}; only LORA can be merged")
     for option, reason in REFUSED.items():
         if _switched_on(option, config.get(option)):
             raise Refused(f"the adapter has {option} set: {reason}. Train without it")
-    if config.get("bias") not in (None, "none"):
-        raise Refused(f"the adapter has bias={quote(config['bias'])}: the base's biases were trained. Use bias='none'")
+    # Where the model has such extras, the tensors show whether they are the right ones.
+    if config.get("modules_to_save") and not layout.extras:
+        raise Refused(
+            f"the adapter has modules_to_save={quote(config['modules_to_save'])}, and the model has no extras. "
+            "Ask the admin for a model created with --extras, or with --task for a new head"
+        )
+    if config.get("bias") not in (None, "none") and not layout.biases:
+        raise Refused(
+            f"the adapter has bias={quote(config['bias'])}, and the model trains no biases. Train with bias='none', or "
+            "ask the admin for a model created with --extras bias"
+        )
+    _check_class(config.get("auto_mapping"), layout)
     _check_initialisation(config.get("init_lora_weights"))
     for option, value in config.items():
         if option not in HARMLESS and _switched_on(option, value):
@@ -80,7 +101,8 @@ def _read_config(folder: Path) -> dict[str, Any]:
         nested = sorted(path.parent.name for path in folder.glob(f"*/{ADAPTER_CONFIG}"))
         advice = f"give one of its folders {quote(nested)}" if nested else "save the PEFT model with save_pretrained"
         raise Refused(f"the folder has no {ADAPTER_CONFIG}; {advice}")
-    return read_json(folder / ADAPTER_CONFIG, dict[str, Any], limits.ADAPTER_CONFIG_BYTES)
+    config = read_json(folder / ADAPTER_CONFIG, dict[str, Any], limits.ADAPTER_CONFIG_BYTES)
+    return mlx.peft_config(config) | {"from_mlx": True} if mlx.is_mlx(config) else config
 
 
 def _convert(config: dict[str, Any]) -> Options:
@@ -93,6 +115,18 @@ def _convert(config: dict[str, Any]) -> Options:
 def _switched_on(option: str, value: object) -> bool:
     # An empty sub-config turns its feature on with the defaults.
     return bool(value) or (value == {} and (option.endswith("_config") or option == "use_bdlora"))
+
+
+def _check_class(mapping: object, layout: Layout) -> None:
+    """PEFT notes the class of the model that it was saved from."""
+    loaded = mapping.get("base_model_class") if isinstance(mapping, dict) else None
+    for name, weight in layout.partial_classes:
+        if name == loaded:
+            raise Refused(
+                f"the adapter was trained in {name}, which drew {weight} at random because the model has no such "
+                f"weight, and no upload carries it. Load the base as {layout.model_class} and train again, or ask the "
+                "admin for a model created with --task"
+            )
 
 
 def _check_initialisation(method: object) -> None:

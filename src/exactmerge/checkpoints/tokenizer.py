@@ -1,7 +1,7 @@
 """Trainers save their tokenizer beside the adapter. No upload carries it, so it must be the model's own."""
 
+import functools
 import json
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -13,14 +13,12 @@ FILE_BYTES = 256 * MIB
 # Trainers and transformers itself fill these in where a model has none, and no text is encoded as them.
 FILLERS = ("pad_token", "unk_token", "mask_token", "sep_token", "cls_token")
 
-Files = Callable[[str], bytes | None]
-
 
 class _Tokenizer:
     """What decides the tokens of a text, however the release of transformers that saved it has spelled that."""
 
-    def __init__(self, read: Files) -> None:
-        self._read = read
+    def __init__(self, folder: Path) -> None:
+        self._read = read = functools.partial(_read, folder)
         self._settings = self._json("special_tokens_map.json") | self._json("tokenizer_config.json")
         self.vocabulary = read("tokenizer.json") or read("vocab.json") or read("vocab.txt")
         self.present = bool(self._settings or self.vocabulary)
@@ -50,11 +48,11 @@ class _Tokenizer:
         return dict(json.loads(self._read(name) or b"{}"))
 
 
-def check_tokenizer(folder: Path, model_file: Files) -> None:
+def check_tokenizer(folder: Path, base: Path) -> None:
     """Refuse a folder whose tokenizer shows that the site trained on other tokens than the merged model will get."""
     try:
-        saved = _Tokenizer(lambda name: _read(folder / name))
-        difference = saved.present and (own := _Tokenizer(model_file)).present and _difference(saved, own)
+        saved = _Tokenizer(folder)
+        difference = saved.present and (own := _Tokenizer(base)).present and _difference(saved, own)
     except (ValueError, TypeError, LookupError, AttributeError, RecursionError) as error:
         raise Refused(
             f"the tokenizer in the adapter's folder cannot be compared with the model's: {error!r}"
@@ -66,8 +64,8 @@ def check_tokenizer(folder: Path, model_file: Files) -> None:
         )
 
 
-def _read(path: Path) -> bytes | None:
-    if not path.exists():
+def _read(folder: Path, name: str) -> bytes | None:
+    if not (path := folder / name).exists():
         return None
     with open_file(path) as file:
         data = file.read(FILE_BYTES + 1)

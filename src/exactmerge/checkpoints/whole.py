@@ -44,6 +44,13 @@ def _whole_matrix(tensor: Tensor, name: str, alias: str | None) -> Matrix:
     return Matrix(tensor.key, name, "whole", tensor.dtype, entries // columns, columns, alias)  # type: ignore[arg-type]
 
 
+def was_drawn_anew(trained: Array, start: Array) -> bool:
+    """Whether a tensor is as large as its start and yet holds none of it, which training does not bring about."""
+    after, before = (values.astype(np.float64).reshape(-1) for values in (trained, start))
+    size = float(before @ before)
+    return before.size >= 256 and size / 4 < float(after @ after) < 4 * size and abs(float(after @ before)) < size / 4
+
+
 @np.errstate(all="ignore")  # Values that are not finite are refused with the rest of the upload's.
 def whole_factors(spec: Matrix, trained: Array, start: Array) -> Factors | None:
     """Factors whose product is `trained - start`, or None if that is zero. `start` is the tensor as it was pulled.

@@ -68,7 +68,9 @@ def _record_size(layout: Layout, matrix: int, rank: int, item_bytes: int) -> int
 
 
 def largest_upload(layout: Layout) -> int:
-    records = sum(_record_size(layout, matrix, layout.max_rank, 4) + 40 for matrix in range(len(layout.matrices)))
+    records = sum(
+        _record_size(layout, matrix, layout.largest_rank(matrix), 4) + 40 for matrix in range(len(layout.matrices))
+    )
     return min(limits.UPLOAD_BYTES, records + 2 * COVER_BYTES)
 
 
@@ -84,7 +86,7 @@ def check_sizes(header: Header, layout: Layout) -> None:
     if header.total_size > limits.UPLOAD_BYTES:
         raise Refused(f"the upload is over the limit of {limits.UPLOAD_BYTES} bytes", "too_large")
     for matrix, size in enumerate(records):
-        if size > _record_size(layout, matrix, layout.max_rank, 4):
+        if size > _record_size(layout, matrix, layout.largest_rank(matrix), 4):
             module = layout.matrices[matrix].module
             raise Refused(f"{module}: the factors exceed the model's largest rank, {layout.max_rank}", "too_large")
 
@@ -100,7 +102,7 @@ def parse_record(data: Buffer, layout: Layout, matrix: int) -> Factors | None:
     dtype = FACTOR_DTYPES.get(tag)
     if dtype is None:
         raise Refused(f"{spec.module}: factors must be float32, float16 or bfloat16")
-    if not 1 <= rank <= layout.max_rank:
+    if not 1 <= rank <= layout.largest_rank(matrix):
         raise Refused(f"{spec.module}: rank {rank} is outside the model's range of 1 to {layout.max_rank}")
     if start_rank > layout.head_rank(matrix):
         raise Refused(f"{spec.module}: the start rank {start_rank} is larger than the head")

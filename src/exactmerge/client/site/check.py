@@ -14,6 +14,7 @@ from msgspec import Struct
 from exactmerge.arithmetic.ancestry import Ancestry
 from exactmerge.arithmetic.bounds import check_factors, check_update
 from exactmerge.checkpoints.adapter import read_adapter, stamp_of
+from exactmerge.checkpoints.tokenizer import check_tokenizer
 from exactmerge.client import files
 from exactmerge.client.http.addresses import Urls, parse_urls
 from exactmerge.client.http.blocking import Client
@@ -145,6 +146,7 @@ def _adapter(
             False,
             version.manifest.learnt,
         ).records
+        check_tokenizer(folder, space.base)
         ancestry = Ancestry(version.number, vouched=False)
         last = now.receipt.round - 1 if now.receipt else -1
         older = {
@@ -163,7 +165,9 @@ def _adapter(
                 if ancestry.takes_as_sample(factors):
                     ancestry.compare(factors, head, {number: old.head(matrix) for number, old in older.items()})
         ancestry.finish()
-    ranks = sorted({factors.rank for factors in records if factors})
+    ranks = sorted(
+        {factors.rank for factors, spec in zip(records, layout.matrices, strict=True) if factors and not spec.whole}
+    )
     text = f"{folder} trains {sum(map(bool, records))} of {len(records)} matrices at rank {', '.join(map(str, ranks))}"
     if not now.open or (now.receipt and now.receipt.round > now.version):
         why = "already has this site's upload" if now.open else "is closed"

@@ -28,7 +28,7 @@ def _groups(layout: Layout, matrices: set[int], memory: MemoryPlan) -> Iterator[
     size = need = 0
     for matrix in sorted(matrix for matrix in matrices if memory.fits(layout.matrices[matrix])):
         spec = layout.matrices[matrix]
-        record = 4 * layout.max_rank * (spec.rows + spec.columns)
+        record = 4 * layout.largest_rank(matrix) * (spec.rows + spec.columns)
         if group and (size + record > SLICE_BYTES or need + memory.need([spec]) > memory.sums):
             yield group
             group, size, need = [], 0, 0

@@ -1,0 +1,54 @@
+"""A LoRA as MLX-LM saves it, read as if PEFT had: its factors are transposed, and its config gives the scale itself."""
+
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from exactmerge.arithmetic.types import Array
+from exactmerge.checkpoints.names import Names
+from exactmerge.checkpoints.starting import factor_key
+from exactmerge.checkpoints.tensorfile import Entry, TensorFile, transpose
+from exactmerge.errors import Refused, quote
+
+WEIGHTS = "adapters.safetensors"
+SIDES = {"lora_a": "A", "lora_b": "B"}
+
+
+class _Parameters(msgspec.Struct):
+    rank: int
+    scale: float
+    alpha: float | None = None
+
+
+def is_mlx(config: dict[str, Any]) -> bool:
+    return "lora_parameters" in config and "peft_type" not in config
+
+
+def peft_config(config: dict[str, Any]) -> dict[str, Any]:
+    if (method := "dora" if config.get("use_dora") else config.get("fine_tune_type", "lora")) != "lora":
+        raise Refused(f"the MLX adapter's fine_tune_type is {quote(method)}; only lora can be merged")
+    try:
+        found = msgspec.convert(config["lora_parameters"], _Parameters)
+    except ValueError as error:
+        raise Refused(f"lora_parameters in the MLX adapter's config is not valid: {error}") from error
+    if found.alpha not in (None, found.rank):
+        raise Refused(
+            "the MLX adapter's lora_parameters has both scale and alpha, which releases of MLX-LM read differently. "
+            "Take alpha out; if yours used it, first multiply scale by alpha / rank"
+        )
+    return {"peft_type": "LORA", "r": found.rank, "lora_alpha": found.scale * found.rank}
+
+
+class MlxFile(TensorFile):
+    def __init__(self, path: Path, names: Names) -> None:
+        self._stored, self._keys, self.entries = TensorFile(path), {}, {}
+        for key, entry in self._stored.entries.items():
+            module, _, factor = key.rpartition(".")
+            if factor not in SIDES:
+                raise Refused(f"tensor {quote(key)} of the MLX adapter is not a LoRA factor")
+            own = factor_key(names.layout.matrices[names.matrix(module)], SIDES[factor], module)
+            self._keys[own], self.entries[own] = key, Entry(entry.dtype, entry.shape[::-1], entry.offset, entry.size)
+
+    def floats(self, key: str) -> Array:
+        return transpose(self._stored.floats(self._keys[key]))
