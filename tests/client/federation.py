@@ -71,7 +71,7 @@ class Federation:
         self.model = f"m{secrets.token_hex(4)}"
         self.base = make_base(folder / f"{self.model}-base", width)
         self.admin = Admin(self.urls, cluster.admin_token, ca=cluster.ca)
-        self.admin.create_model(self.model, base=self.base, **options)
+        self.admin.create_model(self.model, base=self.base, **{"min_sites": 1} | options)
         self.tokens = {}
         self._random = np.random.default_rng(1)
 

@@ -16,7 +16,8 @@ UPLOAD = MODEL + "/rounds/{round}/uploads/{name}"
 # Written out, not read from the table: a new route is for the admin alone until it is added here.
 OPEN = {"PUT /live", "GET /live", "GET /ready", "GET /", "GET /static/{file}", "GET /metrics", "GET /v1/openapi.json"}
 READ_BY_SITES = {
-    f"GET {MODEL}/{tail}" for tail in ("latest", "origin", "versions/{version}/{file}", "versions/{version}/pull.tar")
+    f"GET {MODEL}/{tail}"
+    for tail in ("latest", "refusals", "origin", "versions/{version}/{file}", "versions/{version}/pull.tar")
 }
 SITES_ONLY = {f"PUT {UPLOAD}", f"GET {UPLOAD}", f"POST {MODEL}/adapters", f"PUT {MODEL}/trial"}
 ANY_TOKEN = {"GET /v1/me", "GET /v1/staged/{name}", "PUT /v1/staged/{name}"}

@@ -166,6 +166,7 @@ def test_a_node_that_takes_no_more_copies_only_delays_collection_by_a_round(toy)
 def test_a_lost_result_that_was_replaced_is_not_kept_as_part_of_the_version(dropping):
     toy = Toy(nodes="abcde")
     assert toy.commit(toy.accepting("x", "one", nodes="de" if dropping else "ab"))
+    assert toy.commit(toy.accepting("y", "two"))
     assert toy.commit(toy.closing())
     assert toy.commit(toy.recording(0, "lost", nodes="de"))
     toy.stop("d")

@@ -4,6 +4,7 @@ from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout, Matrix, Tensor
 from exactmerge.formats.manifest import Manifest, Piece, Result
+from exactmerge.formats.review import Measures
 from exactmerge.formats.upload import Cover
 from exactmerge.rounds import admin, rules
 from exactmerge.rounds.facts import BlobId, Cluster, Enrolment, Member, Placed, Presence, Recorded
@@ -18,15 +19,18 @@ LAYOUT = Layout(
 
 
 class Toy:
-    def __init__(self, nodes="abc", zones=None, **policy):
+    def __init__(self, nodes="abc", zones=None, sites="xyz", **policy):
         self.revision, self.keys = 0, {}
         self.put("cluster", Cluster("id", 3))
         for node, zone in zip(nodes, zones or nodes, strict=True):
             self.start(node, zone)
-        layout = Placed(BlobId("m1", 0, "layout"), 1, self.holders("ab"))
-        assert self.commit(admin.create_model(self.view(), "m", LAYOUT, Policy(**policy), layout, 0))
+        self.create("m1", sites, **policy)
+
+    def create(self, model_id, sites="xyz", **policy):
+        layout = Placed(BlobId(model_id, 0, "layout"), 1, self.holders("ab"))
+        assert self.commit(admin.create_model(self.view(), "m", LAYOUT, Policy(**{"min_sites": 1} | policy), layout, 0))
         self.finish()
-        assert self.commit(admin.add_sites(self.view(), "m", {site: Enrolment("hash") for site in "xyz"}, 0))
+        assert self.commit(admin.add_sites(self.view(), "m", {site: Enrolment("hash") for site in sites}, 0))
 
     def view(self):
         return View.of(Snapshot(self.revision, list(self.keys.values())))
@@ -67,10 +71,12 @@ class Toy:
     def placed(self, name, nodes="ab"):
         return Placed(self.model().blob(name), 1, self.holders(nodes))
 
-    def accepting(self, site, name, nodes="ab", factors=None, stamped=True):
+    def accepting(self, site, name, nodes="ab", factors=None, stamped=True, examples=1, again=0, **measures):
         model = self.model()
-        cover = Cover(site, model.version, model.versions[model.version].manifest, 1, stamped)
-        offer = rules.Offer("m", name, cover, factors or name, "hash", model.policy.max_update)
+        cover = Cover(site, model.version, model.versions[model.version].manifest, examples, stamped)
+        offer = rules.Offer(
+            "m", name, cover, factors or name, "hash", model.policy.max_update, again, Measures(**measures)
+        )
         return rules.accept(self.view(), offer, self.placed(name, nodes), 0)
 
     def closing(self):

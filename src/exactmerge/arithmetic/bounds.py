@@ -6,7 +6,7 @@ import numpy as np
 
 from exactmerge import limits
 from exactmerge.arithmetic import _kernels
-from exactmerge.arithmetic.differences import differences
+from exactmerge.arithmetic.movement import precise_norm
 from exactmerge.arithmetic.panels import KINDS
 from exactmerge.arithmetic.types import Array, Factors, Head
 from exactmerge.errors import Refused
@@ -58,10 +58,7 @@ def check_factors(factors: Factors, module: str, largest_update: float, head_nor
 
 def check_update(factors: Factors, head: Head, module: str, largest_update: float) -> None:
     """Refuse an update whose norm is over `largest_update`. The factors have passed `check_factors`."""
-    parts = differences(factors, head)
-    left = np.hstack([parts.left, head.b[:, : factors.start_rank].astype(np.float64)])
-    right = np.vstack([parts.right, parts.drift])
-    size = math.sqrt(max(float(np.vdot(left.T @ left, right @ right.T)), 0.0))
+    size = precise_norm(factors, head)
     if not size <= largest_update:
         raise Refused(
             f"{module}: the update is too large. Its norm is {size:.3g}, and the model's max_update allows "

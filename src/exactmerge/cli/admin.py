@@ -2,13 +2,14 @@
 
 import argparse
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from exactmerge.cli.common import (
     Commands,
     Run,
     add_command,
     add_group,
+    assignments,
     duration,
     names,
     open_admin,
@@ -18,9 +19,6 @@ from exactmerge.cli.common import (
 )
 from exactmerge.cli.status import moment, policy_text
 from exactmerge.errors import Refused
-
-if TYPE_CHECKING:
-    from exactmerge.formats.api import Closed
 
 
 def _or_none(parse: Callable[[str], float]) -> Callable[[str], float | None]:
@@ -33,41 +31,46 @@ def _or_none(parse: Callable[[str], float]) -> Callable[[str], float | None]:
 POLICY: dict[str, tuple[Callable[[str], object], str, str]] = {
     "round_every": (_or_none(duration), "TIME", "close each round this long after it opens, such as 20m, or none"),
     "close_at": (_or_none(int), "N", "close a round once this many sites have uploaded, or none"),
-    "min_sites": (int, "N", "never close a round with fewer sites (at first 1)"),
+    "min_sites": (_or_none(int), "N", "the fewest sites behind each change; none (at first) for 3, or all if fewer"),
     "max_update": (float, "X", "the largest update to a matrix, in multiples of its norm (at first 1)"),
     "max_examples": (_or_none(int), "N", "the most weight that a site may claim, or none"),
     "keep_versions": (int, "N", "how many versions stay, besides pinned ones (at first 8)"),
     "keep_uploads": (int, "N", "for how many published rounds uploads stay, for audits (at first 2)"),
+    "settings": (assignments, "NAME=VALUE,...", "what all sites are told, such as learning_rate=2e-4; or none"),
+}
+SWITCHES = {
+    "hold": "a merged version waits for `round approve`",
+    "refuse_outliers": "refuse an update that is far larger than those of like rank",
 }
 
 
 def register(commands: Commands) -> None:
     _register_models(add_group(commands, "model", "create or delete a model, or change its policy"))
     _register_sites(add_group(commands, "site", "enrol sites and manage their tokens"))
-    _register_rounds(add_group(commands, "round", "close a round, or end it another way"))
 
-    export = _add(commands, "export", "write a version as a Hugging Face folder", _export)
+    export = add_model_command(commands, "export", "write a version as a Hugging Face folder", _export)
     export.add_argument("--out", required=True, metavar="FOLDER", help="a new folder, or an earlier export")
     export.add_argument("--version", type=int, help="by default the newest")
+    export.add_argument("--held", action="store_true", help="the version that waits for approval")
     export.add_argument("--dtype", help="bfloat16, float16, float32 or float64 (by default the checkpoint's)")
     export.add_argument("--adapter", action="store_true", help="write base/ and adapter/ instead of merged weights")
 
     versions = add_group(commands, "version", "list, pin and unpin versions")
-    _add(versions, "list", "list the versions that are kept", _list_versions)
+    add_model_command(versions, "list", "list the versions that are kept", _list_versions)
     for name, help in (("pin", "keep a version however old it gets"), ("unpin", "let a pinned version expire")):
-        pin = _add(versions, name, help, _pin)
+        pin = add_model_command(versions, name, help, _pin)
         pin.add_argument("version", type=int)
         pin.set_defaults(pinned=name == "pin")
 
 
-def _add(commands: Commands, name: str, help: str, run: Run) -> argparse.ArgumentParser:
+def add_model_command(commands: Commands, name: str, help: str, run: Run) -> argparse.ArgumentParser:
     parser = add_command(commands, name, help, run, connects=True)
     parser.add_argument("model", help="the model's name")
     return parser
 
 
 def _register_models(commands: Commands) -> None:
-    create = _add(commands, "create", "upload a base checkpoint as version 0", _create)
+    create = add_model_command(commands, "create", "upload a base checkpoint as version 0", _create)
     create.add_argument("--base", required=True, help="a checkpoint's folder, or its name on the Hugging Face Hub")
     create.add_argument(
         "--targets", type=names, metavar="A,B", help="name endings (by default every linear layer but the output head)"
@@ -84,44 +87,39 @@ def _register_models(commands: Commands) -> None:
         "--task", help="add a head that sites train, as for text-classification or token-classification"
     )
     create.add_argument("--labels", type=_labels, metavar="A,B", help="the names of the head's labels, or their number")
-    for parser in (create, _add(commands, "policy", "show or change the rules of a model's rounds", _policy)):
+    for parser in (
+        create,
+        add_model_command(commands, "policy", "show or change the rules of a model's rounds", _policy),
+    ):
         for name, (parse, metavar, help) in POLICY.items():
             option = "--" + name.replace("_", "-")
             parser.add_argument(option, type=parse, metavar=metavar, help=help, default=argparse.SUPPRESS)
-    delete = _add(commands, "delete", "delete a model for good, with its versions, uploads and sites", _delete)
+        for name, help in SWITCHES.items():
+            option = "--" + name.replace("_", "-")
+            parser.add_argument(option, action=argparse.BooleanOptionalAction, help=help, default=argparse.SUPPRESS)
+    delete = add_model_command(
+        commands, "delete", "delete a model for good, with its versions, uploads and sites", _delete
+    )
     delete.add_argument("--id", help="the model's id; without it, the command only says what it would delete")
 
 
 def _register_sites(commands: Commands) -> None:
     def add(name: str, help: str, run: Run) -> argparse.ArgumentParser:
-        parser = _add(commands, name, help, run)
+        parser = add_model_command(commands, name, help, run)
         parser.add_argument("site", help="the site's name")
         return parser
 
     enrol = add("add", "enrol a site and print its token", _add_site)
     enrol.add_argument("--max-examples", type=int, metavar="N", help="the most weight that this site may claim")
-    _add(commands, "list", "list the sites and their last uploads", _list_sites)
+    add_model_command(commands, "list", "list the sites and their last uploads", _list_sites)
     add("rotate", "print a new token for a site, and end its old one", _rotate)
     add("revoke", "end a site's token", _revoke)
     cap = add("cap", "limit the weight that a site may claim", _cap)
     cap.add_argument("max_examples", type=_or_none(int), help="a number of examples, or none")
 
 
-def _register_rounds(commands: Commands) -> None:
-    close = _add(commands, "close", "close a round, so that it is merged and published", _close)
-    close.add_argument("--wait", action="store_true", help="return once its version is published")
-    close.add_argument("--timeout", type=duration, metavar="TIME", help="give up waiting after this long")
-    drop = _add(commands, "drop", "let a round go on without uploads that are lost", _drop)
-    drop.add_argument("sites", nargs="+", metavar="site")
-    rollback = _add(commands, "rollback", "publish an earlier version's weights as the next version", _rollback)
-    rollback.add_argument("--to", type=int, required=True, metavar="VERSION", help="whose weights to restore")
-    rollback.add_argument("--discard-uploads", action="store_true", help="even though the open round has uploads")
-    for parser in (close, drop, rollback):
-        parser.add_argument("--round", type=int, help="by default the current one; name it to make a repeat harmless")
-
-
 def _given_policy(args: argparse.Namespace) -> dict[str, Any]:
-    return {name: getattr(args, name) for name in POLICY if hasattr(args, name)}
+    return {name: getattr(args, name) for name in (*POLICY, *SWITCHES) if hasattr(args, name)}
 
 
 def _labels(text: str) -> list[str] | int:
@@ -182,9 +180,10 @@ def _revoke(args: argparse.Namespace) -> None:
 
 
 def _cap(args: argparse.Namespace) -> None:
-    open_admin(args).cap_site(args.model, args.site, args.max_examples)
+    over = open_admin(args).cap_site(args.model, args.site, args.max_examples)
     limit = "has no cap of its own" if args.max_examples is None else f"may claim up to {args.max_examples:,} examples"
-    show(args, {"model": args.model, "site": args.site, "max_examples": args.max_examples}, f"{args.site} {limit}.")
+    result = {"model": args.model, "site": args.site, "max_examples": args.max_examples, "over_cap": over}
+    show(args, result, f"{args.site} {limit}.")
 
 
 def _list_sites(args: argparse.Namespace) -> None:
@@ -197,31 +196,10 @@ def _list_sites(args: argparse.Namespace) -> None:
     show(args, sites, table(rows) if sites else f"{args.model} has no sites; enrol one with `exactmerge site add`.")
 
 
-def _show_closed(args: argparse.Namespace, closed: "Closed", done: str) -> None:
-    state = "is published" if closed.published else "is being merged"
-    show(args, closed, f"{done} Version {closed.round} {state}.")
-
-
-def _close(args: argparse.Namespace) -> None:
-    closed = open_admin(args).close_round(args.model, args.round, args.wait, args.timeout)
-    count = "" if closed.sites is None else f" with {closed.sites:,} site{'' if closed.sites == 1 else 's'}"
-    _show_closed(args, closed, f"Round {closed.round} of {args.model} is closed{count}.")
-
-
-def _rollback(args: argparse.Namespace) -> None:
-    closed = open_admin(args).rollback(args.model, args.to, round=args.round, discard_uploads=args.discard_uploads)
-    _show_closed(args, closed, f"Round {closed.round} of {args.model} restores the weights of version {args.to}.")
-
-
-def _drop(args: argparse.Namespace) -> None:
-    open_admin(args).drop(args.model, args.sites, args.round)
-    show(args, {"model": args.model, "dropped": args.sites}, f"The round goes on without {', '.join(args.sites)}.")
-
-
 def _export(args: argparse.Namespace) -> None:
     spare_blas_threads()
-    done = open_admin(args).export(args.model, args.out, args.version, args.dtype, adapter=args.adapter)
-    show(args, done, f"Exported version {done.version} of {args.model} to {done.folder}.")
+    done = open_admin(args).export(args.model, args.out, args.version, args.dtype, adapter=args.adapter, held=args.held)
+    show(args, done, f"Exported version {done.version} of {args.model} to {done.folder}.\nManifest: {done.manifest}")
 
 
 def _list_versions(args: argparse.Namespace) -> None:

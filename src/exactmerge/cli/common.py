@@ -1,6 +1,7 @@
 """What all commands share: their common options, where they connect, and how they print."""
 
 import argparse
+import contextlib
 import json
 import os
 import sys
@@ -73,6 +74,23 @@ def names(text: str) -> list[str]:
     if not found:
         raise argparse.ArgumentTypeError("give one name, or several with commas between")
     return found
+
+
+def assignments(text: str) -> dict[str, Any]:
+    """An argument such as loss=1.3,steps=40, or a JSON object. A value that is not a number, true or false is text."""
+
+    def value_of(word: str) -> object:
+        for parse in (int, float):
+            with contextlib.suppress(ValueError):
+                return parse(word)
+        return {"true": True, "false": False}.get(word.lower(), word)
+
+    if text.lstrip().startswith("{"):
+        return dict(json.loads(text))
+    pairs = [] if text.lower() in ("", "none") else [item.partition("=") for item in names(text)]
+    if not all(sign for _, sign, _ in pairs):
+        raise argparse.ArgumentTypeError("give NAME=VALUE, or several with commas between")
+    return {name.strip(): value_of(word.strip()) for name, _, word in pairs}
 
 
 def login_file() -> Path:

@@ -15,6 +15,7 @@ MODULES: tuple[str, ...] = (
     "demo",
     "cluster",
     "admin",
+    "rounds",
     "roster",
     "status",
     "audit",

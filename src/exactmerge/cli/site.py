@@ -2,7 +2,7 @@
 
 import argparse
 
-from exactmerge.cli.common import Commands, add_command, duration, names, open_site, show
+from exactmerge.cli.common import Commands, add_command, assignments, duration, names, open_site, show
 
 WORKSPACE_HELP = "the site's folder (default work)"
 
@@ -21,6 +21,9 @@ def register(commands: Commands) -> None:
     push.add_argument("adapter", help="the folder that PEFT saved")
     push.add_argument("--from", dest="folder", default="work", metavar="FOLDER", help=WORKSPACE_HELP)
     push.add_argument("--examples", type=int, required=True, help="how many it was trained on: its weight in the mean")
+    push.add_argument(
+        "--metrics", type=assignments, metavar="NAME=X,...", help="for the admin, such as loss=1.3,eval_loss=1.4"
+    )
     push.add_argument(
         "--assume-start", action="store_true", help="vouch that training began from the last pull, if its stamp is lost"
     )
@@ -50,17 +53,21 @@ def _pull(args: argparse.Namespace) -> None:
         "base": start.base,
         "adapter": start.adapter,
         "downloaded_bytes": start.downloaded_bytes,
+        "settings": (settings := site.settings()),
     }
     lines = [
         f"Pulled version {start.version} of {site.model} at rank {args.rank} ({size_text(start.downloaded_bytes)}).",
         f"  base     {start.base}",
         f"  adapter  {start.adapter or 'none: start a fresh one'}",
     ]
+    lines += [f"  The admin's settings: {settings}"] if settings else []
     show(args, result, "\n".join(lines))
 
 
 def _push(args: argparse.Namespace) -> None:
-    receipt = open_site(args, args.folder).push(args.adapter, args.examples, assume_start=args.assume_start)
+    receipt = open_site(args, args.folder).push(
+        args.adapter, args.examples, assume_start=args.assume_start, metrics=args.metrics
+    )
     show(args, receipt, f"Accepted into round {receipt.round} of {receipt.model}, with {receipt.examples:,} examples.")
 
 

@@ -40,8 +40,10 @@ def policy_text(policy: "Policy") -> str:
 
     causes = [f"every {time_text(policy.round_every_s)}"] if policy.round_every_s else []
     causes += [f"once {policy.close_at:,} sites have uploaded"] if policy.close_at else []
-    least = f", never with fewer than {policy.min_sites:,} sites" if policy.min_sites > 1 else ""
-    return f"Rounds close {' or '.join(causes) or 'by command'}{least}."
+    least = f", never with fewer than {policy.min_sites or 3:,} sites" if policy.min_sites != 1 else ""
+    least += " (or all, if fewer are enrolled)" if policy.min_sites is None else ""
+    held = " Each version waits for approval." if policy.hold else ""
+    return f"Rounds close {' or '.join(causes) or 'by command'}{least}.{held}"
 
 
 def model_text(model: "ModelStatus") -> str:
@@ -54,6 +56,11 @@ def model_text(model: "ModelStatus") -> str:
         state = f"is closed with {model.accepted:,} uploads; {model.merged} of {model.matrices} matrices are merged"
     lines = [f"Model {model.name} is at version {model.version}. {policy_text(model.policy)}"]
     lines += [f"  Round {model.round} {state}.", f"  It is waiting for {model.waiting_for}."]
+    if model.excluded:
+        lines.append(f"  Excluded: {', '.join(model.excluded[:20])}{', ...' if len(model.excluded) > 20 else ''}")
+    if model.metrics:
+        means = ", ".join(f"{name} {mean:.4g}" for name, mean in model.metrics[-1].means.items())
+        lines.append(f"  Means of round {model.metrics[-1].round}: {means}")
     if model.lost:
         lines.append(f"  Lost uploads: {', '.join(model.lost[:20])}{', ...' if len(model.lost) > 20 else ''}")
     return "\n".join(lines)
@@ -79,11 +86,14 @@ def cluster_text(status: "ClusterStatus") -> str:
 
 def site_text(model: str, latest: "Latest") -> str:
     round = latest.version + 1
-    state = "is being merged" if not latest.open else f"is open until {moment(latest.deadline)}"
+    state = "is closed" if not latest.open else f"is open until {moment(latest.deadline)}"
     state = "is open" if latest.open and latest.deadline is None else state
     ours = "is accepted" if latest.receipt and latest.receipt.round == round else "has not been made"
     ours = "was lost by the cluster; `exactmerge wait` sends it again" if latest.resend else ours
-    return f"Model {model} is at version {latest.version}. Round {round} {state}. This site's upload {ours}."
+    if latest.set_aside and latest.receipt:
+        ours = f"for round {latest.receipt.round} was set aside by an admin, and does not count"
+    waiting = f"Round {round} {state}, and waits for {latest.waiting_for}."
+    return f"Model {model} is at version {latest.version}. {waiting} This site's upload {ours}."
 
 
 def _status(args: argparse.Namespace) -> None:

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from exactmerge import limits
 from exactmerge.formats.layout import Chunk, Layout
 from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.review import Obstacle, RoundMetrics, Settings
 
 # Sent empty, it asks a node for its own URL and then those of a few others, with commas between.
 NODES_HEADER = "Exactmerge-Nodes"
@@ -35,16 +36,20 @@ class Identity(Struct, frozen=True):
     model: str | None
     site: str | None
     time: float
+    revision: int = 0  # of the ledger; an admin's change names it, and so cannot take effect after a later one
 
 
 class Policy(Request, frozen=True):
-    min_sites: Positive = 1
+    min_sites: Positive | None = None  # behind each matrix that a round changes; by default 3, or all if fewer
     close_at: Positive | None = None  # close once this many sites have uploaded
     round_every_s: Annotated[float, Meta(gt=0, le=1e9)] | None = None  # close this long after the round opened
     max_update: Annotated[float, Meta(gt=0, le=1e9)] = 1.0  # times the norm of the base matrix
     max_examples: Positive | None = None  # the most weight that a site may claim
     keep_versions: Positive = 8
     keep_uploads: Annotated[int, Meta(ge=0, le=10**6)] = 2  # published rounds whose uploads stay, for audits
+    hold: bool = False  # a merged version waits for approval
+    refuse_outliers: bool = False  # refuse an update that the round's report would flag as too large
+    settings: Settings = {}
 
 
 class NewModel(Request, frozen=True):
@@ -107,6 +112,10 @@ class Latest(Struct, frozen=True):
     resend: bool = False  # no copy of that upload can be reached, so the site should send the same bytes again
     model_id: str = ""
     down: tuple[str, ...] = ()  # the URLs of nodes that are not worth asking just now
+    set_aside: bool = False  # an admin has set that upload aside, so it does not count
+    waiting_for: str = ""  # in words, why the next version is not published yet
+    stalled: bool = False  # the round is past its time or held, and waits for more sites or for the admin
+    settings: Settings = {}
     now: float = 0.0  # by the cluster's clock, which `deadline` is on
     round_s: float | None = None  # from a round's opening to its deadline
 
@@ -114,6 +123,7 @@ class Latest(Struct, frozen=True):
 class UploadState(Struct, frozen=True):
     receipt: Receipt | None  # set if the upload is accepted and need not be sent
     offset: int  # the bytes that the cluster already has, after which sending may resume
+    again: int = 0  # to send with the next attempt: the number of the site's last refusal
 
 
 class Trial(Struct, frozen=True):
@@ -125,10 +135,15 @@ class Closed(Struct, frozen=True):
     round: int
     sites: int | None  # None if the round's version is no longer kept
     published: bool
+    held: str | None = None  # the manifest of its version, if that waits for approval
 
 
 class Drop(Request, frozen=True):
     sites: Annotated[list[str], Meta(min_length=1, max_length=limits.SITES_PER_REQUEST)]
+
+
+class Approval(Request, frozen=True):
+    manifest: Digest | None = None
 
 
 class Rollback(Request, frozen=True):
@@ -164,6 +179,11 @@ class ModelStatus(Struct, frozen=True):
     waiting_for: str  # in words, why the round is not yet published
     versions: list[VersionStatus]
     id: str = ""  # No other model has it, even under the same name. It takes this to delete the model.
+    min_sites: int = 1  # in force
+    excluded: tuple[str, ...] = ()  # sites among the accepted whose uploads an admin has set aside
+    obstacles: tuple[Obstacle, ...] = ()  # to closing or publishing the round as it stands
+    held: VersionStatus | None = None  # the round's version, if it is merged and waits for approval
+    metrics: tuple[RoundMetrics, ...] = ()  # of every published round that had any
 
 
 class Usage(Struct, frozen=True):

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from exactmerge.formats.documents import Document
 from exactmerge.formats.layout import Layout
+from exactmerge.formats.review import Measures
 
 Kind = Literal["head", "patch", "base", "residual"]
 # Also the order of the parts in a result's pack.
@@ -86,3 +87,4 @@ class Receipt(Struct, frozen=True):
 class Receipts(Document, frozen=True):
     counted: tuple[Receipt, ...]  # in ledger order
     dropped: tuple[Receipt, ...] = ()  # accepted, then set aside by an admin
+    measures: dict[str, Measures] = {}  # noqa: RUF012 - by site; msgspec copies the default

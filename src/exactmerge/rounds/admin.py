@@ -1,16 +1,16 @@
 """What an admin may change. Each change and its line in the log are one transaction."""
 
 import secrets
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import asdict, replace
 
-from exactmerge.errors import Refused, quote
+from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.api import Action, Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
-from exactmerge.rounds import placement, rules
-from exactmerge.rounds.facts import Cluster, Enrolment, Outcome, Placed, Recorded, Round, blob_prefix
+from exactmerge.rounds import obstacles, placement, rules
+from exactmerge.rounds.facts import Cluster, Enrolment, Placed, Recorded, Round, blob_prefix
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
 
@@ -24,18 +24,6 @@ def logged(transaction: Transaction | None, now: float, action: str, detail: str
     return Transaction(transaction.guards, (*transaction.writes, line))
 
 
-def once(view: View, request: str, decide: Callable[[View], Transaction | None]) -> Transaction | None:
-    """The change and its outcome in one write, so that a late twin of the request cannot undo what came after it."""
-    if request in view.outcomes:
-        return None
-    try:
-        transaction, outcome = decide(view) or Transaction((), ()), Outcome()
-    except Refused as refusal:
-        transaction, outcome = Transaction((), ()), Outcome(str(refusal), refusal.code)
-    key = f"outcome/{request}"
-    return Transaction((*transaction.guards, Is(key, 0)), (*transaction.writes, Put(key, encode(outcome))))
-
-
 def _set(view: View, key: str, value: bytes | None, *relied_on: str) -> Transaction | None:
     """Give one key this value, unless it has it."""
     if (view.raw[key].value if key in view.raw else None) == value:
@@ -45,11 +33,11 @@ def _set(view: View, key: str, value: bytes | None, *relied_on: str) -> Transact
 
 
 def _names(sites: Sequence[str]) -> str:
-    return ", ".join(map(quote, sites[:100])) + (f" and {len(sites) - 100} more" if len(sites) > 100 else "")
+    return obstacles.listed(sites, 100)
 
 
 def check_policy(policy: Policy) -> None:
-    if policy.close_at is not None and policy.close_at < policy.min_sites:
+    if policy.close_at and policy.min_sites and policy.close_at < policy.min_sites:
         raise Refused(f"close_at ({policy.close_at}) must be at least min_sites ({policy.min_sites})")
 
 
@@ -71,9 +59,13 @@ def check_not_deleted(view: View, name: str, model_id: str) -> None:
 
 def leftovers(model: Model) -> list[Write]:
     """Deletes all of a model's keys but its round and its policy."""
-    tables = ("result", "version", "pin", "site", "entry")
+    tables = ("result", "version", "pin", "site", "entry", "refusal", "means")
     prefixes = [f"blob/{model.round.model_id}.", *(f"{table}/{model.name}/" for table in tables)]
-    return [Delete(f"history/{model.name}"), *(Delete(prefix, prefix=True) for prefix in prefixes)]
+    return [
+        Delete(f"history/{model.name}"),
+        Delete(f"held/{model.name}"),
+        *(Delete(prefix, prefix=True) for prefix in prefixes),
+    ]
 
 
 def create_model(
@@ -173,16 +165,53 @@ def set_pin(view: View, name: str, number: int, pinned: bool, now: float) -> Tra
     return logged(transaction, now, "pin" if pinned else "unpin", f"{name}: version {number}")
 
 
-def _redirect(view: View, model: Model, changed: Round, *relied_on: str) -> Transaction:
-    """Change what the round under way is made from. Results made so far no longer apply."""
+def _redirect(view: View, model: Model, changed: Round, *relied_on: Guard) -> Transaction:
+    """Change what the round under way is made from. Results made so far no longer apply, nor does a held version."""
     name = model.name
-    guards: tuple[Guard, ...] = (
-        *map(view.unchanged, (f"model/{name}", *relied_on)),
-        NotWritten(f"entry/{name}/", view.revision),
-    )
     results = (f"result/{name}/", blob_prefix(changed.model_id, changed.number, "version"))
-    deletes = (Delete(prefix, prefix=True) for prefix in results)
-    return Transaction(guards, (Put(f"model/{name}", encode(changed)), *deletes))
+    deletes = (Delete(f"held/{name}"), *(Delete(prefix, prefix=True) for prefix in results))
+    return Transaction((view.unchanged(f"model/{name}"), *relied_on), (Put(f"model/{name}", encode(changed)), *deletes))
+
+
+def exclude(view: View, name: str, number: int, sites: Sequence[str], now: float) -> Transaction | None:
+    """It takes effect even if what is left may not be published: a bad upload must not win for want of others."""
+    model = view.model(name)
+    rules.check_round(model, number)
+    if number < model.round.number:
+        if all(model.round.dropped_earlier.get(site) == number for site in sites):
+            return None
+        raise Refused(f"round {number} is published, so it is too late to exclude from it; roll back", "conflict")
+    uploaded = {receipt.site for receipt in model.accepted}
+    if absent := [site for site in sites if site not in uploaded]:
+        raise Refused(f"round {number} has no upload from {_names(absent)}, so nothing was excluded", "conflict")
+    fresh = [site for site in dict.fromkeys(sites) if site not in model.round.dropped]
+    if not fresh:
+        return None
+    transaction = _redirect(view, model, replace(model.round, dropped=model.round.dropped.union(fresh)))
+    return logged(transaction, now, "exclude", f"{name}: round {number} goes on without {_names(fresh)}")
+
+
+def approve(view: View, name: str, number: int, manifest: str | None, now: float) -> Transaction | None:
+    """Publish the held version, which must have this manifest if one is given."""
+    model = view.model(name)
+    rules.check_round(model, number)
+    published = number < model.round.number
+    if (model.kept(number) if published else model.round).restores is not None:
+        raise Refused(f"round {number} was discarded or rolled back, so it has nothing to approve", "conflict")
+    if not published:
+        if model.round.open:
+            raise Refused(f"round {number} is still open; close it first", "conflict")
+        obstacles.check(model)
+        durable = model.held and rules.is_durable(view, model.blob(model.held.blob))
+        if not durable or rules.complete_results(view, model, len(model.results)) is None:
+            raise Unavailable(f"version {number} is being merged, and cannot be approved yet", "merging")
+    version = model.stored(number)
+    if manifest not in (None, version.manifest):
+        raise Refused(f"version {number} is another merge than that one, with manifest {version.manifest}", "conflict")
+    if published:
+        return None
+    transaction = rules.move_on(view, model, replace(version, published_at=now))
+    return logged(transaction, now, "approve", f"{name}: version {number}, manifest {version.manifest}")
 
 
 def drop(view: View, name: str, number: int, sites: Sequence[str], now: float) -> Transaction | None:
@@ -195,9 +224,8 @@ def drop(view: View, name: str, number: int, sites: Sequence[str], now: float) -
         raise Refused(f"round {number} has no lost upload from {_names(reachable)}", "conflict")
     if not fresh:
         return None
-    transaction = _redirect(view, model, replace(model.round, dropped=model.round.dropped.union(fresh)))
     unsent = NotWritten(blob_prefix(model.round.model_id, number, "upload"), view.revision)
-    transaction = Transaction((*transaction.guards, unsent), transaction.writes)
+    transaction = _redirect(view, model, replace(model.round, dropped=model.round.dropped.union(fresh)), unsent)
     return logged(transaction, now, "drop_uploads", f"{name}: round {number} goes on without {_names(fresh)}")
 
 
@@ -221,7 +249,9 @@ def rollback(view: View, name: str, number: int, version: int, discard: bool, no
         model.round, open=False, closed_at=now, dropped=model.round.dropped.union(sites), restores=version
     )
     detail = f"{name}: version {number} restores {version}" + (f", without {_names(sites)}" if sites else "")
-    return logged(_redirect(view, model, changed, f"version/{name}/{version}"), now, "rollback", detail)
+    relied_on = (view.unchanged(f"version/{name}/{version}"), NotWritten(f"entry/{name}/", view.revision))
+    action = "discard" if version == model.version else "rollback"
+    return logged(_redirect(view, model, changed, *relied_on), now, action, detail)
 
 
 def set_drain(view: View, node: str, draining: bool, now: float) -> Transaction | None:

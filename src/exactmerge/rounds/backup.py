@@ -15,6 +15,7 @@ from exactmerge.formats.api import Action, Digest, Policy
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.names import check_name, check_site_name
 from exactmerge.formats.pack import digest
+from exactmerge.formats.review import RoundMetrics
 from exactmerge.rounds import admin, history, rules
 from exactmerge.rounds.facts import BlobId, BlobKind, Cluster, Enrolment, Entry, Placed, Round, Version
 from exactmerge.rounds.history import Point
@@ -34,7 +35,7 @@ class SavedBlob(Struct, frozen=True):
 
 
 class SavedModel(Document, frozen=True):
-    NEWEST: ClassVar[int] = Cluster.NEWEST  # It has the format of the ledger that it was read from.
+    NEWEST: ClassVar[int] = Cluster.NEWEST
     name: str
     revision: int  # of the ledger that it was read from
     round: Round
@@ -46,6 +47,7 @@ class SavedModel(Document, frozen=True):
     history: list[Point]
     blobs: list[SavedBlob]
     lost: list[str]  # sites whose accepted upload had no reachable copy, and will be asked for again
+    metrics: tuple[RoundMetrics, ...] = ()
 
     @property
     def version(self) -> int:
@@ -101,7 +103,7 @@ def _saved(view: View, model: Model) -> SavedModel:
     ]
     order = sorted(model.entries, key=lambda site: view.revision_of(f"entry/{model.name}/{site}"))
     return SavedModel(
-        format=view.format,
+        format=SavedModel.NEWEST,
         name=model.name,
         revision=view.revision,
         round=model.round,
@@ -113,6 +115,7 @@ def _saved(view: View, model: Model) -> SavedModel:
         history=list(history.points(view, model.name).values()),
         blobs=blobs,
         lost=lost,
+        metrics=tuple(model.metrics),
     )
 
 
@@ -143,8 +146,6 @@ def is_restored(view: View, saved: SavedModel) -> bool:
 
 def begin(view: View, saved: SavedModel) -> Transaction | None:
     model, key = view.models.get(saved.name), f"model/{saved.name}"
-    if saved.format > view.format:
-        raise Refused("the backup is from a newer release than some nodes have; upgrade or forget those", "conflict")
     if is_restored(view, saved) or (model and model.round == _placeholder(saved)):
         return None
     writes = (Put(key, encode(_placeholder(saved))), *(admin.leftovers(model) if model else ()))
@@ -183,6 +184,7 @@ def fact_batches(saved: SavedModel) -> Iterator[Sequence[Put]]:
     yield from batches([Put(f"version/{name}/{number}", encode(item)) for number, item in saved.versions.items()])
     yield from batches([Put(f"pin/{name}/{number}", b"1") for number in saved.pins])
     yield from batches([Put(f"site/{name}/{site}", encode(item)) for site, item in saved.sites.items()])
+    yield from batches([Put(f"means/{name}/{item.round}", encode(item)) for item in saved.metrics])
     yield from batches(list(entries.values()))
     yield from ([entry] for entry in current)
 

@@ -9,14 +9,17 @@ model/MODEL                     Round
 policy/MODEL                    Policy
 site/MODEL/SITE                 Enrolment
 entry/MODEL/SITE                Entry; one a site, so the ledger does not grow with the rounds
+refusal/MODEL/SITE              Refusals
 result/MODEL/NUMBER             Recorded, until its round is published
+held/MODEL                      Version; merged, and waiting for approval
+means/MODEL/NUMBER              RoundMetrics, for the model's life, of rounds that had any
 version/MODEL/NUMBER            Version
 pin/MODEL/NUMBER                empty
 blob/MODELID.ROUND/KIND/HASH    Copies
 history/MODEL                   figures of the last rounds; see history.py
 deleted/MODELID                 how often it was deleted, since a restore can bring it back
 log/ID                          Action
-outcome/REQUEST                 Outcome
+outcome/MODEL/SUBJECT/REQUEST   Outcome
 """
 
 from collections.abc import Mapping
@@ -27,6 +30,7 @@ from msgspec import Struct
 
 from exactmerge.formats.documents import Document
 from exactmerge.formats.manifest import Fixed, Result
+from exactmerge.formats.review import Measures, Refusal
 
 BlobKind = Literal["upload", "version"]
 COPIES = 3
@@ -51,6 +55,32 @@ class Presence(Struct, frozen=True):
     slow: bool = False
 
 
+class Claims(Struct, frozen=True):
+    """Of examples, in one round."""
+
+    total: int
+    median: int  # the most that it could be with one more claim, or with any one raised
+
+
+class Usual(Struct, frozen=True):
+    median: float
+    times: float  # the factor from the median beyond which a value stands apart
+
+
+class UsualNorm(Struct, frozen=True):
+    rank: int
+    plain: Usual
+    scaled: Usual  # of the norms over the square roots of their ranks
+
+
+class Precedent(Struct, frozen=True):
+    """The last round that counted any upload. The first uploads of the next have nothing else to be judged by."""
+
+    round: int
+    claims: Claims
+    norms: tuple[UsualNorm, ...]
+
+
 class Round(Struct, frozen=True):
     """The round under way. Round 0 uploads the base, and is never open to sites."""
 
@@ -63,6 +93,10 @@ class Round(Struct, frozen=True):
     closed_at: float = 0.0
     dropped: frozenset[str] = frozenset()  # sites whose accepted uploads an admin set aside
     restores: int | None = None
+    min_sites: int | None = None  # that was in force at the close
+    precedent: Precedent | None = None
+    # By site, the earlier round in which its latest upload was set aside.
+    dropped_earlier: dict[str, int] = {}
 
 
 class Enrolment(Struct, frozen=True):
@@ -78,6 +112,19 @@ class Entry(Struct, frozen=True):
     examples: int
     accepted_at: float
     recent: tuple[str, ...]  # digests of its last few adapters, to spot one that comes again
+    measures: Measures = Measures()
+
+
+class Refusals(Struct, frozen=True):
+    """Of one site; see refusals.py."""
+
+    recent: tuple[Refusal, ...] = ()  # newest first
+    forgotten: int = 0  # the number of the last refusal of an upload that has left `recent`
+    forgotten_round: int = 0  # the highest round of any such upload
+
+    @property
+    def count(self) -> int:
+        return self.recent[0].number if self.recent else 0
 
 
 class Recorded(Struct, frozen=True):

@@ -83,6 +83,7 @@ class _Mending:
             *(Put(seen.id_of(blob).key(blob.kind), encode(Copies(blob.kind, blob.size, ()))) for blob in blobs),
             *(Put(f"version/{seen.name}/{number}", encode(version)) for number, version in seen.versions.items()),
             *(Put(f"pin/{seen.name}/{number}", b"1") for number in seen.pins),
+            *(Put(f"means/{seen.name}/{item.round}", encode(item)) for item in seen.metrics),
         ]
 
     def _list(self, view: View, facts: Sequence[Put]) -> Transaction | None:
@@ -98,8 +99,13 @@ class _Mending:
         key, version, writes = f"model/{model.name}", model.version, list[Put | Delete]()
         if self._is_stranded(model):
             following = Round(was.model_id, was.layout, was.version_bytes, was.number, True, self.now)
+            following = replace(following, precedent=was.precedent, dropped_earlier=was.dropped_earlier)
             version = self.seen.version
-            writes += [Put(key, encode(following)), Delete(f"result/{model.name}/", prefix=True)]
+            writes += [
+                Put(key, encode(following)),
+                Delete(f"held/{model.name}"),
+                Delete(f"result/{model.name}/", prefix=True),
+            ]
         elif self._decided(view):
             return None
         transaction = Transaction((view.unchanged(key),), tuple(writes))

@@ -10,11 +10,23 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable, quote
-from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipt
+from exactmerge.formats.review import Measures
 from exactmerge.formats.upload import Cover
-from exactmerge.rounds.facts import BlobKind, Copies, Entry, Placed, Recorded, Round, Version, blob_prefix
+from exactmerge.rounds import obstacles, outliers, refusals, report
+from exactmerge.rounds.facts import (
+    BlobId,
+    BlobKind,
+    Copies,
+    Entry,
+    Placed,
+    Precedent,
+    Recorded,
+    Round,
+    Version,
+    blob_prefix,
+)
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
 
@@ -31,6 +43,8 @@ class Offer:
     factors: str  # a digest of the adapter alone
     token_hash: str
     max_update: float  # that its factors were checked against
+    again: int = 0  # the number of the last refusal that its sender knew of
+    measures: Measures = Measures()  # noqa: RUF009 - it is frozen
 
 
 def register(view: View, placed: Placed, kind: BlobKind) -> tuple[tuple[Guard, ...], Put]:
@@ -55,10 +69,20 @@ def wanted_again(view: View, model: Model, site: str) -> bool:
     return not view.live_holders(model.blob(entry.upload))
 
 
+def set_aside(site: str, number: int) -> Refused:
+    return Refused(
+        f"an admin has set aside the upload of site {quote(site)} in round {number}, so the site does not count in "
+        f"that round; pull version {number} or later and train from there",
+        "set_aside",
+    )
+
+
 def earlier_receipt(model: Model, site: str, number: int, name: str) -> Receipt | None:
     """The receipt if this very upload is the site's latest, or None if the round can take it. Otherwise refuses."""
     receipt = model.receipt(site)
     if receipt and receipt.round == number:
+        if model.is_set_aside(site):
+            raise set_aside(site, number)
         if receipt.upload != name:
             raise Refused(
                 f"round {number} already has a different upload from site {quote(site)}; "
@@ -89,9 +113,7 @@ def check_offer(model: Model, offer: Offer) -> None:
         raise Refused(
             f"the upload did not start from this cluster's version {cover.version}; pull again", "wrong_start"
         )
-    cap = enrolment.max_examples or model.policy.max_examples
-    if cap and cover.examples > cap:
-        raise Refused(f"the upload claims {cover.examples} examples and this site may claim {cap} (max_examples)")
+    obstacles.check_claim(model, cover.site, cover.examples)
     entry = model.entries.get(cover.site)
     if entry and not cover.stamped and offer.factors in entry.recent:
         raise Refused(
@@ -99,6 +121,7 @@ def check_offer(model: Model, offer: Offer) -> None:
             "train a new one from the version that you pulled",
             "wrong_start",
         )
+    refusals.check_not_refused(model, cover.site, model.round.number, offer.name, offer.again)
 
 
 def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction | None:
@@ -109,39 +132,53 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
         guards, copies = register(view, placed, "upload")
         return Transaction((view.unchanged(f"model/{model.name}"), *guards), (copies,))
     check_offer(model, offer)
+    if model.policy.refuse_outliers:
+        outliers.check_not_outlier(model, offer.measures)
     if model.policy.max_update != offer.max_update:
         raise Unavailable("the model's max_update changed during the upload")
     guards, copies = register(view, placed, "upload")
     previous = model.entries.get(site)
     recent = (offer.factors, *(previous.recent if previous else ()))[:RECENT_ADAPTERS]
-    entry = Entry(model.round.number, offer.name, offer.cover.examples, now, recent)
+    entry = Entry(model.round.number, offer.name, offer.cover.examples, now, recent, offer.measures)
     entry_key = f"entry/{model.name}/{site}"
     relied_on = (f"model/{model.name}", f"policy/{model.name}", f"site/{model.name}/{site}", entry_key)
+    guards = (view.unchanged(refusals.key(model, site)), *guards)
     return Transaction((*map(view.unchanged, relied_on), *guards), (Put(entry_key, encode(entry)), copies))
 
 
-def is_due(policy: Policy, accepted: int, open_for_s: float) -> bool:
-    by_count = policy.close_at is not None and accepted >= policy.close_at
-    by_time = policy.round_every_s is not None and open_for_s >= policy.round_every_s
-    return accepted >= policy.min_sites and (by_count or by_time)
+def is_time(model: Model, open_for_s: float) -> bool:
+    """Whether the policy wants the open round closed. An excluded site has uploaded, and is not waited for."""
+    policy = model.policy
+    by_count = policy.close_at is not None and len(model.accepted) >= policy.close_at
+    return by_count or (policy.round_every_s is not None and open_for_s >= policy.round_every_s)
+
+
+def is_due(model: Model, open_for_s: float) -> bool:
+    return model.round.open and is_time(model, open_for_s) and not obstacles.of(model)
+
+
+def _same_rules(view: View, name: str) -> tuple[Guard, ...]:
+    """The round, and the policy, enrolments and caps by which it was judged."""
+    return view.unchanged(f"model/{name}"), view.unchanged(f"policy/{name}"), NotWritten(f"site/{name}/", view.revision)
+
+
+def check_round(model: Model, number: int) -> None:
+    if not 1 <= number <= model.round.number:
+        raise Refused(f"model {model.name} has no round {number}; it is in round {model.round.number}", "not_found")
 
 
 def close(view: View, name: str, number: int, now: float) -> Transaction | None:
-    """Uploads accepted after this view and before the write also count: the set is whatever precedes it."""
+    """Uploads accepted after this view and before the write also count: the set is whatever precedes it.
+
+    A guard on them could keep a round open for as long as uploads keep coming. The publish checks the final set.
+    """
     model = view.model(name)
-    if not 1 <= number <= model.round.number:
-        raise Refused(f"model {name} has no round {number}; it is in round {model.round.number}", "not_found")
+    check_round(model, number)
     if number < model.round.number or not model.round.open:
         return None
-    if len(model.accepted) < model.policy.min_sites:
-        raise Refused(
-            f"round {number} has {len(model.accepted)} uploads and needs at least {model.policy.min_sites} "
-            "(min_sites); wait for more sites, or lower the minimum",
-            "too_few_sites",
-        )
-    closed = replace(model.round, open=False, closed_at=now)
-    guards = (view.unchanged(f"model/{name}"), view.unchanged(f"policy/{name}"))
-    return Transaction(guards, (Put(f"model/{name}", encode(closed)),))
+    obstacles.check(model)
+    closed = replace(model.round, open=False, closed_at=now, min_sites=obstacles.min_sites(model))
+    return Transaction(_same_rules(view, name), (Put(f"model/{name}", encode(closed)),))
 
 
 def has_result(view: View, model: Model, number: int) -> bool:
@@ -159,8 +196,10 @@ def record(view: View, name: str, number: int, recorded: Recorded, placed: Place
         raise Refused("the result was not made from exactly the uploads of the closed round", "conflict")
     guards, copies = register(view, placed, "version")
     key = f"result/{name}/{number}"
-    relied_on = (view.unchanged(f"model/{name}"), view.unchanged(key))
+    relied_on = tuple(map(view.unchanged, (f"model/{name}", f"held/{name}", key)))
     writes: tuple[Write, ...] = (Put(key, encode(recorded)), copies)
+    if model.held:  # Its manifest names the lost result.
+        writes += (Delete(f"held/{name}"), Delete(model.blob(model.held.blob).key("version")))
     # A lost result that stayed listed would pass for a part of the version, which no backup could read.
     still_used = {recorded.blob, *(other.blob for at, other in model.results.items() if at != number)}
     if (lost := model.results.get(number)) and lost.blob not in still_used:
@@ -169,27 +208,77 @@ def record(view: View, name: str, number: int, recorded: Recorded, placed: Place
     return Transaction((*relied_on, *guards), writes)
 
 
+def is_durable(view: View, blob: BlobId) -> bool:
+    return bool(view.live_holders(blob)) and len(view.blobs[blob].holders) >= view.quorum
+
+
 def complete_results(view: View, model: Model, count: int) -> list[Recorded] | None:
     """All the round's results in order, once each is there and durable."""
     if model.round.open or len(model.results) < count:
         return None
     results = [model.results[number] for number in range(count)]
-    for number, recorded in enumerate(results):
-        if not has_result(view, model, number) or len(view.blobs[model.blob(recorded.blob)].holders) < view.quorum:
-            return None
-    return results
+    return results if all(is_durable(view, model.blob(recorded.blob)) for recorded in results) else None
+
+
+def _is_to_hold(model: Model) -> bool:
+    """A rollback needs no approval: its weights were published before, and the admin has just asked for them."""
+    return model.policy.hold and model.round.number > 0 and model.round.restores is None
+
+
+def results_to_publish(view: View, model: Model, count: int) -> list[Recorded] | None:
+    """The complete results, unless the round waits for the admin."""
+    if _is_to_hold(model) and model.held and is_durable(view, model.blob(model.held.blob)):
+        return None
+    results = complete_results(view, model, count)
+    return results if results and not obstacles.of(model) else None
+
+
+def _same_results(view: View, model: Model) -> tuple[Guard, ...]:
+    return (
+        *_same_rules(view, model.name),
+        view.unchanged(f"held/{model.name}"),
+        NotWritten(f"result/{model.name}/", view.revision),
+        NotWritten(blob_prefix(model.round.model_id, model.round.number, "version"), view.revision),
+    )
+
+
+def move_on(view: View, model: Model, version: Version) -> Transaction:
+    """Moves the one pointer, and opens the next round."""
+    name, current, receipts = model.name, model.round, report.receipts_of(model)
+    precedent = current.precedent
+    if receipts.counted:
+        norms = outliers.usual_norms(receipts.measures[receipt.site] for receipt in receipts.counted)
+        precedent = Precedent(current.number, obstacles.claims_of(receipts.counted), norms)
+    dropped = (*current.dropped_earlier, *sorted(current.dropped))
+    following = replace(
+        Round(current.model_id, current.layout, current.version_bytes, current.number + 1, True, version.published_at),
+        precedent=precedent,
+        dropped_earlier={site: model.entries[site].round for site in dropped if model.is_set_aside(site)},
+    )
+    writes: list[Write] = [
+        Put(f"model/{name}", encode(following)),
+        Put(f"version/{name}/{current.number}", encode(version)),
+        Delete(f"result/{name}/", prefix=True),
+        Delete(f"held/{name}"),
+    ]
+    if (metrics := report.metrics_of(current.number, receipts)).means:
+        writes.append(Put(f"means/{name}/{current.number}", encode(metrics)))
+    return Transaction(_same_results(view, model), tuple(writes))
 
 
 def publish(
     view: View, results: Sequence[Recorded], manifest: Manifest, digest: str, placed: Placed, now: float
 ) -> Transaction | None:
-    """Moves the one pointer, and opens the next round."""
+    """Publishes the version or, if the policy says so, holds it for approval."""
     model = view.model(manifest.model, unfinished=True)
     name, current = model.name, model.round
     if placed.blob != model.blob(placed.blob.hash):
         return None
-    if complete_results(view, model, len(results)) != list(results) or any(r.inputs != model.inputs for r in results):
-        raise Unavailable("the round's results changed while its manifest was being stored")
+    ready = results_to_publish(view, model, len(results))
+    if ready is None and model.held:
+        return None
+    if ready != list(results) or any(recorded.inputs != model.inputs for recorded in results):
+        raise Unavailable("the round changed while its manifest was being stored")
     guards, copies = register(view, placed, "version")
     version = Version(
         manifest=digest,
@@ -201,16 +290,7 @@ def publish(
         download_bytes=sum(result.head.size + result.patch.size for result in manifest.matrices),
         restores=manifest.restores,
     )
-    following = Round(current.model_id, current.layout, current.version_bytes, current.number + 1, True, now)
-    relied_on = (
-        view.unchanged(f"model/{name}"),
-        NotWritten(f"result/{name}/", view.revision),
-        NotWritten(blob_prefix(current.model_id, current.number, "version"), view.revision),
-    )
-    writes: tuple[Write, ...] = (
-        Put(f"model/{name}", encode(following)),
-        Put(f"version/{name}/{current.number}", encode(version)),
-        Delete(f"result/{name}/", prefix=True),
-        copies,
-    )
-    return Transaction((*relied_on, *guards), writes)
+    if _is_to_hold(model):
+        return Transaction((*_same_results(view, model), *guards), (Put(f"held/{name}", encode(version)), copies))
+    moving = move_on(view, model, version)
+    return Transaction((*moving.guards, *guards), (*moving.writes, copies))

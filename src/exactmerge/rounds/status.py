@@ -1,21 +1,19 @@
 """The state of a model or the cluster, as the API reports it."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Literal
 
 from exactmerge.formats.api import ClusterStatus, ModelStatus, NodeStatus, SiteStatus, Usage, VersionStatus
-from exactmerge.rounds import placement, retention, rules
+from exactmerge.rounds import obstacles, placement, retention, rules
+from exactmerge.rounds.facts import Version
+from exactmerge.rounds.obstacles import counted
 from exactmerge.rounds.view import Model, View
 
 
-def _count(number: int, noun: str) -> str:
-    return f"{number} {noun}{'' if number == 1 else 's'}"
-
-
-def waiting_for(view: View, model: Model, matrices: int, lost: list[str], now: float) -> str:
+def waiting_for(view: View, model: Model, modules: Sequence[str], lost: list[str], now: float) -> str:
     """Why the round under way is not published yet."""
-    policy, accepted = model.policy, len(model.accepted)
+    matrices = len(modules)
     if len(view.live) < view.quorum:
         return f"a storage quorum: {len(view.live)} of {len(view.members)} nodes are up and {view.quorum} are needed"
     if model.version < 0:
@@ -27,27 +25,52 @@ def waiting_for(view: View, model: Model, matrices: int, lost: list[str], now: f
         )
     if lost:
         return (
-            f"{_count(len(lost), 'accepted upload')} with no reachable copy: the nodes that hold them must return, "
+            f"{counted(len(lost), 'accepted upload')} with no reachable copy: the nodes that hold them must return, "
             "or the sites must send them again, or an admin must drop them from the closed round"
         )
+    found, least = obstacles.of(model), obstacles.min_sites(model)
+    if model.round.open and [obstacle.code for obstacle in found] == ["too_few_sites"]:
+        return f"{counted(least - len(model.counted), 'more upload')}, to reach the minimum of {least}"
+    if found:
+        exposed = [modules[matrix] for obstacle in found for matrix in obstacle.matrices if modules]
+        causes = ". Also, ".join(obstacle.message for obstacle in found)
+        return f"a decision: {causes}" + (f". The matrices are {obstacles.listed(exposed, 3)}" if exposed else "")
+    if model.held:
+        return f"an admin's approval of its version: `exactmerge round approve {model.name}`"
     if not model.round.open:
         missing = [matrix for matrix in range(matrices) if not rules.has_result(view, model, matrix)]
         return f"the merge of {len(missing)} of {matrices} matrices" if missing else "the manifest to be stored"
-    if accepted < policy.min_sites:
-        return f"{_count(policy.min_sites - accepted, 'more upload')}, to reach the minimum of {policy.min_sites}"
+    return _triggers(model, now) or f"an admin to run `exactmerge round close {model.name}`"
+
+
+def _triggers(model: Model, now: float) -> str:
     triggers = []
-    if policy.close_at is not None:
-        triggers.append(_count(max(0, policy.close_at - accepted), "more upload"))
+    if model.policy.close_at is not None:
+        triggers.append(counted(max(0, model.policy.close_at - len(model.accepted)), "more upload"))
     if model.deadline is not None:
         triggers.append(f"its deadline in {max(0, model.deadline - now):.0f} s")
-    return " or ".join(triggers) or f"an admin to run `exactmerge round close {model.name}`"
+    return " or ".join(triggers)
 
 
-def model_status(view: View, model: Model, matrices: int, now: float) -> ModelStatus:
+def told_to_sites(model: Model, now: float) -> tuple[str, bool]:
+    """What the round waits for, with no site's name or claim, and whether it is stalled."""
+    if model.round.open and not rules.is_time(model, now - model.round.opened_at):
+        return _triggers(model, now) or "the admin to close it", False
+    if found := obstacles.of(model):
+        if model.round.open and found[0].code == "too_few_sites":
+            return f"more uploads, since it needs at least {obstacles.min_sites(model)}", True
+        few = found[0].code in ("too_few_sites", "exposed_update")
+        cause = "too few sites stand behind its changes" if few else "a site claims too much weight"
+        return f"the admin's decision, since {cause}", True
+    return ("the admin's approval: its version is merged, and held", True) if model.held else ("the merge", False)
+
+
+def model_status(view: View, model: Model, modules: Sequence[str], now: float) -> ModelStatus:
     lost = [receipt.site for receipt in model.accepted if rules.wanted_again(view, model, receipt.site)]
     with_uploads = retention.rounds_with_uploads(view, model)
-    versions = [
-        VersionStatus(
+
+    def described(number: int, version: Version) -> VersionStatus:
+        return VersionStatus(
             version=number,
             manifest=version.manifest,
             sites=version.sites,
@@ -59,8 +82,7 @@ def model_status(view: View, model: Model, matrices: int, now: float) -> ModelSt
             uploads_kept=number in with_uploads,
             restores=version.restores,
         )
-        for number, version in sorted(model.versions.items())
-    ]
+
     return ModelStatus(
         name=model.name,
         version=model.version if model.version >= 0 else None,
@@ -70,12 +92,17 @@ def model_status(view: View, model: Model, matrices: int, now: float) -> ModelSt
         policy=model.policy,
         sites=sum(enrolment.token_hash is not None for enrolment in model.sites.values()),
         accepted=len(model.accepted),
-        matrices=matrices,
-        merged=sum(rules.has_result(view, model, matrix) for matrix in range(matrices)),
+        matrices=len(modules),
+        merged=sum(rules.has_result(view, model, matrix) for matrix in range(len(modules))),
         lost=lost,
-        waiting_for=waiting_for(view, model, matrices, lost, now),
-        versions=versions,
+        waiting_for=waiting_for(view, model, modules, lost, now),
+        versions=[described(*item) for item in sorted(model.versions.items())],
         id=model.round.model_id,
+        min_sites=obstacles.min_sites(model),
+        excluded=tuple(sorted(model.round.dropped)),
+        obstacles=tuple(obstacles.of(model)),
+        held=described(model.round.number, model.held) if model.held else None,
+        metrics=tuple(model.metrics),
     )
 
 

@@ -12,6 +12,7 @@ from exactmerge.formats.api import Action, Policy
 from exactmerge.formats.documents import decode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import digest
+from exactmerge.formats.review import Obstacle, RoundMetrics
 from exactmerge.rounds.facts import (
     COPIES,
     BlobId,
@@ -24,6 +25,7 @@ from exactmerge.rounds.facts import (
     Outcome,
     Presence,
     Recorded,
+    Refusals,
     Round,
     Version,
 )
@@ -59,6 +61,10 @@ class Model:
     results: dict[int, Recorded] = field(default_factory=dict)
     versions: dict[int, Version] = field(default_factory=dict)
     pins: set[int] = field(default_factory=set)
+    held: Version | None = None
+    refusals: dict[str, Refusals] = field(default_factory=dict)
+    means: dict[int, RoundMetrics] = field(default_factory=dict)
+    obstacles: list[Obstacle] | None = None  # kept by obstacles.of, until something changes
     _by_round: defaultdict[int, list[Receipt]] = field(default_factory=lambda: defaultdict(list))
     _inputs: tuple[Round, str] | None = None
 
@@ -82,6 +88,15 @@ class Model:
         every_s = self.policy.round_every_s
         return self.round.opened_at + every_s if every_s and self.round.open else None
 
+    @property
+    def metrics(self) -> list[RoundMetrics]:
+        return [self.means[number] for number in sorted(self.means)]
+
+    def is_set_aside(self, site: str) -> bool:
+        """Of the site's latest upload."""
+        entry = self.entries.get(site)
+        return entry is not None and (site in self.round.dropped or self.round.dropped_earlier.get(site) == entry.round)
+
     def receipt(self, site: str) -> Receipt | None:
         entry = self.entries.get(site)
         return Receipt(self.name, site, entry.round, entry.upload, entry.examples) if entry else None
@@ -94,6 +109,10 @@ class Model:
             kept = ", ".join(map(str, sorted(self.versions)[-20:]))
             raise Refused(f"model {self.name} has no version {number}; it keeps {kept}", "not_found")
         return self.versions[number]
+
+    def stored(self, number: int) -> Version:
+        """A version that is kept or held. Only the admin may be shown the second kind."""
+        return self.held if self.held and number == self.round.number else self.kept(number)
 
     def inputs_of(self, uploads: Iterable[Receipt]) -> str:
         """Names what a result is made from: the parent version and these uploads, in this order."""
@@ -108,6 +127,8 @@ class Model:
         return self._inputs[1]
 
     def apply(self, table: str, item: str, value: bytes | None) -> None:
+        if table in ("entry", "site", "policy", "model"):
+            self.obstacles = None
         if table == "entry":
             _update(self.entries, item, value, Entry)
             if receipt := self.receipt(item):
@@ -118,6 +139,12 @@ class Model:
             _update(self.results, int(item), value, Recorded)
         elif table == "version":
             _update(self.versions, int(item), value, Version)
+        elif table == "refusal":
+            _update(self.refusals, item, value, Refusals)
+        elif table == "means":
+            _update(self.means, int(item), value, RoundMetrics)
+        elif table == "held":
+            self.held = None if value is None else msgspec.json.decode(value, type=Version)
         elif table == "pin":
             _mark(self.pins, int(item), value)
         elif table == "policy" and value:
@@ -159,10 +186,6 @@ class View:
     def copies_with(self, nodes: int) -> int:
         """How many copies of each blob the cluster keeps if it has so many nodes."""
         return max(self.cluster.copies, min(COPIES, nodes)) if self.cluster else COPIES
-
-    @property
-    def format(self) -> int:
-        return self.cluster.format if self.cluster else 0
 
     @property
     def quorum(self) -> int:
@@ -241,7 +264,7 @@ class View:
             _update(self.deletions, rest, value, int)
         elif table == "model" and value is None:
             self.models.pop(rest, None)  # Work that still holds the object finds it whole, and fails at its write.
-        elif table in ("model", "policy", "site", "entry", "result", "version", "pin"):
+        elif table in ("model", "policy", "site", "entry", "result", "version", "pin", "held", "refusal", "means"):
             name, _, item = rest.partition("/")
             if name not in self.models and value is not None:
                 self.models[name] = Model(name)

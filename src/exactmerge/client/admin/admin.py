@@ -16,16 +16,18 @@ from msgspec.structs import replace
 from exactmerge import limits
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import route
-from exactmerge.client.http.versions import POLL_S, get_latest, get_origin, get_version, wait_for_version
+from exactmerge.client.http.versions import POLL_S, get_latest, get_origin, get_version
 from exactmerge.client.units import seconds, whole_number
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats import api
 from exactmerge.formats.names import check_name, check_site_name, new_site_token, token_hash
+from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport
 
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 EXPLAIN_EVERY_S = 30.0
+RACES = 100  # with other changes to the same thing, that one change may lose before it gives up
 CHECK_S = 3600.0  # for which a node may be silent while every copy of a version is read
 
 
@@ -35,11 +37,16 @@ class Exported(msgspec.Struct, frozen=True):
     folder: Path
 
 
+def _plain(value: Any) -> Any:
+    if isinstance(value, Mapping):
+        return {name: _plain(item) for name, item in value.items()}
+    return value.item() if hasattr(value, "item") else value
+
+
 def _request(kind: type[T], fields: Mapping[str, Any]) -> T:
     """Checked here too, since JSON would turn NaN into null, which means something else."""
-    plain = {name: value.item() if hasattr(value, "item") else value for name, value in fields.items()}
     try:
-        return msgspec.convert(plain, kind)
+        return msgspec.convert(_plain(fields), kind)
     except msgspec.ValidationError as error:
         raise Refused(f"the settings are not valid: {str(error).replace('$.', '')}") from error
 
@@ -103,7 +110,26 @@ class Admin(Client):
         return self.run(self.transport.ask(method, path, kind, body, hold_s))
 
     def _do(self, method: str, path: str, body: object = None) -> None:
-        self._ask(method, path, object, body)
+        self._change(method, path, object, body)
+
+    def _change(self, method: str, path: str, kind: type[T], body: object = None, hold_s: float = 0.0) -> T:
+        """Tied to the ledger as it is now, so that an attempt left at a frozen node cannot undo a later change."""
+        for _ in range(RACES):
+            revision = self._get(route("me"), api.Identity).revision
+            try:
+                return self._ask(method, f"{path}{'&' if '?' in path else '?'}revision={revision}", kind, body, hold_s)
+            except Refused as refusal:
+                if refusal.code != "stale":
+                    raise
+        raise Unavailable("other changes to the same thing kept coming first; try again", "busy")
+
+    def _warn_of(self, model: str, *codes: str) -> list[str]:
+        """Says what a change has put in the round's way. Returns the sites that are named."""
+        status = self.model_status(model)
+        found = [item for item in status.obstacles if item.code in codes or not status.open]
+        for obstacle in found:
+            log.warning("round %d waits for a decision: %s", status.round, obstacle.message)
+        return [site for obstacle in found if obstacle.code in codes for site in obstacle.sites]
 
     def create_model(
         self,
@@ -145,7 +171,7 @@ class Admin(Client):
 
         A repeat does nothing, even once another model has the name.
         """
-        self._do("DELETE", _model(model, id=id))
+        self._ask("DELETE", _model(model, id=id), object)
         if self._ids.get(model, id) == id:
             self._seen.pop(model, None)
 
@@ -171,7 +197,10 @@ class Admin(Client):
 
     def set_policy(self, model: str, **changes: Any) -> api.Policy:
         """Change the given fields only. None switches off `close_at`, `round_every` or `max_examples`."""
-        return self._ask("PATCH", _model(model, "policy"), api.Policy, _policy_fields(changes))
+        policy = self._change("PATCH", _model(model, "policy"), api.Policy, _policy_fields(changes))
+        if "max_examples" in changes:
+            self._warn_of(model, "over_cap")
+        return policy
 
     def log(self) -> list[api.Action]:
         return self._get(route("log"), list[api.Action])
@@ -193,7 +222,7 @@ class Admin(Client):
             entries = [replace(entry, token_hash=token_hash(tokens[entry.name])) for entry in entries]
             for first in range(0, len(entries), limits.SITES_PER_REQUEST):
                 batch = api.NewSites(sites=entries[first : first + limits.SITES_PER_REQUEST])
-                self._ask("POST", _model(model, "sites"), list[api.Enrolled], batch, hold_s=limits.IDLE_S)
+                self._change("POST", _model(model, "sites"), list[api.Enrolled], batch, hold_s=limits.IDLE_S)
         return tokens
 
     def sites(self, model: str) -> list[api.SiteStatus]:
@@ -209,20 +238,22 @@ class Admin(Client):
     def revoke_token(self, model: str, site: str) -> None:
         self._do("DELETE", _model(model, "sites", check_site_name(site), "token"))
 
-    def cap_site(self, model: str, site: str, max_examples: int | None) -> None:
+    def cap_site(self, model: str, site: str, max_examples: int | None) -> list[str]:
+        """Returns the sites whose accepted uploads are now over a cap. The round waits until none is."""
         cap = _request(api.SiteCap, {"max_examples": max_examples})
         self._do("PUT", _model(model, "sites", check_site_name(site), "cap"), cap)
+        return self._warn_of(model, "over_cap")
 
     def close_round(
         self, model: str, round: int | None = None, wait: bool = False, timeout: float | str | None = None
     ) -> api.Closed:
-        """Close a round: by default the one after the newest version. With `wait`, return once it is published."""
+        """Close a round: by default the one after the newest version. With `wait`, until it is published or held."""
         limit_s = math.inf if timeout is None else seconds(timeout)
         wait_s = min(POLL_S, limit_s) if wait else 0.0
         deadline = time.monotonic() + limit_s
         with self._round("close", model, round) as number:
             path = _model(model, "rounds", number, "close", wait=f"{wait_s:.3f}")
-            return self._follow(model, self._ask("POST", path, api.Closed, hold_s=wait_s), wait, deadline)
+            return self._follow(model, self._change("POST", path, api.Closed, hold_s=wait_s), wait, deadline)
 
     def rollback(
         self, model: str, version: int, *, round: int | None = None, discard_uploads: bool = False, wait: bool = True
@@ -231,25 +262,63 @@ class Admin(Client):
         request = _request(api.Rollback, {"version": version, "discard_uploads": discard_uploads})
         with self._round("rollback", model, round) as number:
             path = _model(model, "rounds", number, "rollback")
-            return self._follow(model, self._ask("POST", path, api.Closed, request), wait, math.inf)
+            return self._follow(model, self._change("POST", path, api.Closed, request), wait, math.inf)
 
     def drop(self, model: str, sites: Sequence[str], round: int | None = None) -> None:
         """Let a round go on without these sites, whose accepted uploads are lost."""
+        self._set_aside("drop", model, sites, round)
+
+    def exclude(self, model: str, sites: Sequence[str], round: int | None = None) -> None:
+        """Set these sites' uploads aside for good, at any time before the publish. The round is merged without them."""
+        self._set_aside("exclude", model, sites, round)
+
+    def _set_aside(self, action: str, model: str, sites: Sequence[str], round: int | None) -> None:
         names = [check_site_name(site) for site in ([sites] if isinstance(sites, str) else sites)]
-        with self._round("drop", model, round) as number:
-            self._do("POST", _model(model, "rounds", number, "drop"), api.Drop(sites=names))
+        with self._round(action, model, round) as number:
+            self._do("POST", _model(model, "rounds", number, action), _request(api.Drop, {"sites": names}))
+            self._warn_of(model, "exposed_update", "dominant_site")
+
+    def approve(self, model: str, round: int | None = None, manifest: str | None = None) -> api.Closed:
+        """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is merged again."""
+        request = _request(api.Approval, {"manifest": manifest})
+        with self._round("approve", model, round) as number:
+            closed = self._change("POST", _model(model, "rounds", number, "approve"), api.Closed, request)
+        self._saw(model, number)
+        return closed
+
+    def discard_round(self, model: str, round: int | None = None, wait: bool = True) -> api.Closed:
+        """Set all of a round's uploads aside. Its version repeats the weights of the one before."""
+        with self._round("discard", model, round) as number:
+            return self.rollback(model, number - 1, round=number, discard_uploads=True, wait=wait)
+
+    def round_report(self, model: str, round: int | None = None) -> RoundReport:
+        """Of the round under way or a kept version's: by default the former if it has uploads, or else the newest."""
+        if round is None:
+            status = self.model_status(model)
+            round = status.round if status.accepted else max(1, status.round - 1)
+        return self._get(_model(model, "rounds", whole_number(round, "the round", 1), "report"), RoundReport)
+
+    def metrics(self, model: str) -> list[RoundMetrics]:
+        """The weighted means of the sites' metrics, for every published round that had any."""
+        return self._get(_model(model, "metrics"), list[RoundMetrics])
+
+    def refusals(self, model: str, site: str | None = None) -> list[Refusal]:
+        """Each site's last few refused uploads, newest first."""
+        return self._get(_model(model, "refusals", site=site and check_site_name(site)), list[Refusal])
 
     def _follow(self, model: str, closed: api.Closed, wait: bool, deadline: float) -> api.Closed:
-        while wait and not closed.published:
-            left_s = max(0.0, deadline - time.monotonic())
-            poll = wait_for_version(self.transport, model, closed.round - 1, timeout_s=min(left_s, EXPLAIN_EVERY_S))
-            if self.run(poll).version >= closed.round:
-                closed = replace(closed, published=True)
-                break
+        explain_at = time.monotonic() + EXPLAIN_EVERY_S
+        while wait and not (closed.published or closed.held):
+            wait_s = max(0.0, min(POLL_S, deadline - time.monotonic()))
+            path = _model(model, "rounds", closed.round, wait=f"{wait_s:.3f}")
+            closed = self.run(self.transport.get(path, api.Closed, hold_s=wait_s, probes=False))
+            if closed.published or closed.held or time.monotonic() < min(deadline, explain_at):
+                continue
             news = f"round {closed.round} is closed, and is waiting for {self.model_status(model).waiting_for}"
-            if left_s <= EXPLAIN_EVERY_S:
+            if time.monotonic() >= deadline:
                 raise Unavailable(news, "timeout")
             log.warning("%s", news)
+            explain_at = time.monotonic() + EXPLAIN_EVERY_S
         if closed.published:
             self._saw(model, closed.round)
         return closed
@@ -262,10 +331,12 @@ class Admin(Client):
         dtype: object = None,
         *,
         adapter: bool = False,
+        held: bool = False,
     ) -> Exported:
         """Write a version, by default the newest, as a Hugging Face folder; with `adapter`, as base/ and adapter/.
 
-        `out` must be new, empty, or an earlier export that nobody has changed.
+        The version that waits for approval is named by its number, or by `held`. `out` must be new,
+        empty, or an earlier export that nobody has changed.
         """
         from exactmerge.client import files
         from exactmerge.client.admin import exporting
@@ -273,18 +344,28 @@ class Admin(Client):
         code, folder = exporting.dtype_code(dtype), Path(out).expanduser().resolve()
         with files.disk_errors(folder, "the export"):
             exporting.check_replaceable(folder)
-            latest = self.latest(model)
-            number = latest.version if version is None else whole_number(version, "the version", 0)
-            if number not in latest.kept:
-                kept = ", ".join(map(str, latest.kept))
-                raise Refused(f"model {model} has no version {number} to export; it keeps {kept}", "not_found")
-            known = latest.manifest if number == latest.version else None
+            number, known = self._to_export(model, version, held)
             wanted = self.run(get_version(self.transport, model, number, known))
             origin = self.run(get_origin(self.transport, wanted.manifest))
             job = exporting.Export(origin, self.run(get_version(self.transport, model, 0)), wanted, code, adapter)
             with exporting.replacing(folder, wanted) as draft, self.progress_bar("export", job.download_bytes) as bar:
                 self.run(job.write(self.transport, draft, folder, bar))
         return Exported(number, wanted.digest, folder)
+
+    def _to_export(self, model: str, version: int | None, held: bool) -> tuple[int, str | None]:
+        """The version's number, and its manifest where that is known."""
+        latest = self.latest(model)
+        number = latest.version + held if version is None else whole_number(version, "the version", 0)
+        if number in latest.kept and not held:
+            return number, latest.manifest if number == latest.version else None
+        if number == latest.version + 1 and not latest.open:
+            status = self.model_status(model)
+            if status.held and status.held.version == number:
+                return number, status.held.manifest
+            if status.policy.hold and not status.obstacles:
+                raise Unavailable(f"version {number} is being merged; export it once it is held", "merging")
+        kept, which = ", ".join(map(str, latest.kept)), "held version" if held else "version"
+        raise Refused(f"model {model} has no {which} {number} to export; it keeps {kept}", "not_found")
 
     def pin(self, model: str, version: int) -> None:
         """Keep a version however old it gets."""

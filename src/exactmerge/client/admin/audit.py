@@ -263,7 +263,7 @@ def _paper_problems(version: Version, receipts: Receipts, copies: list[CopyCheck
 
 def audit(admin: Admin, model: str, version: int | None = None) -> Audit:
     transport, status = admin.transport, admin.model_status(model)
-    kept = {item.version: item for item in status.versions}
+    kept = {item.version: item for item in (*status.versions, status.held) if item}
     number = status.version if version is None else version
     if number is None or number not in kept:
         raise Refused(f"model {model} has no version {number}; it keeps {', '.join(map(str, kept))}", "not_found")

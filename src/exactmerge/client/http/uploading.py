@@ -4,13 +4,16 @@ import time
 from collections.abc import Sequence
 
 from exactmerge.client.http.attempt import Attempt
+from exactmerge.client.http.body import BYTES
 from exactmerge.client.http.body import Body as Body
 from exactmerge.client.http.tasks import Progress
 from exactmerge.client.http.transport import Transport, in_doubt, parse, route
-from exactmerge.errors import Refused
+from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import UploadState
+from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer
+from exactmerge.formats.review import METRICS_HEADER, Metrics
 
 HOLD_S = 20.0  # for which a node may keep an upload waiting until it has room
 
@@ -24,6 +27,7 @@ async def send_upload(
     *,
     tried_before: bool = False,
     progress: Progress | None = None,
+    metrics: Metrics | None = None,
 ) -> Receipt:
     """Send the pack called `name`, or learn that it is already accepted.
 
@@ -31,30 +35,35 @@ async def send_upload(
     """
     path = route("models", model, "rounds", round, "uploads", name)
     body = Body(buffers, progress, name)
-    known_offset, began = 0, time.monotonic()
+    known_offset, began, refused_before = 0, time.monotonic(), False
+    headers = {**BYTES, METRICS_HEADER: encode(metrics).decode()} if metrics else BYTES
 
     async def action(attempt: Attempt) -> Receipt:
         nonlocal known_offset
-        offset = 0
-        if tried_before or body.furthest:
+        offset = again = 0
+        if tried_before or refused_before or body.furthest:
             state = parse(await attempt.read("GET", path), UploadState)
             if state.receipt is not None:
                 return state.receipt
+            again = state.again
             offset = state.offset if 0 <= state.offset <= body.size else 0
             # Socket buffers take bytes long before a node does, so this can advance while `furthest` cannot.
             attempt.touch(advanced=offset > known_offset)
             known_offset = max(known_offset, offset)
-        query = f"offset={offset}&waited={time.monotonic() - began:.3f}"
-        return parse(await body.put(attempt, f"{path}?{query}", offset), Receipt)
+        query = f"offset={offset}&again={again}&waited={time.monotonic() - began:.3f}"
+        return parse(await body.send(attempt, "PUT", f"{path}?{query}", headers, offset, expects=True), Receipt)
 
     unsure = tried_before
 
     async def judged(attempt: Attempt) -> Receipt:
-        nonlocal unsure
+        nonlocal unsure, refused_before
         unsure = unsure or body.furthest == body.size  # An upload that was never sent whole cannot have counted.
         try:
             return await action(attempt)
         except Refused as refusal:
+            if refusal.code == "refused_before":  # That ended the earlier attempts. This push is to be judged afresh.
+                refused_before = True
+                raise Unavailable(str(refusal), "resume") from None
             raise (in_doubt(refusal) if unsure else refusal) from None
 
     return await transport.call(judged, hold_s=HOLD_S)

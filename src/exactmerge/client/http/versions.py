@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from exactmerge.client.http.attempt import Attempt
@@ -62,16 +62,21 @@ async def get_latest(transport: Transport, model: str, seen: int | None = None) 
 
 
 async def wait_for_version(
-    transport: Transport, model: str, after: int, seen: int | None = None, timeout_s: float | None = None
+    transport: Transport,
+    model: str,
+    after: int,
+    seen: int | None = None,
+    timeout_s: float | None = None,
+    is_news: Callable[[Latest], bool] | None = None,
 ) -> Latest:
-    """Returns once there is a version above `after`, or the cluster asks for a resend, or the time is up."""
+    """Returns once there is a version above `after`, a request for a resend or other news, or the time is up."""
     clock = asyncio.get_running_loop().time
     deadline = clock() + (math.inf if timeout_s is None else timeout_s)
     while True:
         wait_s = max(0.0, min(POLL_S, deadline - clock()))
         path = route("models", model, "latest", seen=seen, after=after, wait=f"{wait_s:.3f}")
         latest = _heeded(transport, await transport.get(path, Latest, hold_s=wait_s, probes=False))
-        if latest.version > after or latest.resend or clock() >= deadline:
+        if latest.version > after or latest.resend or (is_news and is_news(latest)) or clock() >= deadline:
             return latest
         seen = latest.version
 

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -19,11 +19,12 @@ from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.addresses import Urls
 from exactmerge.client.http.blocking import Client
-from exactmerge.client.http.transport import PATIENCE_S
+from exactmerge.client.http.transport import PATIENCE_S, route
 from exactmerge.client.http.uploading import send_upload
 from exactmerge.client.http.versions import get_latest, get_version, wait_for_version
 from exactmerge.client.site.folding import Folding, Scaling
 from exactmerge.client.site.history import History
+from exactmerge.client.site.notes import Teller, checked_metrics
 from exactmerge.client.site.pulling import Output, Pull, load_origin, load_version
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
@@ -32,6 +33,7 @@ from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.names import named_in
+from exactmerge.formats.review import Metrics, Refusal, Setting
 from exactmerge.formats.upload import Cover, upload_buffers
 
 log = logging.getLogger(__name__)
@@ -69,6 +71,7 @@ class Site(Client):
         self._names = named_in(token.strip())
         self.workspace = Workspace(folder)
         self._unsendable: str | None = None
+        self._teller = Teller()
         with contextlib.suppress(OSError):  # The first call says what is wrong with the folder.
             self.transport.nodes.learn(list(self.workspace.history().nodes))
 
@@ -103,6 +106,14 @@ class Site(Client):
             elif history.seen_manifest and history.seen in latest.kept and history.seen != latest.version:
                 self._say_if_made_anew(history.seen, history.seen_manifest, latest)
             return self._heed(latest)
+
+    def settings(self) -> dict[str, Setting]:
+        """What the admin has set for all sites, such as the learning rate."""
+        return self.latest().settings
+
+    def refusals(self) -> list[Refusal]:
+        """This site's last few refused uploads, newest first."""
+        return self.run(self.transport.get(route("models", self.model, "refusals"), list[Refusal]))
 
     def wait(self, after: int | None = None, timeout: float | str | None = None) -> int:
         """The number of the newest version, once it is above `after`: by default the last one pulled or pushed from.
@@ -147,13 +158,19 @@ class Site(Client):
         return self._take(update, wait, timeout)
 
     def push(
-        self, adapter: str | Path, examples: int, start: Start | None = None, *, assume_start: bool = False
+        self,
+        adapter: str | Path,
+        examples: int,
+        start: Start | None = None,
+        *,
+        assume_start: bool = False,
+        metrics: Mapping[str, float] | None = None,
     ) -> Receipt:
         """Upload a folder that PEFT saved, trained from `start`: by default the workspace's last pull.
 
         `assume_start` vouches for that where the adapter has no stamp, and for an adapter that did not move.
         """
-        examples = whole_number(examples, "examples", 1)
+        examples, metrics = whole_number(examples, "examples", 1), checked_metrics(metrics)
         folder = Path(adapter).expanduser()
         stamp = start.stamp if start else self.workspace.stamp()
         if stamp is None:
@@ -174,13 +191,21 @@ class Site(Client):
         )
         if not (read.stamped or assume_start):
             self.workspace.history().check_saved_at((folder / ADAPTER_WEIGHTS).stat().st_mtime_ns, stamp.version)
-        return self._send(read.records, examples, stamp, read.stamped, assume_start)
+        return self._send(read.records, examples, stamp, read.stamped, assume_start, metrics)
 
     def push_factors(
-        self, records: Sequence[Factors | None], examples: int, stamp: Stamp, *, assume_start: bool = False
+        self,
+        records: Sequence[Factors | None],
+        examples: int,
+        stamp: Stamp,
+        *,
+        assume_start: bool = False,
+        metrics: Mapping[str, float] | None = None,
     ) -> Receipt:
         """Upload factors from memory: one entry for each matrix of the model, None where it was not trained."""
-        return self._send(records, whole_number(examples, "examples", 1), stamp, True, assume_start)
+        return self._send(
+            records, whole_number(examples, "examples", 1), stamp, True, assume_start, checked_metrics(metrics)
+        )
 
     def _published(self, number: int, manifest: str) -> Unfolded:
         pieces = self.workspace.pieces
@@ -208,7 +233,13 @@ class Site(Client):
         )
 
     def _send(
-        self, records: Sequence[Factors | None], examples: int, stamp: Stamp, stamped: bool, vouched: bool
+        self,
+        records: Sequence[Factors | None],
+        examples: int,
+        stamp: Stamp,
+        stamped: bool,
+        vouched: bool,
+        metrics: Metrics,
     ) -> Receipt:
         cover = Cover(self.name, stamp.version, stamp.manifest, examples, stamped, vouched)
         header, buffers = upload_buffers(cover, records)
@@ -218,7 +249,7 @@ class Site(Client):
             tried_before = outbox.has(round, header.name)
             outbox.keep(round, header.name, buffers)
             try:
-                receipt = self._send_kept(round, header.name, tried_before)
+                receipt = self._send_kept(round, header.name, tried_before, metrics)
             except Refused as refusal:
                 outbox.discard(round, header.name)
                 if refusal.code == "duplicate":  # The round may be waiting for the upload that did count.
@@ -228,11 +259,20 @@ class Site(Client):
             self.workspace.remember(lambda history: history.saw(stamp.version))
         return receipt
 
-    def _send_kept(self, round: int, name: str, tried_before: bool) -> Receipt:
+    def _send_kept(self, round: int, name: str, tried_before: bool, metrics: Metrics | None = None) -> Receipt:
         data = self.workspace.outbox.read(round, name)
         with self.progress_bar("upload", len(data)) as bar:
             return self.run(
-                send_upload(self.transport, self.model, round, name, [data], tried_before=tried_before, progress=bar)
+                send_upload(
+                    self.transport,
+                    self.model,
+                    round,
+                    name,
+                    [data],
+                    tried_before=tried_before,
+                    progress=bar,
+                    metrics=metrics,
+                )
             )
 
     def _say_if_made_anew(self, seen: int, manifest: str, latest: Latest) -> None:
@@ -256,6 +296,7 @@ class Site(Client):
         named = (*nodes.urls, *sorted(nodes.spares)) if nodes.spares else ()
         self.workspace.remember(lambda history: replace(history.saw(latest.version, latest.manifest), nodes=named))
         self.workspace.outbox.discard_published(latest.version)
+        self._teller.tell(latest)
         if latest.resend and latest.receipt and latest.receipt.upload != self._unsendable:
             round, name = latest.receipt.round, latest.receipt.upload
             log.warning("the cluster has lost this site's upload for round %d; sending it again", round)
@@ -278,8 +319,9 @@ class Site(Client):
                 time.sleep(max(0.0, min(PAUSE_S, deadline - time.monotonic())))
             left_s = deadline - time.monotonic()
             if left_s <= 0:
-                raise Unavailable(f"version {after + 1} was not published in the time given; wait again", "timeout")
-            poll = wait_for_version(self.transport, self.model, after, latest.version, left_s)
+                cause = f"round {latest.version + 1} is waiting for {latest.waiting_for}"
+                raise Unavailable(f"version {after + 1} was not published in the time given: {cause}", "timeout")
+            poll = wait_for_version(self.transport, self.model, after, latest.version, left_s, self._teller.has_news)
             try:
                 latest = self.run(asyncio.wait_for(poll, None if timeout is None else left_s + LATE_S))
             except TimeoutError:

@@ -3,7 +3,8 @@
 import functools
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import cast
 
 from exactmerge.arithmetic.types import Head
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
@@ -12,6 +13,7 @@ from exactmerge.formats.documents import decode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.names import token_hash
 from exactmerge.formats.pack import Buffer, Header
+from exactmerge.formats.review import METRICS_HEADER, Measures, Metrics
 from exactmerge.rounds import rules
 from exactmerge.rounds.facts import Placed
 from exactmerge.rounds.ledger import Transaction
@@ -24,6 +26,11 @@ from exactmerge.server.store.intake import Source
 from exactmerge.server.store.waiting import spawn
 
 
+def metrics_in(call: Call) -> Metrics:
+    text = call.request.headers.get(METRICS_HEADER, "{}").encode(errors="replace")
+    return decode(text, cast(type[Metrics], Metrics), f"the header {METRICS_HEADER}")
+
+
 @dataclass(frozen=True)
 class Incoming:
     """One attempt to get one upload accepted."""
@@ -32,6 +39,11 @@ class Incoming:
     site: str
     round: int
     name: str
+    again: int  # the number of the last refusal that its sender knew of
+    metrics: Metrics
+
+    def __post_init__(self) -> None:
+        self.call.upload = (self.round, self.name)
 
     @property
     def model(self) -> Model:
@@ -53,6 +65,8 @@ class Incoming:
         receipts = await services.catalog.receipts(self.model, self.round)
         for receipt in (*receipts.counted, *receipts.dropped):
             if (receipt.site, receipt.upload) == (self.site, self.name):
+                if receipt in receipts.dropped:
+                    raise rules.set_aside(self.site, self.round)
                 return receipt
         raise Refused(f"round {self.round} is over, and this upload was not part of it", "round_closed")
 
@@ -60,7 +74,7 @@ class Incoming:
         try:
             return await self._accept(source, size)
         except Refused:
-            # A refusal must be final. So it must come from a current view, in which no twin attempt has won.
+            # A refusal must come from a current view, in which no twin attempt has won.
             policy, enrolment = self.model.policy, self.model.sites[self.site]
             await self.call.services.mirror.sync()
             if receipt := await self.receipt():
@@ -78,7 +92,16 @@ class Incoming:
             raise Refused(f"an upload that starts from version {cover.version} belongs to round {cover.version + 1}")
         model = self.model
         factors, hashed = upload.factors_digest(header), token_hash(self.call.token)
-        return rules.Offer(model.name, self.name, cover, factors, hashed, model.policy.max_update)
+        return rules.Offer(
+            model.name,
+            self.name,
+            cover,
+            factors,
+            hashed,
+            model.policy.max_update,
+            self.again,
+            Measures(metrics=self.metrics),
+        )
 
     async def _accept(self, source: Source, size: int) -> Receipt:
         services, store = self.call.services, self.call.services.store
@@ -120,6 +143,9 @@ class Incoming:
             copying.cancel()
             partial.abandon(keep=False)
 
+        if inspection:
+            offer = replace(offer, measures=inspection.measures())
+
         def decide(view: View) -> Transaction | None:
             _ = self.model  # Refuses if it was deleted meanwhile, whatever has its name now.
             return rules.accept(view, offer, placed, time.time())
@@ -152,6 +178,6 @@ class Incoming:
             inspection.finish()
 
     def check_room(self) -> None:
-        """Stop early if the round has closed, or if the site is better off with another node."""
+        """Stop early if the upload can no longer count, or if the site is better off with another node."""
         rules.earlier_receipt(self.model, self.site, self.round, self.name)
         self.call.services.check_not_aside()

@@ -28,22 +28,25 @@ from exactmerge.server.gateway import (
     openapi,
     plain,
     proxied,
+    reviewing,
     uploads,
 )
 from exactmerge.server.gateway.call import Access, BadRange, Call, HeadersSent, Route
-from exactmerge.server.gateway.services import Refusal, Services
+from exactmerge.server.gateway.services import Services
 from exactmerge.server.store.waiting import spawn
 from exactmerge.wire.transport import Transport
 
 ROUTES: list[Route] = [
     route for part in (cluster, creating, models, plain, archive, downloads, uploads, internal) for route in part.routes
 ]
+ROUTES += reviewing.routes
 ROUTES += [*backups.routes, *dashboard.routes, *metrics.routes, *proxied.routes, openapi.route_for(ROUTES)]
 # How many requests one site may have under way on one route of one node, so that it cannot crowd out the others.
 SITE_WRITES, SITE_READS = 4, 64
 OTHER_NODES_NAMED = 8
 STATUS = {
     **dict.fromkeys(("conflict", "round_closed", "duplicate", "wrong_start", "too_few_sites"), 409),
+    **dict.fromkeys(("stale", "set_aside", "refused_before", "exposed_update", "over_cap", "dominant_site"), 409),
     **{"unauthorized": 401, "forbidden": 403, "not_found": 404, "no_method": 405, "forgotten": 410},
     **{"length_required": 411, "changed": 412, "too_large": 413, "bad_range": 416},
 }
@@ -146,9 +149,6 @@ def _failure(call: Call, route: Route, error: Exception) -> web.StreamResponse:
         if call.request.transport:
             call.request.transport.abort()
         return call.response
-    if isinstance(error, Refused) and call.site and route.access is Access.SITE:
-        call.services.refusals.append(Refusal(time.time(), call.path("model"), call.site, error.code, str(error)))
-        log.info("refused an upload of site %r: %s", call.site, error)
     return _problem(error, call.services.down() if call.site and error.code == "busy" else ())
 
 
@@ -163,6 +163,7 @@ def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitabl
         call, began = Call(request, services), time.monotonic()
         try:
             await access.admit(call, route)
+            call.revision = services.view.revision
             wait_s = _patience_s(call, route)
             response = await (answer(call) if wait_s is None else proxied.answer_within(call, answer(call), wait_s))
         except Exception as error:

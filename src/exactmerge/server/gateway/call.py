@@ -57,6 +57,8 @@ class Call:
         self.began = time.time()
         self.site: str | None = None  # once its token is checked; None for the admin
         self.life: Life | None = None  # of the model that the token is for, or that the call first saw
+        self.revision = 0  # of the ledger, once the caller is admitted
+        self.upload: tuple[int, str] | None = None  # the round and name of the upload that it is about, once known
         self.response: web.StreamResponse | None = None  # once its headers have gone out
         self._invited = request.headers.get("Expect", "").lower() != "100-continue" or request.version < (1, 1)
 

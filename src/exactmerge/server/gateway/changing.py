@@ -1,28 +1,51 @@
-"""An admin's changes that a later one can reverse. A node that was paused must not make one after its time."""
+"""An admin's changes. A node that was paused must not make one after its time; see rounds/intents.py."""
 
-from collections.abc import Callable
+import secrets
+
+from msgspec import Struct
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import REQUEST_HEADER
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
-from exactmerge.rounds import admin
+from exactmerge.rounds import intents
+from exactmerge.rounds.intents import Decide, Intent
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
-from exactmerge.server.gateway.call import Call
+from exactmerge.server.gateway.call import Call, Number
+
+ROUND, POLICY, SITES = "round/", "policy/", "site/"
 
 
-async def change(call: Call, decide: Callable[[View], Transaction | None], content: object = None) -> None:
+class ChangeQuery(Struct):
+    revision: Number | None = None  # from /v1/me, before the first attempt; by default that at which the request came
+
+
+def about(kind: str, name: object) -> str:
+    """The subject for one site, pin or node. It is kept after they are gone, so it does not name them."""
+    return f"{kind}{digest(ascii(name).encode())[:16]}/"
+
+
+async def change(
+    call: Call, subject: str, decide: Decide, content: object = None, step: str = "", once: bool = True
+) -> None:
     """Requests with the same key, route and content are one request, whichever nodes they reach."""
-    request, key = call.request, call.request.headers.get(REQUEST_HEADER)
-    name = key and digest(encode([ascii(key), request.method, ascii(request.path), content]))[:32]
+    request, stated = call.request, call.query(ChangeQuery).revision
+    key = request.headers.get(REQUEST_HEADER) or secrets.token_hex(16)
+    name = digest(encode([ascii(key), request.method, ascii(request.path), content]))[:32]
+    intent = Intent(request.match_info.get("model"), subject, call.revision if stated is None else stated, name)
 
     def while_wanted(view: View) -> Transaction | None:
         if request.transport is None:
             raise Unavailable("the caller has gone")
-        return admin.once(view, name, decide) if name else decide(view)
+        return (intents.once if once else intents.in_time)(view, intent, decide)
 
-    await call.services.mirror.transact(while_wanted)
-    outcome = call.services.view.outcomes.get(name or "")
+    try:
+        await call.services.mirror.transact(while_wanted, step)
+    except Refused as refusal:
+        if refusal.code == "stale" and stated is None:  # A repeat has a later revision, and so may succeed.
+            raise Unavailable(str(refusal), "busy") from None
+        raise
+    outcome = call.services.view.outcomes.get(intent.name)
     if outcome and outcome.refusal:
         raise Refused(outcome.refusal, outcome.code)

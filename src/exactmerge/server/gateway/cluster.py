@@ -8,7 +8,7 @@ from exactmerge.formats.api import Action, ClusterStatus, Identity, Usage
 from exactmerge.formats.names import named_in
 from exactmerge.rounds import admin, status
 from exactmerge.server.gateway.call import Access, Call, Routes
-from exactmerge.server.gateway.changing import change
+from exactmerge.server.gateway.changing import ChangeQuery, about, change
 from exactmerge.server.gateway.models import status_of
 
 routes = Routes()
@@ -36,7 +36,7 @@ async def ready(call: Call) -> str:
 async def me(call: Call) -> Identity:
     """Whom the token stands for."""
     name = named_in(call.token) if call.site else None
-    return Identity("site", *name, time.time()) if name else Identity("admin", None, None, time.time())
+    return Identity("site", *name, time.time()) if name else Identity("admin", None, None, time.time(), call.revision)
 
 
 @routes.add("GET", "/v1/status", Access.ADMIN, answer=ClusterStatus, current=False)
@@ -62,15 +62,21 @@ async def admin_log(call: Call) -> list[Action]:
     return [view.log[line] for line in sorted(view.log, key=lambda line: view.revision_of(f"log/{line}"))]
 
 
-@routes.add("PUT", "/v1/nodes/{node}/drain", Access.ADMIN)
-@routes.add("DELETE", "/v1/nodes/{node}/drain", Access.ADMIN)
+@routes.add("PUT", "/v1/nodes/{node}/drain", Access.ADMIN, query=ChangeQuery)
+@routes.add("DELETE", "/v1/nodes/{node}/drain", Access.ADMIN, query=ChangeQuery)
 async def drain(call: Call) -> None:
     """PUT moves a node's work and copies to the others; DELETE puts it back in service."""
     draining = call.request.method == "PUT"
-    await change(call, lambda view: admin.set_drain(view, call.path("node"), draining, time.time()))
+    await change(
+        call,
+        about("node/", call.path("node")),
+        lambda view: admin.set_drain(view, call.path("node"), draining, time.time()),
+    )
 
 
-@routes.add("DELETE", "/v1/nodes/{node}", Access.ADMIN)
+@routes.add("DELETE", "/v1/nodes/{node}", Access.ADMIN, query=ChangeQuery)
 async def forget_node(call: Call) -> None:
     """Remove a node that is down or drained."""
-    await change(call, lambda view: admin.forget_node(view, call.path("node"), time.time()))
+    await change(
+        call, about("node/", call.path("node")), lambda view: admin.forget_node(view, call.path("node"), time.time())
+    )

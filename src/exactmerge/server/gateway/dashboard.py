@@ -11,12 +11,13 @@ from msgspec import Struct
 
 from exactmerge.errors import Refused
 from exactmerge.formats.api import SiteStatus
-from exactmerge.rounds import history, placement, rules, status
+from exactmerge.formats.review import Refusal
+from exactmerge.rounds import history, placement, refusals, rules, status
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
 from exactmerge.server.gateway import timings
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
-from exactmerge.server.gateway.services import Refusal, Services
+from exactmerge.server.gateway.services import Services
 
 ASSETS = {"index.html": "text/html", "page.css": "text/css", "page.js": "text/javascript", "plot.js": "text/javascript"}
 HEADERS = {
@@ -99,18 +100,16 @@ def _progress(view: View, model: Model, number: int, module: str) -> MatrixProgr
 
 @routes.add("GET", MODEL + "/overview", Access.ADMIN, answer=Overview, current=False)
 async def overview(call: Call) -> Overview:
-    """Who has uploaded, what all nodes have refused lately, each matrix's progress, and figures by round."""
+    """Who has uploaded, what was refused lately, each matrix's progress, and figures by round."""
     services = call.services
     await services.mirror.check(lambda view: view.model(call.path("model")))
     layout = await services.catalog.layout(call.model)
-    reports = [services.refusals, *(await services.store.peers.ask_all("GET", "refusals", list[Refusal])).values()]
     view, model = services.view, call.model
-    refusals = [refusal for report in reports for refusal in report if refusal.model == model.name]
     return Overview(
         time=time.time(),
         sites=status.site_statuses(model),
         matrices=[_progress(view, model, number, spec.module) for number, spec in enumerate(layout.matrices)],
-        refusals=sorted(refusals, key=lambda refusal: -refusal.time)[:REFUSALS],
+        refusals=refusals.newest(model)[:REFUSALS],
         history=round_figures(view, model.name),
     )
 

@@ -15,7 +15,7 @@ from exactmerge import limits
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
-from exactmerge.rounds import rules
+from exactmerge.rounds import rules, status
 from exactmerge.rounds.view import Model
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, BadRange, Call, Number, Routes, Wait
 from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, Address, Catalog, PieceCache, version_blob
@@ -67,6 +67,7 @@ async def latest(call: Call) -> Latest:
             "if the admin has restored it from a backup, pull into a new folder",
             "behind",
         )
+    waiting_for, stalled = status.told_to_sites(model, time.time())
     return Latest(
         version=model.version,
         manifest=model.versions[model.version].manifest,
@@ -79,6 +80,10 @@ async def latest(call: Call) -> Latest:
         resend=resend(),
         down=services.down(),
         model_id=model.round.model_id,
+        set_aside=model.is_set_aside(call.site or ""),
+        waiting_for=waiting_for,
+        stalled=stalled,
+        settings=model.policy.settings,
     )
 
 
@@ -103,7 +108,8 @@ async def _send(call: Call, tag: str, pieces: Sequence[Address] | memoryview, ca
     headers, sent = call.request.headers, call.services.store.meters.for_sites
     sizes = [len(pieces)] if isinstance(pieces, memoryview) else [piece.size for piece in pieces]
     offsets, etag = list(accumulate(sizes, initial=0)), f'"{tag}"'
-    fixed = {"ETag": etag, "Cache-Control": IMMUTABLE, "Accept-Ranges": "bytes"}
+    lasting = call.number("version") in call.model.versions  # A held version may be merged again.
+    fixed = {"ETag": etag, "Cache-Control": IMMUTABLE if lasting else "no-store", "Accept-Ranges": "bytes"}
     if not {etag, "*"} & _tags(headers.get("If-Match", "*")):
         raise Refused("the file has another ETag than If-Match names", "changed")
     if {etag, f"W/{etag}", "*"} & _tags(headers.get("If-None-Match", "")):
@@ -159,12 +165,19 @@ async def origin(call: Call) -> web.StreamResponse:
 async def version_file(call: Call) -> web.StreamResponse:
     """An immutable file of a version: manifest, head, patch, base or (version 0) fixed.
 
-    The admin may also read residual and receipts. One Range and the ETag are honoured.
+    The admin may also read residual and receipts, and the files of a held version. One Range and the ETag are honoured.
     """
-    (model, number), file, catalog = await kept_version(call), call.path("file"), call.services.catalog
-    manifest = model.kept(number).manifest
-    if call.query(FileQuery).id not in (None, manifest):
-        raise Refused(f"this cluster's version {number} has another manifest", "not_found")
+    number, file, catalog = call.number("version"), call.path("file"), call.services.catalog
+
+    def find_manifest(_: object = None) -> str:
+        found = (call.model.kept if call.site else call.model.stored)(number).manifest
+        if call.query(FileQuery).id not in (None, found):
+            raise Refused(f"this cluster's version {number} has another manifest", "not_found")
+        return found
+
+    call.services.check_serving()
+    await call.services.mirror.check(find_manifest)
+    model, manifest = call.model, find_manifest()
     if call.site and file in ("residual", "receipts"):
         raise Refused(f"only the admin may read a version's {file}", "forbidden")
     call.services.check_not_aside()

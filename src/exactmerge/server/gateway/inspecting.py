@@ -1,15 +1,21 @@
 """Judges an upload's records as they arrive. One that could not be merged would block its round for ever."""
 
+import math
 from collections.abc import Sequence
 from contextlib import suppress
 
-from exactmerge.arithmetic.ancestry import Ancestry
+import numpy as np
+from msgspec.structs import replace
+
+from exactmerge.arithmetic.ancestry import Ancestry, has_moved
 from exactmerge.arithmetic.bounds import check_factors, check_update
+from exactmerge.arithmetic.movement import update_norm
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.errors import ExactMergeError
 from exactmerge.formats import upload
 from exactmerge.formats.manifest import Manifest, Origin
 from exactmerge.formats.pack import Buffer
+from exactmerge.formats.review import Measures
 from exactmerge.rounds.rules import Offer
 from exactmerge.server.gateway.call import Call
 
@@ -20,6 +26,7 @@ class Inspection:
     def __init__(self, call: Call, origin: Origin, start: Manifest, offer: Offer) -> None:
         self._call, self._origin, self._start, self._offer = call, origin, start, offer
         self._ancestry = Ancestry(start.version, offer.cover.vouched)
+        self._rank, self._square, self._changes = 0, 0.0, [False] * len(origin.layout.matrices)
         self._to_compare: list[tuple[int, Factors, Head]] = []
         # A checkpoint that a trainer resumes is from the last round, or from the last that the site took part in.
         entry = call.model.entries.get(offer.cover.site)
@@ -40,6 +47,10 @@ class Inspection:
         if not check_factors(factors, module, largest_update, self._start.matrices[matrix].head_norm):
             check_update(factors, head, module, largest_update)
         self._ancestry.add(factors, head, module)
+        self._rank = max(self._rank, factors.rank)
+        if has_moved(factors, head):
+            self._changes[matrix] = True
+            self._square += update_norm(factors, head) ** 2
         if self._older and self._ancestry.takes_as_sample(factors):
             self._to_compare.append((matrix, factors, head))
 
@@ -63,3 +74,7 @@ class Inspection:
 
     def finish(self) -> None:
         self._ancestry.finish()
+
+    def measures(self) -> Measures:
+        changes = np.packbits(self._changes).tobytes()
+        return replace(self._offer.measures, rank=self._rank, update_norm=math.sqrt(self._square), changes=changes)

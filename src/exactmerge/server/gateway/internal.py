@@ -12,7 +12,6 @@ from exactmerge.formats.pack import Header
 from exactmerge.rounds.facts import BlobId, BlobKind
 from exactmerge.server.files import File
 from exactmerge.server.gateway.call import Access, Call, Number, Routes
-from exactmerge.server.gateway.services import Refusal
 from exactmerge.server.store.disk import Span, header_of
 from exactmerge.server.store.intake import Source
 from exactmerge.server.store.meter import Paces
@@ -158,9 +157,3 @@ async def usage(call: Call) -> Usage:
 async def paces(call: Call) -> Paces:
     """How fast this node's link and disk are going."""
     return call.services.store.meters.paces()
-
-
-@routes.add("GET", "/peer/refusals", Access.PEER)
-async def refusals(call: Call) -> list[Refusal]:
-    """The uploads that this node refused lately."""
-    return list(call.services.refusals)

@@ -10,7 +10,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from exactmerge.rounds import rules, status
+from exactmerge.rounds import report, rules, status
 from exactmerge.rounds.view import Model, View
 from exactmerge.server.gateway import access
 from exactmerge.server.gateway.call import Access, Call, Routes
@@ -21,6 +21,8 @@ MODEL_GAUGES = {
     "version": "The newest version.",
     "round_open": "1 while the round takes uploads, 0 while it is merged.",
     "round_state_seconds": "How long the round has been open, or closed.",
+    "round_stalled": "1 while the round is past its time or held, and waits for more sites or for the admin.",
+    "sites_flagged": "Sites whose upload in the round under way is flagged and not excluded.",
     "sites": "Sites with a valid token.",
     "uploads_accepted": "Uploads accepted in the round under way.",
     "uploads_lost": "Of those, uploads with no reachable copy.",
@@ -80,6 +82,8 @@ def _of_model(view: View, model: Model) -> dict[str, float]:
         "version": model.version,
         "round_open": current.open,
         "round_state_seconds": time.time() - (current.opened_at if current.open else current.closed_at),
+        "round_stalled": status.told_to_sites(model, time.time())[1],
+        "sites_flagged": sum(row.flagged and not row.excluded for row in report.under_way(model).sites),
         "sites": sum(site.token_hash is not None for site in model.sites.values()),
         "uploads_accepted": len(model.accepted),
         "uploads_lost": sum(rules.wanted_again(view, model, receipt.site) for receipt in model.accepted),
@@ -90,6 +94,15 @@ def _of_model(view: View, model: Model) -> dict[str, float]:
         if point.turnaround_p99_s is not None:
             values["turnaround_p99_seconds"] = point.turnaround_p99_s
     return values
+
+
+def _means(view: View) -> Metric:
+    help = "The weighted mean of a metric that sites send, in the newest published round that had any."
+    family = GaugeMetricFamily("exactmerge_model_metric", help, labels=["model", "name"])
+    for model in view.models.values():
+        for name, mean in model.means[max(model.means)].means.items() if model.means else ():
+            family.add_metric([model.name, name], mean)
+    return family
 
 
 @routes.add("GET", "/metrics", Access.ANYONE, answer="text/plain")
@@ -104,5 +117,6 @@ async def metrics(call: Call) -> web.Response:
         for gauge, help in MODEL_GAUGES.items():
             values = ((name, model[gauge]) for name, model in models.items() if gauge in model)
             found.append(_labelled(f"model_{gauge}", help, "model", values))
+        found.append(_means(view))
     headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8", "Cache-Control": "no-store"}
     return web.Response(body=generate_latest(_Taken(found)), headers=headers)

@@ -9,16 +9,15 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats import api
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
-from exactmerge.rounds import admin, placement, rules, status
+from exactmerge.rounds import admin, placement, status
 from exactmerge.rounds.facts import BlobId, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
-from exactmerge.server.gateway.call import MODEL, Access, Call, Routes, Wait
-from exactmerge.server.gateway.changing import change
+from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
+from exactmerge.server.gateway.changing import POLICY, SITES, ChangeQuery, about, change
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.store.waiting import all_of
 
@@ -27,10 +26,6 @@ CHECK_S = 120.0
 CHECKS_AT_ONCE = 4  # on each node, so that it hashes one copy while it reads another
 
 routes = Routes()
-
-
-class WaitQuery(Struct):
-    wait: Wait = 0.0  # seconds to wait for the version to be published
 
 
 class DeleteQuery(Struct):
@@ -42,9 +37,8 @@ async def status_of(services: Services, name: str) -> api.ModelStatus:
     with suppress(Unavailable):  # The status is wanted most when blobs cannot be read.
         layout = await services.catalog.layout(services.view.model(name, unfinished=True))
     view = services.view
-    found = status.model_status(
-        view, view.model(name, unfinished=True), len(layout.matrices) if layout else 0, time.time()
-    )
+    modules = [spec.module for spec in layout.matrices] if layout else []
+    found = status.model_status(view, view.model(name, unfinished=True), modules, time.time())
     if layout and view.live and view.live <= placement.too_small(view, layout):
         return replace(found, waiting_for=f"more memory: {placement.lack_of_memory(view, layout, min(view.live))}")
     return found
@@ -66,7 +60,7 @@ async def delete_model(call: Call) -> None:
     await call.services.mirror.transact(lambda view: admin.delete_model(view, name, model_id, time.time()), "delete")
 
 
-@routes.add("PATCH", MODEL + "/policy", Access.ADMIN, body=api.Policy, answer=api.Policy)
+@routes.add("PATCH", MODEL + "/policy", Access.ADMIN, query=ChangeQuery, body=api.Policy, answer=api.Policy)
 async def set_policy(call: Call) -> api.Policy:
     """Change the fields that are given. They apply to the round under way."""
     given = await call.json(dict[str, Any])
@@ -75,7 +69,7 @@ async def set_policy(call: Call) -> api.Policy:
     except msgspec.ValidationError as error:
         raise Refused(f"the policy is not valid: {str(error)[:300]}") from error
     changes = {field: getattr(checked, field) for field in given}
-    await change(call, lambda view: admin.set_policy(view, call.path("model"), changes, time.time()), changes)
+    await change(call, POLICY, lambda view: admin.set_policy(view, call.path("model"), changes, time.time()), changes)
     return call.model.policy
 
 
@@ -86,7 +80,7 @@ def _token(model: str, site: str, given_hash: str | None) -> tuple[str | None, s
     return token, token_hash(token)
 
 
-@routes.add("POST", MODEL + "/sites", Access.ADMIN, body=api.NewSites, answer=list[api.Enrolled])
+@routes.add("POST", MODEL + "/sites", Access.ADMIN, query=ChangeQuery, body=api.NewSites, answer=list[api.Enrolled])
 async def add_sites(call: Call) -> list[api.Enrolled]:
     """Enrol sites. Each token is shown only this once."""
     name, enrolled, sites = call.model.name, [], dict[str, Enrolment]()
@@ -99,12 +93,12 @@ async def add_sites(call: Call) -> list[api.Enrolled]:
         enrolled.append(api.Enrolled(site, token))
 
     def enrol(batch: dict[str, Enrolment], view: View) -> Transaction | None:
-        return admin.add_sites(view, call.model.name, batch, time.time())  # Never into a later model of this name.
+        return admin.add_sites(view, call.model.name, batch, time.time())
 
     fresh = admin.new_sites(call.model, sites)
     for start in range(0, len(fresh), SITES_AT_ONCE):
         batch = {site: sites[site] for site in fresh[start : start + SITES_AT_ONCE]}
-        await call.services.mirror.transact(partial(enrol, batch))
+        await change(call, SITES, partial(enrol, batch), once=False)
     return enrolled
 
 
@@ -114,87 +108,44 @@ async def list_sites(call: Call) -> list[api.SiteStatus]:
     return status.site_statuses(call.model)
 
 
-@routes.add("POST", MODEL + "/sites/{site}/token", Access.ADMIN, body=api.NewToken, answer=api.Enrolled)
+@routes.add(
+    "POST", MODEL + "/sites/{site}/token", Access.ADMIN, query=ChangeQuery, body=api.NewToken, answer=api.Enrolled
+)
 async def rotate_token(call: Call) -> api.Enrolled:
     """Replace a site's token. This also lets a revoked site back in."""
     name, site = call.model.name, check_site_name(call.path("site"))
     token, hashed = _token(name, site, (await call.json(api.NewToken)).token_hash)
-    await change(call, lambda view: admin.set_token(view, name, site, hashed, time.time()), hashed)
+    await change(call, about(SITES, site), lambda view: admin.set_token(view, name, site, hashed, time.time()), hashed)
     return api.Enrolled(site, token)
 
 
-@routes.add("DELETE", MODEL + "/sites/{site}/token", Access.ADMIN)
+@routes.add("DELETE", MODEL + "/sites/{site}/token", Access.ADMIN, query=ChangeQuery)
 async def revoke_token(call: Call) -> None:
     """Shut a site out. An upload that is already accepted still counts."""
     name, site = call.model.name, check_site_name(call.path("site"))
-    await change(call, lambda view: admin.set_token(view, name, site, None, time.time()))
+    await change(call, about(SITES, site), lambda view: admin.set_token(view, name, site, None, time.time()))
 
 
-@routes.add("PUT", MODEL + "/sites/{site}/cap", Access.ADMIN, body=api.SiteCap)
+@routes.add("PUT", MODEL + "/sites/{site}/cap", Access.ADMIN, query=ChangeQuery, body=api.SiteCap)
 async def cap_site(call: Call) -> None:
     """Set the most examples that one site may claim, in place of the model's `max_examples`."""
     name, site, cap = call.model.name, check_site_name(call.path("site")), (await call.json(api.SiteCap)).max_examples
-    await change(call, lambda view: admin.set_cap(view, name, site, cap, time.time()), cap)
+    await change(call, about(SITES, site), lambda view: admin.set_cap(view, name, site, cap, time.time()), cap)
 
 
-async def _closed(call: Call, number: int, wait_s: float) -> api.Closed:
-    services = call.services
-    wait_s = min(wait_s, limits.LONGEST_WAIT_S)
-    await services.mirror.milestone.until(lambda: call.model.version >= number or services.stopping, wait_s)
-    model = call.model
-    if model.version < number:
-        return api.Closed(number, len(model.counted), False)
-    return api.Closed(number, model.versions[number].sites if number in model.versions else None, True)
-
-
-@routes.add("POST", MODEL + "/rounds/{round}/close", Access.ADMIN, query=WaitQuery, answer=api.Closed)
-async def close_round(call: Call) -> api.Closed:
-    """Close a round. Repeating it is safe."""
-    name, number, wait_s = call.model.name, call.number("round"), call.query(WaitQuery).wait
-
-    def decide(view: View) -> Transaction | None:
-        return admin.logged(
-            rules.close(view, name, number, time.time()), time.time(), "close", f"{name}: round {number}"
-        )
-
-    await call.services.mirror.transact(decide, "close")
-    return await _closed(call, number, wait_s)
-
-
-@routes.add("POST", MODEL + "/rounds/{round}/drop", Access.ADMIN, body=api.Drop)
-async def drop_uploads(call: Call) -> None:
-    """Let a closed round go on without accepted uploads of which no copy can be reached."""
-    name, number = call.model.name, call.number("round")
-    sites = [check_site_name(site) for site in (await call.json(api.Drop)).sites]
-    await call.services.mirror.transact(lambda view: admin.drop(view, name, number, sites, time.time()))
-
-
-@routes.add(
-    "POST", MODEL + "/rounds/{round}/rollback", Access.ADMIN, query=WaitQuery, body=api.Rollback, answer=api.Closed
-)
-async def rollback(call: Call) -> api.Closed:
-    """Make the round under way publish an earlier version's weights."""
-    name, number, wait_s = call.model.name, call.number("round"), call.query(WaitQuery).wait
-    asked = await call.json(api.Rollback)
-    await call.services.mirror.transact(
-        lambda view: admin.rollback(view, name, number, asked.version, asked.discard_uploads, time.time())
-    )
-    return await _closed(call, number, wait_s)
-
-
-@routes.add("PUT", MODEL + "/versions/{version}/pin", Access.ADMIN)
-@routes.add("DELETE", MODEL + "/versions/{version}/pin", Access.ADMIN)
+@routes.add("PUT", MODEL + "/versions/{version}/pin", Access.ADMIN, query=ChangeQuery)
+@routes.add("DELETE", MODEL + "/versions/{version}/pin", Access.ADMIN, query=ChangeQuery)
 async def pin(call: Call) -> None:
     """PUT keeps a version for ever; DELETE lets it expire."""
     name, number, pinned = call.model.name, call.number("version"), call.request.method == "PUT"
-    await change(call, lambda view: admin.set_pin(view, name, number, pinned, time.time()))
+    await change(call, about("pin/", number), lambda view: admin.set_pin(view, name, number, pinned, time.time()))
 
 
 @routes.add("POST", MODEL + "/versions/{version}/check", Access.ADMIN, answer=list[api.CopyCheck])
 async def check_copies(call: Call) -> list[api.CopyCheck]:
     """Read every copy of a version's blobs, and of its uploads while they are kept. Damaged ones get repaired."""
     model, number, view = call.model, call.number("version"), call.services.view
-    model.kept(number)
+    model.stored(number)
     held: dict[str, list[BlobId]] = {}
     for blob, copies in view.blobs.items():
         if blob == model.blob(blob.hash, number):

@@ -26,7 +26,8 @@ from exactmerge.formats import upload
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer, Header
-from exactmerge.server.gateway.accepting import Incoming
+from exactmerge.server.gateway import refusing
+from exactmerge.server.gateway.accepting import Incoming, metrics_in
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
 from exactmerge.server.gateway.uploads import buffer_bytes
 from exactmerge.server.store.disk import STEP_BYTES, Partial
@@ -46,6 +47,7 @@ class PushQuery(Struct, forbid_unknown_fields=True):
     rank: Annotated[int, Meta(ge=0, le=limits.RANK)] | None = None
     targets: str | None = None
     assume_start: bool = False
+    again: Number = 0  # the number of the site's last refusal, to push an adapter that was refused before
 
 
 def stamp_for(call: Call, layout: Layout, version: int, rank: int, targets: str | None) -> Stamp:
@@ -152,6 +154,7 @@ async def _steps(buffers: list[Buffer]) -> AsyncIterator[bytes]:
 
 
 @routes.add("POST", MODEL + "/adapters", Access.SITE, query=PushQuery, body="multipart/form-data", answer=Receipt)
+@refusing.final
 async def push_adapter(call: Call) -> Receipt:
     """Push an adapter as the form fields `config` and `weights`. It cannot resume, but is safe to repeat."""
     services, asked, loop = call.services, call.query(PushQuery), asyncio.get_running_loop()
@@ -184,7 +187,7 @@ async def push_adapter(call: Call) -> Receipt:
         # Not on the disk's threads, which the conversion itself waits for.
         start = _start(call, asked, layout, await asyncio.to_thread(stamp_of, folder, layout))
         header, buffers = await asyncio.to_thread(convert, start)
-        incoming = Incoming(call, call.site or "", start.version + 1, header.name)
+        incoming = Incoming(call, call.site or "", start.version + 1, header.name, asked.again, metrics_in(call))
         if receipt := await incoming.receipt():
             return receipt
         room.size = room.written  # The upload now claims the rest for itself.

@@ -3,7 +3,7 @@
 import asyncio
 import sys
 import time
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -11,7 +11,6 @@ from typing import Any, TypeVar
 
 import psutil
 from aiohttp import web
-from msgspec import Struct
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import Usage
@@ -30,14 +29,6 @@ T = TypeVar("T")
 CURRENT_FOR_S = 30.0  # A node that has been out of touch for longer may have missed a revoked token.
 
 
-class Refusal(Struct, frozen=True):
-    time: float
-    model: str
-    site: str
-    code: str
-    message: str
-
-
 @dataclass
 class Services:
     store: Store
@@ -51,7 +42,6 @@ class Services:
     fast_uploads: Budget = field(default_factory=lambda: Budget(turns.PLACES, "uploads"))
     large_copies: Budget = field(default_factory=lambda: Budget(turns.LARGE_COPIES, "copies"))
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
-    refusals: deque[Refusal] = field(default_factory=lambda: deque(maxlen=200))
     pending: dict[str, asyncio.Task[web.StreamResponse]] = field(default_factory=dict)  # slow requests, by ticket
     heads: Heads = field(default_factory=Heads)
     timings: Timings = field(default_factory=Timings)

@@ -15,8 +15,10 @@ from exactmerge.formats.api import UploadState
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import BadPrefix, Buffer
+from exactmerge.rounds import refusals
 from exactmerge.rounds.facts import BlobId
-from exactmerge.server.gateway.accepting import Incoming
+from exactmerge.server.gateway import refusing
+from exactmerge.server.gateway.accepting import Incoming, metrics_in
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Number, Routes
 from exactmerge.server.gateway.internal import PartsQuery, parts_asked
 from exactmerge.server.store import intake
@@ -38,6 +40,7 @@ routes = Routes()
 class OffsetQuery(Struct):
     offset: Number = 0  # of the body within the pack
     waited: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # seconds since the site's first attempt, for the dashboard
+    again: Number = 0  # the number of the site's last refusal, to send an upload that was refused before
 
 
 def buffer_bytes(layout: Layout, size: int) -> int:
@@ -46,10 +49,10 @@ def buffer_bytes(layout: Layout, size: int) -> int:
     return 64 * 1024 + min(size, max(STEP_BYTES, largest_record))
 
 
-def _incoming(call: Call) -> Incoming:
+def _incoming(call: Call, again: int = 0) -> Incoming:
     if len(call.path("name")) != 64:
         raise Refused("an upload's name is the 64 hex digits of its header's BLAKE3")
-    return Incoming(call, call.site or "", call.number("round"), call.path("name"))
+    return Incoming(call, call.site or "", call.number("round"), call.path("name"), again, metrics_in(call))
 
 
 async def _starts(store: Store, blob: BlobId) -> dict[str, int]:
@@ -82,9 +85,11 @@ async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[byte
 
 
 @routes.add("PUT", UPLOAD, Access.SITE, query=OffsetQuery, body=BYTES, answer=Receipt, current=False)
+@refusing.final
 async def put_upload(call: Call) -> Receipt:
     """Send an upload's pack, or the rest of it. The same upload again gets the same receipt."""
-    services, incoming, asked = call.services, _incoming(call), call.query(OffsetQuery)
+    services, asked = call.services, call.query(OffsetQuery)
+    incoming = _incoming(call, asked.again)
     offset, call.began = asked.offset, call.began - asked.waited
     if receipt := await incoming.receipt():
         return receipt
@@ -112,14 +117,14 @@ async def put_upload(call: Call) -> Receipt:
 
 
 @routes.add("GET", UPLOAD, Access.SITE, answer=UploadState)
+@refusing.final
 async def upload_state(call: Call) -> UploadState:
     """After a cut: the receipt if the upload was accepted, or else the offset from which to go on."""
     incoming = _incoming(call)
     if receipt := await incoming.receipt():
         return UploadState(receipt, 0)
-    return UploadState(
-        None, max((await _starts(call.services.store, call.model.blob(incoming.name, incoming.round))).values())
-    )
+    starts = await _starts(call.services.store, call.model.blob(incoming.name, incoming.round))
+    return UploadState(None, max(starts.values()), refusals.of(call.model, incoming.site).count)
 
 
 @routes.add("GET", PACKS, Access.ADMIN, query=PartsQuery, answer=BYTES, current=False)

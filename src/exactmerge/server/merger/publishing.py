@@ -6,9 +6,9 @@ import time
 from exactmerge import failpoints
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.manifest import Manifest, Origin, Receipts
+from exactmerge.formats.manifest import Manifest, Origin
 from exactmerge.formats.pack import digest
-from exactmerge.rounds import placement, rules
+from exactmerge.rounds import placement, report, rules
 from exactmerge.rounds.facts import Recorded, Round
 from exactmerge.rounds.view import Model
 from exactmerge.server.store.blobs import Store
@@ -25,8 +25,7 @@ def _documents(
 ) -> tuple[Manifest, list[bytes]]:
     """The manifest, and the parts of the version's own blob. `origin` is None for version 0, which defines it."""
     counted, number = tuple(model.counted), model.round.number
-    dropped = tuple(receipt for receipt in model.accepted if receipt.site in model.round.dropped)
-    parts = [encode(Receipts(counted, dropped))]
+    parts = [encode(report.receipts_of(model))]
     if origin is None:
         norms = tuple(recorded.norm for recorded in results if recorded.result)
         fixed = tuple(recorded.fixed for recorded in results if recorded.fixed)
@@ -51,7 +50,7 @@ async def publish(store: Store, catalog: Catalog, name: str) -> None:
     layout = await catalog.layout(model)
     origin = (await catalog.manifest(model, current.number - 1)).origin if current.number else None
     count = len(layout.matrices if current.number else layout.chunks())
-    results = rules.complete_results(store.mirror.view, model, count)
+    results = rules.results_to_publish(store.mirror.view, model, count)
     if results is None or model.round != current:
         return
     manifest, parts = _documents(model, layout, results, origin)
@@ -61,7 +60,8 @@ async def publish(store: Store, catalog: Catalog, name: str) -> None:
     await store.mirror.transact(
         lambda view: rules.publish(view, results, manifest, digest(parts[0]), placed, time.time()), "publish"
     )
-    log.info("version %d of model %s is published, from %d sites", current.number, name, manifest.sites)
+    state = "held" if model.held else "published"
+    log.info("version %d of model %s is %s, from %d sites", current.number, name, state, manifest.sites)
 
 
 class Driver:
@@ -82,7 +82,7 @@ class Driver:
         model = self._model
         if self._opened[0] != model.round.number:
             self._opened = (model.round.number, time.monotonic())
-        return model.round.open and rules.is_due(model.policy, len(model.accepted), time.monotonic() - self._opened[1])
+        return rules.is_due(model, time.monotonic() - self._opened[1])
 
     async def _still(self, current: Round, wait_s: float) -> bool:
         """Whether nobody else has done the job by the time that this node's turn comes."""
@@ -98,7 +98,7 @@ class Driver:
                     lambda view: rules.close(view, self._name, current.number, time.time()) if self._is_due() else None,
                     "close",
                 )
-        elif rules.complete_results(view, model, count):
+        elif rules.results_to_publish(view, model, count):
             last = max(range(count), key=lambda matrix: view.revision_of(f"result/{self._name}/{matrix}"))
             turn = 0 if model.results[last].by == node else 1 + placement.turn(view, self._name, node)
             if await self._still(current, PUBLISH_TURN_S * turn):

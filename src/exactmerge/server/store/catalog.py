@@ -180,4 +180,4 @@ class Catalog:
 
 
 def version_blob(model: Model, version: int) -> BlobId:
-    return model.blob(model.kept(version).blob, version)
+    return model.blob(model.stored(version).blob, version)

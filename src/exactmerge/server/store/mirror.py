@@ -15,7 +15,7 @@ from exactmerge.server.store.waiting import Signal, spawn
 
 LAG_S = 3.0  # A watch that does not move for this long, while it is known to be behind, is started afresh.
 ATTEMPTS = 20
-MILESTONES = {"model", "policy", "node", "alive", "drain"}
+MILESTONES = {"model", "policy", "held", "node", "alive", "drain"}
 
 log = logging.getLogger(__name__)
 

@@ -1,0 +1,50 @@
+"""What a site says with a push, and what it is told while it waits."""
+
+import logging
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+
+from exactmerge.errors import Refused, quote
+from exactmerge.formats.api import Latest
+from exactmerge.formats.review import METRICS_A_PUSH, Metrics
+
+log = logging.getLogger(__name__)
+
+
+def checked_metrics(metrics: Mapping[str, Any] | None) -> Metrics:
+    """A value may be a number of Python's, numpy's or torch's."""
+    try:
+        plain = {name: value.item() if hasattr(value, "item") else value for name, value in dict(metrics or {}).items()}
+        checked: Metrics = msgspec.convert(plain, Metrics)
+    except (TypeError, ValueError, RuntimeError) as error:
+        raise Refused(
+            f"the metrics {quote(metrics)} are not valid: give up to {METRICS_A_PUSH} finite numbers, each under a "
+            f"name of up to 40 ASCII letters, digits and _./- that starts with a letter ({str(error)[:200]})"
+        ) from error
+    return checked
+
+
+def news_in(latest: Latest) -> set[str]:
+    news = set()
+    if latest.set_aside and latest.receipt:
+        news.add(f"an admin has set aside this site's upload for round {latest.receipt.round}, so it does not count")
+    if latest.stalled:
+        news.add(f"round {latest.version + 1} is waiting for {latest.waiting_for}")
+    return news
+
+
+class Teller:
+    """Logs each piece of news once."""
+
+    def __init__(self) -> None:
+        self._told: set[str] = set()
+
+    def has_news(self, latest: Latest) -> bool:
+        return news_in(latest) != self._told
+
+    def tell(self, latest: Latest) -> None:
+        before, self._told = self._told, news_in(latest)
+        for news in sorted(self._told - before):
+            log.warning("%s", news)

@@ -1,0 +1,74 @@
+"""Keeps an admin's request from taking effect late, as when a node that was frozen wakes with one in hand.
+
+A request states the ledger's revision as its sender knew it. It can change only a model that existed then, and only if
+no other request about the same subject has been decided since, even one that had nothing to do or was refused.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from exactmerge.errors import Refused
+from exactmerge.formats.documents import encode
+from exactmerge.rounds.facts import Outcome
+from exactmerge.rounds.ledger import Guard, Is, NotWritten, Put, Transaction
+from exactmerge.rounds.retention import LOG_LINES
+from exactmerge.rounds.view import View
+
+Decide = Callable[[View], Transaction | None]
+
+
+@dataclass(frozen=True)
+class Intent:
+    model: str | None
+    subject: str  # such as "policy/" or "site/HASH/". It covers every subject that it is a prefix of.
+    revision: int
+    request: str  # the same in every attempt
+
+    @property
+    def prefix(self) -> str:
+        return f"{self.model or ''}/{self.subject}"
+
+    @property
+    def name(self) -> str:
+        """Of its outcome."""
+        return self.prefix + self.request
+
+
+def _same_model(view: View, intent: Intent) -> tuple[Guard, ...]:
+    """Version 0 is written when a model is created or restored, and goes only with the model."""
+    if intent.model is None:
+        return ()
+    first = view.unchanged(f"version/{view.model(intent.model).name}/0")
+    if first.revision > intent.revision:
+        raise Refused(f"the request was made before this model {intent.model} existed; look again", "conflict")
+    return (first,)
+
+
+def _nothing_since(view: View, intent: Intent) -> Guard:
+    later = [name for name in view.outcomes if view.revision_of(f"outcome/{name}") > intent.revision]
+    if intent.revision > view.revision or len(later) >= LOG_LINES or any(n.startswith(intent.prefix) for n in later):
+        raise Refused("another change came first since this one was decided on; look again, and repeat it", "stale")
+    return NotWritten(f"outcome/{intent.prefix}", intent.revision)
+
+
+def in_time(view: View, intent: Intent, decide: Decide) -> Transaction | None:
+    """For a change that leaves no outcome, since a repeat of it can undo nothing."""
+    guards = (*_same_model(view, intent), _nothing_since(view, intent))
+    transaction = decide(view)
+    return transaction and Transaction((*transaction.guards, *guards), transaction.writes)
+
+
+def once(view: View, intent: Intent, decide: Decide) -> Transaction | None:
+    """The change and its outcome in one write, so that every attempt gets the same answer."""
+    if intent.name in view.outcomes:
+        return None
+
+    def with_outcome(view: View) -> Transaction:
+        try:
+            transaction, outcome = decide(view) or Transaction((), ()), Outcome()
+        except Refused as refusal:
+            transaction, outcome = Transaction((), ()), Outcome(str(refusal), refusal.code)
+        key = f"outcome/{intent.name}"
+        return Transaction((*transaction.guards, Is(key, 0)), (*transaction.writes, Put(key, encode(outcome))))
+
+    return in_time(view, intent, with_outcome)

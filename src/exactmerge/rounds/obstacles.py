@@ -1,0 +1,144 @@
+"""Which sets of uploads may make a version: enough sites behind every change, and none with undue weight.
+
+A close checks this, and so does the publish, since an upload, a cap or an exclusion can come between the two. Each
+obstacle has a way out that its message names, and a round can always be discarded.
+"""
+
+import statistics
+from collections.abc import Iterator, Sequence
+from itertools import islice
+
+import numpy as np
+
+from exactmerge.errors import Refused, quote
+from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.review import Obstacle
+from exactmerge.rounds.facts import Claims
+from exactmerge.rounds.view import Model
+
+MIN_SITES = 3  # With two, each can work out the other's update from the version.
+TIMES_MEDIAN = 100
+NAMED = 10  # sites in a message
+
+
+def listed(sites: Sequence[str], most: int = NAMED) -> str:
+    return ", ".join(map(quote, sites[:most])) + (f" and {len(sites) - most} more" if len(sites) > most else "")
+
+
+def counted(number: int, noun: str) -> str:
+    return f"{number:,} {noun}{'' if number == 1 else 's'}"
+
+
+def min_sites(model: Model) -> int:
+    """The minimum in force. Once a round is closed no more uploads can come, so it can only fall."""
+    enrolled = (site for site in model.sites.values() if site.token_hash is not None)
+    least = model.policy.min_sites or max(1, len(list(islice(enrolled, MIN_SITES))))
+    return least if model.round.open else min(least, model.round.min_sites or least)
+
+
+def cap_of(model: Model, site: str) -> int | None:
+    return model.sites[site].max_examples or model.policy.max_examples
+
+
+def claims_of(uploads: Sequence[Receipt]) -> Claims:
+    ordered = sorted(receipt.examples for receipt in uploads)
+    return Claims(sum(ordered), ordered[min(len(ordered) - 1, (len(ordered) + 1) // 2)])
+
+
+def _dominates(claim: int, others: Sequence[int]) -> bool:
+    return claim > sum(others) and claim > TIMES_MEDIAN * statistics.median_low([claim, *others])
+
+
+def check_claim(model: Model, site: str, examples: int) -> None:
+    """Refuses a claim over the site's cap, and one that would have held up the last round and so would this one."""
+    if cap := cap_of(model, site):
+        if examples > cap:
+            raise Refused(f"the upload claims {examples} examples and this site may claim {cap} (max_examples)")
+        return
+    last = model.round.precedent
+    if last is None or examples <= TIMES_MEDIAN * last.claims.median:
+        return
+    entry = model.entries.get(site)
+    own = entry.examples if entry and entry.round == last.round and not model.is_set_aside(site) else 0
+    so_far = [receipt.examples for receipt in model.counted]
+    if 0 < last.claims.total - own < examples and (not so_far or _dominates(examples, so_far)):
+        raise Refused(
+            f"the upload claims {examples:,} examples: going by the last round, that is over half of the weight and "
+            f"over {TIMES_MEDIAN} times the median claim. If it is right, ask the admin for a cap that covers it "
+            "(`exactmerge site cap`)",
+            "dominant_site",
+        )
+
+
+def _too_few(model: Model, least: int) -> Obstacle:
+    way = "wait for more sites" if model.round.open else "discard the round"
+    return Obstacle(
+        "too_few_sites",
+        f"round {model.round.number} has {counted(len(model.counted), 'upload')} and needs at least {least} "
+        f"(min_sites); {way}" + (", or lower the minimum" if least > 1 else ""),
+    )
+
+
+def _exposed(model: Model, least: int) -> Iterator[Obstacle]:
+    """A matrix that only a few sites change gives their updates away, however many sites the round has."""
+    masks = {receipt.site: model.entries[receipt.site].measures.changes for receipt in model.counted}
+    known = {site: mask for site, mask in masks.items() if mask is not None}
+    if len(set(masks.values())) <= 1:
+        return
+    bits = np.unpackbits(np.frombuffer(b"".join(known.values()), np.uint8).reshape(len(known), -1), axis=1)
+    changers = bits.sum(axis=0)
+    thin = np.flatnonzero((changers > 0) & (changers + (len(masks) - len(known)) < least))
+    if len(thin):
+        sites = sorted(site for site, exposed in zip(known, bits[:, thin], strict=True) if exposed.any())
+        way = "wait for more sites that train them, " if model.round.open else ""
+        yield Obstacle(
+            "exposed_update",
+            f"fewer than {least} sites (min_sites) change {len(thin)} of the matrices, so the version would give away "
+            f"the updates of {listed(sites)}; {way}exclude those sites, or lower the minimum",
+            tuple(sites),
+            tuple(thin.tolist()),
+        )
+
+
+def _overweight(model: Model) -> Iterator[Obstacle]:
+    uploads = model.counted
+    if over := sorted(item.site for item in uploads if item.examples > (cap_of(model, item.site) or item.examples)):
+        yield Obstacle(
+            "over_cap",
+            f"the accepted uploads of {listed(over)} claim more examples than a cap now allows; "
+            "exclude them, or raise the cap until the round is published",
+            tuple(over),
+        )
+    top = max(uploads, key=lambda receipt: receipt.examples)
+    others = [receipt.examples for receipt in uploads if receipt is not top]
+    if not cap_of(model, top.site) and _dominates(top.examples, others):
+        yield Obstacle(
+            "dominant_site",
+            f"{quote(top.site)} claims {top.examples:,} examples, which is over half of the round's weight and over "
+            f"{TIMES_MEDIAN} times the median claim; exclude it, or set a cap that covers it",
+            (top.site,),
+        )
+
+
+def _find(model: Model) -> Iterator[Obstacle]:
+    if not model.round.number or model.round.restores is not None:
+        return
+    least = min_sites(model)
+    if len(model.counted) < least:
+        yield _too_few(model, least)
+    else:
+        yield from _exposed(model, least)
+    if model.counted:
+        yield from _overweight(model)
+
+
+def of(model: Model) -> list[Obstacle]:
+    """For the round under way. Thousands of waiting sites ask, so it is worked out once for each state."""
+    if model.obstacles is None:
+        model.obstacles = list(_find(model))
+    return model.obstacles
+
+
+def check(model: Model) -> None:
+    if found := of(model):
+        raise Refused(". Also, ".join(obstacle.message for obstacle in found), found[0].code)

@@ -1,0 +1,75 @@
+"""A round, site by site, and the means of its metrics."""
+
+import math
+from collections import defaultdict
+
+from exactmerge.formats.manifest import Receipt, Receipts
+from exactmerge.formats.review import BASE_BITS, Measures, RoundMetrics, RoundReport, SiteReport
+from exactmerge.rounds import obstacles, outliers
+from exactmerge.rounds.view import Model
+
+METRICS_A_ROUND = 32  # those that the most sites sent; sites choose the names, and the means are kept for ever
+
+
+def receipts_of(model: Model) -> Receipts:
+    """Of the round under way, as it stands."""
+    dropped = tuple(receipt for receipt in model.accepted if receipt.site in model.round.dropped)
+    measures = {receipt.site: model.entries[receipt.site].measures for receipt in model.accepted}
+    return Receipts(tuple(model.counted), dropped, measures)
+
+
+def metrics_of(number: int, receipts: Receipts) -> RoundMetrics:
+    sent = defaultdict[str, list[tuple[int, float]]](list)
+    for receipt in receipts.counted:
+        for name, value in receipts.measures.get(receipt.site, Measures()).metrics.items():
+            sent[name].append((receipt.examples, value))
+    kept = sorted(sent, key=lambda name: (-len(sent[name]), name))[:METRICS_A_ROUND]
+    means = {
+        name: math.fsum(weight * value for weight, value in sent[name]) / sum(weight for weight, _ in sent[name])
+        for name in sorted(kept)
+    }
+    return RoundMetrics(number, len(receipts.counted), sum(receipt.examples for receipt in receipts.counted), means)
+
+
+def _rows(receipts: Receipts) -> list[SiteReport]:
+    """Excluded sites stay in the comparison, so that an exclusion does not change who is flagged."""
+    total = sum(receipt.examples for receipt in receipts.counted)
+    norms, losses = outliers.usual_norms(receipts.measures.values()), outliers.usual_losses(receipts.measures.values())
+
+    def row(receipt: Receipt, excluded: bool) -> SiteReport:
+        measures = receipts.measures.get(receipt.site, Measures())
+        flags = outliers.flags(measures, norms, losses)
+        return SiteReport(
+            site=receipt.site,
+            examples=receipt.examples,
+            share=0.0 if excluded else receipt.examples / total,
+            rank=measures.rank,
+            update_norm=measures.update_norm,
+            metrics=measures.metrics,
+            quantized=measures.metrics.get(BASE_BITS, 16) < 16,
+            flagged=bool(flags),
+            flags=flags,
+            excluded=excluded,
+            upload=receipt.upload,
+        )
+
+    rows = [*(row(receipt, False) for receipt in receipts.counted), *(row(item, True) for item in receipts.dropped)]
+    return sorted(rows, key=lambda row: (not row.flagged, row.site))
+
+
+def published(model: Model, number: int, receipts: Receipts) -> RoundReport:
+    means = metrics_of(number, receipts).means
+    return RoundReport(model.name, number, "published", model.kept(number).manifest, means, [], _rows(receipts))
+
+
+def under_way(model: Model) -> RoundReport:
+    number, receipts, found = model.round.number, receipts_of(model), obstacles.of(model)
+    return RoundReport(
+        model=model.name,
+        round=number,
+        state="open" if model.round.open else "blocked" if found else "held" if model.held else "merging",
+        manifest=model.held.manifest if model.held else None,
+        means=metrics_of(number, receipts).means,
+        obstacles=found,
+        sites=_rows(receipts),
+    )

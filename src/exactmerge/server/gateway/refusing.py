@@ -1,0 +1,37 @@
+"""A site hears that its upload is refused only once the ledger makes that final; see rounds/refusals.py."""
+
+import functools
+import logging
+import time
+
+from exactmerge.errors import Refused
+from exactmerge.rounds import refusals
+from exactmerge.server.gateway.call import Call, Handler
+
+log = logging.getLogger(__name__)
+
+
+def final(handler: Handler) -> Handler:
+    """For a site's route. It answers Unavailable if a refusal cannot be recorded, or if another attempt has won."""
+
+    @functools.wraps(handler)
+    async def recording(call: Call) -> object:
+        try:
+            return await handler(call)
+        except Refused as refusal:
+            raise await _record(call, call.site or "", refusal) from None
+
+    return recording
+
+
+async def _record(call: Call, site: str, error: Refused) -> Refused:
+    number, upload = call.upload or (None, None)
+    error = Refused(str(error).replace(call.token, "TOKEN"), error.code)  # It may quote a URL that holds the token.
+    await call.services.mirror.transact(
+        lambda view: refusals.refuse(view, call.model, site, number, upload, error, time.time()), "refuse"
+    )
+    log.info("refused an upload of site %r: %s", site, error)
+    if error.code != "refused_before":
+        return error
+    count = refusals.of(call.model, site).count
+    return Refused(f"{error}. If the cause is mended, push it with again={count} in the URL", error.code)

@@ -1,0 +1,137 @@
+"""The routes by which an admin looks into a round, ends it, or keeps uploads out of it."""
+
+import time
+
+from aiohttp import web
+from msgspec import Struct
+
+from exactmerge import limits
+from exactmerge.errors import Refused
+from exactmerge.formats import api
+from exactmerge.formats.names import check_site_name
+from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, metrics_csv
+from exactmerge.rounds import admin, refusals, report, rules
+from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.view import View
+from exactmerge.server.gateway.call import MODEL, Access, Call, Routes, Wait
+from exactmerge.server.gateway.changing import ROUND, ChangeQuery, change
+
+A_ROUND = MODEL + "/rounds/{round}"
+
+routes = Routes()
+
+
+class WaitQuery(ChangeQuery):
+    wait: Wait = 0.0  # seconds to wait for the version to be published or held
+
+
+class SiteQuery(Struct):
+    site: str | None = None
+
+
+async def _closed(call: Call, number: int, wait_s: float) -> api.Closed:
+    services = call.services
+
+    def is_merged() -> bool:
+        return call.model.version >= number or call.model.held is not None or services.stopping
+
+    await services.mirror.milestone.until(is_merged, min(wait_s, limits.LONGEST_WAIT_S))
+    model = call.model
+    if model.version < number:
+        return api.Closed(number, len(model.counted), False, model.held.manifest if model.held else None)
+    return api.Closed(number, model.versions[number].sites if number in model.versions else None, True)
+
+
+@routes.add("GET", A_ROUND, Access.ADMIN, query=WaitQuery, answer=api.Closed)
+async def follow_round(call: Call) -> api.Closed:
+    """Whether a round's version is published or held. With `wait`, the answer comes as soon as it is."""
+    rules.check_round(call.model, call.number("round"))
+    return await _closed(call, call.number("round"), call.query(WaitQuery).wait)
+
+
+@routes.add("POST", A_ROUND + "/close", Access.ADMIN, query=WaitQuery, answer=api.Closed)
+async def close_round(call: Call) -> api.Closed:
+    """Close a round. Repeating it is safe."""
+    name, number, wait_s = call.model.name, call.number("round"), call.query(WaitQuery).wait
+
+    def decide(view: View) -> Transaction | None:
+        now = time.time()
+        return admin.logged(rules.close(view, name, number, now), now, "close", f"{name}: round {number}")
+
+    await change(call, ROUND, decide, step="close")
+    return await _closed(call, number, wait_s)
+
+
+async def _sites(call: Call) -> list[str]:
+    return [check_site_name(site) for site in (await call.json(api.Drop)).sites]
+
+
+@routes.add("POST", A_ROUND + "/drop", Access.ADMIN, query=ChangeQuery, body=api.Drop)
+async def drop_uploads(call: Call) -> None:
+    """Let a closed round go on without accepted uploads of which no copy can be reached."""
+    name, number, sites = call.model.name, call.number("round"), await _sites(call)
+    await change(call, ROUND, lambda view: admin.drop(view, name, number, sites, time.time()), sites)
+
+
+@routes.add("POST", A_ROUND + "/exclude", Access.ADMIN, query=ChangeQuery, body=api.Drop)
+async def exclude_uploads(call: Call) -> None:
+    """Set these sites' uploads aside for good, at any time before the publish. The round is merged without them."""
+    name, number, sites = call.model.name, call.number("round"), await _sites(call)
+    await change(call, ROUND, lambda view: admin.exclude(view, name, number, sites, time.time()), sites, "exclude")
+
+
+@routes.add("POST", A_ROUND + "/approve", Access.ADMIN, query=ChangeQuery, body=api.Approval, answer=api.Closed)
+async def approve_version(call: Call) -> api.Closed:
+    """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is being merged."""
+    name, number, manifest = call.model.name, call.number("round"), (await call.json(api.Approval)).manifest
+    await change(
+        call, ROUND, lambda view: admin.approve(view, name, number, manifest, time.time()), manifest, "approve"
+    )
+    return await _closed(call, number, 0)
+
+
+@routes.add("POST", A_ROUND + "/rollback", Access.ADMIN, query=WaitQuery, body=api.Rollback, answer=api.Closed)
+async def rollback(call: Call) -> api.Closed:
+    """Make the round under way publish an earlier version's weights. With the newest, that discards the round."""
+    name, number, wait_s = call.model.name, call.number("round"), call.query(WaitQuery).wait
+    asked = await call.json(api.Rollback)
+
+    def decide(view: View) -> Transaction | None:
+        return admin.rollback(view, name, number, asked.version, asked.discard_uploads, time.time())
+
+    await change(call, ROUND, decide, asked)
+    return await _closed(call, number, wait_s)
+
+
+@routes.add("GET", A_ROUND + "/report", Access.ADMIN, answer=RoundReport)
+async def round_report(call: Call) -> RoundReport:
+    """Each site's weight, rank, update norm and metrics, in the round under way or that of a kept version."""
+    model, number = call.model, call.number("round")
+    if number == model.round.number:
+        return report.under_way(model)
+    receipts = await call.services.catalog.receipts(model, number)
+    return report.published(model, number, receipts)
+
+
+@routes.add("GET", MODEL + "/metrics", Access.ADMIN, answer=list[RoundMetrics])
+async def metrics_by_round(call: Call) -> list[RoundMetrics]:
+    """The weighted means of the sites' metrics, for every published round that had any."""
+    return call.model.metrics
+
+
+@routes.add("GET", MODEL + "/metrics.csv", Access.ADMIN, answer="text/csv")
+async def metrics_as_csv(call: Call) -> web.Response:
+    """The same means, with a row for each round and a column for each metric."""
+    return web.Response(
+        text=metrics_csv(call.model.metrics), content_type="text/csv", headers={"Cache-Control": "no-store"}
+    )
+
+
+@routes.add("GET", MODEL + "/refusals", Access.MODEL, query=SiteQuery, answer=list[Refusal])
+async def list_refusals(call: Call) -> list[Refusal]:
+    """Refused uploads, newest first: each site's last five. A site is shown only its own."""
+    asked = call.query(SiteQuery).site
+    site = call.site if asked is None else check_site_name(asked)
+    if call.site not in (None, site):
+        raise Refused("a site may read only its own refusals", "forbidden")
+    return refusals.newest(call.model) if site is None else list(refusals.of(call.model, site).recent)

@@ -1,0 +1,35 @@
+import numpy as np
+import pytest
+
+from exactmerge.arithmetic.movement import update_norm
+from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
+
+RANDOM = np.random.default_rng(0)
+HEAD = Head(RANDOM.normal(0, 1, (70, 8)).astype(BFLOAT16), RANDOM.normal(0, 0.15, (8, 50)).astype(BFLOAT16))
+
+
+def by_definition(factors):
+    b, a, head_b, head_a = (array.astype(np.float64) for array in (factors.b, factors.a, HEAD.b, HEAD.a))
+    return np.linalg.norm(factors.scale * b @ a - head_b[:, : factors.start_rank] @ head_a[: factors.start_rank])
+
+
+def trained(rank, start_rank, step):
+    b, a, shared = np.zeros((70, rank)), RANDOM.normal(0, 0.15, (rank, 50)), min(rank, start_rank)
+    b[:, :shared], a[:shared] = HEAD.b[:, :shared].astype(np.float64) / 3, HEAD.a[:shared]
+    return b + RANDOM.normal(0, step, b.shape), a + RANDOM.normal(0, step, a.shape)
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float16, BFLOAT16])
+@pytest.mark.parametrize(("rank", "start_rank"), [(4, 4), (4, 0), (12, 8), (2, 6)])
+def test_the_norm_is_that_of_the_update(rank, start_rank, dtype):
+    b, a = trained(rank, start_rank, 1e-3)
+    factors = Factors(b.astype(dtype), a.astype(dtype), 3.0, start_rank)
+    assert update_norm(factors, HEAD) == pytest.approx(by_definition(factors), rel=1e-5)
+
+
+@pytest.mark.parametrize("stretch", [1, 1e-12, 1e12])
+def test_mixing_and_rescaling_the_components_hides_nothing(stretch):
+    b, a = trained(8, 8, 1e-4)
+    turn, _ = np.linalg.qr(RANDOM.normal(size=(8, 8)))
+    factors = Factors((b @ turn * stretch).astype(np.float32), (turn.T @ a / stretch).astype(np.float32), 3.0, 8)
+    assert update_norm(factors, HEAD) == pytest.approx(by_definition(factors), rel=1e-4)

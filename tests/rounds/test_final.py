@@ -1,0 +1,73 @@
+"""An answer stays true, whatever a node that was frozen does when it wakes."""
+
+import pytest
+
+from exactmerge.errors import Refused, Unavailable
+from exactmerge.rounds import admin, intents, refusals
+from exactmerge.rounds.facts import Enrolment
+from exactmerge.rounds.intents import Intent
+from tests.rounds.toy import Toy
+
+
+def refusing(toy, upload, number=1):
+    view = toy.view()
+    return refusals.refuse(view, view.models["m"], "x", number, upload, Refused("over the cap"), 0)
+
+
+def test_of_a_refusal_and_an_accept_of_one_upload_only_one_lands():
+    toy = Toy()
+    accept = toy.accepting("x", "one")
+    assert toy.commit(refusing(toy, "one"))
+    assert not toy.commit(accept)
+    with pytest.raises(Refused, match="refused before: over the cap"):
+        toy.accepting("x", "one")
+    refusal = refusing(toy, "one")
+    assert toy.commit(toy.accepting("x", "one", again=1))
+    assert not toy.commit(refusal)
+    with pytest.raises(Unavailable):
+        refusing(toy, "one")
+
+
+def test_a_refusal_stays_final_after_later_ones_have_pushed_it_out():
+    toy = Toy()
+    assert toy.commit(refusing(toy, "one"))
+    assert toy.accepting("x", "mended")
+    for _ in range(2 * refusals.KEPT):
+        assert toy.commit(refusing(toy, None, None))
+    assert len(toy.model().refusals["x"].recent) == refusals.KEPT
+    with pytest.raises(Refused, match="refused before"):
+        toy.accepting("x", "one")
+    assert toy.commit(toy.accepting("y", "other"))
+    assert toy.commit(toy.closing())
+    toy.finish()
+    assert toy.accepting("x", "next")
+
+
+def capping(examples):
+    return lambda view: admin.set_cap(view, "m", "x", examples, 0)
+
+
+def test_a_request_cannot_land_after_a_later_one_even_if_that_changed_nothing():
+    toy = Toy()
+    old = Intent("m", "site/x/", toy.revision, "old")
+    decided = intents.once(toy.view(), old, capping(10))
+    assert toy.commit(intents.once(toy.view(), Intent("m", "site/y/", toy.revision, "other"), lambda view: None))
+    assert intents.once(toy.view(), old, capping(10))
+    assert toy.commit(intents.once(toy.view(), Intent("m", "site/x/", toy.revision, "new"), capping(None)))
+    assert not toy.commit(decided)
+    with pytest.raises(Refused, match="came first"):
+        intents.once(toy.view(), old, capping(10))
+
+
+def test_a_request_cannot_reach_a_later_model_of_the_same_name():
+    def enrol(view):
+        return admin.add_sites(view, "m", {"old": Enrolment("hash")}, 0)
+
+    toy = Toy()
+    old = Intent("m", "site/", toy.revision, "old")
+    decided = intents.in_time(toy.view(), old, enrol)
+    assert toy.commit(admin.delete_model(toy.view(), "m", "m1", 0))
+    toy.create("m2")
+    assert not toy.commit(decided)
+    with pytest.raises(Refused, match="before this model m existed"):
+        intents.in_time(toy.view(), old, enrol)

@@ -1,0 +1,159 @@
+"""Who must stand behind a version, with how much weight, and the way out of each round that falls short."""
+
+import pytest
+
+from exactmerge.errors import Refused, Unavailable
+from exactmerge.rounds import admin, obstacles, rules, status
+from exactmerge.rounds.facts import Enrolment
+from tests.rounds.toy import Toy
+
+BOTH, FIRST, NEITHER = b"\xc0", b"\x80", b"\x00"
+
+
+def upload(toy, **claims):
+    for site, examples in claims.items():
+        assert toy.commit(toy.accepting(site, f"{site}{toy.revision}", examples=examples))
+
+
+def found(toy):
+    return [(obstacle.code, *obstacle.sites) for obstacle in obstacles.of(toy.model())]
+
+
+def exclude(toy, *sites):
+    assert toy.commit(admin.exclude(toy.view(), "m", toy.model().round.number, sites, 0))
+
+
+def cap(toy, site, examples):
+    assert toy.commit(admin.set_cap(toy.view(), "m", site, examples, 0))
+
+
+def publish(toy):
+    assert toy.commit(toy.closing())
+    toy.finish()
+
+
+@pytest.mark.parametrize(("sites", "least"), [("a", 1), ("ab", 2), ("abc", 3), ("abcde", 3)])
+def test_the_default_minimum_is_three_or_all_who_are_enrolled(sites, least):
+    toy = Toy(sites=sites, min_sites=None, close_at=1)
+    for site in sites[:least]:
+        assert not rules.is_due(toy.model(), 0)
+        with pytest.raises(Refused, match=f"at least {least}"):
+            toy.closing()
+        upload(toy, **{site: 1})
+    assert rules.is_due(toy.model(), 0)
+
+
+def test_an_enrolment_stops_a_close_that_it_precedes_and_not_a_publish_that_it_follows():
+    toy = Toy(sites="ab", min_sites=None)
+    upload(toy, a=1, b=1)
+    close = toy.closing()
+    assert toy.commit(admin.add_sites(toy.view(), "m", {"c": Enrolment("hash")}, 0))
+    assert not toy.commit(close)
+    assert toy.commit(admin.set_token(toy.view(), "m", "c", None, 0))
+    assert toy.commit(toy.closing())
+    assert toy.commit(admin.set_token(toy.view(), "m", "c", "hash", 0))
+    toy.finish()
+
+
+def test_the_minimum_holds_for_each_matrix_that_the_round_changes():
+    toy = Toy(sites="abcdef", min_sites=None)
+    for site, changes in (("a", FIRST), ("b", FIRST), ("c", NEITHER)):
+        assert toy.commit(toy.accepting(site, site, changes=changes))
+    assert found(toy) == [("exposed_update", "a", "b")]
+    assert toy.commit(toy.accepting("d", "d", changes=FIRST))
+    assert found(toy) == []
+    close = toy.closing()
+    assert toy.commit(toy.accepting("e", "e", changes=BOTH))
+    assert toy.commit(close)  # It was decided without that upload, so the publish must be the one to notice.
+    assert found(toy) == [("exposed_update", "e")]
+    with pytest.raises(Unavailable):
+        toy.finish()
+    assert "'v_proj'" in status.waiting_for(toy.view(), toy.model(), ["q_proj", "v_proj"], [], 0)
+    exclude(toy, "e")
+    toy.finish()
+
+
+@pytest.mark.parametrize(
+    ("claims", "dominant"),
+    [([10, 10, 1000], False), ([10, 10, 1001], True), ([1, 1, 1, 600, 601], False), ([5000, 10**12], True)],
+)
+def test_no_site_has_both_over_half_the_weight_and_over_a_hundred_times_the_median(claims, dominant):
+    toy = Toy(sites="abcde")
+    upload(toy, **dict(zip("abcde", claims[::-1], strict=False)))
+    assert found(toy) == [("dominant_site", "a")] * dominant
+
+
+@pytest.mark.parametrize("way", ["exclude", "cap", "model's cap"])
+def test_a_dominant_site_holds_the_close_until_the_admin_decides(way):
+    toy = Toy(close_at=3)
+    upload(toy, x=10, y=10, z=10**6)
+    with pytest.raises(Refused, match="'z' claims 1,000,000"):
+        toy.closing()
+    told, stalled = status.told_to_sites(toy.model(), 0)
+    assert stalled and "'z'" not in told and "000" not in told
+    if way == "exclude":
+        exclude(toy, "z")
+    elif way == "cap":
+        cap(toy, "z", 10**6)
+    else:
+        assert toy.commit(admin.set_policy(toy.view(), "m", {"max_examples": 10**6}, 0))
+    assert rules.is_due(toy.model(), 0)
+    publish(toy)
+
+
+def test_a_claim_that_the_last_round_shows_up_is_refused_even_after_a_discard():
+    toy = Toy()
+    upload(toy, x=10, y=12, z=10**6)
+    exclude(toy, "z")
+    publish(toy)
+    assert toy.commit(admin.rollback(toy.view(), "m", 2, 1, True, 0))
+    toy.finish()
+    with pytest.raises(Refused, match="going by the last round"):
+        upload(toy, z=10**6)
+    assert toy.accepting("z", "within", examples=1200)
+    cap(toy, "z", 10**6)
+    upload(toy, z=10**6)
+
+
+def test_a_lone_site_may_grow():
+    toy = Toy(sites="x")
+    upload(toy, x=1)
+    publish(toy)
+    upload(toy, x=10**6)
+    publish(toy)
+
+
+def test_a_cap_reaches_uploads_that_are_already_accepted_up_to_the_publish():
+    toy = Toy()
+    upload(toy, x=100, y=5000, z=5000)
+    close = toy.closing()
+    cap(toy, "y", 1000)
+    assert not toy.commit(close)
+    assert found(toy) == [("over_cap", "y")]
+    exclude(toy, "y")
+    assert toy.commit(toy.closing())
+    for matrix in range(2):
+        assert toy.commit(toy.recording(matrix, f"result{matrix}"))
+    publishing = toy.publishing()
+    cap(toy, "z", 1000)
+    assert not toy.commit(publishing)
+    assert found(toy) == [("over_cap", "z")]
+    cap(toy, "z", None)
+    assert toy.commit(toy.publishing())
+
+
+def test_an_exclusion_that_leaves_too_few_takes_effect_and_the_round_can_be_discarded():
+    toy = Toy(min_sites=None, hold=True)
+    upload(toy, x=1, y=1, z=1)
+    publish(toy)
+    exclude(toy, "z")
+    with pytest.raises(Refused, match="discard the round"):
+        admin.approve(toy.view(), "m", 1, None, 0)
+    assert toy.commit(admin.rollback(toy.view(), "m", 1, 0, True, 0))
+    toy.finish()
+    assert toy.model().version == 1
+    assert all(map(toy.model().is_set_aside, "xyz"))
+    upload(toy, x=1)
+    assert not toy.model().is_set_aside("x")
+    with pytest.raises(Refused, match="set aside"):
+        rules.earlier_receipt(toy.model(), "y", 1, toy.model().entries["y"].upload)

@@ -1,0 +1,59 @@
+import numpy as np
+import pytest
+
+from exactmerge.errors import Refused
+from exactmerge.formats.review import Measures, RoundMetrics, metrics_csv
+from exactmerge.rounds import admin, outliers, report
+from tests.rounds.toy import Toy
+
+
+def flagged(uploads):
+    norms, losses = outliers.usual_norms(uploads), outliers.usual_losses(uploads)
+    return [number for number, upload in enumerate(uploads) if outliers.flags(upload, norms, losses)]
+
+
+@pytest.mark.parametrize("power", [0, 0.42])
+def test_of_2000_sites_of_mixed_rank_just_the_odd_ones_are_flagged(power):
+    random = np.random.default_rng(0)
+    ranks = [4, 64, 16, *random.choice([4, 8, 16, 32, 64], 1997).tolist()]
+    norms = np.array(ranks) ** power * random.lognormal(0, 0.2, 2000)
+    losses = random.lognormal(0, 0.1, 2000)
+    norms[0], norms[1], losses[2] = 4 * 4**power, 64**power / 5, 2.5
+    uploads = [Measures(*site, metrics={"loss": loss, "steps": loss**9}) for *site, loss in zip(ranks, norms, losses)]  # noqa: B905
+    assert flagged(uploads) == [0, 1, 2]
+
+
+@pytest.mark.parametrize(("norms", "odd"), [([1, 1.7, 3.2], []), ([1, 1, 1], []), ([1, 20, 3.2], [1]), ([1, 99], [])])
+def test_a_few_sites_of_different_ranks_are_compared_with_each_other(norms, odd):
+    assert flagged([Measures(rank, norm) for rank, norm in zip((4, 16, 64), norms, strict=False)]) == odd
+
+
+def test_outliers_are_refused_by_this_round_or_else_by_the_last():
+    toy = Toy(sites="uvwxyz", refuse_outliers=True)
+    for site in "xyz":
+        assert toy.commit(toy.accepting(site, site, rank=8, update_norm=1.0))
+    for _ in range(2):
+        with pytest.raises(Refused, match="10 times the usual"):
+            toy.accepting("u", "large", rank=8, update_norm=10.0)
+        assert toy.accepting("u", "small", rank=8, update_norm=0.01)
+        if toy.model().accepted:
+            assert toy.commit(toy.closing())
+            toy.finish()
+
+
+def test_means_are_weighted_over_the_counted_sites_that_sent_them_and_outlive_the_versions():
+    toy = Toy()
+    for site, examples, metrics in (("x", 1, {"loss": 4, "round": 7}), ("y", 3, {"loss": 2}), ("z", 5, {"loss": 99})):
+        assert toy.commit(toy.accepting(site, site, examples=examples, metrics=metrics))
+    assert toy.commit(admin.exclude(toy.view(), "m", 1, ["z"], 0))
+    rows = report.under_way(toy.model()).sites
+    assert [(row.site, row.share, row.flagged) for row in rows] == [
+        ("z", 0, True),
+        ("x", 0.25, False),
+        ("y", 0.75, False),
+    ]
+    assert toy.commit(toy.closing())
+    toy.finish()
+    toy.round()
+    assert toy.model().metrics == [RoundMetrics(1, 2, 4, {"loss": 2.5, "round": 7})]
+    assert metrics_csv(toy.model().metrics) == "round,sites,examples,loss,mean round\n1,2,4,2.5,7.0\n"
