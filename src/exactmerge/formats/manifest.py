@@ -4,6 +4,7 @@ A version is served as a few immutable files. Each is the pieces of one kind, en
 so a client works out any piece's byte range from the manifest alone.
 """
 
+import math
 from typing import Literal
 
 from msgspec import Struct
@@ -56,6 +57,13 @@ class Origin(Document, frozen=True):
     layout: Layout
     norms: tuple[float, ...]  # of each matrix as created
     fixed: tuple[Fixed, ...]
+
+    def update_scale(self, matrix: int) -> float:
+        """What `max_update` is a multiple of. A bias or a new head begins near zero, so its norm is no measure."""
+        spec = self.layout.matrices[matrix]
+        if spec.whole:
+            return max(self.norms[matrix], math.sqrt(spec.rows * spec.columns))
+        return self.norms[matrix] or max(self.norms) or 1.0
 
 
 class Manifest(Document, frozen=True):

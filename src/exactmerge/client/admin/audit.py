@@ -170,8 +170,9 @@ class _Recomputation:
             self.problems += problems
 
     async def _add_all(self, counted: Sequence[Counted], sums: dict[int, _Sum], pool: Executor) -> None:
-        sides = sum(self._layout.matrices[matrix].rows + self._layout.matrices[matrix].columns for matrix in sums)
-        at_once = max(1, min(UPLOADS_AT_ONCE, REQUEST_BYTES // (4 * self._layout.max_rank * sides)))
+        specs = {matrix: self._layout.matrices[matrix] for matrix in sums}
+        values = sum(self._layout.largest_rank(matrix) * (spec.rows + spec.columns) for matrix, spec in specs.items())
+        at_once = max(1, min(UPLOADS_AT_ONCE, REQUEST_BYTES // (4 * values)))
         for start in range(0, len(counted), at_once):
             await self._add(counted[start : start + at_once], sums, pool)
 

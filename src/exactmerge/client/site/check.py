@@ -158,7 +158,7 @@ def _adapter(
         for matrix, factors in enumerate(records):
             if factors:
                 module, head = layout.matrices[matrix].module, pulled.head(matrix)
-                largest = max_update * (origin.norms[matrix] or max(origin.norms) or 1.0)
+                largest = max_update * origin.update_scale(matrix)
                 if not check_factors(factors, module, largest, version.manifest.matrices[matrix].head_norm):
                     check_update(factors, head, module, largest)
                 ancestry.add(factors, head, module)

@@ -13,9 +13,9 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from exactmerge.arithmetic.types import Factors
-from exactmerge.checkpoints.adapter import read_adapter
+from exactmerge.checkpoints.adapter import read_adapter, weights_path
 from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS
+from exactmerge.checkpoints.tokenizer import check_tokenizer
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.addresses import Urls
 from exactmerge.client.http.blocking import Client
@@ -189,8 +189,9 @@ class Site(Client):
             assume_start,
             version.published.manifest.learnt,
         )
+        check_tokenizer(folder, self.workspace.base)
         if not (read.stamped or assume_start):
-            self.workspace.history().check_saved_at((folder / ADAPTER_WEIGHTS).stat().st_mtime_ns, stamp.version)
+            self.workspace.history().check_saved_at(weights_path(folder).stat().st_mtime_ns, stamp.version)
         return self._send(read.records, examples, stamp, read.stamped, assume_start, metrics)
 
     def push_factors(

@@ -42,12 +42,13 @@ class Inspection:
         factors = upload.parse_record(record, self._origin.layout, matrix)
         if factors is None:
             return
-        module, norms = self._origin.layout.matrices[matrix].module, self._origin.norms
-        largest_update = self._offer.max_update * (norms[matrix] or max(norms) or 1.0)
+        spec = self._origin.layout.matrices[matrix]
+        module = spec.module
+        largest_update = self._offer.max_update * self._origin.update_scale(matrix)
         if not check_factors(factors, module, largest_update, self._start.matrices[matrix].head_norm):
             check_update(factors, head, module, largest_update)
         self._ancestry.add(factors, head, module)
-        self._rank = max(self._rank, factors.rank)
+        self._rank = max(self._rank, 0 if spec.whole else factors.rank)
         if has_moved(factors, head):
             self._changes[matrix] = True
             self._square += update_norm(factors, head) ** 2

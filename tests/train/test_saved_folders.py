@@ -1,0 +1,79 @@
+"""What a trainer's folder shows beside its factors: the class that was loaded, the tokenizer, copies, MLX's format."""
+
+import json
+
+import pytest
+import torch
+import transformers
+from peft import PeftModel
+from safetensors.torch import save_file
+
+from exactmerge import Refused, Site
+from tests.train.architectures import nudge, tiny
+from tests.train.federation import Federation
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+def pull(federation, rank=4):
+    site = Site(federation.url, federation.token("a"), federation.folder / "a")
+    return site, site.pull(rank=rank)
+
+
+def save_trained(base, start, out):
+    nudge(PeftModel.from_pretrained(base, start.adapter, is_trainable=True), 1e-3).save_pretrained(out)
+    return out
+
+
+def test_a_class_that_draws_its_head_at_random_is_refused(cluster, tmp_path):
+    tiny("DistilBertForMaskedLM").save_pretrained(tmp_path / "base")
+    site, start = pull(Federation(cluster, tmp_path, tmp_path / "base"))
+    base = transformers.AutoModelForSequenceClassification.from_pretrained(start.base)
+    with pytest.raises(Refused, match=r"DistilBertForSequenceClassification, which drew pre_classifier.* --task"):
+        site.push(save_trained(base, start, tmp_path / "trained"), examples=1)
+
+
+def test_a_saved_tokenizer_must_be_the_models_but_for_its_padding(federation, tmp_path):
+    site, start = pull(federation)
+    out = save_trained(transformers.AutoModelForCausalLM.from_pretrained(start.base), start, tmp_path / "trained")
+    changes = {
+        "chat template": lambda tokenizer: setattr(tokenizer, "chat_template", "{{ messages }}"),
+        "eos_token is '<unk>'": lambda tokenizer: setattr(tokenizer, "eos_token", "<unk>"),
+        "'<dose>', a new one": lambda tokenizer: tokenizer.add_tokens(["<dose>"]),
+    }
+    for cause, change in changes.items():
+        change(tokenizer := transformers.AutoTokenizer.from_pretrained(start.base))
+        with pytest.raises(Refused, match=cause):
+            site.push(tokenizer.save_pretrained(out) and out, examples=1)
+        (out / "chat_template.jinja").unlink(missing_ok=True)
+    (out / "tokenizer.json").write_text("[")
+    with pytest.raises(Refused, match="cannot be compared"):
+        site.push(out, examples=1)
+    tokenizer = transformers.AutoTokenizer.from_pretrained(start.base)
+    tokenizer.add_special_tokens({"pad_token": "<pad>"})
+    tokenizer.save_pretrained(out)
+    assert site.push(out, examples=1).round == 1
+
+
+@pytest.mark.parametrize("saved_as", [torch.bfloat16, torch.float32])
+def test_a_copy_that_was_only_cast_is_no_change(cluster, tmp_path, tiny_model, saved_as):
+    site, start = pull(Federation(cluster, tmp_path, tiny_model("llama", "float16"), ["q_proj", "lm_head"]))
+    base = transformers.AutoModelForCausalLM.from_pretrained(start.base, dtype=torch.bfloat16).to(saved_as)
+    assert site.push(save_trained(base, start, tmp_path / "trained"), examples=1).round == 1
+
+
+def test_an_mlx_folder_is_merged_at_its_own_scale(federation, tmp_path):
+    site, _ = pull(federation, rank=0)
+    module, a, b = "model.layers.1.mlp.up_proj", torch.randn(96, 4) / 10, torch.randn(4, 112) / 1000
+    (out := tmp_path / "adapters").mkdir()
+    save_file({f"{module}.lora_a": a, f"{module}.lora_b": b}, out / "adapters.safetensors")
+    config = {"fine_tune_type": "dora", "num_layers": 1, "lora_parameters": {"rank": 4, "scale": 20.0, "dropout": 0}}
+    (out / "adapter_config.json").write_text(json.dumps(config))
+    with pytest.raises(Refused, match="MLX adapter's fine_tune_type is 'dora'"):
+        site.push(out, examples=1)
+    (out / "adapter_config.json").write_text(json.dumps(config | {"fine_tune_type": "lora"}))
+    before = federation.merged().get_submodule(module).weight.clone()
+    site.push(out, examples=1)
+    federation.close()
+    expected = 20 * (a.double() @ b.double()).T
+    assert (federation.merged().get_submodule(module).weight - before - expected).norm() < 1e-6 * expected.norm()
