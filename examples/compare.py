@@ -1,9 +1,10 @@
-"""Train SmolLM2-135M on the clinics' notes by five methods, with the same batches and steps for each.
+"""Federate the small model by several methods, rates and seeds, with the same batches and steps for each.
 
-    python -m examples.compare --out comparison --jobs 12
+    python -m examples.small_model small/
+    python -m examples.compare small/ --out comparison --jobs 12
     python -m examples.report comparison
 
-Each method and seed runs on one core and leaves one JSON file. A run whose file exists is not repeated.
+Each run takes one core and leaves one JSON file. A run whose file exists is not repeated.
 """
 
 import argparse
@@ -21,14 +22,11 @@ import torch
 import transformers
 from threadpoolctl import threadpool_limits
 
-from exactmerge.client.admin.creating import base_folder
 from exactmerge.train import steps
-from examples.clinic_notes import CLINICS, held_out_notes, training_notes
 from examples.methods import METHODS, shares, wide
+from examples.small_model import holders
 
-BATCH_SIZE = 8
-HELD_OUT_PER_CLINIC = 16
-LENGTH = 128
+BATCH_SIZE = 4
 
 
 class ExactSum:
@@ -41,8 +39,8 @@ class ExactSum:
     def add_round(self, starts: dict, uploads: dict) -> None:
         for matrix in range(len(next(iter(uploads.values())))):
             terms = [
-                (sign * share, records[clinic][matrix])
-                for clinic, share in shares(uploads).items()
+                (sign * share, records[holder][matrix])
+                for holder, share in shares(uploads).items()
                 for sign, records in ((1, uploads), (-1, starts))
             ]
             left = torch.hstack([weight * factors.scale * wide(factors.b) for weight, factors in terms])
@@ -54,60 +52,56 @@ class ExactSum:
         return [float((change - self.totals[i]).norm()) / self.norms[i] for i, change in enumerate(changes)]
 
 
-def run(name: str, seed: int, args: argparse.Namespace) -> None:
+def run(name: str, rate: float, seed: int, args: argparse.Namespace) -> None:
+    path = args.out / f"{name}-{rate:g}-{seed}.json"
+    if path.exists():
+        return
     torch.set_num_threads(1)
     threadpool_limits(1)
     transformers.logging.disable_progress_bar()
-    base, began = base_folder(args.base), time.monotonic()
-    tokenizer = transformers.AutoTokenizer.from_pretrained(base)
-    training = {clinic: steps.tokenize(training_notes(clinic), tokenizer, LENGTH) for clinic in CLINICS}
-    held_out = {c: steps.tokenize(held_out_notes(c, HELD_OUT_PER_CLINIC), tokenizer, LENGTH) for c in CLINICS}
-
-    def held_out_losses(model) -> dict[str, float]:
-        return {clinic.name: steps.evaluate(model, pieces) for clinic, pieces in held_out.items()}
-
+    sites, began = holders(args.sites), time.process_time()
+    held_out = [piece for holder in sites for piece in holder.held_out]
     with ExitStack() as stack:
-        method = METHODS[name](base, Path(stack.enter_context(tempfile.TemporaryDirectory())), stack)
-        exact, losses, up_bytes, down_bytes = ExactSum(), [held_out_losses(method.merged_model())], [], []
+        method = METHODS[name](args.base, Path(stack.enter_context(tempfile.TemporaryDirectory())), stack, sites)
+        exact, losses, sizes = ExactSum(), [steps.evaluate(method.merged_model(), held_out)], []
         for number in range(1, args.rounds + 1):
             starts, uploads = {}, {}
-            for clinic in method.clinics:
-                torch.manual_seed(seed * 10_000 + number * 100 + CLINICS.index(clinic))
-                model = method.start(clinic)
-                starts[clinic] = method.factors()
-                batches = steps.shuffled_batches(training[clinic], BATCH_SIZE, f"{seed}/{number}")
-                steps.train(model, batches, args.steps, args.learning_rate)
-                uploads[clinic] = method.factors()
+            for index, holder in enumerate(sites):
+                torch.manual_seed(seed * 1_000_000 + number * 1000 + index)
+                model = method.start(holder)
+                starts[holder] = method.factors()
+                batches = steps.shuffled_batches(holder.training, BATCH_SIZE, f"{seed}/{number}")
+                steps.train(model, batches, args.steps, rate)
+                uploads[holder] = method.factors()
             exact.add_round(starts, uploads)
-            up_bytes.append(np.mean([sum(f.a.nbytes + f.b.nbytes for f in sent) for sent in uploads.values()]))
-            down_bytes.append(method.merge(uploads))
-            losses.append(held_out_losses(method.merged_model()))
-            print(f"{name}, seed {seed}, round {number}: {np.mean(list(losses[-1].values())):.4f}", flush=True)
-        errors = exact.errors(method.changes())
+            sizes.append(method.merge(uploads))
+            losses.append(steps.evaluate(method.merged_model(), held_out))
+            print(f"{path.stem}, round {number}: {losses[-1]:.4f}", flush=True)
+        worst_error = max(exact.errors(method.changes()))
+    up_bytes, down_bytes = np.rint(sizes).astype(int).T.tolist()
     result = {
-        **{"method": name, "seed": seed, "steps": args.steps, "learning_rate": args.learning_rate},
-        **{"losses": losses, "up_bytes": up_bytes, "down_bytes": down_bytes},
-        **{"worst_error": max(errors), "median_error": np.median(errors), "seconds": time.monotonic() - began},
+        **{"method": name, "learning_rate": rate, "seed": seed, "sites": args.sites, "steps": args.steps},
+        **{"losses": np.round(losses, 4).tolist(), "up_bytes": up_bytes, "down_bytes": down_bytes},
+        **{"worst_error": worst_error, "cpu_s": round(time.process_time() - began)},
     }
-    (args.out / f"{name}-{seed}.json").write_text(json.dumps(result) + "\n")
+    path.write_text(json.dumps(result) + "\n")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("base", type=Path, help="the folder that examples.small_model made")
     parser.add_argument("--out", type=Path, required=True)
-    parser.add_argument("--base", default="HuggingFaceTB/SmolLM2-135M-Instruct")
     parser.add_argument("--methods", nargs="+", choices=METHODS, default=list(METHODS))
-    parser.add_argument("--seeds", nargs="+", type=int, default=[0, 1, 2])
-    parser.add_argument("--rounds", type=int, default=6)
-    parser.add_argument("--steps", type=int, default=10)
-    parser.add_argument("--learning-rate", type=float, default=2e-3)
-    parser.add_argument("--jobs", type=int, default=2, help="runs at a time; each takes a core and 8 GB of memory")
+    parser.add_argument("--rates", nargs="+", type=float, default=[1e-3, 2e-3, 4e-3])
+    parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3])
+    parser.add_argument("--sites", type=int, default=8)
+    parser.add_argument("--rounds", type=int, default=30)
+    parser.add_argument("--steps", type=int, default=8)
+    parser.add_argument("--jobs", type=int, default=2, help="runs at a time")
     args = parser.parse_args()
     args.out.mkdir(parents=True, exist_ok=True)
-    runs = itertools.product(args.methods, args.seeds)
-    todo = [(name, seed) for name, seed in runs if not (args.out / f"{name}-{seed}.json").exists()]
     with ProcessPoolExecutor(args.jobs, multiprocessing.get_context("spawn"), max_tasks_per_child=1) as pool:
-        for job in [pool.submit(run, name, seed, args) for name, seed in todo]:
+        for job in [pool.submit(run, *one, args) for one in itertools.product(args.methods, args.rates, args.seeds)]:
             job.result()
 
 

@@ -1,11 +1,13 @@
-"""Five ways to run the rounds. Each puts a site's start into one shared model, and takes what the site trained.
+"""Ways to run the rounds. Each puts a site's start into one shared model, and takes what the site trained.
 
-The two that exactmerge offers go through a real cluster. The others are worked out here, in float64.
+Those that exactmerge offers go through a real cluster. The others are worked out here, in float64.
 """
 
+import math
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
+from typing import ClassVar
 
 import numpy as np
 import torch
@@ -20,65 +22,91 @@ from exactmerge.deploy.local import down, up
 from exactmerge.server.merger.results import seed_for
 from exactmerge.train import Learner
 from exactmerge.train.live import LiveModel, Lora
-from examples.clinic_notes import CLINICS, Clinic
+from examples.small_model import Holder
 
 TOP_RANK = 64
 SCALE = 2.0
-Uploads = dict[Clinic, list[Factors]]
+Uploads = dict[Holder, list[Factors]]
 
 
 def wide(values: np.ndarray) -> torch.Tensor:
     return torch.from_numpy(values.astype(np.float64))
 
 
-def shares(uploads: Uploads) -> dict[Clinic, float]:
-    return {clinic: clinic.records / sum(clinic.records for clinic in uploads) for clinic in uploads}
+def shares(uploads: Uploads) -> dict[Holder, float]:
+    return {holder: holder.records / sum(holder.records for holder in uploads) for holder in uploads}
+
+
+def plain_bytes(uploads: Uploads) -> float:
+    return float(np.mean([sum(factors.a.nbytes + factors.b.nbytes for factors in sent) for sent in uploads.values()]))
+
+
+def load(folder: Path):
+    """Every method computes in float32, so that only its starts and its merge set it apart."""
+    return AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
 
 
 class ExactMerge:
     """Sites train the leading components of the merged update, with the rest of it frozen."""
 
-    clinics = CLINICS
     fresh = False
+    policy: ClassVar = {}
 
-    def __init__(self, base: Path, folder: Path, stack: ExitStack) -> None:
+    def __init__(self, base: Path, folder: Path, stack: ExitStack, holders: list[Holder]) -> None:
         stack.callback(down, folder / "cluster")
         cluster = up(folder / "cluster", nodes=1)
         self._base, self._folder, self._admin = base, folder, Admin(cluster.url, cluster.admin_token, patience_s=600)
-        self._admin.create_model("notes", base, keep_versions=1, keep_uploads=0)
-        tokens = self._admin.add_sites("notes", [clinic.name for clinic in CLINICS])
+        self._admin.create_model("code", base, keep_versions=2, keep_uploads=0, max_update=100, **self.policy)
+        tokens = self._admin.add_sites("code", [holder.name for holder in holders])
         self._sites = {name: Site(cluster.url, token, folder / name, patience_s=600) for name, token in tokens.items()}
         # The sites take turns on one model, so one of them downloads for all.
-        self._learner = Learner(self._sites[CLINICS[0].name])
-        self._stamps: dict[Clinic, Stamp] = {}
-        self._turn: Clinic | None = None
+        self._learner = Learner(self._sites[holders[0].name], load=load)
+        self._stamps: dict[Holder, Stamp] = {}
+        self._turn: Holder | None = None
 
-    def start(self, clinic: Clinic):
-        self._learner.rank, self._learner.fresh = clinic.rank, self.fresh
-        self._stamps[clinic], self._turn = self._learner.load_newest(), clinic
-        return self._learner.model
+    def scale(self, rank: int) -> float:
+        return SCALE
+
+    def start(self, holder: Holder):
+        learner = self._learner
+        learner.rank, learner.alpha, learner.fresh = holder.rank, self.scale(holder.rank) * holder.rank, self.fresh
+        self._stamps[holder], self._turn = learner.load_newest(), holder
+        return learner.model
 
     def factors(self) -> list[Factors]:
         return self._learner.live.records(self._stamps[self._turn])
 
-    def merge(self, uploads: Uploads) -> float:
-        """Returns the mean bytes that a site downloads for the next round."""
-        for clinic, records in uploads.items():
-            self._sites[clinic.name].push_factors(records, clinic.records, self._stamps[clinic])
-        self._admin.close_round("notes", wait=True)
-        return max(self._admin.model_status("notes").versions, key=lambda kept: kept.version).download_bytes
+    def merge(self, uploads: Uploads) -> tuple[float, float]:
+        """Returns the mean bytes that a site has uploaded, and that it downloads for the next round."""
+        for holder, records in uploads.items():
+            self._sites[holder.name].push_factors(records, holder.records, self._stamps[holder])
+        self._admin.close_round("code", wait=True)
+        newest = max(self._admin.model_status("code").versions, key=lambda kept: kept.version)
+        return plain_bytes(uploads), newest.download_bytes
 
     def merged_model(self):
-        self._learner.rank, self._learner.fresh = TOP_RANK, False
+        self._learner.rank, self._learner.alpha, self._learner.fresh = TOP_RANK, None, False
         self._learner.load_newest()
         return self._learner.model
 
     def changes(self) -> Iterator[torch.Tensor]:
         """Merged less original weights, for each matrix."""
-        self._admin.export("notes", self._folder / "export", dtype="float64")
+        self._admin.export("code", self._folder / "export", dtype="float64")
         original, merged = Checkpoint(self._base), Checkpoint(self._folder / "export")
         for spec in original.layout(None).matrices:
             yield wide(merged.matrix(spec)) - wide(original.matrix(spec))
+
+
+class ExactStarts(ExactMerge):
+    """The same weights in a float32 checkpoint, whose grid is 65,536 times finer than that of bfloat16."""
+
+    def __init__(self, base: Path, folder: Path, stack: ExitStack, holders: list[Holder]) -> None:
+        load(base).save_pretrained(folder / "float32")
+        super().__init__(folder / "float32", folder, stack, holders)
+
+
+class RoundedUploads(ExactMerge):
+    policy: ClassVar = {"upload_tolerance": 0.1}
 
 
 class FreshAdapters(ExactMerge):
@@ -87,32 +115,47 @@ class FreshAdapters(ExactMerge):
     fresh = True
 
 
+class RootScale(ExactMerge):
+    """As rsLoRA: equal training then gives about equal updates at every rank."""
+
+    def scale(self, rank: int) -> float:
+        return SCALE * math.sqrt(16 / rank)
+
+
+class EqualFactors(ExactMerge):
+    """Each component starts with as much in B as in A, unless it is very weak."""
+
+    def start(self, holder: Holder):
+        model = super().start(holder)
+        for matrix, factors in enumerate(self.factors()):
+            shift = np.sqrt(np.maximum(np.linalg.norm(factors.b, axis=0), 0.25))
+            self._learner.live.set_factors(matrix, factors.b / shift, factors.a * shift[:, None])
+        return model
+
+
 class OneAdapter:
     """The methods whose merged model is the original plus one adapter, of which a site gets the leading part."""
 
-    clinics = CLINICS
-
-    def __init__(self, base: Path, folder: Path, stack: ExitStack) -> None:
+    def __init__(self, base: Path, folder: Path, stack: ExitStack, holders: list[Holder]) -> None:
         layout = Checkpoint(base).layout(None)
-        self._live = LiveModel(AutoModelForCausalLM.from_pretrained(base), layout)
+        self._live = LiveModel(load(base), layout)
         self._stamp = Stamp("local", 0, "none", 0, tuple(range(len(layout.matrices))))
         # The same first A as a cluster hands out, so that round 1 trains alike under every method that continues.
         heads = (first_head(m.rows, m.columns, TOP_RANK, seed_for(0, i)) for i, m in enumerate(layout.matrices))
         self._adapter = [(wide(head.b), wide(head.a)) for head in heads]  # The scale is part of b.
 
-    def start(self, clinic: Clinic):
-        return self._at(clinic.rank)
+    def start(self, holder: Holder):
+        return self._at(holder.rank)
 
     def factors(self) -> list[Factors]:
         return self._live.records(self._stamp)
 
-    def merge(self, uploads: Uploads) -> float:
+    def merge(self, uploads: Uploads) -> tuple[float, float]:
         for matrix in range(len(self._adapter)):
-            sent = {clinic: records[matrix] for clinic, records in uploads.items()}
+            sent = {holder: records[matrix] for holder, records in uploads.items()}
             parts = [(share, SCALE * wide(sent[c].b), wide(sent[c].a)) for c, share in shares(uploads).items()]
             self._adapter[matrix] = self.combine(parts)
-        bytes_per_rank = 4 * sum(len(b) + a.shape[1] for b, a in self._adapter)
-        return bytes_per_rank * float(np.mean([clinic.rank for clinic in uploads]))
+        return plain_bytes(uploads), plain_bytes(uploads)
 
     def combine(self, parts):
         """One matrix's (b, a), from each site's (share, b, a)."""
@@ -151,16 +194,13 @@ class DroppedTail(OneAdapter):
         return left @ u[:, :TOP_RANK] * values[:TOP_RANK], vh[:TOP_RANK] @ right.T
 
 
-class Alone(PaddedAverage):
-    """One site of the median rank, on its own notes. The average of one adapter is that adapter."""
-
-    clinics = tuple(clinic for clinic in CLINICS if clinic.name == "radiology")
-
-
 METHODS = {
     "exactmerge": ExactMerge,
+    "exact-starts": ExactStarts,
+    "rounded": RoundedUploads,
+    "root-scale": RootScale,
+    "equal-factors": EqualFactors,
     "fresh": FreshAdapters,
     "dropped-tail": DroppedTail,
     "padded": PaddedAverage,
-    "alone": Alone,
 }

@@ -1,6 +1,6 @@
-"""The tables and the plot of docs/quality.md, from the runs that `examples.compare` left.
+"""The table and the plot of docs/quality.md, from the runs that `examples.compare` left.
 
-python -m examples.report comparison --plot docs/quality.png
+python -m examples.report examples/results/methods --long examples/results/long --plot docs/quality.png
 """
 
 import argparse
@@ -10,76 +10,72 @@ from pathlib import Path
 import numpy as np
 from matplotlib.figure import Figure
 
-from examples.clinic_notes import CLINICS
-
 LABELS = {
     "exactmerge": "exactmerge",
+    "exact-starts": "exactmerge, exact starts",
+    "rounded": "exactmerge, uploads within 0.1",
+    "root-scale": "exactmerge, scale as rsLoRA",
+    "equal-factors": "exactmerge, factors of equal size",
     "fresh": "Fresh adapters (rank 0, as FLoRA)",
     "dropped-tail": "SVD, tail dropped (HLoRA)",
     "padded": "Padded factor averaging",
-    "alone": "One site alone",
 }
-Runs = dict[str, list[dict]]
+PLOTTED = ("exactmerge", "fresh", "dropped-tail", "padded")
+Runs = dict[tuple[str, float], list[dict]]  # by method and rate
 
 
 def read_runs(folder: Path) -> Runs:
-    runs = [json.loads(path.read_text()) for path in sorted(folder.glob("*.json"))]
-    return {method: found for method in LABELS if (found := [run for run in runs if run["method"] == method])}
+    runs: Runs = {}
+    found = [json.loads(path.read_text()) for path in sorted(folder.glob("*.json"))]
+    for run in sorted(found, key=lambda run: (list(LABELS).index(run["method"]), run["learning_rate"])):
+        runs.setdefault((run["method"], run["learning_rate"]), []).append(run)
+    return runs
 
 
-def losses(runs: list[dict]) -> np.ndarray:
-    """(seed, version, clinic)"""
-    return np.array([[[row[clinic.name] for clinic in CLINICS] for row in run["losses"]] for run in runs])
+def table(runs: Runs) -> str:
+    header = ["Method", "Rate", "Final loss (range of seeds)", "Weight error", "kB up", "kB down"]
+    rows = [header, ["---"] * len(header)]
+    for (method, rate), seeds in runs.items():
+        last, error = [seed["losses"][-1] for seed in seeds], max(seed["worst_error"] for seed in seeds)
+        loss = f"{np.mean(last):.3f} ({min(last):.3f} to {max(last):.3f})"
+        sizes = [f"{np.mean([seed[way] for seed in seeds]) / 1e3:.0f}" for way in ("up_bytes", "down_bytes")]
+        rows.append([LABELS[method], f"{rate:g}", loss, f"{error:.2g}", *sizes])
+    return "\n".join(f"| {' | '.join(row)} |" for row in rows)
 
 
-def tables(runs: Runs) -> str:
-    by_round, costs, by_clinic = [], [], []
-    for method, seeds in runs.items():
-        loss, label = losses(seeds), LABELS[method]
-        last = loss[:, -1].mean(axis=1)
-        by_round.append([label, *(f"{value:.3f}" for value in loss.mean(axis=(0, 2)))])
-        by_clinic.append([label, *(f"{value:.2f}" for value in loss[:, -1].mean(axis=0))])
-        error = max(seed["worst_error"] for seed in seeds)
-        sizes = [f"{np.mean([seed[way] for seed in seeds]) / 1e6:.1f}" for way in ("up_bytes", "down_bytes")]
-        cells = ["-"] * 3 if method == "alone" else [f"{error:.1e}" if error < 0.01 else f"{error:.2f}", *sizes]
-        costs.append([label, f"{last.mean():.3f} ({last.min():.3f} to {last.max():.3f})", *cells])
-    return "\n\n".join(
-        [
-            _table(["Method", "Final loss (range of seeds)", "Weight error", "MB up", "MB down"], costs),
-            _table(["Loss after round", *map(str, range(len(by_round[0]) - 1))], by_round),
-            _table(["Final loss by clinic (rank)", *(f"{c.name} ({c.rank})" for c in CLINICS)], by_clinic),
-        ]
-    )
-
-
-def _table(header: list[str], rows: list[list[str]]) -> str:
-    return "\n".join(f"| {' | '.join(row)} |" for row in [header, ["---"] * len(header), *rows])
-
-
-def plot(runs: Runs, path: Path) -> None:
-    figure = Figure(figsize=(7.5, 4.5), layout="constrained")
-    axes = figure.subplots()
-    for (method, seeds), marker in zip(runs.items(), "osD^v", strict=False):
-        loss = losses(seeds).mean(axis=2)
-        versions = range(loss.shape[1])
-        axes.plot(versions, loss.mean(axis=0), marker=marker, markersize=4, label=LABELS[method])
-        axes.fill_between(versions, loss.min(axis=0), loss.max(axis=0), alpha=0.2)
-    axes.set(xlabel="Round", ylabel="Held-out loss (nats a token)", ylim=(0, None))
-    axes.set_title("SmolLM2-135M at 8 sites: mean and range of the seeds")
-    axes.grid(alpha=0.3)
-    axes.legend(loc="center right")
-    figure.savefig(path, dpi=110)
+def plot(runs: Runs, long: Runs, path: Path) -> None:
+    figure = Figure(figsize=(13, 4), layout="constrained")
+    methods, losses, sizes = figure.subplots(1, 3)
+    for (method, _), seeds in runs.items():
+        if method in PLOTTED:
+            loss = np.array([seed["losses"] for seed in seeds])
+            methods.plot(loss.mean(axis=0), label=LABELS[method])
+            methods.fill_between(range(loss.shape[1]), loss.min(axis=0), loss.max(axis=0), alpha=0.2)
+    for (method, _), (run, *_) in long.items():
+        losses.plot(run["losses"], label=LABELS[method])
+        for way, style in (("up", "-"), ("down", ":")):
+            kilobytes = np.array(run[f"{way}_bytes"]) / 1e3
+            sizes.plot(range(1, len(kilobytes) + 1), kilobytes, style, label=f"{LABELS[method]}: {way}")
+    methods.set(title="Methods: mean and range of the seeds", ylabel="Held-out loss (nats a byte)")
+    losses.set(title="The long run", ylabel="Held-out loss (nats a byte)")
+    sizes.set(title="The long run: a site's transfers", ylabel="kB a round", ylim=(0, None))
+    for axes in (methods, losses, sizes):
+        axes.set(xlabel="Round")
+        axes.grid(alpha=0.3)
+        axes.legend(fontsize=8)
+    figure.savefig(path, dpi=100)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("folder", type=Path)
+    parser.add_argument("--long", type=Path, help="a folder of longer runs, for the plot")
     parser.add_argument("--plot", type=Path)
     args = parser.parse_args()
     runs = read_runs(args.folder)
-    print(tables(runs))
+    print(table(runs))
     if args.plot:
-        plot(runs, args.plot)
+        plot(runs, read_runs(args.long or args.folder), args.plot)
 
 
 if __name__ == "__main__":

@@ -1,10 +1,9 @@
 import argparse
 import json
 
-from examples import compare, report
+from examples import compare, report, small_model
 from examples.clinic_notes import CLINICS, held_out_notes, training_notes
 from examples.federate import federate
-from examples.methods import METHODS
 
 
 def test_held_out_notes_are_never_trained_on():
@@ -19,12 +18,13 @@ def test_the_federation_learns_while_a_node_and_a_site_are_killed(tiny_model, tm
     assert [row["loss"] for row in rows] == sorted((row["loss"] for row in rows), reverse=True)
 
 
-def test_the_comparison_tells_exact_methods_from_inexact_ones(tiny_model, tmp_path):
-    args = argparse.Namespace(base=tiny_model(), out=tmp_path, rounds=2, steps=2, learning_rate=5e-3)
+def test_the_comparison_tells_exact_methods_from_inexact_ones(tmp_path):
+    small_model.pretrain(tmp_path / "base", count=4, width=96)
+    args = argparse.Namespace(base=tmp_path / "base", out=tmp_path, sites=4, rounds=2, steps=2)
     errors = {}
-    for method in METHODS:
-        compare.run(method, 0, args)
-        errors[method] = json.loads((tmp_path / f"{method}-0.json").read_text())["worst_error"]
-    assert max(errors["exactmerge"], errors["fresh"], errors["alone"]) <= 1e-6
+    for method in report.PLOTTED:
+        compare.run(method, 5e-3, 0, args)
+        errors[method] = json.loads((tmp_path / f"{method}-0.005-0.json").read_text())["worst_error"]
+    assert max(errors["exactmerge"], errors["fresh"]) <= 1e-6
     assert min(errors["dropped-tail"], errors["padded"]) > 0.01
-    assert all(label in report.tables(report.read_runs(tmp_path)) for label in report.LABELS.values())
+    assert all(report.LABELS[method] in report.table(report.read_runs(tmp_path)) for method in errors)
