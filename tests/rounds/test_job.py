@@ -13,8 +13,7 @@ from exactmerge.formats.pack import digest
 from exactmerge.rounds import admin
 from exactmerge.rounds.facts import Cluster
 from exactmerge.server.merger.job import Job, Tools
-from exactmerge.server.store.meter import Meters
-from exactmerge.server.store.waiting import Signal
+from exactmerge.server.store.mirror import Signals
 from tests.rounds.toy import LAYOUT, Toy
 
 
@@ -22,8 +21,11 @@ class Node:
     """Stands in for the store, its mirror and the catalog."""
 
     def __init__(self, toy):
-        self.node, self.mirror, self.changed, self._toy = "a", self, Signal(), toy
-        self.meters = Meters()
+        self.node, self.mirror, self._toy = "a", self, toy
+        self.writer = self
+
+    def signals(self, model):
+        return Signals()
 
     @property
     def view(self):

@@ -5,8 +5,6 @@ import pytest
 from exactmerge.errors import Refused
 from exactmerge.rounds import admin, placement
 from exactmerge.rounds.facts import Cluster
-from exactmerge.server.node.membership import is_slow, lags
-from exactmerge.server.store.meter import Pace, Paces
 from tests.rounds.toy import Toy
 
 NODES = frozenset(f"node{number}" for number in range(64))
@@ -38,18 +36,9 @@ def test_copies_go_to_different_zones_unless_the_zones_are_too_few():
     assert placement.in_other_zones(Toy("abcd", "1122").view(), "abcd", "ac") == ["b", "d"]
 
 
-def test_a_crawling_node_lags_and_a_busy_or_idle_one_does_not():
-    others = [Pace(400e6, 450e6, 20e6)] * 3
-    assert lags(Pace(45e6, 48e6, 1e6), others)
-    assert not lags(Pace(420e6, 450e6, 2e6), others)
-    assert not lags(Pace(1e6, 450e6, 300e6), others)
-    assert not lags(Pace(1e6, 1e6, 1e5), [Pace(5e6, 5e6, 20e6)] * 3)
-
-
-def test_a_slow_link_is_noticed_while_the_others_transfers_crawl_too():
-    idle, own = Pace(0, 0, None), Pace(26e6, 230e6, 1e6)
-    assert is_slow(Paces(own, idle), [Paces(Pace(220e6, 240e6, 3e6), idle)] * 5)
-    assert not is_slow(Paces(own, idle), [Paces(Pace(30e6, 240e6, 3e6), idle)] * 5)  # as at the end of a rush
+def test_matrices_follow_the_nodes_weights():
+    dealt = Counter(placement.owners("m", (1,) * 224, NODES, NODES, (("node0", 0.5), ("node1", 2.0))))
+    assert dealt.pop("node0") in (1, 2) and dealt.pop("node1") in (7, 8) and set(dealt.values()) == {3, 4}
 
 
 def test_copies_follow_the_nodes_but_never_fall_below_the_founding_number():
@@ -67,11 +56,3 @@ def test_copies_follow_the_nodes_but_never_fall_below_the_founding_number():
         toy.start(node)
         toy.stop(node)
     assert toy.view().copies == 3
-
-
-def test_a_disk_that_cannot_keep_up_is_slow_though_it_moves_a_third_of_what_the_others_do():
-    busy, crawling = Pace(320e6, 330e6, 800e6), Pace(100e6, 320e6, 4e6)
-    others = [Paces(link=busy, disk=busy)] * 5
-    assert is_slow(Paces(link=busy, disk=crawling), others)
-    assert not is_slow(Paces(link=crawling, disk=busy), others)  # as at the end of a rush of downloads
-    assert not is_slow(Paces(link=busy, disk=Pace(100e6, 320e6, 200e6)), others)

@@ -25,8 +25,10 @@ async def summed_by_a(toy, steps):
     async def layout(model):
         return WIDE
 
-    mirror = SimpleNamespace(milestone=SimpleNamespace(wait=lambda _: asyncio.sleep(0)))
-    store = SimpleNamespace(node="a", mirror=mirror, is_aside=lambda: False)
+    mirror = SimpleNamespace(
+        signals=lambda _: SimpleNamespace(milestone=SimpleNamespace(wait=lambda _: asyncio.sleep(0)))
+    )
+    store = SimpleNamespace(node="a", mirror=mirror, health=SimpleNamespace(is_degraded=lambda: False))
     planner = scheduler.Scheduler(
         SimpleNamespace(store=store, catalog=SimpleNamespace(layout=layout), memory=MemoryPlan(1 << 30)), "m"
     )

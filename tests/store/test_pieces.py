@@ -1,8 +1,7 @@
 import asyncio
 import os
-import time
 from contextlib import closing
-from itertools import accumulate, pairwise
+from itertools import pairwise
 
 import pytest
 
@@ -11,7 +10,7 @@ from exactmerge.formats.pack import Checker, Header
 from exactmerge.rounds.facts import BlobId
 from exactmerge.server.files import File, Files
 from exactmerge.server.host import Threads
-from exactmerge.server.store import disk, turns
+from exactmerge.server.store import disk
 from exactmerge.server.store.intake import Cut, Source
 from exactmerge.server.store.meter import Meter
 from exactmerge.server.store.waiting import Budget
@@ -69,42 +68,6 @@ async def test_a_budget_refuses_in_time_and_gets_everything_back():
     assert order == ["huge", "small"]
     async with budget.claim(10, 0.01):
         pass
-
-
-@pytest.mark.parametrize(
-    ("own_mb_per_s", "node_mb_per_s", "loop_share", "peers_mb_per_s", "makes_way"),
-    [
-        ([2.5], 15, 0.1, None, True),  # a clinic, on an idle node
-        ([50], 60, 0.1, None, False),
-        ([2.5], 15, 0.9, None, False),  # The loop has no time to read.
-        ([2.5], 40, 0.1, 4, False),  # The node's own link is slow.
-        ([8, 0], 80, 0.1, 8, False),  # a lost packet, on a node whose modest link is full
-        ([2.5] * 10, 300, 0.3, 40, True),  # a clinic, on a busy node
-        ([2.5] * 3, 300, 0.3, 40, False),
-        ([20] * 8 + [0, 0], 300, 0.3, 40, False),  # a lost packet
-    ],
-)
-def test_an_upload_makes_way_only_if_its_own_link_is_why_it_is_slow(
-    own_mb_per_s, node_mb_per_s, loop_share, peers_mb_per_s, makes_way
-):
-    totals = enumerate(accumulate(own_mb_per_s, initial=0))
-    looks = [turns.Look(at, at * loop_share, own * 1e6, at * node_mb_per_s * 1e6) for at, own in totals]
-    assert turns.is_held_back(looks, peers_mb_per_s and peers_mb_per_s * 1e6) == makes_way
-
-
-@pytest.mark.parametrize("loop_is_busy", [False, True])
-async def test_a_stream_is_called_slow_only_if_the_node_had_time_to_read_it(loop_is_busy, monkeypatch):
-    monkeypatch.setattr(turns, "LOOK_S", 0.01)
-    monkeypatch.setattr(turns.time, "thread_time", time.monotonic if loop_is_busy else lambda: 0.0)
-    called = []
-
-    async def chunks():
-        await asyncio.sleep(0.1)
-        yield b"late"
-
-    with turns.Turn(lambda: called.append(True), Meter()) as turn:
-        assert await Source(chunks(), turn).read(4) == b"late"
-        assert (called, turn.bytes, turn.is_waiting) == ([] if loop_is_busy else [True], 4, False)
 
 
 async def test_only_the_newest_blobs_stay_cached_and_all_read_back_whole(tmp_path, monkeypatch, files):

@@ -11,7 +11,7 @@ from exactmerge.limits import MIB
 K = TypeVar("K")
 
 PROCESS_BYTES = 192 * MIB  # the interpreter, its libraries and the view of the ledger
-BUFFER_BYTES = 4096 * MIB  # for caches and transfers, or a third of the memory if that is less
+BUFFER_BYTES = 6144 * MIB  # for caches and transfers, or a third of the memory if that is less
 
 
 @dataclass(frozen=True)
@@ -25,22 +25,22 @@ class MemoryPlan:
     @property
     def cache(self) -> int:
         """For the heads and patches that sites pull. Bases get half as much again."""
-        return self._buffers // 4
+        return self._buffers // 6
 
     @property
     def prefetch(self) -> int:
         """For the previous version, read before the close."""
-        return self._buffers // 4
+        return self._buffers // 2
 
     @property
     def transfers(self) -> int:
         """For each of: uploads, the admin's large requests, and slices that are read ahead."""
-        return self._buffers // 8
+        return self._buffers // 12
 
     @property
     def finishing(self) -> int:
         """For turning sums into results, a few at a time."""
-        return self._buffers * 3 // 8
+        return self._buffers // 4
 
     @property
     def sums(self) -> int:

@@ -28,6 +28,7 @@ from typing import ClassVar, Literal, NamedTuple
 
 from msgspec import Struct
 
+from exactmerge.flow.capacity import Capacity
 from exactmerge.formats.documents import Document
 from exactmerge.formats.manifest import Fixed, Result
 from exactmerge.formats.review import Measures, Refusal
@@ -53,6 +54,7 @@ class Member(Struct, frozen=True):
 class Presence(Struct, frozen=True):
     incarnation: int
     slow: bool = False
+    capacity: Capacity = Capacity()
 
 
 class Claims(Struct, frozen=True):
@@ -97,6 +99,8 @@ class Round(Struct, frozen=True):
     precedent: Precedent | None = None
     # By site, the earlier round in which its latest upload was set aside.
     dropped_earlier: dict[str, int] = {}
+    # Of the nodes whose share of the matrices is not 1. They are fixed for the round, so that no sum has to move.
+    weights: dict[str, float] = {}
 
 
 class Enrolment(Struct, frozen=True):

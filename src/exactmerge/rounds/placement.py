@@ -2,8 +2,10 @@
 
 import hashlib
 import zlib
+from bisect import bisect
 from collections.abc import Collection, Iterable, Sequence
 from functools import lru_cache
+from itertools import accumulate
 
 from exactmerge.errors import Refused
 from exactmerge.flow import memory
@@ -13,25 +15,32 @@ from exactmerge.rounds.view import View
 
 
 @lru_cache(maxsize=16384)
-def line(subject: str, nodes: frozenset[str]) -> tuple[str, ...]:
+def rendezvous_order(subject: str, nodes: frozenset[str]) -> tuple[str, ...]:
     """The nodes in an order that is particular to the subject, and that a missing node does not disturb."""
     return tuple(sorted(nodes, key=lambda node: hashlib.blake2s(f"{subject} {node}".encode()).digest()))
 
 
-@lru_cache(maxsize=64)
-def owners(model: str, costs: tuple[int, ...], members: frozenset[str], working: frozenset[str]) -> tuple[str, ...]:
-    """The merger of each matrix, evenly by cost.
+@lru_cache(maxsize=1024)
+def owners(
+    model: str,
+    costs: tuple[int, ...],
+    members: frozenset[str],
+    working: frozenset[str],
+    weights: tuple[tuple[str, float], ...] = (),
+) -> tuple[str, ...]:
+    """The merger of each matrix, so that each node's cost follows its weight.
 
     Matrices are first dealt to all members, working or not. Then those of the absent are dealt again, so a
     failure moves only the matrices that it must, and every other sum stays where it is.
     """
-    load = dict.fromkeys(members | working, 0)
+    load, weight = dict.fromkeys(members | working, 0), dict.fromkeys(members | working, 1.0) | dict(weights)
     owner = [""] * len(costs)
     for nodes in (members | working, working):
         for matrix in sorted(range(len(costs)), key=lambda matrix: -costs[matrix]):
             if owner[matrix] not in nodes:
-                owner[matrix] = min(line(f"{model}/{matrix}", nodes), key=load.__getitem__)
-                load[owner[matrix]] += costs[matrix]
+                order, cost = rendezvous_order(f"{model}/{matrix}", nodes), costs[matrix]
+                owner[matrix] = min(order, key=lambda node: (load[node] + cost) / weight[node])
+                load[owner[matrix]] += cost
     return tuple(owner)
 
 
@@ -64,18 +73,21 @@ def matrices_of(view: View, model: str, layout: Layout, node: str) -> set[int]:
         return set()
     # A node that has only lost its lease keeps its sums: it may be back in a moment.
     working = view.fit if node in view.live or node in view.draining else view.fit | {node}
-    dealt = owners(model, costs, frozenset(view.members) - small, working - small or (view.live | {node}) - small)
+    weights = tuple(view.model(model).round.weights.items())
+    dealt = owners(
+        model, costs, frozenset(view.members) - small, working - small or (view.live | {node}) - small, weights
+    )
     return {matrix for matrix, owner in enumerate(dealt) if owner == node}
 
 
 def stands_in(view: View, model: str, matrix: int, node: str, depth: int) -> bool:
     """Whether this node is among the first `depth` to help with a matrix whose result is overdue."""
-    return node in line(f"{model}/{matrix}/overdue", view.fit or view.live)[:depth]
+    return node in rendezvous_order(f"{model}/{matrix}/overdue", view.fit or view.live)[:depth]
 
 
-def turn(view: View, subject: str, node: str) -> int:
+def rank_of(view: View, subject: str, node: str) -> int:
     """For a job that any node may do: how many others should get their chance first."""
-    return line(subject, view.live | {node}).index(node)
+    return rendezvous_order(subject, view.live | {node}).index(node)
 
 
 def _zones(view: View, nodes: Iterable[str]) -> set[str]:
@@ -100,14 +112,6 @@ def is_spread(view: View, holders: Collection[str]) -> bool:
     return len(holders) >= view.copies and (zones >= view.copies or zones >= len(_zones(view, view.fit)))
 
 
-def partner(view: View, node: str, count: int) -> str | None:
-    """Where a node sends its next result. All send at once, so each counts on from its own place in a ring."""
-    ring = sorted(view.fit | {node})
-    place = ring.index(node)
-    others = in_other_zones(view, ring[place + 1 :] + ring[:place], [node])
-    return others[count % len(others)] if others else None
-
-
 def lasting_holders(view: View, copies: Copies) -> list[str]:
     return [node for node in copies.holders if node in view.live and node not in view.draining]
 
@@ -116,7 +120,8 @@ def next_holders(view: View, blob: BlobId, holders: Sequence[str]) -> list[str]:
     """Who should make the blob's next copy, best first."""
     candidates = in_other_zones(view, view.live - view.draining, holders)
     candidates = sorted(view.fit.intersection(candidates) or candidates)
-    start = zlib.crc32(blob.hash.encode()) % max(1, len(candidates))
+    edges = list(accumulate(view.weights.get(node, 1.0) for node in candidates))
+    start = bisect(edges, zlib.crc32(blob.hash.encode()) / 2**32 * edges[-1]) if edges else 0
     return candidates[start:] + candidates[:start]
 
 

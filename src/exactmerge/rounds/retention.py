@@ -23,6 +23,19 @@ def uploads_expired(model: Model, number: int) -> bool:
     return number <= model.version - model.policy.keep_uploads
 
 
+def _expired_versions(model: Model, lag: int) -> list[int]:
+    needed = {0, model.round.restores, *model.pins}  # Version 0 holds the weights that every later one is built on.
+    return [v for v in model.versions if v + lag <= model.version - model.policy.keep_versions and v not in needed]
+
+
+def with_expired(view: View) -> list[str]:
+    """The models that may have something to collect, in one pass over the blobs."""
+    by_id = {model.round.model_id: model for model in view.models.values()}
+    rounds = {blob[:2] for blob, copies in view.blobs.items() if copies.kind == "upload"}
+    ids = {model_id for model_id, number in rounds if uploads_expired(by_id[model_id], number)}
+    return [model.name for model_id, model in by_id.items() if model_id in ids or _expired_versions(model, lag=0)]
+
+
 def collect(view: View, name: str) -> Transaction | None:
     """Forget old versions and uploads. While the newest version lacks a copy, all that stays a round longer.
 
@@ -32,12 +45,10 @@ def collect(view: View, name: str) -> Transaction | None:
     if model is None:
         return None
     model_id = model.round.model_id
-    # Version 0 holds the original weights, which every later version is built on.
-    needed = {0, model.round.restores, *model.pins}
 
     def expired(lag: int) -> tuple[list[int], list[int]]:
         return (
-            [v for v in model.versions if v + lag <= model.version - model.policy.keep_versions and v not in needed],
+            _expired_versions(model, lag),
             [number for number in rounds_with_uploads(view, model) if uploads_expired(model, number + lag)],
         )
 

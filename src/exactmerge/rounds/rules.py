@@ -201,8 +201,8 @@ def record(view: View, name: str, number: int, recorded: Recorded, placed: Place
     if model.held:  # Its manifest names the lost result.
         writes += (Delete(f"held/{name}"), Delete(model.blob(model.held.blob).key("version")))
     # A lost result that stayed listed would pass for a part of the version, which no backup could read.
-    still_used = {recorded.blob, *(other.blob for at, other in model.results.items() if at != number)}
-    if (lost := model.results.get(number)) and lost.blob not in still_used:
+    lost, others = model.results.get(number), (other.blob for at, other in model.results.items() if at != number)
+    if lost and lost.blob != recorded.blob and lost.blob not in others:
         lost_key = model.blob(lost.blob).key("version")
         guards, writes = (*guards, view.unchanged(lost_key)), (*writes, Delete(lost_key))
     return Transaction((*relied_on, *guards), writes)
@@ -253,6 +253,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
     following = replace(
         Round(current.model_id, current.layout, current.version_bytes, current.number + 1, True, version.published_at),
         precedent=precedent,
+        weights=view.weights,
         dropped_earlier={site: model.entries[site].round for site in dropped if model.is_set_aside(site)},
     )
     writes: list[Write] = [

@@ -8,6 +8,7 @@ from typing import TypeVar
 import msgspec
 
 from exactmerge.errors import Refused, quote
+from exactmerge.flow import capacity
 from exactmerge.formats.api import Action, Policy
 from exactmerge.formats.documents import decode
 from exactmerge.formats.manifest import Receipt
@@ -167,6 +168,7 @@ class View:
     copies: int = COPIES
     live: frozenset[str] = frozenset()  # nodes that hold a lease and have checked their disks
     fit: frozenset[str] = frozenset()  # live, and neither slow nor draining
+    weights: dict[str, float] = field(default_factory=dict)  # of the live nodes, where they are not 1
     models: dict[str, Model] = field(default_factory=dict)
     deletions: dict[str, int] = field(default_factory=dict)  # by model id
     gone: frozenset[str] = frozenset()  # ids of the models that are deleted and not restored
@@ -200,7 +202,7 @@ class View:
     def incarnation(self, node: str) -> int:
         return self.revision_of(f"node/{node}")
 
-    def is_aside(self, node: str) -> bool:
+    def is_degraded(self, node: str) -> bool:
         """Whether the node has said that it is slow, and the others can do without it."""
         return node in self.presence and self.presence[node].slow and len(self.fit) >= self.quorum
 
@@ -240,6 +242,7 @@ class View:
             present = self.presence.items()
             self.live = frozenset(node for node, presence in present if presence.incarnation == self.incarnation(node))
             self.fit = frozenset(node for node in self.live - self.draining if not self.presence[node].slow)
+            self.weights = capacity.weights({node: self.presence[node].capacity for node in self.live})
         if tables & {"model", "deleted"}:
             self.gone = frozenset(self.deletions).difference(model.round.model_id for model in self.models.values())
         return tables

@@ -1,7 +1,6 @@
 """The way of an upload: check it while it is written and copied, and only then ask the ledger."""
 
 import functools
-import time
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import cast
@@ -18,6 +17,7 @@ from exactmerge.rounds import rules
 from exactmerge.rounds.facts import Placed
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
+from exactmerge.server import host
 from exactmerge.server.gateway.call import Call
 from exactmerge.server.gateway.inspecting import Inspection
 from exactmerge.server.store import intake
@@ -122,23 +122,15 @@ class Incoming:
                 self.call, origin, await services.catalog.manifest(self.model, self.round - 1), offer
             )
         blob = self.model.blob(self.name, self.round)
-        partial = await store.begin(blob, size, "upload")
-        copying = spawn(store.copy_out(blob, size, "upload", partial.follow))
-
-        async def place() -> Placed:
-            nonlocal copying
+        partial = await store.writer.begin(blob, size, "upload")
+        copying = spawn(store.writer.copy_out(blob, size, "upload", partial.follow))
+        try:
             writing = self._write(partial, header, source, [header.raw, cover_part], inspection)
             await intake.keeping_the_rest(partial, source, writing)
             await partial.commit()
             if copying.done() and copying.exception():  # Nodes may have come back during a long upload.
-                copying = spawn(store.copy_out(blob, size, "upload", partial.follow))
-            return Placed(blob, size, {store.node: store.incarnation, **await copying})
-
-        try:
-            placed = await services.unless_aside(place())
-        except Unavailable as error:
-            partial.abandon(keep=error.code == "busy" and not store.is_aside())
-            raise
+                copying = spawn(store.writer.copy_out(blob, size, "upload", partial.follow))
+            placed = Placed(blob, size, {store.node: store.holdings.incarnation, **await copying})
         finally:
             copying.cancel()
             partial.abandon(keep=False)
@@ -148,10 +140,8 @@ class Incoming:
 
         def decide(view: View) -> Transaction | None:
             _ = self.model  # Refuses if it was deleted meanwhile, whatever has its name now.
-            return rules.accept(view, offer, placed, time.time())
+            return rules.accept(view, offer, placed, host.wall())
 
-        if source.turn:  # What is left to wait for is neither the link nor the disk.
-            source.turn.end()
         await services.mirror.transact(decide, "accept", wait=False)
         return Receipt(offer.model, self.site, self.round, self.name, offer.cover.examples)
 
@@ -173,11 +163,10 @@ class Incoming:
             await partial.append(functools.partial(prepare, parts, chunks, heads))
             if inspection:
                 await inspection.compare()
-            self.check_room()
+            self.check_wanted()
         if inspection:
             inspection.finish()
 
-    def check_room(self) -> None:
-        """Stop early if the upload can no longer count, or if the site is better off with another node."""
+    def check_wanted(self) -> None:
+        """Stop early if the upload can no longer count."""
         rules.earlier_receipt(self.model, self.site, self.round, self.name)
-        self.call.services.check_not_aside()

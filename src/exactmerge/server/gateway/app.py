@@ -126,7 +126,9 @@ async def _answer(call: Call, route: Route) -> web.StreamResponse:
     response = web.Response(status=204) if value is None else _json(value)
     if NODES_HEADER in call.request.headers and route.access is not Access.ANYONE:
         view = call.services.view
-        nodes = placement.line(call.services.store.node, view.live - view.draining - {call.services.store.node})
+        nodes = placement.rendezvous_order(
+            call.services.store.node, view.live - view.draining - {call.services.store.node}
+        )
         named = (call.services.store.node, *nodes[:OTHER_NODES_NAMED])
         response.headers[NODES_HEADER] = ",".join(view.members[node].url for node in named if node in view.members)
     if route.access is Access.SITE and route.method != "GET":

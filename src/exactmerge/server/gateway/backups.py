@@ -43,14 +43,14 @@ async def read_blob(call: Call) -> web.StreamResponse:
 
     services.check_serving()
     await services.mirror.check(locate)
-    header, _ = await services.store.read_with_header(blob, [])
+    header, _ = await services.store.reader.read_with_header(blob, [])
     runs = list(intake.runs_of_parts(header, 0))
     largest = max(header.offsets[run.stop] - header.offsets[run.start] for run in runs)
     async with services.bulk.claim(2 * largest, limits.QUEUE_S):
         response = await call.start(header.total_size, Cache_Control="no-store")
         await call.write(header.raw)
         for run in runs:
-            for data in await services.store.read(blob, run):
+            for data in await services.store.reader.read(blob, run):
                 await call.write(data)
     return response
 
@@ -73,10 +73,13 @@ async def restore_blob(call: Call) -> None:
     """One of those blobs. It is checked against its name and made durable."""
     store, name, blob, kind = call.services.store, call.path("model"), blob_in_path(call), call.query(KindQuery).kind
     backup.restoring(call.services.view, name, blob.model_id)
-    store.check_quorum()
-    arriving = await store.begin(blob, call.length(limits.MODEL_BYTES), "version")
-    await store.take_in(arriving, Source(call.body()))
-    holders = {store.node: store.incarnation, **await store.copy_out(blob, arriving.size, "version", arriving.follow)}
+    store.writer.check_quorum()
+    arriving = await store.writer.begin(blob, call.length(limits.MODEL_BYTES), "version")
+    await store.writer.take_in(arriving, Source(call.body()))
+    holders = {
+        store.node: store.holdings.incarnation,
+        **await store.writer.copy_out(blob, arriving.size, "version", arriving.follow),
+    }
     await store.mirror.transact(lambda view: backup.add_blob(view, name, Placed(blob, arriving.size, holders), kind))
 
 

@@ -58,7 +58,7 @@ async def create_model(call: Call) -> Draft:
     if not admin.is_created(mirror.view, new.name, model_id):
         admin.check_not_deleted(mirror.view, new.name, model_id)
         placement.check_memory(mirror.view, new.layout)
-        placed = await call.services.store.put(model_id, 0, [encode(new.layout)])
+        placed = await call.services.store.writer.put(model_id, 0, [encode(new.layout)])
         await mirror.transact(
             lambda view: admin.create_model(view, new.name, new.layout, new.policy, placed, time.time())
         )
@@ -92,7 +92,7 @@ async def _store(store: Store, model_id: str, prepared: list[Prepared]) -> dict[
     async def lane() -> None:
         while waiting:
             name, (header, parts) = waiting.popitem()
-            placed[name] = await store.put(model_id, 0, parts, header)
+            placed[name] = await store.writer.put(model_id, 0, parts, header)
 
     await all_of(*(lane() for _ in range(PUTS_AT_ONCE)))
     return placed

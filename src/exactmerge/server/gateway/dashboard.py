@@ -136,7 +136,7 @@ async def keep_history(services: Services) -> None:
     """One node gathers what all have noted. So measuring costs the ledger a few writes a round, and none a site."""
     await asyncio.sleep(MEASURE_EVERY_S)
     view, node = services.view, services.store.node
-    if services.problem() or placement.turn(view, "history", node):
+    if services.problem() or placement.rank_of(view, "history", node):
         return
     for model in [model for model in view.models.values() if model.version > 0]:
         measured = {}

@@ -1,8 +1,6 @@
 """Telling sites of new versions, and serving their files."""
 
-import random
 import re
-import time
 from bisect import bisect_right
 from collections.abc import Sequence
 from contextlib import suppress
@@ -17,6 +15,7 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.rounds import rules, status
 from exactmerge.rounds.view import Model
+from exactmerge.server import host
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, BadRange, Call, Number, Routes, Wait
 from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, Address, Catalog, PieceCache, version_blob
 from exactmerge.server.store.waiting import all_of
@@ -55,10 +54,10 @@ async def latest(call: Call) -> Latest:
     def has_news() -> bool:
         return asked.after is None or call.model.version > asked.after or resend() or services.stopping
 
-    until = time.monotonic() + min(asked.wait, limits.LONGEST_WAIT_S)
-    while not has_news() and time.monotonic() < until and call.request.transport:
-        await services.mirror.milestone.wait(min(3.0, until - time.monotonic()))
-        if services.mirror.problem or time.monotonic() - services.mirror.confirmed_at > 5:
+    until = host.now() + min(asked.wait, limits.LONGEST_WAIT_S)
+    while not has_news() and host.now() < until and call.request.transport:
+        await services.mirror.signals(call.model.name).milestone.wait(min(3.0, until - host.now()))
+        if services.mirror.problem or host.now() - services.mirror.confirmed_at > 5:
             await services.mirror.sync()  # A node that is cut off must send its waiters elsewhere.
     model = call.model
     if model.version < asked.seen:
@@ -67,13 +66,13 @@ async def latest(call: Call) -> Latest:
             "if the admin has restored it from a backup, pull into a new folder",
             "behind",
         )
-    waiting_for, stalled = status.told_to_sites(model, time.time())
+    waiting_for, stalled = status.told_to_sites(model, host.wall())
     return Latest(
         version=model.version,
         manifest=model.versions[model.version].manifest,
         open=model.round.open,
         deadline=model.deadline,
-        now=time.time(),
+        now=host.wall(),
         round_s=model.policy.round_every_s,
         kept=sorted(model.versions),
         receipt=model.receipt(call.site) if call.site else None,
@@ -180,7 +179,7 @@ async def version_file(call: Call) -> web.StreamResponse:
     model, manifest = call.model, find_manifest()
     if call.site and file in ("residual", "receipts"):
         raise Refused(f"only the admin may read a version's {file}", "forbidden")
-    call.services.check_not_aside()
+    call.services.store.health.check_not_degraded()
     pieces: Sequence[Address] | memoryview
     if file == "manifest":
         pieces, _ = await catalog.document(version_blob(model, number), MANIFEST, Manifest)
@@ -209,6 +208,6 @@ async def warm(catalog: Catalog, model: Model) -> None:
     version = model.version
     catalog.updates.forget(lambda blob: blob.model_id == model.round.model_id and blob.round < version)
     files = [await catalog.addresses(model, version, "head"), await catalog.addresses(model, version, "patch")]
-    wanted = [address for pieces in files for address in random.sample(pieces, len(pieces))]
+    wanted = [address for pieces in files for address in host.random().sample(pieces, len(pieces))]
     if sum(address.size for address in wanted) <= catalog.updates.limit_bytes:
         await all_of(*(fetch(wanted[lane::WARMING_LANES]) for lane in range(WARMING_LANES)))

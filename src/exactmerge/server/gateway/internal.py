@@ -1,21 +1,21 @@
 """The routes that nodes use among themselves."""
 
-from contextlib import AsyncExitStack
+from typing import Annotated
 
 from aiohttp import web
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable
+from exactmerge.flow.constants import PROBE_BYTES
 from exactmerge.formats.api import Usage
+from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import Header
 from exactmerge.rounds.facts import BlobId, BlobKind
 from exactmerge.server.files import File
 from exactmerge.server.gateway.call import Access, Call, Number, Routes
 from exactmerge.server.store.disk import Span, header_of
 from exactmerge.server.store.intake import Source
-from exactmerge.server.store.meter import Paces
-from exactmerge.server.store.turns import Turn
 
 COPY_IDLE_S = 300.0  # A copy comes only as fast as the site sends, and in large steps.
 
@@ -31,8 +31,12 @@ class SlicesQuery(Struct):
     parts: str
 
 
-class OptionalQuery(Struct):
-    optional: bool = False  # whether the caller can take "busy" for an answer
+class BackgroundQuery(Struct):
+    background: bool = False  # whether the caller can take "busy" for an answer
+
+
+class PaddingQuery(Struct):
+    padding: Annotated[int, Meta(ge=0, le=PROBE_BYTES)]
 
 
 class KindQuery(Struct):
@@ -71,7 +75,7 @@ async def _send(call: Call, file: File, spans: list[Span]) -> web.StreamResponse
 async def get_blob(call: Call) -> web.StreamResponse:
     """A blob's header and some of its parts. The reader checks them."""
     store, blob = call.services.store, blob_in_path(call)
-    if call.query(OptionalQuery).optional and store.is_busy():
+    if call.query(BackgroundQuery).background and not store.health.has_room():
         raise Unavailable("the node is busy with sites", "busy")
 
     def find() -> tuple[File, Header]:
@@ -81,7 +85,7 @@ async def get_blob(call: Call) -> web.StreamResponse:
     try:
         file, header = await store.disk.run(find)
     except Unavailable:
-        store.check(blob)
+        store.holdings.check(blob)
         raise
     spans = [(header.offsets[part], header.sizes[part]) for part in parts_asked(call, len(header.sizes))]
     return await _send(call, file, [(0, len(header.raw)), *spans])
@@ -107,20 +111,15 @@ async def get_slices(call: Call) -> web.StreamResponse:
 async def put_blob(call: Call) -> int:
     """Hold a copy. Answers, once it is synced, with this node's incarnation."""
     store = call.services.store
-    async with AsyncExitStack() as stack:
-        turn = None
-        if call.query(OptionalQuery).optional:
-            make_way = await stack.enter_async_context(call.services.large_copies.claim(1, 0))
-            turn = stack.enter_context(Turn(make_way, store.meters.received))
-        partial = await store.begin(blob_in_path(call), call.length(limits.MODEL_BYTES), call.query(KindQuery).kind)
-        await store.take_in(partial, Source(call.body(COPY_IDLE_S, store.meters.for_sites), turn))
-    return store.incarnation
+    partial = await store.writer.begin(blob_in_path(call), call.length(limits.MODEL_BYTES), call.query(KindQuery).kind)
+    await store.writer.take_in(partial, Source(call.body(COPY_IDLE_S, store.meters.for_sites)))
+    return store.holdings.incarnation
 
 
 @routes.add("POST", "/peer/blobs/{blob}/check", Access.PEER)
 async def check_blob(call: Call) -> bool:
     """Read this node's copy in full, and say whether it is whole."""
-    return await call.services.store.check(blob_in_path(call))
+    return await call.services.store.holdings.check(blob_in_path(call))
 
 
 @routes.add("GET", "/peer/starts/{blob}/size", Access.PEER)
@@ -144,7 +143,7 @@ async def discard_start(call: Call) -> bool:
     """Forget a start that turned out to be damaged."""
     store, blob = call.services.store, blob_in_path(call)
     await store.disk.discard_cut(blob.__eq__)
-    return blob in store.disk.blobs and await store.check(blob)
+    return blob in store.disk.blobs and await store.holdings.check(blob)
 
 
 @routes.add("GET", "/peer/usage", Access.PEER)
@@ -153,7 +152,7 @@ async def usage(call: Call) -> Usage:
     return call.services.usage()
 
 
-@routes.add("GET", "/peer/paces", Access.PEER)
-async def paces(call: Call) -> Paces:
-    """How fast this node's link and disk are going."""
-    return call.services.store.meters.paces()
+@routes.add("GET", "/peer/load", Access.PEER)
+async def load(call: Call) -> web.Response:
+    """How this node's link and disk are doing, with spaces after it so that the caller can time its own link."""
+    return web.Response(body=encode(call.services.store.health.load()) + b" " * call.query(PaddingQuery).padding)

@@ -71,7 +71,7 @@ async def _fixed_tensor(call: Call, layout: Layout, key: str) -> Array:
     parts = []
     for chunk, address in zip(layout.fixed_chunks(), addresses, strict=True):
         if (chunk.kind, chunk.name) == ("tensor", key):
-            parts += await call.services.store.read(address.blob, [address.part])
+            parts += await call.services.store.reader.read(address.blob, [address.part])
     dtype = next(tensor.dtype for tensor in layout.tensors if tensor.key == key)
     if dtype not in FLOATS:
         raise Refused(f"the adapter holds a copy of {quote(key)}, which is not a float tensor")
@@ -97,7 +97,7 @@ def largest_form(layout: Layout) -> int:
 async def _scratch(call: Call, size: int) -> AsyncIterator[tuple[Path, Partial]]:
     """A folder, and room for the form and the upload made of it. The room is that of a blob which never comes."""
     store = call.services.store
-    room = await store.begin(call.model.blob("form"), 2 * size, "upload")
+    room = await store.writer.begin(call.model.blob("form"), 2 * size, "upload")
     try:
         folder = Path(await store.disk.run(lambda: tempfile.mkdtemp(dir=store.disk.folder / "forms")))
         try:
@@ -121,7 +121,8 @@ async def _spool(call: Call, folder: Path, room: Partial) -> None:
             while part := await form.next():
                 with _file_for(part, folder).open("wb") as file:
                     while data := await cast(BodyPartReader, part).read_chunk(STEP_BYTES // 2):
-                        store.meters.received.bytes += len(data)
+                        for meter in (store.meters.received, store.meters.for_sites, store.meters.uploads):
+                            meter.bytes += len(data)
                         await store.disk.run(lambda: file.write(data))
                         room.written += len(data)
                         if (gained := gained + len(data)) >= limits.PROGRESS_BYTES:
@@ -180,7 +181,7 @@ async def push_adapter(call: Call) -> Receipt:
         return upload.upload_buffers(cover, adapter.records)
 
     async with (
-        services.uploads.claim(buffer_bytes(layout, size), limits.QUEUE_S),
+        services.admission.slot(size, buffer_bytes(layout, size)),
         _scratch(call, size) as (folder, room),
     ):
         await _spool(call, folder, room)

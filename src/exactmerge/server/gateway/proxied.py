@@ -59,7 +59,7 @@ async def stage_piece(call: Call) -> None:
         most = max(TRIAL_BYTES, upload.largest_upload(await services.catalog.layout(call.site_model)))
     if offset + size > most:
         raise Refused(f"the body has over {most} bytes, which is the limit here", "too_large")
-    async with services.uploads.claim(size, limits.QUEUE_S):
+    async with services.bulk.claim(size, limits.QUEUE_S):
         data = await Source(call.body()).read(size)
         await services.staging.add(_key(call), offset, data, replaces=call.site is not None)
 
@@ -101,7 +101,7 @@ async def invites(call: Call) -> None:
 async def trial(call: Call) -> Trial:
     """Up to 8 MiB of any bytes, which are hashed and dropped. It fails if no upload of `size` could be stored now."""
     services, size, wanted = call.services, call.length(TRIAL_BYTES), call.query(TrialQuery).size
-    services.store.check_quorum()
+    services.store.writer.check_quorum()
     if services.store.disk.free_bytes < wanted:
         raise Unavailable(f"a node's disk is too full for an upload of {wanted} bytes", "disk_full")
     async with services.bulk.claim(2 * size, limits.QUEUE_S):

@@ -25,7 +25,6 @@ from exactmerge.server.store import intake
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.disk import STEP_BYTES
 from exactmerge.server.store.intake import Source
-from exactmerge.server.store.turns import Turn, places_for, priority_of, queue_s
 from exactmerge.server.store.waiting import all_of
 
 UPLOAD = MODEL + "/rounds/{round}/uploads/{name:[0-9a-f]+}"
@@ -45,7 +44,9 @@ class OffsetQuery(Struct):
 
 def buffer_bytes(layout: Layout, size: int) -> int:
     """About the memory that an upload of this size holds at once."""
-    largest_record = 4 * layout.max_rank * max(spec.rows + spec.columns for spec in layout.matrices)
+    largest_record = 4 * max(
+        layout.largest_rank(at) * (spec.rows + spec.columns) for at, spec in enumerate(layout.matrices)
+    )
     return 64 * 1024 + min(size, max(STEP_BYTES, largest_record))
 
 
@@ -58,7 +59,7 @@ def _incoming(call: Call, again: int = 0) -> Incoming:
 async def _starts(store: Store, blob: BlobId) -> dict[str, int]:
     """How much of a cut upload each node has. Sending it again is quicker than fetching it from a slow node."""
     view = store.mirror.view
-    asked = [node for node in view.live - {store.node} if not view.is_aside(node)]
+    asked = [node for node in view.live - {store.node} if not view.is_degraded(node)]
     return {
         **await store.peers.ask_all("GET", f"starts/{blob}/size", int, asked),
         store.node: store.disk.longest_start(blob)[0],
@@ -79,8 +80,7 @@ async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[byte
         async with store.peers.call(node, "GET", f"starts/{blob}?size={offset}", timeout=START_TIMEOUT) as response:
             async for chunk in intake.body_chunks(response.content, START_IDLE_S, store.meters.received):
                 yield chunk
-    async for chunk in call.body(limits.IDLE_S, store.meters.for_sites):
-        call.services.check_not_aside()
+    async for chunk in call.body(limits.IDLE_S, store.meters.for_sites, store.meters.uploads):
         yield chunk
 
 
@@ -96,18 +96,12 @@ async def put_upload(call: Call) -> Receipt:
     layout = await services.catalog.layout(call.model)
     size = offset + call.length(upload.largest_upload(layout))
     blob = call.model.blob(incoming.name, incoming.round)
-    services.store.check_quorum()
-    services.check_not_aside()
-    wait_s = queue_s(services.fast_uploads.waiting, len(services.view.fit))
-    async with (
-        services.fast_uploads.claim(places_for(size), wait_s, priority_of(size)) as make_way,
-        services.uploads.claim(buffer_bytes(layout, size), limits.QUEUE_S),
-    ):
-        incoming.check_room()
+    services.store.writer.check_quorum()
+    async with services.admission.slot(size, buffer_bytes(layout, size)):
+        incoming.check_wanted()
         async with aclosing(_resumed(call, blob, offset)) as chunks:
             try:
-                with Turn(make_way, services.store.meters.received) as turn:
-                    return await incoming.accept(Source(chunks, turn), size)
+                return await incoming.accept(Source(chunks), size)
             except (Damaged, BadPrefix) as error:
                 if not offset:
                     raise
@@ -142,7 +136,7 @@ async def read_uploads(call: Call) -> web.StreamResponse:
         return blobs
 
     async def read(blob: BlobId, first: int) -> list[Buffer]:
-        header, found = await services.store.read_with_header(blob, parts[first : first + PARTS_A_READ])
+        header, found = await services.store.reader.read_with_header(blob, parts[first : first + PARTS_A_READ])
         return [*found] if first else [header.raw, *found]
 
     services.check_serving()

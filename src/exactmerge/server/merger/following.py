@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import AsyncGenerator, Callable, Collection
 from dataclasses import dataclass
 
+from exactmerge.flow.constants import GATHER_S, WAVES
 from exactmerge.formats.manifest import Receipt
 from exactmerge.rounds.facts import BlobId
 from exactmerge.server import host
@@ -12,8 +13,6 @@ from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.slices import read_slices
 from exactmerge.server.store.waiting import persist, spawn
 
-WAVES = 5
-GATHER_S = 0.25  # While the round is open, a wave that is not full waits this long for more uploads.
 WAVE_UPLOADS = 256
 
 
@@ -31,7 +30,7 @@ async def follow(
     `matrices` may shrink meanwhile. They make up about `share` of an upload's bytes. Reads run ahead, but
     together with the wave that the caller is working on they stay within about `window_bytes`.
     """
-    mirror = store.mirror
+    mirror, signals = store.mirror, store.mirror.signals(name)
     waves: deque[asyncio.Task[list[Slice]]] = deque()
     started, next_wave_at = 0, host.now() + GATHER_S
 
@@ -65,9 +64,11 @@ async def follow(
 
     try:
         while start_waves() or waves:
-            if not waves:
-                await mirror.milestone.wait(GATHER_S / 2)
-            elif (await asyncio.wait([waves[0]], timeout=0.05))[0]:
+            if not waves and started == len(mirror.view.model(name).counted):
+                await signals.changed.wait(None)
+            elif not waves:
+                await signals.milestone.wait(max(next_wave_at - host.now(), GATHER_S / 10))
+            elif (await asyncio.wait([waves[0]], timeout=GATHER_S / 4))[0]:
                 wave = waves.popleft().result()
                 start_waves()
                 yield wave

@@ -11,8 +11,9 @@ from functools import partial
 from exactmerge import failpoints
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.blocks import Spread
-from exactmerge.arithmetic.types import Array
+from exactmerge.arithmetic.types import Array, Head
 from exactmerge.errors import Unavailable
+from exactmerge.flow.constants import LANES, SAMPLES, TICK_S
 from exactmerge.flow.memory import MemoryPlan, finishing_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
@@ -20,7 +21,6 @@ from exactmerge.formats.upload import parse_record
 from exactmerge.rounds import rules
 from exactmerge.rounds.facts import Recorded
 from exactmerge.rounds.view import Model
-from exactmerge.server import host
 from exactmerge.server.host import Pool, Threads
 from exactmerge.server.merger import results
 from exactmerge.server.merger.following import Slice, follow
@@ -30,10 +30,6 @@ from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.waiting import Budget, all_of, persist, spawn
 
-CALM_S = 0.1
-SIZES_SAMPLED = 64
-STUCK_S = 15.0
-EARLY_WAIT_S = 0.05  # for the last round's jobs to give their room back
 # More would only queue for the interpreter and all end at once, with the disk idle until then.
 MOST_FINISHERS = 8
 NICENESS = 5  # Products can catch up in any idle moment, and a link that waits for a core cannot.
@@ -57,7 +53,11 @@ class Tools:
     early: Budget
     memory: MemoryPlan
     sums: SumMemory
-    summing: set["Job"] = field(default_factory=set)
+    summing: dict["Job", None] = field(default_factory=dict)
+    reading: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(LANES))  # the previous version
+    heads: asyncio.Semaphore = field(
+        default_factory=lambda: asyncio.Semaphore(LANES)
+    )  # apart, since sums wait for them
 
     @classmethod
     def create(cls, store: Store, catalog: Catalog, count: int, memory: MemoryPlan, pool: Pool = Threads) -> "Tools":
@@ -70,8 +70,8 @@ class Tools:
         """One job's share of the memory for reading uploads ahead, however many models are busy."""
         return self.memory.transfers // max(1, len(self.summing))
 
-    def behind_bytes(self) -> float:
-        return sum(job.behind_bytes() for job in self.summing)
+    def backlog_bytes(self) -> float:
+        return sum(job.backlog_bytes() for job in self.summing)
 
 
 class Job:
@@ -81,8 +81,8 @@ class Job:
         self._tools, self._name, self._layout = tools, model.name, layout
         self._store, self._catalog, self._mirror = tools.store, tools.catalog, tools.store.mirror
         self._read_early: dict[int, asyncio.Task[Earlier]] = {}
+        self._sides = [spec.rows + spec.columns for spec in layout.matrices]
         self._summed: list[Receipt] = []
-        self._summed_at = host.now()
 
     @property
     def _model(self) -> Model:
@@ -96,14 +96,14 @@ class Job:
                 )
             return
         async with AsyncExitStack() as stack:
-            await self._wait_for_calm()
+            await self._wait_for_room()
             await self._start_early_reads(stack)
             # Beyond that, a round with no upload yet costs nothing, however many models share the cluster.
             while self._is_idle():
-                await self._mirror.changed.wait(5.0)
+                await self._mirror.signals(self._name).changed.wait(None)
             await stack.enter_async_context(self._room())
-            self._tools.summing.add(self)
-            stack.callback(self._tools.summing.remove, self)
+            self._tools.summing[self] = None
+            stack.callback(self._tools.summing.pop, self)
             if doubtful := await self._merge(self.matrices, precise=False):
                 await self._merge(doubtful, precise=True)
 
@@ -125,30 +125,28 @@ class Job:
         )
         return all(map(view.live_holders, (*uploads, *parent)))
 
-    def behind_bytes(self) -> float:
-        """About how much of the accepted uploads this job has still to add. Making way would not help a stuck one."""
+    def backlog_bytes(self) -> float:
+        """About how much of the accepted uploads this job has still to add."""
         view = self._mirror.view
         model = view.models.get(self._name)
-        if model is None or model.round != self.round or host.now() > self._summed_at + STUCK_S:
+        if model is None or model.round.number != self.round.number:
             return 0
         waiting = model.counted[len(self._summed) :]
-        sizes = [view.blobs[model.blob(receipt.upload)].size for receipt in waiting[:SIZES_SAMPLED]]
-        return self._share(self.matrices) * len(waiting) * statistics.fmean(sizes or [0])
+        sizes = [view.blobs[model.blob(receipt.upload)].size for receipt in waiting[:SAMPLES]]
+        return self._share(self.matrices) * len(waiting) * statistics.fmean(sizes) if sizes else 0
 
     def _share(self, matrices: Collection[int]) -> float:
         """Of an upload's bytes."""
-        sides = [spec.rows + spec.columns for spec in self._layout.matrices]
-        return sum(sides[matrix] for matrix in matrices) / sum(sides)
+        return sum(self._sides[matrix] for matrix in matrices) / sum(self._sides)
 
     def _is_idle(self) -> bool:
         return self._model.round.open and not self._model.accepted
 
-    async def _wait_for_calm(self) -> None:
+    async def _wait_for_room(self) -> None:
         """A round opens just as every site wants the last one's version, and they come first."""
-        meter, before = self._store.meters.for_sites, -1
-        while self._is_idle() and meter.bytes != before:
-            before = meter.bytes
-            await asyncio.sleep(CALM_S)
+        changed = self._mirror.signals(self._name).changed
+        while not await changed.until(lambda: not self._is_idle(), TICK_S) and not self._store.health.has_room():
+            pass
 
     async def _start_early_reads(self, stack: AsyncExitStack) -> None:
         """If the node has the room, read the previous version while the sites train rather than after the close."""
@@ -157,15 +155,18 @@ class Job:
             while self._read_early:
                 self._read_early.popitem()[1].cancel()
 
-        specs = [self._layout.matrices[matrix] for matrix in self.matrices]
-        size = sum(8 * spec.rows * spec.columns + 2 * spec.size for spec in specs)
-        if size <= self._tools.memory.prefetch:
-            with suppress(Unavailable):
-                await stack.enter_async_context(self._tools.early.claim(size, EARLY_WAIT_S))
-                stack.callback(cancel)
-                for matrix in self.matrices:
-                    read = partial(self._earlier, matrix, self.round.number - 1)
-                    self._read_early[matrix] = spawn(persist(read, "reading the previous version"))
+        async def read(matrix: int) -> Earlier:
+            async with self._tools.reading:
+                return await self._earlier(matrix, self.round.number - 1)
+
+        stack.callback(cancel)
+        with suppress(Unavailable):
+            for matrix in sorted(self.matrices):
+                spec = self._layout.matrices[matrix]
+                size = 8 * spec.rows * spec.columns + 2 * spec.size
+                if size <= self._tools.memory.prefetch:
+                    await stack.enter_async_context(self._tools.early.claim(size, 0))
+                    self._read_early[matrix] = spawn(persist(partial(read, matrix), "reading the previous version"))
 
     def _spread(self, matrices: int) -> Spread:
         return self._tools.block_threads.map if matrices < 2 * self._tools.threads.count else map
@@ -173,8 +174,12 @@ class Job:
     async def _sum(self, matrices: set[int], precise: bool) -> tuple[dict[int, Accumulator], list[Receipt]]:
         number, specs = self.round.number, self._layout.matrices
 
+        async def read_head(matrix: int) -> Head:
+            async with self._tools.heads:
+                return await self._catalog.head(self._model, number - 1, matrix)
+
         async def start(matrix: int) -> tuple[int, Accumulator]:
-            head = await persist(lambda: self._catalog.head(self._model, number - 1, matrix), "reading a head")
+            head = await persist(partial(read_head, matrix), "reading a head")
             return matrix, Accumulator(head, results.seed_for(number, matrix), precise)
 
         def add(lane: Sequence[tuple[int, Accumulator]], group: Sequence[Slice], spread: Spread) -> None:
@@ -185,7 +190,6 @@ class Job:
 
         sums = dict(await all_of(*map(start, sorted(matrices))))
         uploads = self._summed = []
-        self._summed_at = host.now()
         share = self._share(matrices)
         async with aclosing(
             follow(self._store, self._name, number, matrices, share, self._tools.window_bytes)
@@ -197,7 +201,6 @@ class Job:
                 spread = self._spread(len(sums)) if large else map
                 await all_of(*(self._tools.threads.run(add, work[lane::lanes], group, spread) for lane in range(lanes)))
                 uploads += [item.receipt for item in group]
-                self._summed_at = host.now()
         return sums, uploads
 
     async def _merge(self, matrices: set[int], precise: bool) -> set[int]:
@@ -225,7 +228,9 @@ class Job:
             await read_early[matrix]
 
         async def attempt() -> None:
-            async with self._tools.finishing.claim(finishing_bytes(spec), None):
+            async with self._tools.finishing.claim(
+                max(finishing_bytes(spec), self._tools.memory.finishing // LANES), None
+            ):
                 # After a rollback `inputs` would name that, and not what this job makes.
                 if matrix not in self.matrices or self._model.round.restores != self.round.restores:
                     return
@@ -250,7 +255,7 @@ class Job:
         if matrix not in self.matrices:
             return
         failpoints.reach("before_result")
-        placed = await self._store.put(self.round.model_id, self.round.number, made.parts, made.header)
+        placed = await self._store.writer.put(self.round.model_id, self.round.number, made.parts, made.header)
         failpoints.reach("after_result")
         recorded = Recorded(inputs, self._store.node, made.result)
         await self._mirror.transact(lambda view: rules.record(view, self._name, matrix, recorded, placed), "record")

@@ -1,7 +1,6 @@
 """Closes rounds that are due and publishes those that are complete. Any node may; they take turns to try."""
 
 import logging
-import time
 
 from exactmerge import failpoints
 from exactmerge.formats.documents import encode
@@ -11,6 +10,7 @@ from exactmerge.formats.pack import digest
 from exactmerge.rounds import placement, report, rules
 from exactmerge.rounds.facts import Recorded, Round
 from exactmerge.rounds.view import Model
+from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 
@@ -55,10 +55,10 @@ async def publish(store: Store, catalog: Catalog, name: str) -> None:
         return
     manifest, parts = _documents(model, layout, results, origin)
     failpoints.reach("before_manifest")
-    placed = await store.put(current.model_id, current.number, parts)
+    placed = await store.writer.put(current.model_id, current.number, parts)
     failpoints.reach("after_manifest")
     await store.mirror.transact(
-        lambda view: rules.publish(view, results, manifest, digest(parts[0]), placed, time.time()), "publish"
+        lambda view: rules.publish(view, results, manifest, digest(parts[0]), placed, host.wall()), "publish"
     )
     state = "held" if model.held else "published"
     log.info("version %d of model %s is %s, from %d sites", current.number, name, state, manifest.sites)
@@ -72,7 +72,7 @@ class Driver:
         # Only a round that was already open when this node started is timed by the clock that opened it.
         # Later ones are timed here, so that a wrong clock on one node cannot cut every round short.
         current = self._model.round
-        self._opened = (current.number, time.monotonic() - max(0.0, time.time() - current.opened_at))
+        self._opened = (current.number, host.now() - max(0.0, host.wall() - current.opened_at))
 
     @property
     def _model(self) -> Model:
@@ -81,27 +81,34 @@ class Driver:
     def _is_due(self) -> bool:
         model = self._model
         if self._opened[0] != model.round.number:
-            self._opened = (model.round.number, time.monotonic())
-        return rules.is_due(model, time.monotonic() - self._opened[1])
+            self._opened = (model.round.number, host.now())
+        return rules.is_due(model, host.now() - self._opened[1])
+
+    def _next_look_s(self, model: Model) -> float | None:
+        """If nothing changes. A closed round may also be waiting for a copy, which gives no signal."""
+        if not model.round.open:
+            return 1.0
+        left_s = self._opened[1] + (model.policy.round_every_s or 0) - host.now()
+        return max(0.01, left_s) if model.policy.round_every_s and left_s > -1 else None
 
     async def _still(self, current: Round, wait_s: float) -> bool:
         """Whether nobody else has done the job by the time that this node's turn comes."""
-        return not await self._mirror.milestone.until(lambda: self._model.round != current, wait_s)
+        return not await self._mirror.signals(self._name).milestone.until(lambda: self._model.round != current, wait_s)
 
     async def step(self) -> None:
         count = len((await self._catalog.layout(self._model)).matrices)
         view, model, node = self._mirror.view, self._model, self._store.node
         current = model.round
         if self._is_due():
-            if await self._still(current, CLOSE_TURN_S * placement.turn(view, self._name, node)):
+            if await self._still(current, CLOSE_TURN_S * placement.rank_of(view, self._name, node)):
                 await self._mirror.transact(
-                    lambda view: rules.close(view, self._name, current.number, time.time()) if self._is_due() else None,
+                    lambda view: rules.close(view, self._name, current.number, host.wall()) if self._is_due() else None,
                     "close",
                 )
         elif rules.results_to_publish(view, model, count):
             last = max(range(count), key=lambda matrix: view.revision_of(f"result/{self._name}/{matrix}"))
-            turn = 0 if model.results[last].by == node else 1 + placement.turn(view, self._name, node)
+            turn = 0 if model.results[last].by == node else 1 + placement.rank_of(view, self._name, node)
             if await self._still(current, PUBLISH_TURN_S * turn):
                 await publish(self._store, self._catalog, self._name)
         else:
-            await self._mirror.changed.wait(0.1 if model.policy.round_every_s else 1.0)
+            await self._mirror.signals(self._name).changed.wait(self._next_look_s(model))

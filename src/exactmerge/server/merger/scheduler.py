@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Iterator
 
+from exactmerge.flow.constants import TICK_S
+from exactmerge.flow.hedging import MergeWatch
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.formats.layout import Layout
 from exactmerge.limits import MIB
@@ -14,8 +16,7 @@ from exactmerge.server.merger.job import Job, Tools
 from exactmerge.server.store.waiting import forever, spawn
 
 SLICE_BYTES = 16 * MIB  # the most of one upload that a job reads at once, unless one matrix takes more
-OVERDUE_S = 6.0  # with no new result in a closed round, after which idle nodes repeat the missing work
-FIRST_OVERDUE_S = 15.0  # the same while there is no result at all, and so no sign of how long one takes
+RESTART_S = 10.0  # for a job that gave up its memory while the round is open
 
 
 def _same_work(one: Round, other: Round) -> bool:
@@ -44,8 +45,7 @@ class Scheduler:
     def __init__(self, tools: Tools, name: str) -> None:
         self._tools, self._name, self._mirror, self._node = tools, name, tools.store.mirror, tools.store.node
         self._jobs: dict[Job, asyncio.Task[None]] = {}
-        self._progress: tuple[Round | None, int] = (None, 0)
-        self._overdue_at = 0.0
+        self._watch: tuple[Round, MergeWatch] | None = None
 
     async def run(self) -> None:
         try:
@@ -60,7 +60,7 @@ class Scheduler:
         model = view.model(self._name)
         missing = {matrix for matrix in range(len(layout.matrices)) if not rules.has_result(view, model, matrix)}
         wanted = placement.matrices_of(view, self._name, layout, self._node) & missing
-        if self._tools.store.is_aside():
+        if self._tools.store.health.is_degraded():
             wanted = set()
         elif model.accepted and self._node in view.fit:
             # A node that comes back may well be slow again, and its stand-ins would then have to start over.
@@ -78,17 +78,16 @@ class Scheduler:
         for group in _groups(layout, wanted.difference(*(job.matrices for job in self._jobs)), self._tools.memory):
             job = Job(self._tools, model, layout, group)
             self._jobs[job] = spawn(job.run())
-        await self._mirror.milestone.wait(0.25 if not model.round.open else 1.0)
+        await self._mirror.signals(self._name).milestone.wait(RESTART_S if model.round.open else TICK_S / 2)
 
     def _overdue(self, view: View, model: Model, missing: set[int]) -> set[int]:
         """For a merger that holds its lease and still gets nowhere, such as one that is cut off from the blobs."""
-        now = host.now()
-        # Once it is overdue, results that the stand-ins record do not start the wait afresh.
-        if self._progress[0] != model.round or (self._progress[1] != len(missing) and now < self._overdue_at):
-            self._progress = (model.round, len(missing))
-            self._overdue_at = now + (OVERDUE_S if model.results else FIRST_OVERDUE_S)
-        if model.round.open or now < self._overdue_at:
+        if model.round.open:
             return set()
-        depth = 1 + int((now - self._overdue_at) / OVERDUE_S)
+        if self._watch is None or self._watch[0] != model.round:
+            self._watch = (model.round, MergeWatch(host.now()))
+        depth = self._watch[1].helpers(host.now(), len(model.results))
+        if not depth:
+            return set()
         helped = [matrix for matrix in missing if placement.stands_in(view, self._name, matrix, self._node, depth)]
         return set(helped[: self._tools.threads.count])

@@ -51,7 +51,7 @@ async def keep_witness(store: Store) -> None:
     """Saves the latest facts soon after they change."""
     mirror, saved = store.mirror, None
     while True:
-        witness, incarnation = mirror.witness, store.incarnation
+        witness, incarnation = mirror.witness, store.holdings.incarnation
         if (witness, incarnation) != saved:  # A new incarnation may have an emptied folder.
             await _save(store, WITNESS, witness)
             saved = (witness, incarnation)
@@ -63,7 +63,11 @@ async def keep_models(store: Store) -> None:
     saved = None
     while True:
         view = store.mirror.view
-        state = (store.incarnation, SeenAction.of(view), [tuple(model.versions) for model in view.models.values()])
+        state = (
+            store.holdings.incarnation,
+            SeenAction.of(view),
+            [tuple(model.versions) for model in view.models.values()],
+        )
         if state != saved:
             await _save(store, MODELS, resuming.note(view, host.wall()))
             saved = state

@@ -3,12 +3,12 @@
 import asyncio
 import logging
 from collections.abc import Callable
-from functools import partial
 from typing import Any, cast
 
 from aiohttp import web
 
 from exactmerge import limits
+from exactmerge.flow.constants import TICK_S
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.formats.names import token_hash
 from exactmerge.rounds.facts import Life
@@ -24,13 +24,13 @@ from exactmerge.server.merger.scheduler import Scheduler
 from exactmerge.server.node.config import NodeConfig
 from exactmerge.server.node.folder import keep_models, keep_witness, load_witness, mend_ledger
 from exactmerge.server.node.membership import Membership
+from exactmerge.server.store.admission import Admission
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.peers import Peers
-from exactmerge.server.store.turns import BEHIND_STEPS, LOOK_S
 from exactmerge.server.store.upkeep import Upkeep
 from exactmerge.server.store.waiting import Budget, all_of, cancel_spawned, forever, persist, spawn
 
@@ -55,9 +55,11 @@ class Node:
         catalog = Catalog(self.store, config.cache_bytes or memory.cache, memory.sums + memory.finishing)
         self._tools = Tools.create(self.store, catalog, config.threads or host.cores, memory, host.threads)
         self._membership = Membership(config, self.store, memory.total)
-        uploads, bulk = Budget(memory.transfers, "uploads"), Budget(memory.transfers, "large requests", 1000)
+        self.store.health.merge_backlog = self._tools.backlog_bytes
+        admission = Admission(memory.transfers, mirror, meters, self.store.health)
+        bulk = Budget(memory.transfers, "large requests", 1000)
         hashes = (config.admin_token_hash, token_hash(config.peer_secret))
-        self.services = Services(self.store, catalog, self._tools.threads, *hashes, uploads, bulk)
+        self.services = Services(self.store, catalog, self._tools.threads, *hashes, admission, bulk)
         self._runner = web.AppRunner(
             build_app(self.services),
             access_log=None,
@@ -74,19 +76,28 @@ class Node:
         await self._runner.setup()
         return cast(web.Server, self._runner.server)
 
+    async def _measure(self) -> None:
+        store = self.store
+        store.meters.tick()
+        if store.health.is_working():  # Idle cores are quicker than busy ones, and it is the busy that count.
+            flops = await store.disk.threads.run(self._host.core_flops)
+            store.health.learn_flops(flops * self._tools.threads.count)
+
     async def run(self, stop: "asyncio.Future[Any]", stop_listening: Callable[[], object]) -> None:
         """Until `stop` is done. Raises Refused if the node may not go on."""
         mirror, services = self.store.mirror, self.services
         history = forever(lambda: keep_history(services), 0, "keeping the figures of rounds")
         work = _work(self._membership, self._tools, services, self._accept_ledger)
-        working = asyncio.ensure_future(all_of(mirror.run(), work, history))
+        working = asyncio.ensure_future(
+            all_of(mirror.run(), work, history, forever(self._measure, TICK_S, "measuring this node"))
+        )
         try:
             await asyncio.wait([working, stop], return_when=asyncio.FIRST_COMPLETED)
             if working.done():
                 working.result()
         finally:
             services.stopping = True
-            mirror.milestone.fire()
+            mirror.wake_all()
             await self._membership.leave()
             stop_listening()
             await self._runner.cleanup()
@@ -100,18 +111,14 @@ async def _work(membership: Membership, tools: Tools, services: Services, accept
     if accept_ledger:
         await persist(lambda: mend_ledger(tools.store), "mending the ledger")
     await membership.join()
-    log.info("joined the cluster as incarnation %d", tools.store.incarnation)
+    log.info("joined the cluster as incarnation %d", tools.store.holdings.incarnation)
     await all_of(
         membership.stay(),
         forever(membership.watch_folder, 0.5, "looking through the data folder"),
-        forever(membership.check_reach, 0.25, "checking this node's reach"),
-        forever(membership.compare_pace, 0.5, "comparing this node's pace"),
+        forever(tools.store.health.compare, TICK_S, "comparing this node with others"),
+        forever(services.admission.pace_a_burst, 0, "pacing uploads"),
         forever(lambda: keep_witness(tools.store), 1, "saving what this node has seen"),
         forever(lambda: keep_models(tools.store), 1, "saving this node's note of the models"),
-        *(
-            forever(partial(services.make_way_for_merging, tools.behind_bytes, steps), LOOK_S, "making way for merging")
-            for steps in range(1, BEHIND_STEPS + 1)
-        ),
         Upkeep(tools.store).run(),
         _tend_models(tools, services),
     )
@@ -136,7 +143,7 @@ async def _tend_models(tools: Tools, services: Services) -> None:
                         tasks.create_task(Scheduler(tools, name).run()),
                         tasks.create_task(forever(Driver(store, catalog, name).step, 0, "moving the round on")),
                     ]
-                elif model.version > versions.get(name, 0) and not store.is_aside():
+                elif model.version > versions.get(name, 0) and not store.health.is_degraded():
                     spawn(warm(catalog, model))
                 if model.version >= 0:
                     versions[name] = model.version

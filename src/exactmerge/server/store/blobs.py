@@ -14,15 +14,6 @@ class Store:
     def __init__(self, node: str, mirror: Mirror, disk: Disk, peers: Peers, meters: Meters) -> None:
         self.node, self.mirror, self.disk, self.peers, self.meters = node, mirror, disk, peers, meters
         self.holdings = Holdings(node, mirror, disk)
-        self.health = Health(node, mirror, meters)
+        self.health = Health(node, mirror, disk, peers, meters)
         self.reader = Reader(self.holdings, mirror, disk, peers, meters)
         self.writer = Writer(self.holdings, mirror, disk, peers, meters)
-        # Until their callers name the part.
-        self.read, self.read_with_header = self.reader.read, self.reader.read_with_header
-        self.begin, self.put, self.take_in = self.writer.begin, self.writer.put, self.writer.take_in
-        self.copy_out, self.check_quorum = self.writer.copy_out, self.writer.check_quorum
-        self.check, self.is_aside, self.is_busy = self.holdings.check, self.health.is_aside, self.health.is_busy
-
-    @property
-    def incarnation(self) -> int:
-        return self.holdings.incarnation

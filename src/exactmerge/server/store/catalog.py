@@ -38,7 +38,7 @@ class Address:
 async def _read(store: Store, address: Address, largest_bytes: int) -> memoryview:
     if 2 * address.size > largest_bytes:  # It arrives in chunks, which are then joined.
         raise Unavailable(f"node {store.node} has too little memory for a piece of {address.size} bytes", "memory")
-    (data,) = await store.read(address.blob, [address.part])
+    (data,) = await store.reader.read(address.blob, [address.part])
     if len(data) == address.size:
         return data
     return await store.disk.run(lambda: raw_bytes(unpack_residual(data, address.size // 8)))
@@ -122,7 +122,7 @@ class Catalog:
 
         async def load() -> tuple[memoryview, T]:
             try:
-                (data,) = await self._store.read(blob, [part])
+                (data,) = await self._store.reader.read(blob, [part])
             except BaseException:
                 self._documents.pop((blob, part), None)
                 raise

@@ -140,9 +140,12 @@ class Disk:
         return self._stored_bytes + pending
 
     @property
+    def awaited_bytes(self) -> int:
+        return sum(partial.size - partial.written for partial in self.arriving)
+
+    @property
     def free_bytes(self) -> int:
-        promised = sum(partial.size - partial.written for partial in self.arriving)
-        free = self.files.free_bytes(self.folder) - promised - KEEP_FREE_BYTES
+        free = self.files.free_bytes(self.folder) - self.awaited_bytes - KEEP_FREE_BYTES
         return max(0, free if self._limit is None else min(free, self._limit - self.used_bytes))
 
     async def begin(self, blob: BlobId, size: int, spare_bytes: int, is_cold: bool = False) -> "Partial":
@@ -248,11 +251,9 @@ class Partial:
                     self._file.uncache()
             then()
 
-        started = host.now()
-        with self._disk.meter.timing(self.written - self._synced):
+        with self._disk.meter.timing():
             await self._disk.run(work)
         self._disk.meter.bytes += self.written - self._synced
-        self._disk.meter.sample(self.written - self._synced, host.now() - started)
         self._synced = self.written
 
     async def commit(self) -> None:

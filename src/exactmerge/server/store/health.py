@@ -1,23 +1,104 @@
-"""How this node is doing."""
+"""Gathers what the flow policy needs to know of this node, and keeps its verdicts."""
 
-from exactmerge import limits
+import asyncio
+import logging
+import statistics
+from collections import deque
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from exactmerge.errors import Unavailable
+from exactmerge.flow import background, capacity
+from exactmerge.flow.capacity import Capacity, Channel, Load
+from exactmerge.flow.constants import DEGRADED_S, MEMORY_S, PROBE_BYTES, SAMPLES, SLOW_TICKS, TICK_S
 from exactmerge.server import host
+from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.mirror import Mirror
+from exactmerge.server.store.peers import Peers
 
-BUSY_BYTES_PER_S = 16 * limits.MIB  # of work for sites, which background work yields to
+log = logging.getLogger(__name__)
 
 
 class Health:
-    def __init__(self, node: str, mirror: Mirror, meters: Meters) -> None:
-        self._node, self._mirror, self._meters = node, mirror, meters
-        self.slow_until = 0.0
+    def __init__(self, node: str, mirror: Mirror, disk: Disk, peers: Peers, meters: Meters) -> None:
+        self._node, self._mirror, self._disk, self._peers, self._meters = node, mirror, disk, peers, meters
+        self.has_queue = False  # of uploads
+        self.merge_backlog: Callable[[], float] = float  # in bytes
+        self.degraded_until = 0.0
+        self._capacity, self._intake_until = Capacity(), 0.0
+        self._flops: deque[float] = deque(maxlen=SAMPLES)
+        self._probe_s: float | None = None
+        self._slow_ticks = self._unheard_ticks = 0
 
-    def is_aside(self) -> bool:
+    @property
+    def weight(self) -> float:
+        return self._mirror.view.weights.get(self._node, 1.0)
+
+    @property
+    def capacity(self) -> Capacity:
+        return self._capacity if host.now() < self._intake_until else replace(self._capacity, intake=None)
+
+    def learn_intake(self, bytes_per_s: float | None) -> None:
+        self._capacity, self._intake_until = replace(self._capacity, intake=bytes_per_s), host.now() + MEMORY_S
+
+    def learn_flops(self, flops: float) -> None:
+        self._flops.append(flops)
+        if len(self._flops) >= SAMPLES // 8:
+            self._capacity = replace(self._capacity, flops=statistics.median(self._flops))
+
+    def is_failing(self) -> bool:
+        """This node's own verdict, which it tells the ledger."""
+        return host.now() < self.degraded_until or self._unheard_ticks >= SLOW_TICKS - 1
+
+    def is_degraded(self) -> bool:
         """By its own verdict too: a slow link may carry no word to or from the ledger until it is relieved."""
         view = self._mirror.view
-        knows_it = host.now() < self.slow_until and len(view.fit - {self._node}) >= view.quorum
-        return knows_it or view.is_aside(self._node)
+        knows_it = host.now() < self.degraded_until and len(view.fit - {self._node}) >= view.quorum
+        return knows_it or view.is_degraded(self._node)
 
-    def is_busy(self) -> bool:
-        return self._meters.for_sites.pace().total > BUSY_BYTES_PER_S
+    def degraded(self) -> Unavailable:
+        return Unavailable(f"node {self._node} is slow just now; another will be quicker", "busy")
+
+    def check_not_degraded(self) -> None:
+        if self.is_degraded():
+            raise self.degraded()
+
+    def has_room(self) -> bool:
+        """For work that no site waits for."""
+        meter = self._meters.for_sites
+        return background.has_room(meter.rate.so_far(meter.bytes), meter.rate.peak, self.has_queue)
+
+    async def wait_for_room(self, is_due: Callable[[], object] = bool) -> None:
+        while not (is_due() or self.has_room()):
+            await asyncio.sleep(TICK_S)
+
+    def is_working(self) -> bool:
+        return bool(self._meters.for_sites.rate.per_s or self._disk.arriving or self.merge_backlog())
+
+    def load(self) -> Load:
+        received, sent, written = self._meters.received.rate, self._meters.sent.rate, self._meters.written
+        # Socket buffers take bytes faster than the link does, so only what was received shows its peak.
+        link = Channel(max(received.per_s, sent.per_s), received.peak, self._probe_s)
+        disk = Channel(written.rate.per_s, written.rate.peak, written.delays.median_s(host.now()))
+        return Load(link, disk, self._disk.awaited_bytes + self.merge_backlog())
+
+    async def compare(self) -> None:
+        """With a few peers. Only the node itself can do this: a site cannot tell it from its own slow link."""
+        view = self._mirror.view
+        others = view.fit - {self._node} or view.live - {self._node}
+        if not others or not (self.is_working() or self._unheard_ticks or self._peers.is_avoiding_any()):
+            self._probe_s, self._slow_ticks, self._unheard_ticks = None, 0, 0
+            return
+        can_be_spared = capacity.can_spare_one(len(view.fit - {self._node}), len(view.live), view.copies)
+        poll = await self._peers.poll(others, PROBE_BYTES if can_be_spared else 0)
+        self._unheard_ticks = self._unheard_ticks + 1 if 2 * len(poll.loads) < poll.asked else 0
+        self._probe_s = statistics.median(poll.delays_s) if poll.delays_s and can_be_spared else None
+        own = self.load()
+        is_slow = can_be_spared and self._node in view.fit and capacity.is_slow(own, poll.loads.values())
+        self._slow_ticks = self._slow_ticks + 1 if is_slow else 0
+        if self._slow_ticks >= SLOW_TICKS and host.now() >= self.degraded_until:
+            log.warning("degraded for %.0f s, since this node is slow: %s against %s", DEGRADED_S, own, poll.loads)
+            self.degraded_until = host.now() + DEGRADED_S
+            self._mirror.wake_all()

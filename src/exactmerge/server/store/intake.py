@@ -1,7 +1,7 @@
 """Takes a pack from a stream to the disk, in bounded memory, checking every part on the way."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Iterator
 
 from aiohttp import ClientError, StreamReader
 from aiohttp.http import HttpProcessingError
@@ -13,7 +13,6 @@ from exactmerge.formats.pack import Checker, Header
 from exactmerge.server import host
 from exactmerge.server.store.disk import STEP_BYTES, Partial
 from exactmerge.server.store.meter import Meter
-from exactmerge.server.store.turns import Turn
 
 
 class Cut(Unavailable):
@@ -45,26 +44,18 @@ async def body_chunks(body: StreamReader, idle_s: float, *meters: Meter) -> Asyn
 class Source:
     """A stream that is read in exact amounts."""
 
-    def __init__(self, chunks: AsyncIterator[bytes], turn: Turn | None = None) -> None:
-        self._chunks, self.turn = chunks, turn
+    def __init__(self, chunks: AsyncIterator[bytes]) -> None:
+        self._chunks = chunks
         self.held: list[bytes] = []  # arrived and not yet taken
 
     async def take(self, size: int) -> list[bytes]:
         have = sum(map(len, self.held))
-        if self.turn:
-            self.turn.is_waiting = True
-        try:
-            while have < size:
-                chunk = await anext(self._chunks, None)
-                if chunk is None:
-                    raise Cut("the body is cut short")
-                self.held.append(chunk)
-                have += len(chunk)
-                if self.turn:
-                    self.turn.bytes += len(chunk)
-        finally:
-            if self.turn:
-                self.turn.is_waiting = False
+        while have < size:
+            chunk = await anext(self._chunks, None)
+            if chunk is None:
+                raise Cut("the body is cut short")
+            self.held.append(chunk)
+            have += len(chunk)
         taken, self.held = self.held, []
         if have > size:
             last = taken.pop()
@@ -100,7 +91,7 @@ async def keeping_the_rest(partial: Partial, source: Source, work: Awaitable[Non
         raise
 
 
-async def copy_in(partial: Partial, header: Header, source: Source, each_step: Callable[[], None]) -> None:
+async def copy_in(partial: Partial, header: Header, source: Source) -> None:
     """Write the header, and then all the parts from the source."""
     checker, lead = Checker(header), [header.raw]
     for offset in range(len(header.raw), header.total_size + 1, STEP_BYTES):
@@ -113,4 +104,3 @@ async def copy_in(partial: Partial, header: Header, source: Source, each_step: C
 
         await partial.append(prepare)
         lead = []
-        each_step()

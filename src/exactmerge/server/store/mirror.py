@@ -2,22 +2,31 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Callable, Iterable
 from contextlib import aclosing
+from dataclasses import dataclass, field
 
 from exactmerge import failpoints
 from exactmerge.errors import ExactMergeError, Unavailable
-from exactmerge.rounds.ledger import Ledger, Put, Transaction
+from exactmerge.rounds.ledger import Change, Ledger, Put, Transaction
 from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import Witness
+from exactmerge.server import host
 from exactmerge.server.store.waiting import Signal, spawn
 
 LAG_S = 3.0  # A watch that does not move for this long, while it is known to be behind, is started afresh.
 ATTEMPTS = 20
-MILESTONES = {"model", "policy", "held", "node", "alive", "drain"}
+MILESTONES = {"model", "policy", "held"}
 
 log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Signals:
+    """For one model, so that an idle one costs nothing however busy the others are. Both fire when the nodes change."""
+
+    changed: Signal = field(default_factory=Signal)  # any of its keys, but not its blobs' holders
+    milestone: Signal = field(default_factory=Signal)  # its round or policy: thousands of long polls wait on it
 
 
 class Mirror:
@@ -27,7 +36,8 @@ class Mirror:
         self.problem: str | None = "the node has not read the ledger yet"
         self.confirmed_at = 0.0  # monotonic time at which the view was last known to be current
         self.changed = Signal()
-        self.milestone = Signal()  # only for changes of rounds and nodes: thousands of long polls wait on it
+        self.milestone = Signal()  # only for changes of any model's round, and of the nodes
+        self._signals: dict[str, Signals] = {}
         self._node, self._witness = node, witness
         self._absent_since: dict[str, float] = {}
         self._following: asyncio.Task[None] | None = None
@@ -65,22 +75,44 @@ class Mirror:
             )
         self._note_absent(self.view.live - view.live)
         self.view, self.problem = view, None
-        self.changed.fire()
-        self.milestone.fire()
+        self.wake_all()
         async with aclosing(self.ledger.watch(view.revision)) as batches:
             async for changes in batches:
-                live = view.live
-                if view.apply(changes) & MILESTONES:
-                    self._note_absent(live - view.live)
-                    self.milestone.fire()
-                self.changed.fire()
+                self._apply(view, changes)
+
+    def _apply(self, view: View, changes: list[Change]) -> None:
+        live, fit = view.live, view.fit
+        tables = view.apply(changes)
+        if tables & {"node", "drain"} or (live, fit) != (view.live, view.fit):
+            self._note_absent(live - view.live)
+            self.wake_all()
+        for table, name, *_ in (f"{change.key}/".split("/", 2) for change in changes):
+            if table not in ("beat", "alive") and (signals := self._signals.get(name)):
+                signals.changed.fire()
+                if table in MILESTONES:
+                    signals.milestone.fire()
+        for name in self._signals.keys() - view.models.keys() if "deleted" in tables else ():
+            del self._signals[name]
+        if tables & MILESTONES:
+            self.milestone.fire()
+        self.changed.fire()
+
+    def signals(self, model: str) -> Signals:
+        if model not in self._signals:
+            self._signals[model] = Signals()
+        return self._signals[model]
+
+    def wake_all(self) -> None:
+        for signals in (Signals(self.changed, self.milestone), *self._signals.values()):
+            signals.changed.fire()
+            signals.milestone.fire()
 
     def _note_absent(self, nodes: Iterable[str]) -> None:
-        self._absent_since.update(dict.fromkeys(nodes, time.monotonic()))
+        self._absent_since.update(dict.fromkeys(nodes, host.now()))
 
     def just_left(self, nodes: Iterable[str], within_s: float) -> bool:
         """Whether one of these nodes has only just lost its lease. After a stall many do, and are back at once."""
-        recently = time.monotonic() - within_s
+        recently = host.now() - within_s
         return any(node not in self.view.live and self._absent_since.get(node, recently) > recently for node in nodes)
 
     async def reach(self, revision: int) -> None:
@@ -117,7 +149,7 @@ class Mirror:
     async def _sync(self) -> None:
         async with self._syncing:
             self._next_sync = None
-            started = time.monotonic()
+            started = host.now()
             revision = await self._commit(Transaction((), (Put(f"beat/{self._node}", b"1"),)))
             await self.reach(revision or 0)
             self.confirmed_at = started

@@ -1,46 +1,45 @@
-"""Calls to other nodes, and going round those that stall."""
+"""Calls to other nodes, and hedging those that are late."""
 
 import asyncio
-import statistics
 from collections import Counter, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable
-from contextlib import asynccontextmanager
-from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from contextlib import asynccontextmanager, suppress
+from typing import Any, NamedTuple, TypeVar, get_args
 
 import aiohttp
 from yarl import URL
 
 from exactmerge import limits
 from exactmerge.errors import ExactMergeError, Unavailable
+from exactmerge.flow import hedging
+from exactmerge.flow.capacity import Load
+from exactmerge.flow.constants import AVOID_S, PEERS_ASKED, SAMPLES, TICK_S
+from exactmerge.flow.hedging import Verdict
 from exactmerge.formats.api import Problem
 from exactmerge.formats.documents import decode
 from exactmerge.server import host
 from exactmerge.server.store.mirror import Mirror
+from exactmerge.server.store.transfers import StepKind, Steps, Transfer
 from exactmerge.server.store.waiting import spawn
 
 T = TypeVar("T")
 
-STALL_S = 2.5  # without progress, after which another node is tried as well
-AVOID_S = 10.0
 ASK_S = 2.0
-CRAWL_S, CRAWL_TIMES = 1.0, 4  # A small read is given up once it has taken this long, and so many times the usual.
+MOST_TRIED = 8  # nodes, for one transfer
+
+Attempt = Callable[[Transfer], Awaitable[T]]
 
 
-@dataclass
-class Transfer:
-    node: str
-    began_at: float = field(default_factory=host.now)
-    stalls_at: float = field(default_factory=lambda: host.now() + STALL_S)
-    is_outpaced: bool = False  # It goes on, but beside another.
+class NoneLeft(Unavailable):
+    """Every node that could do it has been tried."""
 
-    def progress(self, patience_s: float = STALL_S) -> None:
-        self.stalls_at = host.now() + patience_s
+    code = "no_quorum"
 
 
-def is_crawling(taken_s: float, others_s: Collection[float]) -> bool:
-    """Judged against like reads from other nodes, since under load all are slow."""
-    return taken_s > CRAWL_S and len(others_s) >= 8 and taken_s > CRAWL_TIMES * statistics.median(others_s)
+class Poll(NamedTuple):
+    asked: int
+    loads: dict[str, Load]
+    delays_s: list[float]
 
 
 class Peers:
@@ -48,7 +47,8 @@ class Peers:
         self._node, self._mirror = node, mirror
         self._avoid_until: dict[str, float] = {}
         self._busy: Counter[str] = Counter()
-        self._reads: deque[tuple[str, float]] = deque(maxlen=64)  # the latest through `once`: the node, and seconds
+        self._steps: Steps = {kind: deque(maxlen=SAMPLES) for kind in get_args(StepKind)}
+        self._transfers = self._hedges = 0
         self._session = aiohttp.ClientSession(
             connector=connector,
             headers={"Authorization": f"Bearer {secret}"},
@@ -94,117 +94,124 @@ class Peers:
             node: answer for node, answer in zip(asked, answers, strict=True) if not isinstance(answer, BaseException)
         }
 
+    async def poll(self, nodes: Collection[str], padding: int = 0) -> Poll:
+        """The load of a few of these nodes. The last to answer is left out, since it may never."""
+        asked, began = host.random().sample(sorted(nodes), min(PEERS_ASKED, len(nodes))), host.now()
+        poll = Poll(len(asked), {}, [])
+
+        async def ask(node: str) -> None:
+            with suppress(ExactMergeError):
+                poll.loads[node] = await self.ask(node, "GET", f"load?padding={padding}", Load)
+                poll.delays_s.append(host.now() - began)
+
+        tasks = [spawn(ask(node)) for node in asked]  # Cancelling the last would cost its connection.
+        while len(poll.loads) < max(1, len(asked) - 1) and (waiting := [task for task in tasks if not task.done()]):
+            await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+        return Poll(len(asked), dict(poll.loads), list(poll.delays_s))
+
     def avoid(self, node: str) -> None:
         self._avoid_until[node] = host.now() + AVOID_S
 
     def is_avoiding_any(self) -> bool:
         return any(self._avoid_until.get(node, 0) > host.now() for node in self._mirror.view.live)
 
-    def best(self, nodes: Collection[str], favourite: str | None = None) -> str | None:
-        """A healthy node if there is one: the favourite, or else the one that this node is asking least of."""
+    def healthiest(self, nodes: Collection[str]) -> list[str]:
         view, now = self._mirror.view, host.now()
+        ranks = {
+            node: (node not in view.live, self._avoid_until.get(node, 0) > now, node not in view.fit)
+            for node in sorted(nodes)
+        }
+        best = min(ranks.values(), default=None)
+        return [node for node, rank in ranks.items() if rank == best]
 
-        def cost(node: str) -> tuple[bool, bool, bool, bool, int, float]:
-            avoided = self._avoid_until.get(node, 0) > now
-            return (
-                node not in view.live,
-                avoided,
-                node not in view.fit,
-                node != favourite,
-                self._busy[node],
-                host.random().random(),
-            )
+    def best(self, nodes: Collection[str]) -> str | None:
+        """A healthy node if there is one, that this node is asking least of. Among equals, by weight."""
+        healthy = self.healthiest(nodes)
+        if len(healthy) < 2:
+            return healthy[0] if healthy else None
+        least, weights = min(self._busy[node] for node in healthy), self._mirror.view.weights
+        idle = [node for node in healthy if self._busy[node] == least]
+        return host.random().choices(idle, [weights.get(node, 1.0) for node in idle])[0]
 
-        return min(sorted(nodes), key=cost, default=None)
+    async def first_of(
+        self, choose: Callable[[Collection[str]], Awaitable[str | None]], kind: StepKind, attempt: Attempt[T]
+    ) -> tuple[str, T]:
+        """Run `attempt` with one node after another, hedged, until it succeeds. `choose` is told which were tried."""
 
-    async def gather(
-        self,
-        need: int,
-        candidates: Callable[[Collection[str], Collection[str]], Collection[str]],
-        attempt: Callable[[Transfer], Awaitable[T]],
-        favourite: str | None = None,
-    ) -> dict[str, T]:
-        """Run `attempt` with as many nodes as it takes for `need` of them to succeed.
+        async def named(transfer: Transfer) -> tuple[str, T]:
+            return transfer.node, await attempt(transfer)
 
-        `candidates` is told which nodes are in use, and which were tried. Only a stall or the attempt's own word
-        brings in an extra node, never mere slowness: under load everything is slow, and doubling the work is worse.
-        """
-        done: dict[str, T] = {}
-        running: dict[asyncio.Task[T], Transfer] = {}
-        tried: set[str] = set()
-        failure = Unavailable("too few nodes are up", "no_quorum")
+        async def after(tried: tuple[str, ...]) -> tuple[str, T]:
+            node = await choose(tried) if len(tried) < MOST_TRIED else None
+            if node is None:
+                raise NoneLeft("too few nodes are up")
+            return await self.hedged(node, kind, named, lambda: after((*tried, node)))
+
+        return await after(())
+
+    async def hedged(self, node: str, kind: StepKind, attempt: Attempt[T], instead: Callable[[], Awaitable[T]]) -> T:
+        """Run `attempt` with this node. `instead` runs if that fails, or beside it while it is late."""
+        transfer, may_hedge = Transfer(node, kind, self._steps), True
+        first = spawn(self._counted(attempt, transfer))
+        twin: asyncio.Task[T] | None = None
+        failure = Unavailable(f"node {node} stopped answering")
         try:
-            while len(done) < need:
-                moving = self._moving(running)
-                while len(done) + len(moving) < need:
-                    node = self.best(
-                        [node for node in candidates([*done, *moving], tried) if node not in tried], favourite
-                    )
-                    if node is None:
-                        break
-                    tried.add(node)
-                    moving.append(node)
-                    transfer = Transfer(node)
-                    running[spawn(self._counted(attempt, transfer))] = transfer
-                for task, transfer in running.items() if len(done) + len(moving) >= need else ():
-                    if transfer.node not in moving and self._mirror.view.is_aside(transfer.node):
-                        task.cancel()  # Its link is needed for what only it can send.
-                if len(done) + len(running) < need:
-                    raise failure
-                finished, _ = await asyncio.wait(running, timeout=0.25, return_when=asyncio.FIRST_COMPLETED)
-                for task in [task for task in running if task in finished]:
-                    node = running.pop(task).node
-                    if task.cancelled():
-                        failure = Unavailable(f"node {node} stopped answering")
-                    elif isinstance(error := task.exception(), Unavailable):
-                        failure = error
-                    else:
-                        done[node] = task.result()
-            return done
-        finally:
-            for task in running:
-                task.cancel()
-
-    async def once(self, node: str, attempt: Callable[[Transfer], Awaitable[T]]) -> T:
-        """Run a read of a few megabytes with one node. Give up if another would be brought in, or if it crawls.
-
-        Every merger needs such a read from every holder, in order, so one slow link would hold them all up.
-        """
-        transfer = Transfer(node)
-        task = spawn(self._counted(attempt, transfer))
-        try:
-            while not (await asyncio.wait([task], timeout=0.25))[0]:
-                if not self._moving({task: transfer}):
-                    raise Unavailable(f"node {node} has stalled")
-                others_s = [seconds for other, seconds in self._reads if other != node]
-                if is_crawling(host.now() - transfer.began_at, others_s):
+            while True:
+                racing = [first, twin] if twin else [first]
+                await asyncio.wait(racing, timeout=TICK_S / 2, return_when=asyncio.FIRST_COMPLETED)
+                if first.done():
+                    if not isinstance(error := first.exception(), Unavailable):
+                        return first.result()
+                    failure = error
                     break
-            result = [task.result()] if task.done() else []
-            # A failure is no sample: it comes at once, and would make every other node seem slow.
-            self._reads.append((node, host.now() - transfer.began_at))
-            if not result:
-                self.avoid(node)
-                raise Unavailable(f"node {node} is slow")
-            return result[0]
+                if twin and twin.done():
+                    if not isinstance(twin.exception(), Unavailable):
+                        self.avoid(node)
+                        return twin.result()
+                    twin, may_hedge = None, False
+                verdict = transfer.verdict(self._mirror.view)
+                if verdict is Verdict.LOST or (twin and verdict is Verdict.FAILING):
+                    self.avoid(node)
+                    first.cancel()  # A slow node's link is needed for what only it can send.
+                    break
+                if twin and verdict is Verdict.ON_TIME:
+                    twin.cancel()
+                    twin = None
+                elif may_hedge and not twin and self._deserves_twin(node, verdict):
+                    twin = self._start_twin(instead)
+            try:
+                return await (twin or instead())
+            except NoneLeft:
+                raise failure from None
         finally:
-            task.cancel()
+            first.cancel()
+            if twin:
+                twin.cancel()
 
-    def _moving(self, running: dict["asyncio.Task[T]", Transfer]) -> list[str]:
-        """The nodes whose transfers can still be expected to end soon. Gives up on the hopeless."""
-        view, now, moving = self._mirror.view, host.now(), []
-        for task, transfer in running.items():
-            late_s = now - transfer.stalls_at
-            if late_s > 0:
-                self.avoid(transfer.node)
-                if late_s > limits.IDLE_S / 2 or transfer.node not in view.live:
-                    task.cancel()
-            elif transfer.node in view.live and not (view.presence[transfer.node].slow or transfer.is_outpaced):
-                moving.append(transfer.node)
-        return moving
+    def _deserves_twin(self, node: str, verdict: Verdict) -> bool:
+        if verdict is not Verdict.LATE:
+            return verdict is Verdict.FAILING
+        return self._avoid_until.get(node, 0) > host.now() or hedging.has_budget(self._hedges, self._transfers)
 
-    async def _counted(self, attempt: Callable[[Transfer], Awaitable[T]], transfer: Transfer) -> T:
+    def _start_twin(self, instead: Callable[[], Awaitable[T]]) -> "asyncio.Task[T]":
+        async def run() -> T:
+            return await instead()
+
+        def end(_: object) -> None:
+            self._hedges -= 1
+
+        self._hedges += 1
+        twin = spawn(run())
+        twin.add_done_callback(end)
+        return twin
+
+    async def _counted(self, attempt: Attempt[T], transfer: Transfer) -> T:
         self._busy[transfer.node] += 1
+        self._transfers += 1
         try:
-            return await attempt(transfer)
+            result = await attempt(transfer)
+            transfer.end_step()  # A failure is no sample: it comes at once, and would make every other node seem slow.
+            return result
         finally:
             self._busy[transfer.node] -= 1
+            self._transfers -= 1

@@ -1,17 +1,16 @@
 """Reads the same parts of many blobs in few requests, since a small slice costs less to send than to ask for."""
 
-import math
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 
-from exactmerge.errors import ExactMergeError
+from exactmerge.errors import Damaged, ExactMergeError, Refused
+from exactmerge.flow.constants import STEP_BYTES
 from exactmerge.formats.pack import Header
-from exactmerge.limits import MIB
 from exactmerge.rounds.facts import BlobId
 from exactmerge.server.store.blobs import Store
-from exactmerge.server.store.peers import Transfer
+from exactmerge.server.store.transfers import Transfer
 from exactmerge.server.store.waiting import all_of
 
-BATCH_BYTES = 4 * MIB
 BATCH_BLOBS = 32
 
 Slices = list[list[memoryview]]
@@ -28,7 +27,7 @@ def _batches(store: Store, sizes: Mapping[BlobId, float]) -> list[tuple[str | No
         ]
         node = with_room[0] if with_room else store.peers.best(holders)
         if not with_room:
-            room[node] = (BATCH_BYTES, [])
+            room[node] = (STEP_BYTES, [])
             batches.append((node, room[node][1]))
         room[node][1].append(blob)
         room[node] = (room[node][0] - size, room[node][1])
@@ -49,17 +48,21 @@ async def _read_batch(store: Store, node: str | None, blobs: Sequence[BlobId], p
         path = f"slices?parts={','.join(map(str, parts))}&blobs={','.join(map(str, blobs))}"
         async with store.peers.call(transfer.node, "GET", path) as response:
             chunks = await store.reader.source(response.content, transfer).take(response.content_length or 0)
-        transfer.progress(math.inf)
-        return await store.disk.run(lambda: _unpack(chunks, blobs, parts))
+        try:
+            return await store.disk.run(lambda: _unpack(chunks, blobs, parts))
+        except Refused as error:
+            raise Damaged(str(error)) from error
 
-    try:
-        if node == store.node:
+    async def one_by_one() -> Slices:
+        """This finds the other copies, and reports a damaged one."""
+        return await all_of(*(store.reader.read(blob, parts, shun=node) for blob in blobs))
+
+    if node == store.node:
+        with suppress(ExactMergeError):
             return await store.disk.run(lambda: [store.disk.read_parts(blob, parts)[1] for blob in blobs])
-        if node is not None:
-            return await store.peers.once(node, fetch)
-    except ExactMergeError:
-        pass  # One blob at a time finds the other copies, and reports the damaged one.
-    return await all_of(*(store.reader.read(blob, parts) for blob in blobs))
+    elif node is not None:
+        return await store.peers.hedged(node, "read", fetch, one_by_one)
+    return await one_by_one()
 
 
 async def read_slices(store: Store, sizes: Mapping[BlobId, float], parts: Sequence[int]) -> Slices:

@@ -11,7 +11,6 @@ from typing import Any, NamedTuple, TypeVar
 
 from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.server import host
-from exactmerge.server.host import Threads as Threads
 
 T = TypeVar("T")
 
@@ -26,14 +25,14 @@ class Signal:
 
     def fire(self) -> None:
         self._event.set()
-        self._event = asyncio.Event()
+        self._event.clear()
 
-    async def wait(self, timeout_s: float) -> None:
+    async def wait(self, timeout_s: float | None) -> None:
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 await self._event.wait()
 
-    async def until(self, condition: Callable[[], object], timeout_s: float) -> bool:
+    async def until(self, condition: Callable[[], object], timeout_s: float | None) -> bool:
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 while not condition():
@@ -51,7 +50,7 @@ class Budget:
     """Lends out a fixed amount, by priority and then in turn. A claim larger than all of it takes all of it."""
 
     def __init__(self, total: int, what: str, most_waiting: int = 20_000) -> None:
-        self._total = self._free = total
+        self._total, self._lent = total, 0
         self._what, self._most_waiting = what, most_waiting
         self._queue: deque[_Claim] = deque()
 
@@ -59,43 +58,45 @@ class Budget:
     def waiting(self) -> int:
         return len(self._queue)
 
+    def resize(self, total: int) -> None:
+        """What is lent out stays so."""
+        self._total = total
+        self._grant()
+
     @asynccontextmanager
-    async def claim(self, amount: int, timeout_s: float | None, priority: int = 0) -> AsyncIterator[Callable[[], None]]:
-        """Yields a function that gives the amount back early."""
-        amount = min(amount, self._total)
+    async def claim(self, amount: int, timeout_s: float | None, priority: int = 0) -> AsyncIterator[None]:
         if len(self._queue) >= self._most_waiting:
             raise self._busy()
         granted = asyncio.get_running_loop().create_future()
         claim = _Claim(amount, granted, priority)
         insort(self._queue, claim, key=lambda other: -other.priority)
         self._grant()
-
-        def give_back() -> None:
-            nonlocal amount
+        try:
+            if not granted.done():
+                try:
+                    async with asyncio.timeout(timeout_s):
+                        await granted
+                except TimeoutError:
+                    raise self._busy() from None
+            yield
+        finally:
             if not granted.cancel() and not granted.cancelled():
-                self._free, amount = self._free + amount, 0
+                self._lent -= amount
             elif claim in self._queue:
                 self._queue.remove(claim)
             self._grant()
 
-        try:
-            try:
-                async with asyncio.timeout(timeout_s):
-                    await granted
-            except TimeoutError:
-                raise self._busy() from None
-            yield give_back
-        finally:
-            give_back()
-
     def _busy(self) -> Unavailable:
         return Unavailable(f"the node has no room for more {self._what} just now", "busy")
 
+    def _fits(self, amount: int) -> bool:
+        return not self._lent or self._lent + amount <= self._total
+
     def _grant(self) -> None:
-        while self._queue and (self._queue[0].granted.cancelled() or self._queue[0].amount <= self._free):
+        while self._queue and (self._queue[0].granted.cancelled() or self._fits(self._queue[0].amount)):
             amount, granted, _ = self._queue.popleft()
             if not granted.cancelled():
-                self._free -= amount
+                self._lent += amount
                 granted.set_result(None)
 
 

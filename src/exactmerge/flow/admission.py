@@ -1,0 +1,92 @@
+"""How many uploads a node takes in at once, as a window of their buffers' bytes.
+
+When sites are the limit, as clinics are, every one must be let in. When the node is, a few at full speed let the merge
+begin at once, and those that wait can still go to a quicker node. A node cannot see which it is. So it finds out as TCP
+does: it doubles the window, and keeps that only if its intake grows.
+"""
+
+import statistics
+from collections import deque
+from typing import NamedTuple
+
+from exactmerge import limits
+from exactmerge.flow.constants import (
+    BACK_OFF,
+    LEAST_GAIN,
+    LEAST_WINDOW_BYTES,
+    REDIRECT_S,
+    REDIRECTS_PER_S,
+    RETRY_TICKS,
+    SAMPLES,
+)
+
+
+class IntakeSample(NamedTuple):
+    """One tick. Rates are in bytes a second."""
+
+    held: float  # of the window, on average
+    has_queue: bool
+    uploads: float  # from sites
+    intake: float  # from sites and peers, since all share the link
+
+
+class Window:
+    def __init__(self, memory_bytes: int) -> None:
+        self.size = self._most = memory_bytes  # Too few streams cost a clinic far more than too many cost a rush.
+        self._trying: IntakeSample | None = None  # the tick before the window was doubled
+        self._plateau = 0.0  # the intake that more uploads did not raise
+        self._ticks_since_try = 0
+        self._saturated: deque[float] = deque(maxlen=SAMPLES)
+        self._best_uploads = self._best_speed = self._most_held = 0.0
+
+    @property
+    def is_growing(self) -> bool:
+        return self._trying is not None
+
+    @property
+    def capacity(self) -> float | None:
+        """The intake while uploads had to wait. Without a queue, intake shows only what sites asked for."""
+        return statistics.median(self._saturated) if len(self._saturated) >= SAMPLES // 8 else None
+
+    def observe(self, sample: IntakeSample, weight: float) -> None:
+        self._best_uploads, self._most_held = max(self._best_uploads, sample.uploads), max(self._most_held, sample.held)
+        self._best_speed = max(self._best_speed, sample.uploads / max(1.0, sample.held))
+        if BACK_OFF * sample.intake > (self.capacity or sample.intake):
+            self._saturated.clear()  # The node has become quicker.
+        before, self._trying = self._trying, None
+        self._ticks_since_try += 1
+        if not sample.has_queue:
+            return
+        if before and not self._has_gained(before, sample):
+            self._plateau = max(before.intake, sample.intake)
+            self._resize(BACK_OFF * before.held, weight)
+        elif self._is_worth_trying(sample):
+            self._trying, self._ticks_since_try = sample, 0
+            self._resize(2 * sample.held, weight)
+            return
+        self._saturated.append(sample.intake)
+
+    def _has_gained(self, before: IntakeSample, after: IntakeSample) -> bool:
+        added = self.size / max(1.0, before.held) - 1
+        is_stalled = not after.uploads  # Senders that send nothing must not keep the others out.
+        return is_stalled or (
+            added > 1 - BACK_OFF and after.intake - before.intake > LEAST_GAIN * added * before.uploads
+        )
+
+    def _is_worth_trying(self, sample: IntakeSample) -> bool:
+        is_on_plateau = BACK_OFF * self._plateau < sample.intake < self._plateau / BACK_OFF
+        return not is_on_plateau or (self._ticks_since_try >= RETRY_TICKS and sample.held <= self.size)
+
+    def settle(self, weight: float) -> None:
+        """A burst has ended. The next begins with twice what it took to reach the best intake at the best speed."""
+        if self._most_held >= LEAST_WINDOW_BYTES and self._best_speed:
+            self._resize(min(self.size, 2 * self._best_uploads / self._best_speed), weight)
+        self._trying, self._best_speed, self._most_held = None, 0.0, 0.0
+
+    def _resize(self, size: float, weight: float) -> None:
+        self.size = int(min(self._most, max(size, weight * LEAST_WINDOW_BYTES)))
+
+
+def redirect_after_s(waiting: int, nodes: int) -> float:
+    """How long an upload waits at a saturated node before it is told to try another."""
+    return min(limits.QUEUE_S, max(REDIRECT_S, waiting / REDIRECTS_PER_S)) if nodes > 1 else limits.QUEUE_S

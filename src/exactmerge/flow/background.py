@@ -1,0 +1,23 @@
+"""Work that no site waits for runs when there is room, or when its deadline has come."""
+
+from enum import Enum, auto
+
+from exactmerge.flow.constants import DEADLINE_S, RETURN_S, SPARE_SHARE, STEP_BYTES, TICK_S
+
+
+class Priority(Enum):
+    LATER = auto()
+    BACKGROUND = auto()  # The node at the other end may say that it has no room.
+    FOREGROUND = auto()
+
+
+def has_room(foreground_bytes_per_s: float, peak_bytes_per_s: float, has_queue: bool) -> bool:
+    """A peak says little until the node has been busy, so a step a tick always counts as idle."""
+    return not has_queue and foreground_bytes_per_s < max(STEP_BYTES / TICK_S, SPARE_SHARE * peak_bytes_per_s)
+
+
+def copy_priority(short_for_s: float, has_quorum: bool, holder_is_down: bool, is_calm: bool) -> Priority:
+    """For a blob that lacks a copy. `is_calm` says that the node has room, and that no publish is near."""
+    if not has_quorum or short_for_s >= DEADLINE_S:
+        return Priority.FOREGROUND
+    return Priority.BACKGROUND if is_calm and (short_for_s >= RETURN_S or not holder_is_down) else Priority.LATER

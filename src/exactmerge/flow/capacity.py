@@ -1,0 +1,71 @@
+"""One weight for each node, and the test of whether a node has all but failed."""
+
+import statistics
+from collections.abc import Collection, Mapping, Sequence
+
+from msgspec import Struct
+
+from exactmerge.flow.constants import HEAVIEST, MOST_DEGRADED, SLOW_S, SLOW_TIMES, SPARE_SHARE, WEIGHT_STEP
+
+
+class Capacity(Struct, frozen=True, omit_defaults=True):
+    """What a node has learnt of itself. Neither figure falls when it is given less work."""
+
+    flops: float | None = None  # of all its cores
+    intake: float | None = None  # in bytes a second, when it was last saturated
+
+    def differs_from(self, other: "Capacity") -> bool:
+        """By enough to be worth a write to the ledger."""
+        pairs = ((self.flops, other.flops), (self.intake, other.intake))
+        return any(abs((new or 0) - (old or 0)) > WEIGHT_STEP / 2 * (old or 0) for new, old in pairs)
+
+
+def weights(capacities: Mapping[str, Capacity]) -> dict[str, float]:
+    """By each node's weaker side, against the median node. Those of weight 1 are left out."""
+    ratios: dict[str, list[float]] = {}
+    for figure in ("flops", "intake"):
+        known = {node: value for node, capacity in capacities.items() if (value := getattr(capacity, figure))}
+        if 2 * len(known) > len(capacities):
+            median = statistics.median(known.values())
+            for node, value in known.items():
+                ratios.setdefault(node, []).append(value / median)
+    rounded = {node: WEIGHT_STEP * round(min(found) / WEIGHT_STEP) for node, found in ratios.items()}
+    return {node: min(HEAVIEST, max(WEIGHT_STEP, weight)) for node, weight in sorted(rounded.items()) if weight != 1}
+
+
+class Channel(Struct, frozen=True):
+    """A node's link or its disk."""
+
+    rate: float  # in bytes a second, just now
+    peak: float
+    delay_s: float | None  # of a probe, or of a sync
+
+
+class Load(Struct, frozen=True):
+    link: Channel
+    disk: Channel
+    backlog_bytes: float  # still to take in: the rest of what is arriving, and slices of accepted uploads
+
+
+def least_loaded(loads: Mapping[str, Load], weight_of: Mapping[str, float], size: int) -> str | None:
+    """The node that would be done soonest with so many bytes more."""
+    return min(loads, key=lambda node: (loads[node].backlog_bytes + size) / weight_of.get(node, 1.0), default=None)
+
+
+def _lags(own: Channel, others: Sequence[Channel]) -> bool:
+    """A busy node waits long too, but moves much. An idle one moves little too, but does not wait."""
+    delays = [other.delay_s for other in others if other.delay_s]
+    if own.delay_s is None or own.delay_s < SLOW_S or len(delays) < 2:
+        return False
+    peak = statistics.median(other.peak for other in others)
+    expected = max(statistics.median(other.rate for other in others), SPARE_SHARE * peak)
+    slower = own.delay_s / statistics.median(delays)
+    return slower > 2 and own.rate < expected and slower * expected > SLOW_TIMES * own.rate
+
+
+def is_slow(own: Load, others: Collection[Load]) -> bool:
+    return _lags(own.link, [other.link for other in others]) or _lags(own.disk, [other.disk for other in others])
+
+
+def can_spare_one(others_fit: int, live: int, copies: int) -> bool:
+    return others_fit >= max(copies, (1 - MOST_DEGRADED) * live)

@@ -1,0 +1,48 @@
+"""Every number of the flow policy, with its reason. None of them bears on a promise. See journal/flow.md."""
+
+from exactmerge.limits import MIB
+
+# Observing
+TICK_S = 0.5  # over which a rate is taken; a new stream on a far link needs most of this to get up to speed
+MEMORY_S = 3600.0  # for which a peak or a capacity is believed: a few rounds
+SAMPLES = 64  # kept for a median; enough that one slow peer does not move it
+
+# Capacity
+WEIGHT_STEP = 0.25  # Weights are multiples of this, so that noise moves no matrix. It is also the least weight.
+HEAVIEST = 2.0  # A node that is faster still would take too much with it when it fails.
+PEERS_ASKED = 4  # for their load. The last to answer is not waited for, and the best of three is nearly the best.
+LARGE_BYTES = 16 * MIB  # From here on, asking where a copy should go costs little beside sending it.
+
+# Faults
+PROBE_BYTES = 256 << 10  # timed from a few peers each tick while there is work; a smaller one would show only latency
+SLOW_S = 0.1  # A node whose probes and syncs take less holds nothing up, however quick the others are.
+SLOW_TIMES = 16  # (its delay over theirs) x (their rate over its own). Half the speed makes 4, and a tenth 30 or more.
+SLOW_TICKS = 3  # in a row; healthy nodes were once put out of service on single samples
+DEGRADED_S = 60.0  # A node cannot tell whether it has recovered while it has no work, so it tries again after this.
+MOST_DEGRADED = 0.25  # of the nodes; if more are slow, slow is normal
+
+# Admission
+LEAST_WINDOW_BYTES = 13 * MIB  # six large uploads' buffers, which fill a node's link when sites are near
+LEAST_GAIN = 0.3  # of the intake that doubling the window should add; a saturated node gains nothing
+BACK_OFF = 0.75  # The window shrinks to this after a try that gained nothing. Intake below this of its best has room.
+RETRY_TICKS = 16  # between tries at a saturated node, in case it only seemed so
+REDIRECT_S = 1.0  # in a saturated node's queue, after which another may be idle...
+REDIRECTS_PER_S = 10  # ...but no more than this, since each costs a handshake
+
+# Hedging
+STEP_BYTES = 4 * MIB  # Transfers are timed in such steps. Small slices share a request up to this size too.
+HEDGE_S = 1.0  # The least wait for a step that is late. It covers a lost packet or two.
+HEDGE_TIMES = 4  # of the usual step with other nodes. Under load all are slow, and none is late.
+HEDGE_SHARE = 0.1  # of the transfers in flight, and two more, may have a twin. So hedging cannot feed an overload.
+AVOID_S = 10.0  # for a peer that failed or lost to a twin; by then its lease or its own verdict has told
+OVERDUE_S = 6.0  # with no new result in a closed round, after which idle nodes repeat the work; twice a lease
+
+# Background
+SPARE_SHARE = 0.25  # Below this share of its peak rate, a node is as good as idle.
+DEADLINE_S = 120.0  # the longest that a copy beyond a quorum waits for idle nodes
+RETURN_S = 10.0  # for a node to come back, or to make the copy that is its turn, before another does it
+
+# Work in flight
+LANES = 16  # results, or reads of the previous version, at once. It hides the syncs, and leaves time for heartbeats.
+WAVES = 5  # of slices that are read ahead, so that one slow holder does not idle the cores
+GATHER_S = 0.25  # for more uploads to join a wave while the round is open, since a request costs more than a slice

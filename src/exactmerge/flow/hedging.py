@@ -1,0 +1,48 @@
+"""When work that is late gets a twin on another node. The first to end counts."""
+
+import statistics
+from collections.abc import Collection
+from enum import Enum, auto
+
+from exactmerge import limits
+from exactmerge.flow.constants import HEDGE_S, HEDGE_SHARE, HEDGE_TIMES, OVERDUE_S, SAMPLES
+
+
+class Verdict(Enum):
+    ON_TIME = auto()
+    LATE = auto()  # It gets a twin if the budget allows.
+    FAILING = auto()  # Its node is known to be at fault, so a twin takes over, whatever the budget.
+    LOST = auto()
+
+
+def patience_s(others_s: Collection[float]) -> float:
+    """For one step, given what like steps took with other nodes."""
+    usual_s = statistics.median(others_s) if len(others_s) >= SAMPLES // 8 else HEDGE_S
+    return max(HEDGE_S, HEDGE_TIMES * usual_s)
+
+
+def judge(step_s: float, silent_s: float, others_s: Collection[float], is_live: bool, is_degraded: bool) -> Verdict:
+    """`step_s` is how long the peer has kept the transfer waiting, in this step or the last."""
+    if silent_s > (limits.IDLE_S / 2 if is_live else 2 * HEDGE_S):
+        return Verdict.LOST
+    if is_degraded or not is_live:
+        return Verdict.FAILING
+    return Verdict.LATE if step_s > HEDGE_S and step_s > patience_s(others_s) else Verdict.ON_TIME
+
+
+def has_budget(hedges: int, transfers: int) -> bool:
+    return hedges < 2 + HEDGE_SHARE * transfers
+
+
+class MergeWatch:
+    """The same for a closed round's matrices, whose merger may hold its lease and still get nowhere."""
+
+    def __init__(self, now: float) -> None:
+        # Until the first result there is no sign of how long one takes.
+        self._overdue_at, self._results = now + 2.5 * OVERDUE_S, 0
+
+    def helpers(self, now: float, results: int) -> int:
+        """How many other nodes should repeat each missing matrix. Their own results do not start the wait afresh."""
+        if results != self._results and now < self._overdue_at:
+            self._overdue_at, self._results = now + OVERDUE_S, results
+        return 0 if now < self._overdue_at else 1 + int((now - self._overdue_at) / OVERDUE_S)

@@ -1,0 +1,86 @@
+"""Lets uploads in by the window of flow/admission.py. It paces them, and has no say in whether they are accepted."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
+
+from exactmerge import limits
+from exactmerge.errors import Unavailable
+from exactmerge.flow.admission import IntakeSample, Window, redirect_after_s
+from exactmerge.flow.constants import TICK_S
+from exactmerge.server import host
+from exactmerge.server.store.health import Health
+from exactmerge.server.store.meter import Meters
+from exactmerge.server.store.mirror import Mirror
+from exactmerge.server.store.waiting import Budget, Signal
+
+
+class Admission:
+    def __init__(self, memory_bytes: int, mirror: Mirror, meters: Meters, health: Health) -> None:
+        self._mirror, self._meters, self._health = mirror, meters, health
+        self._window, self._budget = Window(memory_bytes), Budget(memory_bytes, "uploads")
+        self._under_way: dict[asyncio.Timeout, None] = {}
+        self._began = Signal()
+        self._held = self._held_byte_s = self._held_at = 0.0
+
+    @asynccontextmanager
+    async def slot(self, size: int, buffer_bytes: int) -> AsyncIterator[None]:
+        """Raises Unavailable if the site is better off with another node, even halfway through its upload."""
+        self._health.check_not_degraded()
+        try:
+            async with asyncio.timeout(None) as eviction, AsyncExitStack() as stack:
+                self._under_way[eviction] = None
+                stack.callback(self._under_way.pop, eviction)
+                self._began.fire()
+                await self._wait(stack, size, buffer_bytes)
+                self._hold(buffer_bytes)
+                stack.callback(self._hold, -buffer_bytes)
+                yield
+        except TimeoutError:
+            if eviction.expired():
+                raise self._health.degraded() from None
+            raise
+
+    async def _wait(self, stack: AsyncExitStack, size: int, buffer_bytes: int) -> None:
+        """The largest go first. One that began last would keep the round open after the links had fallen idle."""
+        until = host.now() + limits.QUEUE_S
+        wait_s = redirect_after_s(self._budget.waiting, len(self._mirror.view.fit))
+        while True:
+            try:
+                await stack.enter_async_context(self._budget.claim(buffer_bytes, wait_s, priority=size))
+                return
+            except Unavailable:
+                wait_s = TICK_S
+                if not self._window.is_growing or host.now() > until:
+                    raise
+                await asyncio.sleep(0)  # A full queue refuses without waiting.
+
+    def _hold(self, more: int) -> None:
+        now = host.now()
+        self._held_byte_s += self._held * (now - self._held_at)
+        self._held, self._held_at = self._held + more, now
+
+    def _totals(self) -> tuple[float, ...]:
+        self._hold(0)
+        return self._held_at, self._held_byte_s, self._meters.uploads.bytes, self._meters.received.bytes
+
+    async def pace_a_burst(self) -> None:
+        """From the next upload until none is left."""
+        await self._began.until(lambda: self._under_way, None)
+        health, before = self._health, self._totals()
+        while self._under_way:
+            await asyncio.sleep(TICK_S)
+            after = self._totals()
+            seconds, held, uploads, intake = (new - old for new, old in zip(after, before, strict=True))
+            before, health.has_queue = after, self._budget.waiting > 0
+            if health.is_degraded():
+                for eviction in [eviction for eviction in self._under_way if not eviction.expired()]:
+                    eviction.reschedule(0)
+                continue
+            sample = IntakeSample(held / seconds, health.has_queue, uploads / seconds, intake / seconds)
+            self._window.observe(sample, health.weight)
+            self._budget.resize(self._window.size)
+            if sample.has_queue or not self._window.capacity:
+                health.learn_intake(self._window.capacity)
+        self._window.settle(health.weight)
+        self._budget.resize(self._window.size)

@@ -1,0 +1,47 @@
+"""Times a transfer in steps, counting only the time for which the peer keeps it waiting."""
+
+from collections import deque
+from typing import Literal
+
+from exactmerge.flow import hedging
+from exactmerge.flow.constants import HEDGE_S, STEP_BYTES
+from exactmerge.rounds.view import View
+from exactmerge.server import host
+
+StepKind = Literal["read", "send", "sync"]
+Steps = dict[StepKind, deque[tuple[str, float]]]  # the latest of each kind: the node, and seconds
+
+
+class Transfer:
+    def __init__(self, node: str, kind: StepKind, steps: Steps) -> None:
+        self.node, self._kind, self._steps = node, kind, steps
+        self._waiting_since: float | None = host.now()
+        self._waited_s = self._last_step_s = 0.0
+        self._bytes = 0
+
+    def wait(self) -> None:
+        """From now it is the peer's turn."""
+        if self._waiting_since is None:
+            self._waiting_since = host.now()
+
+    def moved(self, size: int) -> None:
+        """The peer has sent or taken so many bytes, and from now it is this node's turn."""
+        self._waited_s, self._waiting_since, self._bytes = self._waited_s + self._silent_s(), None, self._bytes + size
+        if self._bytes >= STEP_BYTES:
+            self.end_step()
+
+    def end_step(self, then: StepKind | None = None) -> None:
+        self._last_step_s = self._waited_s + self._silent_s()
+        self._steps[self._kind].append((self.node, self._last_step_s))
+        self._waited_s, self._waiting_since, self._bytes, self._kind = 0.0, None, 0, then or self._kind
+
+    def _silent_s(self) -> float:
+        return 0.0 if self._waiting_since is None else host.now() - self._waiting_since
+
+    def verdict(self, view: View) -> hedging.Verdict:
+        silent_s = self._silent_s()
+        step_s = max(self._last_step_s, self._waited_s + silent_s)
+        others_s = (
+            [seconds for node, seconds in self._steps[self._kind] if node != self.node] if step_s > HEDGE_S else []
+        )
+        return hedging.judge(step_s, silent_s, others_s, self.node in view.live, view.is_degraded(self.node))
