@@ -152,3 +152,17 @@ def test_fresh_adapters_differ_by_round_even_if_torch_is_reseeded(federation):
         federation.close()
         torch.manual_seed(0)
     assert not torch.equal(*starts)
+
+
+def test_a_learner_sends_its_trainers_loss_and_the_versions_held_out_loss(federation, tmp_path):
+    (tmp_path / "held.txt").write_text("\n".join(notes := held_out_notes(CLINICS[0], 5)))
+    learner = federation.learner("site", held_out=tmp_path / "held.txt")
+    data = [{"input_ids": tokens, "labels": tokens} for tokens in TOKENS.repeat(16, 1)]
+    arguments = TrainingArguments(tmp_path / "out", num_train_epochs=2, gradient_accumulation_steps=2, use_cpu=True)
+    for round in learner.rounds(2):
+        held_out = steps.evaluate(federation.merged(), steps.tokenize(notes, learner.tokenizer, 64))
+        loss = Trainer(round.model, arguments, train_dataset=data).train().training_loss
+        round.push(16, {"accuracy": 0.5})
+        federation.close()
+        sent = federation.admin.round_report(federation.model, round=round.number).sites[0].metrics
+        assert sent == pytest.approx({"loss": loss, "eval_loss": held_out, "accuracy": 0.5}, rel=1e-4)

@@ -1,45 +1,67 @@
 """`exactmerge train`: take part in the rounds with a local file of text."""
 
 import argparse
+import dataclasses
 import json
 import logging
 import math
 from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from exactmerge.cli.common import Commands, add_command, names, open_site
 from exactmerge.errors import Refused
 
-if TYPE_CHECKING:
-    from exactmerge.client.site.site import Site
-    from exactmerge.train.records import Record
+EXTRAS = {"opacus": "privacy", "bitsandbytes": "quantize"}
 
 
 def register(commands: Commands) -> None:
     parser = add_command(commands, "train", "train on a local file and push, round after round", run, connects=True)
-    add, count = parser.add_argument, _above(0, int)
+    add, count, amount = parser.add_argument, _above(0, int), _above(0, float)
     add("file", type=Path, help="UTF-8 text with a record on each line, or JSON Lines; it never leaves this machine")
     add("--field", help="the JSON field that holds the text (default: text, messages, or prompt and completion)")
     add("--ignore", type=names, default=(), metavar="FIELDS", help="JSON fields whose text is not to be trained on")
+    add("--held-out", type=Path, metavar="FILE", help="records on which each version's loss is measured and sent")
     add("--dir", type=Path, default=Path("work"), help="this site's folder (default: work)")
-    add("--rank", type=count, default=16, help="the adapter's rank (default: 16)")
-    add("--targets", type=names, help="train only these layers, such as q_proj,v_proj")
     add("--rounds", type=count, metavar="N", help="stop after taking part in N rounds (default: never stop)")
     add("--until", type=count, metavar="ROUND", help="stop after this round, however often the command is restarted")
-    add("--steps", type=count, help="steps in a round (default: one pass over the file)")
-    add("--batch-size", type=count, default=8, help="records in a step (default: 8)")
-    add("--length", type=_above(1, int), default=512, help="longer records are cut into pieces (default: 512 tokens)")
-    add("--learning-rate", type=_above(0, float), default=2e-4, help="for AdamW (default: 2e-4)")
     add("--device", help="such as cpu or cuda:1 (default: cuda, if there is a GPU)")
     add("--dtype", choices=("float32", "bfloat16"), help="default: float32 on a CPU, otherwise bfloat16")
+    add("--quantize", choices=("4bit", "8bit"), help="hold the base in fewer bits, with bitsandbytes")
+    add("--gradient-checkpointing", action="store_true", help="recompute activations, to save memory")
     add("--seed", type=int, default=0, help="for the order of the records (default: 0)")
+    add = parser.add_argument_group("settings", "Each follows the admin's, unless it is given here.").add_argument
+    add("--rank", type=count, help="the adapter's rank (default: 16)")
+    add("--targets", type=names, help="train only these layers, such as q_proj,v_proj")
+    add("--steps", type=count, help="the most steps in a round (default: one pass over the file)")
+    add("--batch-size", type=count, help="records in a step, over all processes (default: 8)")
+    add("--length", type=_above(1, int), help="longer records are cut into pieces (default: 512 tokens)")
+    add("--learning-rate", type=amount, help="for AdamW (default: 2e-4)")
+    add("--completions-only", action=argparse.BooleanOptionalAction, help="put the loss on the answers only")
+    add = parser.add_argument_group("differential privacy", "For each record, over all the --rounds.").add_argument
+    add("--epsilon", type=amount, metavar="E", help="the budget, such as 3")
+    add("--delta", type=amount, metavar="D", help="far below 1 over the number of records, such as 1e-6")
+    add("--budget", type=Path, metavar="FILE", help="where the spent budget is kept (default: privacy.json in --dir)")
 
 
 def run(args: argparse.Namespace) -> None:
+    from exactmerge.train.options import Options, Settings
     from exactmerge.train.records import read_records
 
-    records = read_records(args.file.expanduser(), args.field, args.ignore)
+    args.budget = args.budget and args.budget.expanduser().absolute()
+    given = {name: value for name, value in vars(args).items() if value is not None}
+    args.settings = {name: given[name] for name in Settings.__struct_fields__ if name in given}
+    options = Options(**{field.name: getattr(args, field.name) for field in dataclasses.fields(Options)})
+    records, held_out = (
+        read_records(path.expanduser(), args.field, args.ignore) if path else [] for path in (args.file, args.held_out)
+    )
+
+    def report(result: dict[str, Any]) -> None:
+        figures = (name for name in ("loss", "eval_loss", "epsilon") if result.get(name) is not None)
+        parts = [f"{name.replace('eval_', 'held-out ')} {result[name]:.4f}" for name in figures]
+        text = f"round {result['round']}: {', '.join([*parts, 'accepted' if result['accepted'] else 'not counted'])}"
+        print(json.dumps(result) if args.json else text, flush=True)  # A line for each round, as it ends.
+
     with open_site(args, args.dir) as site:
         notes, log = logging.StreamHandler(), logging.getLogger("exactmerge.train")
         notes.setFormatter(logging.Formatter("exactmerge: %(message)s"))
@@ -47,58 +69,19 @@ def run(args: argparse.Namespace) -> None:
         log.setLevel(logging.INFO)
         try:
             log.info("read %d records from %s", len(records), args.file)
-            _take_part(args, site, records)
+            import transformers
+
+            from exactmerge.train.job import Job
+
+            transformers.logging.disable_progress_bar()  # type: ignore[no-untyped-call]
+            Job(site, options, records, held_out).run(report)
+        except ModuleNotFoundError as error:
+            extra = EXTRAS.get(error.name or "", "train")
+            raise Refused(
+                f"training needs {error.name}; in a checkout, run pip install '.[{extra}]' for exactmerge[{extra}]"
+            ) from error
         finally:
             log.removeHandler(notes)
-
-
-def _take_part(args: argparse.Namespace, site: "Site", records: "list[Record]") -> None:
-    try:
-        from exactmerge.train import steps
-        from exactmerge.train.learner import Learner
-    except ModuleNotFoundError as error:
-        raise Refused(
-            f"training needs {error.name}; in a checkout, run pip install '.[train]' for exactmerge[train]"
-        ) from error
-
-    learner = Learner(site, args.rank, targets=args.targets, load=_loader(args.device, args.dtype))
-    positions = getattr(learner.model.config, "max_position_embeddings", None) or args.length
-    pieces = steps.tokenize(records, learner.tokenizer, min(args.length, positions))
-    step_count = args.steps or math.ceil(len(pieces) / args.batch_size)
-    counted = []
-    for round in learner.rounds(args.rounds, until=args.until):
-        logging.getLogger("exactmerge.train").info("round %d: training for %d steps", round.number, step_count)
-        batches = steps.shuffled_batches(pieces, args.batch_size, f"{args.seed}/{round.number}")
-        loss = steps.train(round.model, batches, step_count, args.learning_rate)
-        accepted = round.push(examples=len(records)) is not None
-        result = {"round": round.number, "loss": loss, "examples": len(records), "accepted": accepted}
-        text = f"round {round.number}: loss {loss:.4f}, {'accepted' if accepted else 'not counted'}"
-        print(json.dumps(result) if args.json else text, flush=True)  # A line for each round, as it ends.
-        counted.append(round.counted)
-    if counted and not any(counted):
-        raise Refused(f"this site's work counted in none of its {len(counted)} rounds", "round_closed")
-
-
-def _loader(device_name: str | None, dtype_name: str | None) -> Callable[[Path], Any]:
-    import torch
-    import transformers
-
-    try:
-        device = torch.empty(0, device=device_name or ("cuda" if torch.cuda.is_available() else "cpu")).device
-    except (RuntimeError, AssertionError, ImportError) as error:
-        raise Refused(f"torch cannot use the device {device_name!r}: {str(error).splitlines()[0]}") from error
-    dtype = getattr(torch, dtype_name or ("float32" if device.type == "cpu" else "bfloat16"))
-    transformers.logging.disable_progress_bar()  # type: ignore[no-untyped-call]
-
-    def load(folder: Path) -> Any:
-        try:
-            model: Any = transformers.AutoModelForCausalLM.from_pretrained(folder, dtype=dtype)
-        except ValueError as error:
-            cause = str(error).splitlines()[0]
-            raise Refused(f"this command trains causal language models only; use a Learner. {cause}") from error
-        return model.to(device)
-
-    return load
 
 
 def _above(bound: int, kind: Callable[[str], float]) -> Callable[[str], float]:

@@ -3,7 +3,8 @@
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from exactmerge.train.learner import Learner, Round
+    from exactmerge.train.learner import Learner
+    from exactmerge.train.round import Round
 
 __all__ = ["Learner", "Round"]
 

@@ -3,7 +3,7 @@
 It is compared with the checkpoint once, when the model is loaded, and watched from then on.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, cast
 
@@ -12,9 +12,13 @@ import transformers
 from safetensors.torch import load_file
 
 from exactmerge.errors import Refused
+from exactmerge.formats.layout import Layout
+from exactmerge.formats.pack import digest
+from exactmerge.train.weights import dequantized, quantized_bits, shape_of
 
 State = Mapping[str, torch.Tensor]
 NEW, GONE, RESIZED, CHANGED = "is not in the checkpoint", "was removed", "has another shape", "has changed"
+QUANTIZED_ERROR = 0.3  # Four bits leave about 0.1 of a weight's norm, and another weight differs by 1.4.
 WHOLE_ENTRIES = 1 << 16  # A larger tensor is sampled, so that a look at 7B weights takes milliseconds.
 
 
@@ -31,7 +35,18 @@ def refuse(changes: Mapping[str, str]) -> None:
 
 
 def state_of(model: Any) -> dict[str, torch.Tensor]:
-    return {name: each for name, each in model.state_dict(keep_vars=True).items() if isinstance(each, torch.Tensor)}
+    """What a checkpoint of it would hold, but for the scales of quantized weights."""
+    state = dict(model.named_parameters(remove_duplicate=False))
+    for prefix, module in model.named_modules(remove_duplicate=False):
+        for name, buffer in module.named_buffers(recurse=False):
+            if name not in module._non_persistent_buffers_set:
+                state[f"{prefix}.{name}".lstrip(".")] = buffer
+    return state
+
+
+def fingerprint(tensors: Iterable[torch.Tensor]) -> str:
+    """It differs after any step of training."""
+    return digest(*(_sample(tensor).float().numpy().tobytes() for tensor in tensors))
 
 
 def vocabulary(tokenizer: Any) -> dict[str, Any]:
@@ -49,17 +64,37 @@ def _use_statistics(module: torch.nn.Module, _: Any) -> None:
     module.training = False
 
 
-def differences(model: Any, folder: Path, replaced: Collection[str]) -> dict[str, str]:
-    """How a loaded model differs from the checkpoint in a folder, but for tensors that will be `replaced`."""
-    state, published = state_of(model), _published(model, folder)
-    watch = Watch({name: published[name] for name in state if name in published})
-    return {name: change for name, change in watch.changes(state).items() if name not in replaced}
+def check_loaded(model: Any, folder: Path, layout: Layout, matrices: Mapping[int, str]) -> None:
+    """Refuse a model that is not the checkpoint in this folder. `matrices` names those that each version will set."""
+    stored = {key: tensor for path in folder.glob("*.safetensors") for key, tensor in load_file(path).items()}
+    state = state_of(model)
+    published = _published(model, folder) if isinstance(model, transformers.PreTrainedModel) else stored
+    set_anew = {id(state[name]) for name in matrices.values()}
+    state = {name: tensor for name, tensor in state.items() if id(tensor) not in set_anew}
+    plain = {name: tensor for name, tensor in state.items() if not (quantized_bits(tensor) and name in published)}
+    refuse(Watch({name: published[name] for name in plain if name in published}).changes(plain))
+    refuse({name: CHANGED for name in state.keys() - plain if not _is_quantized_from(state[name], published[name])})
+    # A matrix under a name that is not known here would stay at this version for ever.
+    absent = [spec for number, spec in enumerate(layout.matrices) if number not in matrices and not spec.whole]
+    shapes = {spec.stored_shape for spec in absent}
+    held = {
+        (shape_of(each), fingerprint([each]))
+        for name, each in published.items()
+        if name in state and shape_of(each) in shapes
+    }
+    for spec in absent:
+        if (spec.stored_shape, fingerprint([stored[spec.key]])) in held and stored[spec.key].any():
+            raise Refused(f"{type(model).__name__} holds {spec.module} under an unknown name; load the config's class")
+
+
+def _is_quantized_from(weight: torch.Tensor, original: torch.Tensor) -> bool:
+    held, original = dequantized(weight).float().cpu(), original.float()
+    sides = (side for side in (original, original.T) if side.shape == held.shape)  # A Conv1D becomes a Linear.
+    return any((held - side).norm() <= QUANTIZED_ERROR * side.norm() for side in sides)
 
 
 def _published(model: Any, folder: Path) -> State:
     """The checkpoint under the model's own names. Its files are mapped, not read."""
-    if not isinstance(model, transformers.PreTrainedModel):
-        return {key: tensor for path in folder.glob("*.safetensors") for key, tensor in load_file(path).items()}
     verbosity = transformers.logging.get_verbosity()
     transformers.logging.set_verbosity_error()  # type: ignore[no-untyped-call]
     try:
@@ -75,19 +110,19 @@ class Watch:
     """Notices tensors that come, go or change. A move to another device or dtype is no change."""
 
     def __init__(self, state: State) -> None:
-        self._seen: dict[str, tuple[torch.Size, torch.Tensor]] = {}
+        self._seen: dict[str, tuple[tuple[int, ...], torch.Tensor]] = {}
         for name, tensor in state.items():
             self.note(name, tensor)
 
     def note(self, name: str, tensor: torch.Tensor) -> None:
-        self._seen[name] = tensor.shape, _sample(tensor)
+        self._seen[name] = shape_of(tensor), _sample(tensor)
 
     def changes(self, state: State) -> dict[str, str]:
         found = {name: GONE for name in self._seen if name not in state}
         for name, tensor in state.items():
             if name not in self._seen:
                 found[name] = NEW
-            elif tensor.shape != self._seen[name][0]:
+            elif shape_of(tensor) != self._seen[name][0]:
                 found[name] = RESIZED
             elif not _agree(self._seen[name][1], _sample(tensor)):
                 found[name] = CHANGED
@@ -96,9 +131,9 @@ class Watch:
 
 def _sample(tensor: torch.Tensor) -> torch.Tensor:
     """An entry of every row and of every column, so one changed token's row shows."""
-    tensor = tensor.detach()
-    if tensor.is_meta:  # An offloaded weight has no values here.
+    if tensor.is_meta or quantized_bits(tensor):  # Neither can be trained, and an offloaded one has no values here.
         return torch.empty(0)
+    tensor = tensor.detach()
     if tensor.numel() > WHOLE_ENTRIES and tensor.dim() > 1:
         tensor = tensor.flatten(1)
         steps = torch.arange(min(max(tensor.shape), max(len(tensor), WHOLE_ENTRIES)), device=tensor.device)

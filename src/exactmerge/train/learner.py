@@ -1,90 +1,52 @@
 """A site's life: wait for a version, load it, let the user train, push, and again."""
 
+import contextlib
+import dataclasses
 import functools
 import logging
 import shutil
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple
 
-from transformers import AutoModel, AutoModelForCausalLM, AutoModelForSeq2SeqLM, AutoTokenizer
+import torch
+from msgspec.structs import replace
+from transformers import AutoProcessor, AutoTokenizer
 
-from exactmerge.arithmetic.types import Factors
+from exactmerge.arithmetic.types import Array, Head
+from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.site.folding import Scaling
 from exactmerge.client.site.site import Site
-from exactmerge.client.site.unfolded import Unfolded
-from exactmerge.client.units import whole_number
-from exactmerge.errors import ExactMergeError, Refused, Unavailable
-from exactmerge.formats.manifest import Receipt
-from exactmerge.formats.pack import digest
-from exactmerge.formats.upload import record_buffers
-from exactmerge.train import frozen
+from exactmerge.client.site.timing import SPARE_S
+from exactmerge.client.site.unfolded import Unfolded, target_list
+from exactmerge.client.units import time_text, whole_number
+from exactmerge.errors import Refused, Unavailable
+from exactmerge.formats.api import Latest
+from exactmerge.formats.layout import Layout
+from exactmerge.train import frozen, steps
+from exactmerge.train.deadline import Deadline, Uplink
+from exactmerge.train.group import Group
 from exactmerge.train.live import LiveModel, Lora
+from exactmerge.train.loading import Load, default_loader
+from exactmerge.train.patience import patiently
+from exactmerge.train.records import read_records
+from exactmerge.train.round import Round
 
 log = logging.getLogger(__name__)
 
-T = TypeVar("T")
-RETRY_PAUSE_S = 1.0
 MODEL_FILES = ".learner"
-LOADERS: dict[str | None, Any] = {"CAUSAL_LM": AutoModelForCausalLM, "SEQ_2_SEQ_LM": AutoModelForSeq2SeqLM}
-# Why an upload did not count, where the right thing to do is to go on with the next round.
-MISSED = {
-    "round_closed": "it closed while this site was training",
-    "forgotten": "it is long over",
-    "dropped": "an admin dropped this site's upload",
-    "duplicate": "an earlier upload of this site already counts in it",
-}
+HELD_OUT_LENGTH = 512
 
 
-def patiently(action: Callable[[], T]) -> T:
-    """Repeat for as long as the cluster is away. Unavailable means that repeating is safe."""
-    while True:
-        try:
-            return action()
-        except Unavailable as error:
-            log.warning("%s; trying again", error)
-            time.sleep(RETRY_PAUSE_S)
+class Update(NamedTuple):
+    """What a version changes in one matrix."""
 
-
-class Round:
-    """One round at one site. Train `model`, then call `push`."""
-
-    def __init__(self, learner: "Learner", stamp: Stamp) -> None:
-        self.number = stamp.version + 1
-        self.model = learner.live.model
-        self.receipt: Receipt | None = None
-        self.counted = False  # whether the round has an upload from this site
-        self._learner, self._site, self._live, self._stamp = learner, learner.site, learner.live, stamp
-        self._untrained = _digest(self._live.records(stamp))
-        self._sent: str | None = None
-        self._over = False
-
-    def push(self, examples: int) -> Receipt | None:
-        """Upload the adapter with this weight. Returns None if the round went on without it."""
-        if self._over:
-            raise Refused(f"the model has moved on from round {self.number}; push inside the loop", "wrong_start")
-        records = self._live.records(self._stamp)
-        if (trained := _digest(records)) == self._sent:
-            return self.receipt
-        if trained == self._untrained:
-            raise Refused(
-                "the adapter has not changed in this round, so pushing it would only dilute the others. "
-                "Train round.model, with an optimizer made from its parameters"
-            )
-        self._learner.check()
-        try:
-            self.receipt = patiently(lambda: self._site.push_factors(records, examples, self._stamp))
-        except ExactMergeError as error:
-            if error.code not in MISSED or self._sent:
-                raise
-            log.warning("this work is not part of round %d: %s", self.number, MISSED[error.code])
-            self.counted = error.code == "duplicate"
-        else:
-            self.counted = True
-        self._sent = trained
-        return self.receipt
+    matrix: int
+    positions: Array | None  # of the base's entries that are in `values`; None for all of them
+    values: Array | None  # None if the base is as it was
+    head: Head | None  # None for a tensor that is trained whole, whose head is in `values`
 
 
 class Learner:
@@ -92,7 +54,7 @@ class Learner:
 
     `rank`, `alpha`, `rslora`, `targets`, `dropout` and `fresh` may be changed between rounds. With `fresh`, the whole
     merged model is frozen and each round trains a new adapter. `load` makes the model from a folder, if the default
-    `from_pretrained` will not do.
+    `from_pretrained` will not do. `held_out` is a file of records, or a function from the model to its loss.
     """
 
     def __init__(
@@ -105,22 +67,30 @@ class Learner:
         *,
         dropout: float = 0.0,
         fresh: bool = False,
-        load: Callable[[Path], Any] | None = None,
+        load: Load | None = None,
+        held_out: str | Path | Callable[[Any], float] | None = None,
+        send_losses: bool = True,
     ) -> None:
-        self.site = site
+        self.site, self.group, self.uplink = site, Group(), Uplink(site)
         self.rank, self.alpha, self.rslora, self.targets = rank, alpha, rslora, targets
-        self.dropout, self.fresh = dropout, fresh
+        self.dropout, self.fresh, self.send_losses = dropout, fresh, send_losses
         self._files = site.workspace.folder / MODEL_FILES
-        version = patiently(site.fetch)
-        self._shape(version)  # Wrong settings are refused before the slow part.
-        self.live = patiently(lambda: self._load_model(version, load))
-        self._model_id = version.origin.model_id
-        self._loaded: Unfolded | None = None
+        self._loaded: Unfolded | None = None  # in the first process
+        self._loads, self._ready = 0, False
+        records = read_records(Path(held_out).expanduser()) if isinstance(held_out, str | Path) else None
+        self._layout, self._stamp = self.group.lead("Learner", lambda: patiently(self._write_files))
+        self.live = self._load_model(load or default_loader(self._layout))
+        self.held_out = held_out if callable(held_out) else None
+        if records:
+            if self._layout.task_type != "CAUSAL_LM":
+                raise Refused("a held-out file serves causal language models only; give a function of the model")
+            pieces = steps.tokenize(records, self.tokenizer, steps.longest(self.live.model, HELD_OUT_LENGTH))
+            self.held_out = functools.partial(steps.evaluate, pieces=pieces, batch_size=4, group=self.group)
 
     @property
     def model(self) -> Any:
         """The model at the version that was loaded last, with whatever has been trained since."""
-        if self._loaded is None:
+        if not self._ready:
             self.load_newest()
         return self.live.model
 
@@ -132,6 +102,11 @@ class Learner:
         self._vocabulary = frozen.vocabulary(tokenizer)
         return tokenizer
 
+    @functools.cached_property
+    def processor(self) -> Any:
+        """For a model that hears or sees."""
+        return AutoProcessor.from_pretrained(self._files)  # type: ignore[no-untyped-call]
+
     def check(self) -> None:
         """Refuse a model or tokenizer that has changed in a way that no upload carries. `push` calls this."""
         self.live.check()
@@ -139,64 +114,166 @@ class Learner:
             now = frozen.vocabulary(self.tokenizer)
             frozen.refuse({part: frozen.CHANGED for part in now if now[part] != self._vocabulary[part]})
 
-    def rounds(self, count: int | None = None, *, until: int | None = None) -> Iterator[Round]:
-        """Each open round that has no upload from this site yet: `count` of them, or those up to round `until`."""
-        done, last_round = 0, 0
+    def rounds(
+        self,
+        count: int | None = None,
+        *,
+        until: int | None = None,
+        adjust: Callable[[dict[str, Any]], None] | None = None,
+    ) -> Iterator[Round]:
+        """Each open round that has no upload from this site yet: `count` of them, or those up to round `until`.
+
+        `adjust` is given the admin's settings before each version is loaded, in time to change the adapter's shape.
+        """
+        done, last_round, passed_over, round = 0, 0, False, None
         while count is None or done < count:
-            latest = patiently(self.site.latest)
-            # The cluster knows what this site has pushed, so a restart needs no record of its own.
-            last_round = max(last_round, latest.receipt.round if latest.receipt else 0)
-            last_round = max(last_round, latest.version if latest.open else latest.version + 1)
-            if until is not None and last_round >= until:
+            latest = self.group.lead("rounds", functools.partial(self._next_open, last_round, until))
+            if latest is None:
                 return
-            if last_round > latest.version:
-                log.info("waiting for version %d", last_round)
-                patiently(functools.partial(self.site.wait, after=last_round - 1))
-                continue
+            if round:
+                round.heed(latest)
+            if adjust:
+                adjust(dict(latest.settings))
             stamp = self.load_newest()
-            if stamp.version > latest.version:  # A round ended during the download, so ask again about the next.
+            latest, push_s = self.group.lead("rounds", lambda: patiently(self._timing))
+            if not latest.open or latest.version > stamp.version or _pushed(latest) > stamp.version:
+                continue  # A round ended during the download.
+            if until is not None and stamp.version >= until:
+                return
+            deadline = Deadline(self.site, latest, time.monotonic(), push_s)
+            # A push that cannot arrive would hold the link while the next version waits to be fetched.
+            left_s = 0.0 if latest.deadline is None else latest.deadline - latest.now
+            if 0 < left_s < push_s < (latest.round_s or 0) and not passed_over:
+                passed_over = True
+                self.group.lead("rounds", functools.partial(self._let_pass, latest))
                 continue
-            round = Round(self, stamp)
-            yield round
-            round._over = True
-            done, last_round = done + 1, round.number
+            round = Round(self, stamp, deadline, latest.settings)
+            if not round.seconds_left and self.group.leads:
+                log.warning(
+                    "round %d leaves no time to train, since a push takes about %s. If that keeps happening, "
+                    "lower the rank or ask the admin for longer rounds",
+                    *(round.number, time_text(push_s)),
+                )
+            if self.held_out:
+                with _evaluating(round.model):
+                    round.metrics["eval_loss"] = float(self.held_out(round.model))
+            try:
+                yield round
+            finally:
+                deadline.end()
+            round.end()
+            done, last_round, passed_over = done + 1, round.number, False
 
     def load_newest(self) -> Stamp:
         """Move the model to the newest version. What was trained and not pushed is dropped."""
-        return patiently(self._load_newest)
+        lora, shape = self._shape(self._layout, self._stamp, self.live.names)
+        spoiled = {matrix for found in self.group.each("load_newest", self.live.spoiled) for matrix in found}
+        # A fresh adapter must explore new directions each round, even though a Trainer reseeds torch each time.
+        self._loads, self._ready = self._loads + 1, False
+        drawn = self.group.each("load_newest", lambda: int(torch.randint(1 << 62, ())) if self.fresh else 0)[0]
+        seed = drawn + (self._stamp.version + self._loads) * len(self._layout.matrices)
+        self.live.attach(lora, shape)
 
-    def _load_newest(self) -> Stamp:
+        def apply(update: Update) -> None:
+            if update.values is not None and update.positions is not None:
+                self.live.set_entries(update.matrix, update.positions, update.values)
+            elif update.values is not None:
+                self.live.set_base(update.matrix, update.values)
+            if update.head is not None:
+                self.live.set_head(update.matrix, update.head, shape, seed)
+
+        fetch = functools.partial(self._fetch, shape, spoiled, apply)
+        self._stamp = self.group.lead("load_newest", lambda: patiently(fetch), apply)
+        self.live.attach(lora, self._stamp)
+        self._ready = True
+        return self._stamp
+
+    def _fetch(self, shape: Stamp, spoiled: Collection[int], apply: Callable[[Update], None]) -> Stamp:
         version = self.site.fetch()
-        if version.origin.model_id != self._model_id:
+        if version.origin.model_id != shape.model_id:
             raise Refused("the cluster's model was replaced by another of the same name; start again", "wrong_start")
-        lora, stamp = self._shape(version)
-        changed = {*version.changed_since(self._loaded), *self.live.spoiled()}
+        changed = {*version.changed_since(self._loaded), *spoiled}
         self._loaded = None  # An interrupted load is redone in full.
-        for matrix in sorted(changed):
-            self.live.set_base(matrix, version.base(matrix))
-        self.live.attach(lora, stamp)
-        for matrix in range(len(version.layout.matrices)):
-            self.live.set_head(matrix, version.head(matrix), stamp)
+        for matrix in self.live.names:
+            if self._layout.matrices[matrix].whole:
+                update = Update(matrix, None, version.folded(matrix, shape), None)
+            else:
+                update = Update(matrix, None, version.base(matrix) if matrix in changed else None, version.head(matrix))
+            self.group.tell(update)
+            apply(update)
         self._loaded = version
-        return stamp
+        return dataclasses.replace(shape, version=version.version, manifest=version.published.digest)
 
-    def _shape(self, version: Unfolded) -> tuple[Lora, Stamp]:
-        rank = whole_number(self.rank, "the rank", 1, version.layout.max_rank)
+    def _next_open(self, last_round: int, until: int | None) -> Latest | None:
+        while True:
+            latest = patiently(self.site.latest)
+            # The cluster knows what this site has pushed, so a restart needs no record of its own.
+            last_round = max(last_round, _pushed(latest), latest.version if latest.open else latest.version + 1)
+            if until is not None and last_round >= until:
+                return None
+            if last_round <= latest.version:
+                return latest
+            log.info("waiting for version %d", last_round)
+            patiently(functools.partial(self.site.wait, after=last_round - 1))
+
+    def _timing(self) -> tuple[Latest, float]:
+        latest = self.site.latest()
+        if latest.deadline is None:
+            return latest, 0.0
+        answered_at = time.monotonic()
+        push_s = self.uplink.push_s(sum(parameter.numel() for parameter in self.live.trained()))
+        return replace(latest, now=latest.now + time.monotonic() - answered_at), push_s
+
+    def _let_pass(self, latest: Latest) -> None:
+        log.info("round %d ends before a push could arrive; waiting for the next", latest.version + 1)
+        with contextlib.suppress(Unavailable):  # The round may need this site after all, to reach its minimum.
+            self.site.wait(after=latest.version, timeout=(latest.deadline or 0) - latest.now + SPARE_S)
+
+    def _shape(self, layout: Layout, stamp: Stamp, present: Collection[int]) -> tuple[Lora, Stamp]:
+        rank = whole_number(self.rank, "the rank", 1, layout.max_rank)
         Scaling(self.alpha, self.rslora).check(rank)
-        stamp = version.stamp(0 if self.fresh else rank, self.targets)
-        return Lora(rank, stamp.matrices, self.alpha, self.rslora, self.dropout), stamp
+        matrices = tuple(matrix for matrix in select(layout, target_list(self.targets)) if matrix in present)
+        if not matrices:
+            raise Refused("the loaded model has none of the layers that the targets name")
+        shape = dataclasses.replace(stamp, rank=0 if self.fresh else rank, matrices=matrices)
+        return Lora(rank, matrices, self.alpha, self.rslora, self.dropout), shape
 
-    def _load_model(self, version: Unfolded, load: Callable[[Path], Any] | None) -> LiveModel:
+    def _write_files(self) -> tuple[Layout, Stamp]:
+        version = self.site.fetch()
+        layout, stamp = version.layout, version.stamp(0)
+        self._shape(layout, stamp, range(len(layout.matrices)))  # Wrong settings are refused before the slow part.
         shutil.rmtree(self._files, ignore_errors=True)
         version.write_base(self._files)
-        model = (load or LOADERS.get(version.layout.task_type, AutoModel).from_pretrained)(self._files)
-        live = LiveModel(model, version.layout)
-        frozen.refuse(frozen.differences(model, self._files, live.weights))
+        return layout, stamp
+
+    def _load_model(self, load: Load) -> LiveModel:
+        made = []
+
+        def make() -> None:
+            if not any(self._files.glob("*.safetensors")):
+                raise Refused(f"every process must see the same {self._files.parent}; put it on a shared disk")
+            model = load(self._files)
+            made.append(LiveModel(model, self._layout))
+            frozen.check_loaded(model, self._files, self._layout, made[0].names)
+
+        self.group.each("Learner", make)
         # The config and the tokenizer stay, since transformers and PEFT look for them later.
-        for weights in self._files.glob("*.safetensors"):
+        for weights in self._files.glob("*.safetensors") if self.group.leads else ():
             weights.unlink()
-        return live
+        return made[0]
 
 
-def _digest(records: Sequence[Factors | None]) -> str:
-    return digest(*(buffer for factors in records for buffer in record_buffers(factors)))
+def _pushed(latest: Latest) -> int:
+    return latest.receipt.round if latest.receipt else 0
+
+
+@contextlib.contextmanager
+def _evaluating(model: Any) -> Iterator[None]:
+    modes = [(module, module.training) for module in model.modules()]
+    try:
+        with torch.no_grad():
+            model.eval()
+            yield
+    finally:
+        for module, training in modes:
+            module.training = training

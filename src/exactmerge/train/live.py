@@ -8,27 +8,23 @@ import warnings
 from dataclasses import dataclass
 from typing import Any
 
-import numpy as np
 import torch
 from peft import LoraConfig, LoraModel, get_peft_model
 
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.rounding import narrow
-from exactmerge.arithmetic.types import BFLOAT16, Array, Factors, Head
+from exactmerge.arithmetic.types import Array, Factors, Head
 from exactmerge.checkpoints import starting
-from exactmerge.checkpoints.names import Names
+from exactmerge.checkpoints.names import Names, parameter_name
 from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.whole import whole_factors
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.train import frozen, tail
+from exactmerge.train.weights import DTYPES, as_array, as_tensor, quantized_bits, requantize, shape_of
 
 ADAPTER_NAME = "default"
-DTYPES = {
-    torch.bfloat16: BFLOAT16,
-    torch.float16: np.dtype(np.float16),
-    torch.float32: np.dtype(np.float32),
-    torch.float64: np.dtype(np.float64),
-}
+UNUSED = ".original_module."  # PEFT keeps a copy of each module that is trained whole.
 
 
 @dataclass(frozen=True)
@@ -43,35 +39,75 @@ class Lora:
 
 
 class LiveModel:
+    """Matrices may be set from several threads at once."""
+
     def __init__(self, model: Any, layout: Layout) -> None:
-        self.model = model  # A PeftModel around the given one, once there is an adapter.
-        self._layout = layout
-        modules = dict(model.named_modules())
-        names = Names(layout)
-        self._names = [_own_name(modules, spec, names) for spec in layout.matrices]
-        self._layers = [modules[name] for name in self._names]
+        self.model = self._body = model  # A PeftModel around the given one, once there is an adapter.
+        self._layout, names, state = layout, Names(layout), frozen.state_of(model)
+        # Each matrix's name in the state dict. A class may lack some, as a text model lacks its vision tower.
+        found = {number: _find(state, spec, names) for number, spec in enumerate(layout.matrices)}
+        self.names = {number: name for number, name in found.items() if name}
+        self._layers = {
+            number: model.get_submodule(name.removesuffix(".weight"))
+            for number, name in self.names.items()
+            if not layout.matrices[number].whole
+        }
+        if not self._layers:
+            raise Refused(
+                f"the loaded model has no layer {layout.matrices[0].module}, nor any other target. Load the folder "
+                "that `load` is given, with the class that its config names, and without PEFT"
+            )
+        self.base_bits = min(filter(None, map(quantized_bits, state.values())), default=None)
         self._lora: Lora | None = None
         self._wrappers: dict[int, Any] = {}
-        self._body = model
-        for layer, spec in zip(self._layers, layout.matrices, strict=True):
-            tail.install(layer, spec.kind)
+        self._wholes: dict[int, torch.Tensor] = {}
+        self._whole_starts: dict[int, Array] = {}
+        for number, layer in self._layers.items():
+            tail.install(layer, layout.matrices[number].kind)
+        for module in model.modules():
+            if hasattr(module, "support_avx512bf16_for_cpu"):  # Evaluating would repack its weight for good.
+                module.support_avx512bf16_for_cpu = False
         frozen.hold_statistics(model)
-        self.weights = [f"{name}.weight" for name in self._names]  # The matrices' names in the state dict.
         self._watch = frozen.Watch(self._frozen_state())
 
+    def takes_entries(self, matrix: int, dtype: Any) -> bool:
+        """Whether the layer holds a base of this dtype just as it is, so that changed entries can be put in."""
+        weight = self._layers[matrix].weight if matrix in self._layers else None
+        if weight is None or quantized_bits(weight) or not weight.is_contiguous():
+            return False
+        return bool(DTYPES[weight.dtype] == dtype or weight.dtype.itemsize > dtype.itemsize)
+
+    def set_entries(self, matrix: int, positions: Array, values: Array) -> None:
+        """`positions` count through (out, in)."""
+        spec, weight = self._layout.matrices[matrix], self._layers[matrix].weight.data
+        places = as_tensor(positions).to(weight.device).long()
+        if spec.transposed:
+            places = places % spec.columns * spec.rows + places // spec.columns
+        weight.view(-1).index_copy_(0, places, as_tensor(values).to(weight.device).to(weight.dtype))
+        self._watch.note(self.names[matrix], weight)
+
     def set_base(self, matrix: int, values: Array) -> None:
-        weight = self._layers[matrix].weight
-        if DTYPES[weight.dtype] != values.dtype:
-            values = narrow(values, DTYPES[weight.dtype], len(self._layers) + matrix)
-        tensor = _tensor(values)
-        with torch.no_grad():
-            weight.copy_(tensor.T if self._layout.matrices[matrix].transposed else tensor)
-        self._watch.note(self.weights[matrix], weight)
+        """For a tensor that is trained whole, call this after `attach`, with the head folded in."""
+        spec = self._layout.matrices[matrix]
+        weight = self._wholes[matrix] if spec.whole else self._layers[matrix].weight
+        if quantized_bits(weight):
+            requantize(self._layers[matrix], as_tensor(values))
+            return
+        if DTYPES[weight.dtype] != values.dtype and weight.dtype.itemsize <= values.dtype.itemsize:
+            values = narrow(values, DTYPES[weight.dtype], len(self._layout.matrices) + matrix)
+        tensor = as_tensor(values).to(weight.device)
+        weight.data.copy_(tensor.T if spec.transposed else tensor.view(weight.shape))
+        if spec.whole:
+            self._whole_starts[matrix], weight.grad = as_array(weight), None
+        else:
+            self._watch.note(self.names[matrix], weight)
 
     def attach(self, lora: Lora, stamp: Stamp) -> None:
         """Give the model an adapter of this shape. It keeps its parameters if the shape is the same as before."""
         if lora != self._lora or not self._attached():
-            base = LoraModel.unload(self.model.base_model) if self._attached() else self._body  # The tails stay.
+            if self._attached():
+                LoraModel.unload(self.model.base_model)  # Unlike the model's own method, this leaves the tails.
+            modules = {matrix: self._module_name(matrix) for matrix in lora.matrices}
             alpha = starting.default_alpha(lora.rank, lora.rslora) if lora.alpha is None else lora.alpha
             config = LoraConfig(
                 task_type=self._layout.task_type,
@@ -79,50 +115,58 @@ class LiveModel:
                 lora_alpha=alpha,  # type: ignore[arg-type]  # PEFT takes fractions too.
                 use_rslora=lora.rslora,
                 lora_dropout=lora.dropout,
-                target_modules=[self._names[matrix] for matrix in lora.matrices],
+                target_modules=list(modules.values()),
+                **starting.whole_options(self._layout),
             )
             with warnings.catch_warnings():
                 warnings.filterwarnings("ignore", "fan_in_fan_out")  # PEFT sets it for each layer, and says so.
-                self.model = get_peft_model(base, config)
+                self.model = get_peft_model(self._body, config)
             self.model.base_model.__class__ = tail.TailedLoraModel
-            self._wrappers = {matrix: base.get_submodule(self._names[matrix]) for matrix in lora.matrices}
-            self._lora = lora
+            self._wrappers = {matrix: self._body.get_submodule(name) for matrix, name in modules.items()}
+            state, self._lora = self._state(), lora
+            self._wholes = {number: state[name] for number, name in self.names.items() if number not in self._layers}
         # So a folder that the user saves from this model can be pushed like any other.
         self.model.peft_config[ADAPTER_NAME].revision = stamp.text()
 
-    def set_head(self, matrix: int, head: Head, stamp: Stamp) -> None:
-        """Split the head between the adapter and the tail."""
-        layer, start_rank = self._layers[matrix], stamp.start_rank(self._layout, matrix)
-        b, a = (_tensor(values).to(layer.weight.device) for values in (head.b[:, start_rank:], head.a[start_rank:]))
-        layer.tail_b, layer.tail_a = (b, a) if b.any() else (None, None)
+    def set_head(self, matrix: int, head: Head, stamp: Stamp, seed: int = 0) -> None:
+        """Split the head between the adapter and the tail. `seed` is for an adapter that starts afresh."""
+        start_rank = stamp.start_rank(self._layout, matrix)
+        tail.put(self._layers[matrix], as_tensor(head.b[:, start_rank:]), as_tensor(head.a[start_rank:]))
         if matrix in self._wrappers:
             wrapper = self._wrappers[matrix]
             leading = Head(head.b[:, :start_rank], head.a[:start_rank])
-            # A fresh adapter must explore new directions each round, even though a Trainer reseeds torch each time.
-            seed = matrix if start_rank else int(torch.randint(1 << 62, ())) + stamp.version
+            seed = matrix if start_rank else seed + matrix
             factors = starting_factors(leading, wrapper.r[ADAPTER_NAME], wrapper.scaling[ADAPTER_NAME], seed)
             self.set_factors(matrix, *factors)
 
     def set_factors(self, matrix: int, b: Array, a: Array) -> None:
-        with torch.no_grad():
-            for parameter, values in zip(self._parameters(matrix), (b, a), strict=True):
-                parameter.copy_(_tensor(values))
-                parameter.grad = None
+        for parameter, values in zip(self._factors(matrix), (b, a), strict=True):
+            parameter.data.copy_(as_tensor(values))
+            parameter.grad = None
 
     def records(self, stamp: Stamp) -> list[Factors | None]:
-        """A copy of the adapter, as an upload has it."""
-        records: list[Factors | None] = [None] * len(self._layers)
+        """A copy of what was trained, as an upload has it."""
+        records: list[Factors | None] = [None] * len(self._layout.matrices)
         for matrix, wrapper in self._wrappers.items():
-            b, a = (factor.detach().to("cpu", torch.float32, copy=True).numpy() for factor in self._parameters(matrix))
+            b, a = (as_array(factor.float()) for factor in self._factors(matrix))
             records[matrix] = Factors(b, a, wrapper.scaling[ADAPTER_NAME], stamp.start_rank(self._layout, matrix))
+        for matrix, start in self._whole_starts.items():
+            records[matrix] = whole_factors(self._layout.matrices[matrix], as_array(self._wholes[matrix]), start)
         return records
+
+    def trained(self) -> list[torch.Tensor]:
+        """The parameters that an upload carries."""
+        return [*(factor for matrix in self._wrappers for factor in self._factors(matrix)), *self._wholes.values()]
 
     def check(self) -> None:
         """Refuse a model that differs from its version in anything that an upload leaves out."""
         if not self._attached() or any(wrapper.merged for wrapper in self._wrappers.values()):
             raise Refused("the adapter has been merged into the model; push first, or merge a copy.deepcopy of it")
-        state = self._frozen_state()
+        state, now = self._frozen_state(), self._state()
         frozen.refuse(self._watch.changes(state))
+        frozen.refuse(
+            {self.names[i]: "was replaced" for i, old in self._wholes.items() if now.get(self.names[i]) is not old}
+        )
         frozen.refuse({name: "is set to train" for name, tensor in state.items() if tensor.requires_grad})
 
     def spoiled(self) -> list[int]:
@@ -131,39 +175,44 @@ class LiveModel:
             if wrapper.merged:
                 wrapper.unmerge()
         changes = self._watch.changes(self._frozen_state())
-        matrices = [matrix for matrix, name in enumerate(self.weights) if changes.get(name) == frozen.CHANGED]
-        mended = {self.weights[matrix] for matrix in matrices}
+        matrices = [matrix for matrix, name in self.names.items() if changes.get(name) == frozen.CHANGED]
+        mended = {self.names[matrix] for matrix in matrices}
         frozen.refuse({name: change for name, change in changes.items() if name not in mended})
         return matrices
 
     def _attached(self) -> bool:
         wrappers = self._wrappers.items()
-        return bool(wrappers) and all(self._body.get_submodule(self._names[i]) is each for i, each in wrappers)
+        return bool(wrappers) and all(self._body.get_submodule(self._module_name(i)) is each for i, each in wrappers)
+
+    def _module_name(self, matrix: int) -> str:
+        return self.names[matrix].removesuffix(".weight")
+
+    def _state(self) -> dict[str, torch.Tensor]:
+        """Under the names that the tensors had before PEFT."""
+        return {parameter_name(name): each for name, each in frozen.state_of(self._body).items() if UNUSED not in name}
 
     def _frozen_state(self) -> dict[str, torch.Tensor]:
-        factors = {id(parameter) for matrix in self._wrappers for parameter in self._parameters(matrix)}
-        state = frozen.state_of(self._body).items()
-        return {name.replace(".base_layer.", "."): tensor for name, tensor in state if id(tensor) not in factors}
+        state = self._state()
+        wholes = [state.get(name) for matrix, name in self.names.items() if matrix not in self._layers]
+        carried = {id(tensor) for tensor in (*self.trained(), *wholes)}
+        return {name: tensor for name, tensor in state.items() if id(tensor) not in carried}
 
-    def _parameters(self, matrix: int) -> tuple[torch.Tensor, torch.Tensor]:
+    def _factors(self, matrix: int) -> tuple[torch.Tensor, torch.Tensor]:
         wrapper = self._wrappers[matrix]
         if self._layout.matrices[matrix].kind == "embedding":
             return wrapper.lora_embedding_B[ADAPTER_NAME], wrapper.lora_embedding_A[ADAPTER_NAME]
         return wrapper.lora_B[ADAPTER_NAME].weight, wrapper.lora_A[ADAPTER_NAME].weight
 
 
-def _own_name(modules: dict[str, Any], spec: Matrix, names: Names) -> str:
-    name = next((name for name in names.spellings(spec) if name in modules), None)
-    weight = getattr(modules[name], "weight", None) if name else None
-    if name is None or weight is None or weight.dtype not in DTYPES or tuple(weight.shape) != spec.stored_shape:
-        raise Refused(
-            f"the loaded model has no plain layer {spec.module} of the checkpoint's shape. Load the folder that "
-            "`load` is given, with the class that its config names, and add neither PEFT nor tokens"
-        )
+def _find(state: frozen.State, spec: Matrix, names: Names) -> str | None:
+    spellings = (name if spec.whole else f"{name}.weight" for name in names.spellings(spec))
+    if (name := next((name for name in spellings if name in state), None)) is None:
+        return None
+    weight, quantized = state[name], quantized_bits(state[name])
+    if quantized and spec.whole:
+        raise Refused(f"{name} is trained whole, so it cannot be quantized; name its module in llm_int8_skip_modules")
+    if weight.is_meta or not (quantized or weight.dtype in DTYPES):
+        raise Refused(f"{name} is offloaded, or quantized by another library than bitsandbytes; it cannot be updated")
+    if shape_of(weight) != ((spec.rows, spec.columns) if quantized else names.shapes[spec.key]):
+        frozen.refuse({name: frozen.RESIZED})
     return name
-
-
-def _tensor(values: Array) -> torch.Tensor:
-    if values.dtype == BFLOAT16:
-        return torch.from_numpy(np.array(values.view(np.int16), order="C")).view(torch.bfloat16)
-    return torch.from_numpy(np.array(values, order="C"))

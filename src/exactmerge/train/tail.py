@@ -8,12 +8,21 @@ from typing import Any
 import torch
 from peft import LoraModel
 
+from exactmerge.errors import Refused
+from exactmerge.train.weights import quantized_bits
+
 
 def install(layer: Any, kind: str) -> None:
     layer.register_buffer("tail_b", None, persistent=False)
     layer.register_buffer("tail_a", None, persistent=False)
     layer.tail_transposed = kind != "linear"
     layer.register_forward_hook(_add_to_embedding if kind == "embedding" else _add)
+
+
+def put(layer: Any, b: torch.Tensor, a: torch.Tensor) -> None:
+    device = layer.weight.device
+    b, a = b.to(device, copy=True), a.to(device, copy=True)
+    layer.tail_b, layer.tail_a = (b, a) if b.any() else (None, None)
 
 
 class TailedLoraModel(LoraModel):
@@ -29,6 +38,8 @@ class TailedLoraModel(LoraModel):
 
 
 def _fold(model: Any) -> None:
+    if any(map(quantized_bits, model.parameters())):
+        raise Refused("quantized weights would round most of the training away; `exactmerge export` gives the model")
     for layer in model.modules():
         if getattr(layer, "tail_b", None) is not None:
             change = layer.tail_b.float() @ layer.tail_a.float()

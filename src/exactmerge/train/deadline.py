@@ -1,0 +1,87 @@
+"""Keeps a site in time for the end of each round."""
+
+import asyncio
+import contextlib
+import functools
+import math
+import time
+
+from exactmerge.client.files import write_whole
+from exactmerge.client.http.trial import TRIAL_BYTES, try_upload
+from exactmerge.client.http.versions import wait_for_version
+from exactmerge.client.site.site import Site
+from exactmerge.client.site.timing import FIRST_BYTES_PER_VALUE, Pushes, TimedPush, first_push_s, reserve_s
+from exactmerge.errors import ExactMergeError, Refused
+from exactmerge.formats.api import Latest
+from exactmerge.formats.documents import decode, encode
+
+ASK_EVERY_S = 20.0  # while training, since the admin may move the deadline
+PAUSE_S = 1.0
+
+
+class Uplink:
+    """Learns how long this site's pushes take, and keeps that over a restart."""
+
+    def __init__(self, site: Site) -> None:
+        self._site, self._path = site, site.workspace.folder / ".pushes.json"
+        self._tried_bytes_per_s: float | None = None
+
+    @functools.cached_property
+    def _pushes(self) -> Pushes:
+        try:
+            return decode(self._path.read_bytes(), Pushes, "the push times")
+        except (FileNotFoundError, Refused):
+            return Pushes()
+
+    def push_s(self, values: int) -> float:
+        if self._pushes.timed:
+            return self._pushes.push_s(values)
+        if self._tried_bytes_per_s is None:
+            size = min(TRIAL_BYTES, math.ceil(values * FIRST_BYTES_PER_VALUE))
+            _, self._tried_bytes_per_s = self._site.run(try_upload(self._site.transport, self._site.model, size=size))
+        return first_push_s(values, self._tried_bytes_per_s)
+
+    def note(self, values: int, seconds: float) -> None:
+        self._pushes = self._pushes.plus(TimedPush(values, seconds))
+        write_whole(self._path, [encode(self._pushes)], durable=False)
+
+
+class Deadline:
+    """When training must stop in one round, by this machine's monotonic clock."""
+
+    def __init__(self, site: Site, latest: Latest, asked_at: float, push_s: float) -> None:
+        self.push_s = push_s
+        self._site, self._version, self._began_at = site, latest.version, asked_at
+        self._following: asyncio.Task[None] | None = None
+        self._heed(latest, asked_at)
+
+    def _heed(self, latest: Latest, now: float) -> None:
+        if latest.version > self._version or not latest.open:
+            self.closes_at = self.stop_at = -math.inf
+        elif latest.deadline is None or latest.round_s is None:
+            self.closes_at = self.stop_at = math.inf
+        else:
+            # A round that is past its deadline waits for more sites, so it gets a usual round's work.
+            overdue = latest.deadline <= latest.now
+            self.closes_at = self._began_at + latest.round_s if overdue else now + latest.deadline - latest.now
+            self.stop_at = self.closes_at - reserve_s(self.push_s, latest.round_s)
+
+    def follow(self) -> None:
+        """Listen to the cluster from now on, so that a round that ends early wastes no more training."""
+
+        async def listen() -> None:
+            while self.stop_at > -math.inf:
+                with contextlib.suppress(ExactMergeError):  # The push will say what is wrong.
+                    site, version = self._site, self._version
+                    latest = await wait_for_version(site.transport, site.model, version, timeout_s=ASK_EVERY_S)
+                    self._heed(latest, time.monotonic())
+                await asyncio.sleep(PAUSE_S)
+
+        async def start() -> asyncio.Task[None]:
+            return asyncio.create_task(listen())
+
+        self._following = self._following or self._site.run(start())
+
+    def end(self) -> None:
+        if self._following:
+            self._following.get_loop().call_soon_threadsafe(self._following.cancel)

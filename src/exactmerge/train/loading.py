@@ -1,0 +1,63 @@
+"""Makes a model from a folder, in the class that its checkpoint was made for."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import torch
+import transformers
+
+from exactmerge.errors import Refused
+from exactmerge.formats.layout import Layout
+
+Load = Callable[[Path], Any]
+BY_TASK = {"CAUSAL_LM": "AutoModelForCausalLM", "SEQ_2_SEQ_LM": "AutoModelForSeq2SeqLM"}
+
+
+def default_loader(layout: Layout) -> Load:
+    name = layout.model_class or BY_TASK.get(layout.task_type or "", "AutoModel")
+    kind = getattr(transformers, name, None)
+    if not isinstance(kind, type):
+        raise Refused(f"transformers {transformers.__version__} has no class {name}; upgrade it")
+    load: Load = kind.from_pretrained  # type: ignore[attr-defined]
+    return load
+
+
+def language_loader(device_name: str | None, dtype_name: str | None, quantize: str | None) -> Load:
+    """For `exactmerge train`."""
+    try:
+        device = torch.empty(0, device=device_name or ("cuda" if torch.cuda.is_available() else "cpu")).device
+    except (RuntimeError, AssertionError, ImportError) as error:
+        raise Refused(f"torch cannot use the device {device_name!r}: {str(error).splitlines()[0]}") from error
+    dtype = getattr(torch, dtype_name or ("float32" if device.type == "cpu" else "bfloat16"))
+    options: dict[str, Any] = {"dtype": dtype, "device_map": {"": device}}
+    if quantize:
+        import bitsandbytes  # noqa: F401  If it is missing, the command says what to install.
+
+        options["quantization_config"] = transformers.BitsAndBytesConfig(  # type: ignore[no-untyped-call]
+            load_in_8bit=quantize == "8bit",
+            load_in_4bit=quantize == "4bit",
+            bnb_4bit_quant_type="nf4",
+            bnb_4bit_use_double_quant=True,
+            bnb_4bit_compute_dtype=dtype,
+        )
+
+    def load(folder: Path) -> Any:
+        config = transformers.AutoConfig.from_pretrained(folder)
+        if config.is_encoder_decoder or not any(type(config) in mapping for mapping in _language_models()):
+            raise Refused(f"this command trains causal language models only, and {config.model_type} needs a Learner")
+        causal = type(config) in transformers.MODEL_FOR_CAUSAL_LM_MAPPING
+        kind = transformers.AutoModelForCausalLM if causal else transformers.AutoModelForImageTextToText
+        model = kind.from_pretrained(folder, **options)
+        if (
+            getattr(model.config, "is_decoder", None) is False
+            and type(config) in transformers.MODEL_FOR_MASKED_LM_MAPPING
+        ):
+            raise Refused(f"{config.model_type} sees the tokens that it would be asked to predict; it needs a Learner")
+        return model
+
+    return load
+
+
+def _language_models() -> tuple[Any, ...]:
+    return transformers.MODEL_FOR_CAUSAL_LM_MAPPING, transformers.MODEL_FOR_IMAGE_TEXT_TO_TEXT_MAPPING

@@ -1,0 +1,172 @@
+"""Differential privacy for each record of a site: DP-SGD with Opacus, and a budget that is kept on disk."""
+
+import itertools
+import math
+import random
+import ssl
+import warnings
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import torch
+from msgspec import Struct
+from msgspec.structs import replace
+from opacus.accountants import PRVAccountant
+from opacus.optimizers import DPOptimizer
+
+from exactmerge.client.files import disk_errors, write_whole
+from exactmerge.errors import Refused
+from exactmerge.formats.documents import Document, decode, encode
+from exactmerge.train import steps
+from exactmerge.train.group import Group
+from exactmerge.train.tokens import Piece
+
+CLIP_NORM = 1.0
+COUNT_SHARE = 0.1  # of epsilon, were the count all that is released. Composed with training it costs about 1%.
+LEAST_NOISE, MOST_NOISE = 0.3, 1e5
+
+
+class Goal(Struct, frozen=True):
+    """What the user asked for."""
+
+    epsilon: float
+    delta: float
+    rounds: int
+    batch_size: int
+    steps: int | None = None  # in a round; by default one pass
+
+
+class Release(Struct, frozen=True):
+    """Steps of the Gaussian mechanism, each on a Poisson sample of the records."""
+
+    noise: float  # its deviation, over the most that one record can change
+    rate: float
+    steps: int
+
+
+class Budget(Document, frozen=True):
+    goal: Goal
+    records: int  # the count with its noise. The true one is never used, since it depends on each record.
+    count: Release
+    plan: Release  # for each round that is left
+    rounds: tuple[Release, ...] = ()  # every one that was pushed, whether or not it counted
+
+    @property
+    def rounds_left(self) -> int:
+        return max(0, self.goal.rounds - len(self.rounds))
+
+    def spent(self) -> float:
+        return epsilon_of([self.count, *self.rounds], self.goal)
+
+
+def epsilon_of(releases: Sequence[Release], goal: Goal) -> float:
+    """An upper bound."""
+    merged: dict[tuple[float, float], int] = {}
+    for release in releases:
+        merged[release.noise, release.rate] = merged.get((release.noise, release.rate), 0) + release.steps
+    accountant = PRVAccountant()
+    accountant.history = [(noise, rate, count) for (noise, rate), count in merged.items()]
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")  # It takes log(1 - rate) at a rate of 1, and remarks on its first guess.
+        return float(accountant.get_epsilon(goal.delta, eps_error=goal.epsilon / 200))
+
+
+def open_budget(path: Path, goal: Goal, records: int) -> Budget:
+    """The one in the file, planned anew if the goal has changed. What was spent stays spent."""
+    if path.exists():
+        old = decode(path.read_bytes(), Budget, f"the privacy budget in {path}")
+        if old.goal == goal:
+            return old
+        known, count, rounds = old.records, old.count, old.rounds
+    else:
+        count = Release(math.sqrt(2 * math.log(1.25 / goal.delta)) / (COUNT_SHARE * goal.epsilon), 1.0, 1)
+        known, rounds = max(1, round(random.SystemRandom().normalvariate(records, count.noise))), ()
+    if goal.delta * records >= 1:
+        raise Refused(f"a delta of {goal.delta:g} would allow a whole record to be revealed; choose one far smaller")
+    plan = Release(MOST_NOISE, min(1.0, goal.batch_size / known), goal.steps or math.ceil(known / goal.batch_size))
+    if (left := goal.rounds - len(rounds)) > 0:
+        plan = _least_noise(plan, lambda each: epsilon_of([count, *rounds, *[each] * left], goal), goal.epsilon)
+    return _keep(path, Budget(goal=goal, records=known, count=count, plan=plan, rounds=rounds))
+
+
+def charge(path: Path, budget: Budget) -> Budget:
+    """A whole round, even if the deadline cut it short. Nothing may be pushed before this has returned."""
+    if not budget.rounds_left:
+        raise Refused("the privacy budget is used up", "budget")
+    return _keep(path, replace(budget, rounds=(*budget.rounds, budget.plan)))
+
+
+def _keep(path: Path, budget: Budget) -> Budget:
+    with disk_errors(path.parent, "the privacy budget"):
+        write_whole(path, [encode(budget)], mode=0o600)
+    return budget
+
+
+def _least_noise(plan: Release, cost: Callable[[Release], float], epsilon: float) -> Release:
+    """From above, since the accountant is slow where there is far too little noise."""
+    if cost(plan) > epsilon:
+        raise Refused(f"the rounds so far have used up an epsilon of {epsilon:g}", "budget")
+    for factor in (16, 4, 2, *(2 ** (0.5**halvings) for halvings in range(1, 8))):
+        while plan.noise / factor >= LEAST_NOISE and (factor < 4 or plan.noise > 2 * factor):
+            if cost(lower := replace(plan, noise=plan.noise / factor)) > epsilon:
+                break
+            plan = lower
+            if factor < 2:
+                break
+    return plan
+
+
+class _Optimizer(DPOptimizer):  # type: ignore[misc]
+    def add_noise(self) -> None:
+        """From OpenSSL's generator. Torch's has a 32-bit seed, and whoever finds that can subtract the noise."""
+        for parameter in self.params:
+            drawn = np.frombuffer(bytearray(ssl.RAND_bytes(8 * parameter.numel())), np.int64)
+            uniform = ((torch.from_numpy(drawn).to(parameter.device) & (1 << 52) - 1).double() + 0.5) / (1 << 52)
+            noise = torch.special.ndtri(uniform).view_as(parameter) * (self.noise_multiplier * self.max_grad_norm)
+            parameter.grad = (parameter.summed_grad + noise).to(parameter.dtype)
+
+
+def poisson_batches(pieces: Sequence[Piece], rate: float, group: Group) -> Iterator[list[Piece]]:
+    """All the pieces of each record that is drawn, from this process's part of the records."""
+    own = [piece for piece in pieces if piece.record % group.size == group.position]
+    numbers = np.array([piece.record for piece in own], np.int64)
+    while True:
+        drawn = np.frombuffer(ssl.RAND_bytes(8 * (pieces[-1].record + 1)), np.uint64) / 2.0**64 < rate
+        yield [own[position] for position in np.flatnonzero(drawn[numbers])]
+
+
+def train(model: Any, batches: Iterator[list[Piece]], budget: Budget, learning_rate: float, group: Group) -> float:
+    """Returns the mean loss, which the guarantee does not cover.
+
+    Each record has a pass of its own. So its gradient is its alone in any model, also one that is quantized, recomputes
+    its activations or routes to experts, and a record of many pieces is clipped once.
+    """
+    optimizer = _Optimizer(
+        steps.new_optimizer(model, learning_rate),
+        noise_multiplier=budget.plan.noise / math.sqrt(group.size),  # The processes' noises add up.
+        max_grad_norm=CLIP_NORM,
+        expected_batch_size=budget.plan.rate * budget.records,
+    )
+    parameters, losses, size = optimizer.params, [], budget.goal.batch_size
+    optimizer.attach_step_hook(lambda _: group.add_up(steps.gradients(parameters)))
+    model.train()
+    for batch in itertools.islice(batches, budget.plan.steps):
+        for _, grouped in itertools.groupby(batch, lambda piece: piece.record):
+            record, loss = list(grouped), 0.0
+            for part in (record[start : start + size] for start in range(0, len(record), size)):
+                share = steps.mean_loss(model, part) * (len(part) / len(record))
+                share.backward()
+                loss += share.item()
+            losses.append(loss)
+            for parameter, gradient in zip(parameters, steps.gradients(parameters), strict=True):
+                parameter.grad_sample = gradient.nan_to_num(0.0, 0.0, 0.0)[None]  # A failure would tell of the record.
+            optimizer.signal_skip_step()
+            optimizer.step()
+            optimizer.zero_grad(set_to_none=True)
+        for parameter in parameters:  # The step is taken even if no record was drawn.
+            parameter.grad_sample = torch.zeros_like(parameter)[None]
+        optimizer.step()
+        optimizer.zero_grad(set_to_none=True)
+    return sum(losses) / len(losses) if losses else math.nan

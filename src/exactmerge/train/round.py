@@ -1,0 +1,148 @@
+"""One round at one site: how long it may train, and its push."""
+
+import logging
+import math
+import time
+from collections import deque
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any
+
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.client.units import whole_number
+from exactmerge.errors import ExactMergeError, Refused
+from exactmerge.formats.api import Latest
+from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.review import BASE_BITS
+from exactmerge.train import frozen
+from exactmerge.train.deadline import Deadline
+from exactmerge.train.losses import LossMeter
+from exactmerge.train.patience import patiently
+
+if TYPE_CHECKING:
+    from exactmerge.train.learner import Learner
+
+log = logging.getLogger(__name__)
+
+# Why an upload did not count, where the right thing to do is to go on with the next round.
+MISSED = {
+    "round_closed": "it closed while this site was training",
+    "forgotten": "it is long over",
+    "set_aside": "an admin set this site's upload aside",
+    "outlier": "its update is far larger than those of other sites; look at the records and the learning rate",
+    "duplicate": "an earlier upload of this site already counts in it",
+}
+CUT_SHORT = 1.5  # A push that the close cut off would have taken longer than it did.
+
+
+class Round:
+    """Train `model`, then call `push`. With several processes, each makes every call."""
+
+    def __init__(self, learner: "Learner", stamp: Stamp, deadline: Deadline, settings: Mapping[str, Any]) -> None:
+        self.number = stamp.version + 1
+        self.model = learner.live.model
+        self.settings = dict(settings)
+        self.metrics: dict[str, float] = {}
+        self.receipt: Receipt | None = None
+        self.counted = False  # whether the round has an upload from this site
+        self.share = 1.0  # of its examples that the site got through, where the deadline stopped it
+        self._learner, self._stamp, self._deadline = learner, stamp, deadline
+        self._losses = LossMeter(self.model)
+        self._untrained = frozen.fingerprint(learner.live.trained())
+        self._sent: str | None = None
+        self._step_ends: deque[float] = deque([time.monotonic()], maxlen=9)
+        self._over = False
+
+    @property
+    def seconds_left(self) -> float:
+        """Until training must stop, for the push to arrive in time. Infinite if the round has no deadline."""
+        return max(0.0, self._deadline.stop_at - time.monotonic())
+
+    def time_is_up(self) -> bool:
+        """Ask after each step. True if another would make the push late, or the round has ended."""
+        group, ends = self._learner.group, self._step_ends
+        if group.leads:
+            self._deadline.follow()
+        ends.append(time.monotonic())
+        step_s = max(ends[i] - ends[i - 1] for i in range(min(2, len(ends) - 1), len(ends)))
+        return group.each("time_is_up", lambda: step_s > self.seconds_left)[0]
+
+    def callback(self) -> Any:
+        """For a transformers Trainer. It stops in time, and `push` then scales the weight to what was trained on."""
+        from exactmerge.train.callback import InTime
+
+        return InTime(self)
+
+    def push(self, examples: int, metrics: Mapping[str, float] | None = None, *, exact: bool = False) -> Receipt | None:
+        """Upload the adapter with this weight. Returns None if the round went on without it."""
+        began_at, learner = time.monotonic(), self._learner
+        if self._over:
+            raise Refused(f"the model has moved on from round {self.number}; push inside the loop", "wrong_start")
+        weight = max(1, round(whole_number(examples, "examples", 1) * self.share))
+        trained, *others = learner.group.each("push", lambda: frozen.fingerprint(learner.live.trained()))
+        if trained == self._sent:
+            return self.receipt
+        if any(other != trained for other in others):
+            raise Refused(
+                "the processes hold different adapters, and only the first one's would count. "
+                "Average their gradients, as Trainer and DistributedDataParallel do"
+            )
+        if trained == self._untrained:
+            raise Refused(
+                "the adapter has not changed in this round, so pushing it would only dilute the others. "
+                "Train round.model, with an optimizer made from its parameters"
+            )
+        learner.group.each("push", learner.check)
+        self._deadline.end()
+        own = self._own_metrics()
+        sent = {name: value for name, value in own.items() if math.isfinite(value)} | dict(metrics or {})
+        try:
+            self.receipt = learner.group.lead("push", lambda: self._send(weight, sent, exact, began_at))
+        except ExactMergeError as error:
+            if error.code not in MISSED or self._sent:
+                raise
+            if learner.group.leads:
+                log.warning("this work is not part of round %d: %s", self.number, MISSED[error.code])
+            self.counted = error.code == "duplicate"
+        else:
+            self.counted = True
+        self._sent = trained
+        return self.receipt
+
+    def heed(self, latest: Latest) -> None:
+        """An admin may set an upload aside after it was accepted."""
+        if latest.set_aside and latest.receipt and latest.receipt.round == self.number:
+            self.counted = False
+
+    def end(self) -> None:
+        self._over = True
+        self._deadline.end()
+        self._losses.remove()
+
+    def _own_metrics(self) -> dict[str, float]:
+        learner = self._learner
+        totals, counts = zip(*learner.group.each("push", self._losses.sums), strict=True)
+        own = {"loss": sum(totals) / sum(counts)} if sum(counts) else {}
+        # Opacus marks the parameters. A loss is outside its guarantee.
+        private = any(hasattr(parameter, "grad_sample") for parameter in learner.live.trained())
+        own = own | self.metrics if learner.send_losses and not private else {}
+        return own | ({BASE_BITS: learner.live.base_bits} if learner.live.base_bits else {})
+
+    def _send(self, weight: int, metrics: Mapping[str, float], exact: bool, began_at: float) -> Receipt:
+        learner, tries = self._learner, 0
+        records, values = learner.live.records(self._stamp), sum(each.numel() for each in learner.live.trained())
+
+        def send() -> Receipt:
+            nonlocal tries
+            tries += 1
+            return learner.site.push_factors(records, weight, self._stamp, metrics=metrics)
+
+        try:
+            receipt = patiently(send)
+        except Refused as refusal:
+            took_s = time.monotonic() - began_at
+            if refusal.code == "round_closed" and tries == 1 and took_s > self._deadline.push_s > 0:
+                learner.uplink.note(values, CUT_SHORT * took_s)
+            raise
+        if tries == 1:  # Otherwise it has timed an outage.
+            learner.uplink.note(values, time.monotonic() - began_at)
+        return receipt

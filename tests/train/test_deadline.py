@@ -1,0 +1,75 @@
+"""Sites stop training in time, with a weight that matches."""
+
+import time
+
+import pytest
+from transformers import Trainer, TrainerCallback, TrainingArguments
+
+from exactmerge import Site
+from exactmerge.bench.links import SiteLink
+from exactmerge.bench.pacing import pacing
+from exactmerge.client.site.timing import Pushes, TimedPush
+from exactmerge.train import Learner
+from exactmerge.train.deadline import Uplink
+from tests.train.federation import TOKENS, Federation, train
+
+
+def test_the_slowest_recent_push_sets_the_estimate_but_an_outage_does_not():
+    pushes = Pushes()
+    for seconds in (900, 10, 12, 11):
+        pushes = pushes.plus(TimedPush(1000, seconds))
+    assert pushes.push_s(1000) == 22
+    pushes = pushes.plus(TimedPush(500, 5)).plus(TimedPush(1000, 10))
+    assert pushes.push_s(2000) == 24
+
+
+class SlowSteps(TrainerCallback):
+    def on_step_begin(self, *_, **__):
+        time.sleep(0.05)
+
+
+def test_a_trainer_on_a_slow_link_makes_the_deadline_with_the_weight_of_its_work(cluster, tiny_model, tmp_path):
+    federation = Federation(cluster, tmp_path, tiny_model())
+    site = Site(cluster.url, federation.token("slow"), tmp_path / "slow")
+    site.transport.traces.append(pacing(SiteLink(100, 0.4, 0.02)))
+    learner = Learner(site, rank=16)
+    federation.admin.set_policy(federation.model, round_every_s=20)
+    data = [{"input_ids": TOKENS[0], "labels": TOKENS[0]}] * 5000
+    arguments = TrainingArguments(tmp_path, per_device_train_batch_size=2, use_cpu=True, save_strategy="no")
+    for round in learner.rounds(1):
+        trainer = Trainer(round.model, arguments, train_dataset=data, callbacks=[SlowSteps(), round.callback()])
+        steps = trainer.train().global_step
+        assert round.push(len(data)).examples == 2 * steps < len(data)
+        latest = site.latest()
+        assert latest.deadline > latest.now
+    values = sum(parameter.numel() for parameter in learner.live.trained())
+    assert Uplink(site).push_s(values) > 2 * values / 50_000  # A restarted site still knows its link.
+
+
+def test_training_stops_when_the_round_has_ended_without_the_site(federation):
+    slow, quick = federation.learner("slow"), federation.learner("quick")
+    round = next(slow.rounds())
+    assert not round.time_is_up()
+    for other in quick.rounds(1):
+        train(quick, other)
+        other.push(5)
+    federation.close()
+    limit = time.monotonic() + 30
+    while not round.time_is_up():
+        assert time.monotonic() < limit
+        time.sleep(0.05)
+
+
+@pytest.mark.parametrize("needed", [False, True])
+def test_a_site_that_is_too_late_waits_for_the_next_round_unless_this_one_needs_it(federation, needed):
+    late, quick = federation.learner("late"), federation.learner("quick")
+    for round in quick.rounds(0 if needed else 1):
+        train(quick, round)
+        round.push(5)
+    late.load_newest()
+    federation.admin.set_policy(federation.model, round_every_s=1000)
+    latest = late.site.latest()
+    round_s = 1000 - (latest.deadline - latest.now) + 3
+    late.uplink.note(sum(parameter.numel() for parameter in late.live.trained()), round_s - 0.01)
+    federation.admin.set_policy(federation.model, round_every_s=round_s)
+    assert next(late.rounds()).number == (1 if needed else 2)

@@ -1,0 +1,81 @@
+import copy
+
+import pytest
+import torch
+from msgspec.structs import replace
+
+from exactmerge import Refused
+from exactmerge.cli.main import run
+from exactmerge.train import Round, privacy, steps
+from exactmerge.train.group import Group
+from exactmerge.train.privacy import Goal, Release, charge, open_budget
+from examples.clinic_notes import CLINICS, training_notes
+
+GOAL = Goal(epsilon=2, delta=1e-5, rounds=2, batch_size=8, steps=5)
+
+
+def test_a_changed_goal_keeps_what_was_spent(tmp_path):
+    path = tmp_path / "budget"
+    first = charge(path, open_budget(path, GOAL, 500))
+    more = open_budget(path, replace(GOAL, rounds=3), 9999)
+    assert (more.rounds, more.records) == (first.rounds, first.records)
+    assert more.plan.noise > first.plan.noise
+    more = charge(path, charge(path, more))
+    assert 1.9 < more.spent() <= 2
+    with pytest.raises(Refused, match="used up"):
+        charge(path, more)
+    with pytest.raises(Refused, match="used up"):
+        open_budget(path, replace(GOAL, epsilon=1, rounds=9), 500)
+    path.write_text(path.read_text()[:-9])
+    with pytest.raises(Refused, match="not valid"):
+        open_budget(path, GOAL, 500)
+
+
+def test_a_record_is_clipped_once_and_the_noise_is_as_stated(federation, monkeypatch):
+    learner = federation.learner("site", rank=8)
+    pieces = steps.tokenize([" ".join(training_notes(CLINICS[0])[:9])], learner.tokenizer, 8)
+    assert len(pieces) > GOAL.batch_size
+    monkeypatch.setattr(privacy, "CLIP_NORM", 1e-3)
+    monkeypatch.setattr(steps, "new_optimizer", lambda model, rate: torch.optim.SGD(trained(model), rate))
+
+    def trained(model):
+        return [parameter for parameter in model.parameters() if parameter.requires_grad]
+
+    def step(batch, noise):
+        model, plan = copy.deepcopy(learner.model), Release(noise, 0.01, 1)
+        torch.manual_seed(0)
+        privacy.train(model, iter([batch]), privacy.Budget(goal=GOAL, records=100, count=plan, plan=plan), 1e3, Group())
+        pairs = zip(trained(model), trained(learner.model), strict=True)
+        return torch.cat([(new - old).detach().flatten() for new, old in pairs])
+
+    assert float(step(pieces, 0).norm()) == pytest.approx(1, rel=1e-3)
+    noise, again = step([], 2), step([], 2)
+    assert float(noise.std()) == pytest.approx(2, rel=0.04)
+    assert abs(float(torch.corrcoef(torch.stack([noise, again]))[0, 1])) < 0.05
+
+
+def test_records_are_drawn_whole_and_at_the_stated_rate():
+    pieces = [steps.Piece([], [], record) for record in range(20_000) for _ in range(2)]
+    drawn = [piece.record for piece in next(privacy.poisson_batches(pieces, 0.25, Group()))]
+    assert drawn[::2] == drawn[1::2]
+    assert len(drawn) == pytest.approx(10_000, rel=0.08)
+
+
+def test_a_push_is_paid_for_first_and_the_budget_cannot_be_lost_by_a_slip(federation, tmp_path, monkeypatch, capsys):
+    (tmp_path / "notes.txt").write_text("\n".join(training_notes(CLINICS[0])[:50]))
+    command = ["train", str(tmp_path / "notes.txt"), "--url", federation.url, "--token", federation.token("site")]
+    private = ["--epsilon", "2", "--delta", "1e-5", "--rounds", "2", "--steps", "1"]
+    here, elsewhere = ["--dir", str(tmp_path / "work")], ["--dir", str(tmp_path / "new")]
+
+    def crash(*_):
+        raise Refused("the push was lost")
+
+    with monkeypatch.context() as patched:
+        patched.setattr(Round, "push", crash)
+        assert run([*command, *here, *private]) == 3
+    assert run([*command, *here, *private]) == 0
+    assert "used up" in capsys.readouterr().err
+    assert run([*command, *here]) == 3
+    assert "trains privately" in capsys.readouterr().err
+    assert run([*command, *elsewhere, *private]) == 3
+    assert "has pushed before" in capsys.readouterr().err

@@ -1,0 +1,132 @@
+"""`exactmerge train` as real processes: quantized, shared between two, private and plain."""
+
+import json
+import os
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import dp_accounting
+import pytest
+import torch
+from transformers import AutoModelForCausalLM, AutoTokenizer
+
+from exactmerge.cli.main import run
+from exactmerge.train import steps
+from examples.clinic_notes import CLINICS, held_out_notes, training_notes
+from tests.train.federation import TOKENS, Federation
+
+BIN = Path(sys.executable).parent
+TORCHRUN = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--nproc-per-node", "2"]
+
+
+@pytest.fixture
+def launch(cluster):
+    processes = []
+
+    def start(token, *command):
+        environment = {**os.environ, "EXACTMERGE_URL": cluster.url, "EXACTMERGE_TOKEN": token}
+        processes.append(subprocess.Popen(list(map(str, command)), env=environment, stdout=subprocess.PIPE, text=True))
+        return processes[-1]
+
+    yield start
+    for process in processes:
+        process.terminate()
+        process.communicate()
+
+
+def lines_of(process):
+    output, _ = process.communicate(timeout=400)
+    assert process.returncode == 0
+    return [json.loads(line) for line in output.splitlines()]
+
+
+def independent_epsilon(budget):
+    """By Google's accountant, from the releases that are on disk."""
+    accountant = dp_accounting.pld.PLDAccountant()
+    for release in (budget["count"], *budget["rounds"]):
+        noise = dp_accounting.GaussianDpEvent(release["noise"])
+        accountant.compose(dp_accounting.PoissonSampledDpEvent(release["rate"], noise), release["steps"])
+    return accountant.get_epsilon(budget["goal"]["delta"])
+
+
+def test_a_four_bit_a_two_process_a_private_and_a_plain_site_train_together(cluster, tiny_model, tmp_path, launch):
+    settings = {"learning_rate": 5e-3, "steps": 4, "rank": 4}
+    federation = Federation(cluster, tmp_path, tiny_model(), close_at=4, settings=settings)
+    (tmp_path / "notes.txt").write_text("\n".join(training_notes(CLINICS[0])[:200]))
+    (tmp_path / "held.txt").write_text("\n".join(held_out := held_out_notes(CLINICS[0], 9)))
+
+    def site(name, *options, launcher=()):
+        command = [BIN / "exactmerge", "train", tmp_path / "notes.txt", "--dir", tmp_path / name, "--json"]
+        command += ["--held-out", tmp_path / "held.txt", "--rounds", 3, *options]
+        return launch(federation.token(name), *launcher, *command)
+
+    privately = ["--epsilon", 3, "--delta", 1e-5, "--steps", 4, "--gradient-checkpointing"]
+    others = {
+        "plain": site("plain"),
+        "small": site("small", "--quantize", "4bit", "--gradient-checkpointing"),
+        "two": site("two", launcher=[*TORCHRUN, "--no-python"]),
+    }
+    private = site("private", *privately)
+    first = json.loads(private.stdout.readline())
+    private.kill()
+    private.wait()
+    later = lines_of(site("private", *privately))
+    lines = {name: lines_of(process) for name, process in others.items()}
+
+    assert all([line["accepted"] for line in each] == [True] * 3 for each in lines.values())
+    for one, two in zip(lines["plain"], lines["two"], strict=True):  # Two processes take the steps of one.
+        assert two == pytest.approx(one, rel=1e-4)
+    budget = json.loads((tmp_path / "private" / "privacy.json").read_text())
+    assert [line["round"] for line in (first, *later)] == [1, 2, 3]
+    assert len(budget["rounds"]) == 3
+    assert 2.9 < independent_epsilon(budget) <= later[-1]["epsilon"] <= 3
+    assert later[-1]["epsilon"] == pytest.approx(independent_epsilon(budget), rel=0.01)
+    assert lines_of(site("private", *privately)) == []
+
+    rows = {row.site: row for row in federation.admin.round_report(federation.model, round=3).sites}
+    assert rows["private"].metrics == {"epsilon": later[-1]["epsilon"]}
+    assert rows["private"].examples == budget["records"]
+    assert rows["plain"].metrics == {name: lines["plain"][-1][name] for name in ("loss", "eval_loss")}
+    assert rows["small"].metrics["base_bits"] == 4
+    pieces = steps.tokenize(held_out, AutoTokenizer.from_pretrained(tiny_model()), 64)
+    original = steps.evaluate(AutoModelForCausalLM.from_pretrained(tiny_model()), pieces)
+    assert lines["plain"][0]["eval_loss"] == pytest.approx(original, rel=1e-5)
+    federation.learner("observer").site.wait(after=2)
+    assert steps.evaluate(federation.merged(), pieces) < original - 0.3
+
+
+@pytest.mark.parametrize("launcher", ["torchrun", "accelerate"])
+def test_a_learner_in_two_processes_holds_each_version_in_both(launcher, cluster, tiny_model, tmp_path, launch):
+    federation = Federation(cluster, tmp_path, tiny_model(), close_at=1)
+    # accelerate starts processes on a CPU only through MPI, or when it is told that there are GPUs.
+    accelerate = [BIN / "python", "-m", "accelerate.commands.launch", "--multi_gpu", "--num_processes", 2]
+    command = TORCHRUN if launcher == "torchrun" else [*accelerate, "--main_process_port", free_port()]
+    process = launch(
+        federation.token("two"), *command, Path(__file__).with_name("two_processes.py"), tmp_path / "two", 2
+    )
+    process.communicate(timeout=400)
+    assert process.returncode == 0
+    expected = federation.merged()(input_ids=TOKENS).logits.float()
+    for position in (0, 1):
+        torch.testing.assert_close(torch.load(tmp_path / "two" / f"{position}.pt"), expected, rtol=0, atol=1e-4)
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+def test_a_sites_own_options_come_before_the_admins_settings(cluster, tiny_model, tmp_path, capsys):
+    settings = {"steps": 2, "rank": 2, "batch_size": "many", "for_another_program": 1}
+    federation = Federation(cluster, tmp_path, tiny_model(), close_at=1, settings=settings)
+    (tmp_path / "notes.txt").write_text("Triage: arrived by ambulance")
+    command = ["train", str(tmp_path / "notes.txt"), "--dir", str(tmp_path / "work"), "--rounds", "1", "--json"]
+    command += ["--url", cluster.url, "--token", federation.token("site")]
+    for number, (options, count) in enumerate([([], 2), (["--steps", "3"], 3)], 1):
+        assert run([*command, *options]) == 0
+        out, err = capsys.readouterr()
+        assert json.loads(out)["steps"] == count
+        assert "batch_size of 'many' is not used" in err
+        assert federation.admin.round_report(federation.model, round=number).sites[0].rank == 2
