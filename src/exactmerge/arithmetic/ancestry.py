@@ -7,7 +7,7 @@ by their cosines, which rescaling a component does not change.
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -18,6 +18,7 @@ from exactmerge.errors import Refused
 KEPT_DEVIATIONS = 4.0
 KEPT_COSINE = 0.6  # which is enough however short the rows are
 QUICK_COMPONENTS = 4
+CORNER = 8  # rows of B and columns of A, which nearly always show that training has moved them
 # On a scale from -1, for the claimed start, to 1 for an older one.
 RESUMED_LEANING = 1 / 3
 SAMPLED_VALUES = 1 << 17
@@ -67,6 +68,11 @@ def repeats_the_tail(factors: Factors, head: Head) -> bool:
 
 def has_moved(factors: Factors, head: Head) -> bool:
     """False if the adapter is its start, in any dtype that it may have passed through."""
+    corner = replace(factors, b=factors.b[:CORNER], a=factors.a[:, :CORNER])
+    return _differs(corner, Head(head.b[:CORNER], head.a[:, :CORNER])) or _differs(factors, head)
+
+
+def _differs(factors: Factors, head: Head) -> bool:
     shared = min(factors.rank, factors.start_rank)
     if factors.rank < factors.start_rank or not factors.scale:
         return bool(factors.start_rank)
