@@ -13,7 +13,7 @@ def _report(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         loop.default_exception_handler(context)
 
 
-def new_loop() -> asyncio.AbstractEventLoop:
-    loop = uvloop.new_event_loop()
+def new_loop(kind: type[uvloop.Loop] = uvloop.Loop) -> asyncio.AbstractEventLoop:
+    loop = kind()
     loop.set_exception_handler(_report)
     return loop

@@ -10,16 +10,20 @@ from contextlib import asynccontextmanager
 
 import aiohttp
 import pytest
-import uvloop
 from aiohttp import web
 
 from exactmerge.errors import Refused
-from exactmerge.wire.connector import Connector
+from exactmerge.wire.connector import Loop, connector
 from exactmerge.wire.listener import Listener
 from exactmerge.wire.pumps import Pumps
 from tests.wire.ends import PATIENCE_S, read_all, their_context
 
 BODY = random.Random(0).randbytes(3 << 20)
+
+
+def run(job):
+    with asyncio.Runner(loop_factory=Loop) as runner:
+        return runner.run(job)
 
 
 async def echo(request):
@@ -35,7 +39,7 @@ async def node(tls, address="127.0.0.1", idle_s=PATIENCE_S):
     pumps, server = Pumps(tls), web.Server(echo, keepalive_timeout=idle_s)
     listener = Listener(address, 0, pumps, server)
     try:
-        async with asyncio.timeout(PATIENCE_S), aiohttp.ClientSession(connector=Connector(pumps)) as session:
+        async with asyncio.timeout(PATIENCE_S), aiohttp.ClientSession(connector=connector(pumps)) as session:
             yield listener._socket.getsockname()[1], session
     finally:
         listener.close()
@@ -71,7 +75,7 @@ def test_nodes_and_ordinary_clients_are_served(tls, address, host):
                 sizes = [*range(30), 1 << 20]  # More at once than the listener takes in a turn.
                 await asyncio.gather(*(call(session, port, size) for size in sizes for session in (ours, theirs)))
 
-    uvloop.run(main())
+    run(main())
 
 
 @pytest.mark.skipif(not shutil.which("curl"), reason="needs curl")
@@ -83,7 +87,7 @@ def test_curl_is_served(tls, options):
             command += [*(["--cacert", tls[0]] if tls else []), url(tls, port)]
             return await asyncio.to_thread(subprocess.check_output, command, input=BODY, timeout=PATIENCE_S)
 
-    assert uvloop.run(main()) == BODY
+    assert run(main()) == BODY
 
 
 def test_a_url_of_the_other_kind_is_refused(tls):
@@ -92,7 +96,7 @@ def test_a_url_of_the_other_kind_is_refused(tls):
             with pytest.raises(aiohttp.ClientError, match="all the nodes of a cluster use TLS, or none"):
                 await session.get(url(not tls, port))
 
-    uvloop.run(main())
+    run(main())
 
 
 def test_a_silent_client_is_dropped(tls):
@@ -101,7 +105,7 @@ def test_a_silent_client_is_dropped(tls):
             with socket.create_connection(("127.0.0.1", port), PATIENCE_S) as silent:
                 return await asyncio.to_thread(read_all, silent)
 
-    assert uvloop.run(main()) == b""
+    assert run(main()) == b""
 
 
 def test_a_frozen_peer_does_not_keep_a_node_from_stopping(tls):
@@ -115,7 +119,7 @@ def test_a_frozen_peer_does_not_keep_a_node_from_stopping(tls):
                 with pytest.raises(aiohttp.ClientError):
                     await waiting
 
-    uvloop.run(main())
+    run(main())
 
 
 async def test_a_port_in_use_is_named(start_pumps):

@@ -114,16 +114,30 @@ static PyObject *open_link(PyObject *self, PyObject *args) {
     Pump *pump = PyCapsule_GetPointer(pump_capsule, "pump");
     SSL_CTX *context = pump && context_capsule != Py_None ? PyCapsule_GetPointer(context_capsule, "context") : NULL;
     if (PyErr_Occurred()) return NULL;
+    if (pump->is_stopping) return PyErr_Format(PyExc_ValueError, "the pump is stopped");
     Link *link = malloc(sizeof(Link));
     if (!link) return PyErr_NoMemory();
-    *link = (Link){.fd = fd, .readable = 1, .writable = 1};
+    *link = (Link){.fd = fd, .readable = 1, .writable = 1, .pump = pump};
     if (!(capsule = PyCapsule_New(link, "link", free_link))) return free(link), NULL;
     struct epoll_event events = {.events = EPOLLIN | EPOLLOUT | EPOLLET, .data.ptr = link};
     if (context && !secure(link, context, host)) tls_error("TLS cannot begin with ", host ? host : "a client");
     else if (epoll_ctl(pump->epoll, EPOLL_CTL_ADD, fd, &events) < 0) PyErr_SetFromErrno(PyExc_OSError);
-    else return capsule;
+    else return Py_NewRef(capsule); /* The pump's own reference, until it has delivered the close. */
     Py_DECREF(capsule);
     return NULL;
+}
+
+/* Moves the link to its next state, or says why it has none. */
+static int admit(Pump *pump, Link *link, Kind kind) {
+    const char *objection = link->is_closed                    ? "the link is closed"
+                            : link->pump != pump               ? "the link is another pump's"
+                            : pump->is_stopping                ? "the pump is stopped"
+                            : kind == READ && link->is_reading ? "the link is being read already"
+                                                               : NULL;
+    if (objection) return PyErr_SetString(PyExc_ValueError, objection), 0;
+    link->is_reading |= kind == READ;
+    link->is_closed = kind == CLOSE;
+    return 1;
 }
 
 static PyObject *submit(PyObject *args, Kind kind) {
@@ -134,7 +148,7 @@ static PyObject *submit(PyObject *args, Kind kind) {
     const char *format = kind == WRITE ? "OOOy*" : "OOO";
     if (!PyArg_ParseTuple(args, format, &pump_capsule, &task->owner, &task->callback, &task->source) ||
         !(pump = PyCapsule_GetPointer(pump_capsule, "pump")) ||
-        !(task->link = PyCapsule_GetPointer(task->owner, "link")))
+        !(task->link = PyCapsule_GetPointer(task->owner, "link")) || !admit(pump, task->link, kind))
         return PyBuffer_Release(&task->source), free(task), NULL;
     task->kind = kind;
     Py_INCREF(task->owner), Py_INCREF(task->callback);
@@ -160,6 +174,8 @@ static PyObject *deliver(PyObject *self, PyObject *capsule) {
     Tasks done = take_answers(pump);
     for (Task *task; (task = pop(&done)); free(task)) {
         PyObject *result = outcome(task);
+        if (task->kind == READ) task->link->is_reading = 0;
+        if (task->kind == CLOSE) Py_DECREF(task->owner);
         free(task->received);
         PyBuffer_Release(&task->source);
         PyObject *returned = result ? PyObject_CallFunctionObjArgs(task->callback, result, NULL) : NULL;

@@ -4,7 +4,9 @@ from exactmerge.formats.pack import Buffer
 
 class Context: ...
 class Pump: ...
-class Link: ...
+
+class Link:
+    """Open, and closed from the call of `close` on. Then every call raises ValueError, as on a stopped pump."""
 
 def context(ca: bytes, certificate: bytes, key: bytes, verify_flags: int, /) -> Context:
     """TLS settings for both ends, from the paths of three PEM files and an `ssl.VerifyFlags`."""
@@ -20,7 +22,7 @@ def deliver(pump: Pump, /) -> None:
     """Call back for each read, write and close that has ended, in the order in which they did."""
 
 def open(pump: Pump, fd: int, context: Context | None, host: str | None, /) -> Link:
-    """For a connected, non-blocking socket. Keep both until `close` has called back, and ask nothing after it.
+    """For a connected, non-blocking socket. Keep that open until `close` has called back.
 
     With `host`, this end is the client, and sends nothing unless the other has that host's certificate.
     """

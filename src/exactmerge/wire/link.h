@@ -1,4 +1,4 @@
-/* One connection, and the reads and writes that wait on it. After it is opened, only its pump's thread touches it. */
+/* One connection, and the reads and writes that wait on it. After it is opened, its pump's thread owns it. */
 
 #include <errno.h>
 #include <openssl/err.h>
@@ -50,6 +50,9 @@ typedef struct Link {
     int turn_reads;
     int is_due;
     struct Link *next_due;
+    /* Only the event loop touches these, so that the pump's thread is never given a task that it cannot take. */
+    void *pump;
+    int is_reading, is_closed;
 } Link;
 
 static void push(Tasks *tasks, Task *task) {

@@ -49,7 +49,7 @@ class Pumps:
     def uses_tls(self) -> bool:
         return self._context is not None
 
-    def serve(self, connection: socket.socket, protocol: asyncio.Protocol, host: str | None = None) -> None:
+    def serve(self, connection: socket.socket, protocol: asyncio.Protocol, host: str | None = None) -> Transport:
         """Take over a connected socket. `host` is whom it was made to; without one, it was accepted."""
         pump = next(self._turns)
         try:
@@ -63,6 +63,7 @@ class Pumps:
         transport = Transport(pump, link, connection, protocol, host is None, self._forget)
         self._open.add(transport)
         transport.start()
+        return transport
 
     def _forget(self, transport: Transport) -> None:
         self._open.remove(transport)

@@ -17,7 +17,7 @@ from exactmerge.server.node.config import NodeConfig, load_config
 from exactmerge.server.node.logs import log_to_stderr
 from exactmerge.server.node.node import Node
 from exactmerge.server.node.tuning import memory_limit, tune_process
-from exactmerge.wire.connector import Connector
+from exactmerge.wire.connector import Loop, connector
 from exactmerge.wire.listener import Listener
 from exactmerge.wire.pumps import Pumps
 
@@ -28,7 +28,11 @@ def run(config_path: Path, accept_ledger: bool = False) -> None:
     log_to_stderr(config.name)
     tune_process()
     # The merger has threads of its own, and BLAS gives the same bytes only for the same number of threads.
-    with closing(Files()) as files, threadpoolctl.threadpool_limits(1), asyncio.Runner(loop_factory=new_loop) as runner:
+    with (
+        closing(Files()) as files,
+        threadpoolctl.threadpool_limits(1),
+        asyncio.Runner(loop_factory=lambda: new_loop(Loop)) as runner,
+    ):
         files.lock(config.dir)
         runner.run(_serve(config, files, accept_ledger))
 
@@ -38,7 +42,7 @@ async def _serve(config: NodeConfig, files: Files, accept_ledger: bool) -> None:
     tls = config.tls.client_context() if config.tls else None
     host = Host(
         ledger=SqliteLedger(config.sqlite) if config.sqlite else EtcdLedger(config.etcd, tls),
-        connector=Connector(pumps),
+        connector=connector(pumps),
         files=files,
         cores=len(os.sched_getaffinity(0)),
         memory_bytes=memory_limit(),
