@@ -13,8 +13,9 @@ from threadpoolctl import threadpool_limits
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.bounds import check_factors, check_update
+from exactmerge.arithmetic.grid import Shared, share
 from exactmerge.arithmetic.head import advance, first_head, starting_factors
-from exactmerge.arithmetic.rounding import fold_tail, shared_base
+from exactmerge.arithmetic.rounding import fold_tail
 from exactmerge.arithmetic.types import BFLOAT16, Factors
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.formats.upload import parse_record, record_buffers
@@ -100,17 +101,18 @@ def close(rng):
             clock.append(time.process_time())
             _, following = advance(head, residual, mean.update, seed)
             clock.append(time.process_time())
-            shared_base(original, following, 0)
+            share(original, following, head, None, BFLOAT16, 0)
             laps.append(np.diff([*clock, time.process_time()]))
-        parts = zip(("20 adds", "mean", "advance", "shared_base"), np.median(laps, axis=0), strict=True)
+        parts = zip(("20 adds", "mean", "advance", "grid"), np.median(laps, axis=0), strict=True)
         print(f"{shape[0]} x {shape[1]}:", ", ".join(f"{name} {1e3 * lap:.1f} ms" for name, lap in parts))
 
 
 def fold(rng):
-    head, _ = after_a_round(rng, (4096, 4096))
+    head, residual = after_a_round(rng, (4096, 4096))
     base = (0.02 * rng.standard_normal((4096, 4096))).astype(BFLOAT16)
+    shared = Shared(base, share(base, residual, head, None, BFLOAT16, 0))
     for rank in (4, 32):
-        each = seconds(lambda rank=rank: fold_tail(base, head, rank, 0), 21)
+        each = seconds(lambda rank=rank: fold_tail(shared, head, rank, BFLOAT16, 0), 21)
         print(f"fold_tail at rank {rank}, 4096 x 4096: {1e3 * each:.1f} ms, so {224 * each:.1f} s for 224")
 
 

@@ -1,41 +1,50 @@
-"""Times whole `exactmerge pull` commands: the first pull, then one new version at a time.
+"""Times a real site: its first pull, then one new version at a time.
 
-    python benchmarks/pull.py --dir /scratch --matrices 224 --cores 4
+    python -m benchmarks.pull --dir /scratch --matrices 224 --cores 4 --mbit 100 [--learner]
 
-The versions come from a plain server in this process, so that only the site needs disk: three times the model.
-It cycles through a few distinct matrices, which a pull cannot take advantage of. After the first pull, --mbit and
---round-trip-ms make it pace and delay its answers. That shows gaps between requests, but not TCP's own behaviour.
+The site is the `exactmerge pull` command. With --learner it is a process that keeps the weights in memory and updates
+them through `Site.fetch`, as a Learner does. The versions come from a plain server in this process, so that only the
+site needs disk: 3.5 times the model. Its matrices differ only in their dither, which a site cannot take advantage of.
+After the first pull, --mbit and --round-trip-ms make it pace and delay its answers. That shows gaps between requests,
+but not TCP's own behaviour.
 """
 
 import argparse
 import asyncio
-import json
 import math
+import multiprocessing
 import os
+import resource
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 from aiohttp import web
 
-from exactmerge.arithmetic.rounding import shared_base
-from exactmerge.arithmetic.types import BFLOAT16, Head
+from benchmarks.codec import bench_updates
+from exactmerge import Site
+from exactmerge.arithmetic.bounds import norm
+from exactmerge.arithmetic.grid import share, typical_step
+from exactmerge.arithmetic.head import Scale, advance, first_head
+from exactmerge.arithmetic.types import BFLOAT16
 from exactmerge.codec.head import encode_head
-from exactmerge.codec.patch import encode_patch
+from exactmerge.codec.head_patch import encode_head_patch
+from exactmerge.codec.patch import encode_grid, encode_patch, plain_grid
 from exactmerge.formats.api import Latest
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout, Matrix, Tensor
-from exactmerge.formats.manifest import Manifest, Origin, Piece, Result
+from exactmerge.formats.manifest import EMPTY, Manifest, Origin, Piece, Result
 from exactmerge.formats.names import new_site_token
 from exactmerge.formats.pack import digest
 
-DISTINCT = 4
 SHARD_MATRICES = 56
 BLOCK_BYTES = 1 << 18
+TOKEN = new_site_token("m", "s")
 
 
 def make_layout(matrices, width):
@@ -47,42 +56,49 @@ def make_layout(matrices, width):
     return Layout(tensors=tuple(tensors), files=(), matrices=tuple(specs))
 
 
-def history_of_a_matrix(seed, width, versions, rms):
-    """Its pieces in each version."""
-    random = np.random.default_rng(seed)
-    original = (0.02 * random.standard_normal((width, width), np.float32)).astype(BFLOAT16)
-    residual, before = np.zeros((width, width)), None
-    for _ in range(versions):
-        base = shared_base(original, residual, seed)
-        a = np.linalg.qr(random.standard_normal((width, 64)))[0].T
-        head = Head((1e-3 * random.standard_normal((width, 64))).astype(BFLOAT16), a.astype(BFLOAT16, order="C"))
-        patch = b"" if before is None else encode_patch(before, base)
-        yield {"head": encode_head(head), "patch": patch, "base": base.tobytes()}
-        residual += rms * random.standard_normal((width, width), np.float32)
-        before = base
+def make_versions(args):
+    """For each version and matrix: its result, and its pieces. The first has had one round already."""
+    original = (0.02 * np.random.default_rng(0).standard_normal((args.width, args.width))).astype(BFLOAT16)
+    update, rounds = bench_updates(args.width, 40, args.rms), []
+    head, residual, base = first_head(args.width, args.width, 64, 0), None, original.tobytes()
+    for number in range(1, args.repeats + 2):
+        mean, last = update(number, head), head
+        scale = Scale(norm(mean), typical_step(norm(original), original.size, BFLOAT16))
+        head, residual = advance(head, residual, mean, number, scale=scale)
+        rounds.append((head, residual, {"head": encode_head(head), "head_patch": encode_head_patch(last, head)}))
+    fixed = {"blob": "", "base": Piece(len(base), digest(base)), "residual": EMPTY, "patch": EMPTY, "head_norm": 1.0}
+
+    def history(matrix):
+        last, found = None, []
+        for head, residual, heads in rounds:
+            grid = share(original, residual, head, last, BFLOAT16, matrix)
+            pieces = {**heads, "grid": encode_grid(grid, matrix)}
+            pieces |= {"patch": encode_patch(last, grid, matrix)} if last else {}
+            listed = fixed | {kind: Piece(len(data), digest(data)) for kind, data in pieces.items()}
+            found.append((Result(**listed, grid_hash=digest(*plain_grid(grid))), pieces | {"base": base}))
+            last = grid
+        return found
+
+    with ThreadPoolExecutor(args.cores) as pool:
+        return list(zip(*pool.map(history, range(args.matrices)), strict=True))
 
 
 class Server:
     def __init__(self, args):
         self.version = 0
-        self.matrices, self.mbit, self.round_trip_s = args.matrices, args.mbit, args.round_trip_ms / 1000
-        self.link_free_at = 0.0
-        histories = [list(history_of_a_matrix(i, args.width, args.repeats + 1, args.rms)) for i in range(DISTINCT)]
-        self.pieces = list(zip(*histories, strict=True))
+        self.mbit, self.round_trip_s = args.mbit, args.round_trip_ms / 1000
+        self.link_free_at = self.last_byte_at = 0.0
+        self.versions = make_versions(args)
         layout = make_layout(args.matrices, args.width)
         self.origin = encode(Origin(model="m", model_id="0" * 16, layout=layout, norms=(), fixed=()))
         self.manifests = []
-        for version, distinct in enumerate(self.pieces):
-            results = [
-                Result("", *(Piece(len(data), digest(data)) for data in (*pieces.values(), b"")), 1.0)
-                for pieces in distinct
-            ]
+        for version, matrices in enumerate(self.versions):
             manifest = Manifest(
                 model="m",
                 version=version,
                 origin=digest(self.origin),
                 parent=digest(self.manifests[-1]) if version else None,
-                matrices=tuple(results[i % DISTINCT] for i in range(args.matrices)),
+                matrices=tuple(result for result, _ in matrices),
             )
             self.manifests.append(encode(manifest))
 
@@ -102,13 +118,14 @@ class Server:
         response = web.StreamResponse(status=206, headers={"Content-Range": f"bytes {start}-{stop - 1}/*"})
         response.content_length = stop - start
         await response.prepare(request)
-        for matrix in range(self.matrices):
-            piece = memoryview(self.pieces[int(version)][matrix % DISTINCT][name])
+        for _, pieces in self.versions[int(version)]:
+            piece = memoryview(pieces[name])
             wanted = piece[max(start, 0) : max(stop, 0)]
             start, stop = start - len(piece), stop - len(piece)
             for offset in range(0, len(wanted), BLOCK_BYTES):
                 await self.pace(len(block := wanted[offset : offset + BLOCK_BYTES]))
                 await response.write(block)
+                self.last_byte_at = time.monotonic()
         return response
 
     async def pace(self, size):
@@ -117,42 +134,54 @@ class Server:
             await asyncio.sleep(self.link_free_at - time.monotonic())
 
 
-def timed_pull(url, folder, args):
-    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-args.cores :]))
-    usage, program = folder / "usage", args.program.split(":")
-    # A child's own peak would include this process's, which it starts as a copy of. So a small one measures it.
-    measure = (
-        "import resource, subprocess, sys; subprocess.run(sys.argv[2:], check=True);"
-        "print(*resource.getrusage(resource.RUSAGE_CHILDREN)[:3], file=open(sys.argv[1], 'w'))"
-    )
-    command = [sys.executable, "-c", measure, usage, "taskset", "-c", cores, sys.executable, *program, "pull"]
-    command += ["--json", "--url", url, "--token", new_site_token("m", "s"), "--rank", str(args.rank), "--out", folder]
-    os.sync()
-    began = time.perf_counter()
-    result = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
-    wall_s = time.perf_counter() - began
-    user_s, system_s, peak_kib = map(float, usage.read_text().split())
-    print(
-        f"version {result['version']}: {wall_s:.2f} s, {user_s:.1f} s user, {system_s:.1f} s system, "
-        f"{peak_kib / 1024:.0f} MiB peak, {result['downloaded_bytes'] / 1e6:.0f} MB "
-        f"at {8e-6 * result['downloaded_bytes'] / wall_s:.1f} Mbit/s",
-        flush=True,
-    )
-    return wall_s
+def pull(url, folder, args):
+    """Returns what it used."""
+    before = resource.getrusage(resource.RUSAGE_CHILDREN)
+    command = [sys.executable, "-m", "exactmerge", "pull", "--url", url, "--token", TOKEN, "--rank", str(args.rank)]
+    subprocess.run([*command, "--out", folder], check=True, stdout=subprocess.DEVNULL)
+    return before, resource.getrusage(resource.RUSAGE_CHILDREN)
+
+
+def fetch(url, folder, args, state={}):  # noqa: B006
+    def each(matrix, change, head):
+        if moved := change.sparse():
+            weights[matrix].reshape(-1)[moved[0]] = moved[1]
+        elif change.changed:
+            weights[matrix] = change.whole()
+
+    before, weights = resource.getrusage(resource.RUSAGE_SELF), state.setdefault("weights", {})
+    state["version"] = Site(url, TOKEN, folder, progress=False).fetch(since=state.get("version"), each=each)
+    return before, resource.getrusage(resource.RUSAGE_SELF)
 
 
 async def main(args):
-    server = Server(args)
-    runner = web.ServerRunner(web.Server(server.answer, access_log=None))
-    await runner.setup()
-    await web.TCPSite(runner, "127.0.0.1", 0).start()
-    url = f"http://127.0.0.1:{runner.addresses[0][1]}"
-    times = []
-    with tempfile.TemporaryDirectory(dir=args.dir) as folder:
+    cores = sorted(os.sched_getaffinity(0))[-args.cores :]
+    # Started before this process grows, since a child's peak memory includes that of its parent.
+    with (
+        multiprocessing.Pool(1, os.sched_setaffinity, (0, cores)) as site,
+        tempfile.TemporaryDirectory(dir=args.dir) as folder,
+    ):
+        server = Server(args)
+        runner = web.ServerRunner(web.Server(server.answer, access_log=None))
+        await runner.setup()
+        await web.TCPSite(runner, "127.0.0.1", 0).start()
+        url, lags = f"http://127.0.0.1:{runner.addresses[0][1]}", []
         for server.version in range(args.repeats + 1):
-            times.append(await asyncio.to_thread(timed_pull, url, Path(folder), args))
-    await runner.cleanup()
-    print(f"one new version: median {statistics.median(times[1:]):.2f} s, worst {max(times[1:]):.2f} s")
+            os.sync()
+            began = time.monotonic()
+            before, after = await asyncio.to_thread(
+                site.apply, fetch if args.learner else pull, (url, Path(folder), args)
+            )
+            lags.append(time.monotonic() - server.last_byte_at)
+            print(
+                f"version {server.version}: {time.monotonic() - began:.2f} s, {lags[-1]:.2f} s after the last byte, "
+                f"{after.ru_utime - before.ru_utime:.1f} s user, {after.ru_stime - before.ru_stime:.1f} s system, "
+                f"{after.ru_maxrss / 1024:.0f} MiB peak, "
+                f"{512e-6 * (after.ru_oublock - before.ru_oublock):.0f} MB written",
+                flush=True,
+            )
+        await runner.cleanup()
+    print(f"ready after the last byte: median {statistics.median(lags[1:]):.2f} s, worst {max(lags[1:]):.2f} s")
 
 
 if __name__ == "__main__":
@@ -163,8 +192,8 @@ if __name__ == "__main__":
     parser.add_argument("--rms", type=float, default=1e-5, help="of each round's residual, on weights of 0.02")
     parser.add_argument("--rank", type=int, default=16)
     parser.add_argument("--cores", type=int, default=4)
-    parser.add_argument("--program", default="-m:exactmerge", help="what Python runs, with colons between arguments")
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--learner", action="store_true")
     parser.add_argument("--mbit", type=float, default=math.inf)
     parser.add_argument("--round-trip-ms", type=float, default=0)
     asyncio.run(main(parser.parse_args()))

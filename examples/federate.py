@@ -59,7 +59,9 @@ def measure(observer: Learner, held_out: list[list[int]]) -> dict:
     observer.load_newest()
     version = observer.site.fetch()
     manifest, weights = version.published.manifest, sum(spec.rows * spec.columns for spec in version.layout.matrices)
-    patch, head, base = (sum(r.piece(kind).size for r in manifest.matrices) for kind in ("patch", "head", "base"))
+    update, base = version.published.update_spans(), sum(result.base.size for result in manifest.matrices)
+    head = sum(span.size for span in update if span.kind in ("head", "head_patch"))
+    patch = sum(span.size for span in update if span.kind in ("patch", "grid"))
     row = {"version": version.version, "sites": manifest.sites, "loss": steps.evaluate(observer.model, held_out)}
     row |= {"patch_bits": 8 * patch / weights, "patch_bytes": patch, "head_bytes": head, "dense_bytes": base}
     print(

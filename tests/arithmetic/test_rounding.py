@@ -4,13 +4,18 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from exactmerge.arithmetic.rounding import fold_tail, merged, narrow, shared_base
+from exactmerge.arithmetic.grid import Shared
+from exactmerge.arithmetic.rounding import dense_base, fold_tail, merged, narrow
 from exactmerge.arithmetic.types import BFLOAT16, Head
 from tests.arithmetic import twin
 from tests.arithmetic.twin import product, random_head, size, wide
 
 FLOAT64 = np.dtype(np.float64)
 every_dtype = pytest.mark.parametrize("dtype", twin.DTYPES, ids=str)
+
+
+def fold(base, head, start_rank, matrix):
+    return fold_tail(Shared(base), head, start_rank, base.dtype, matrix)
 
 
 @every_dtype
@@ -37,8 +42,8 @@ def test_every_value_that_the_dtype_holds_stays_as_it_is(instruction_set, dtype)
     assert widened[numbers].tobytes() == wide(values)[numbers].tobytes()
     for result in (
         narrow(widened, dtype, 3),
-        shared_base(values, None, 3),
-        shared_base(values, np.zeros(values.shape), 3),
+        dense_base(values, None, 3),
+        dense_base(values, np.zeros(values.shape), 3),
     ):
         assert result[numbers].tobytes() == values[numbers].tobytes()
         assert np.isnan(result[~numbers]).all()
@@ -51,7 +56,7 @@ def test_a_change_below_the_last_place_survives_on_average(dtype, fraction, subn
     info = ml_dtypes.finfo(dtype)
     unit = float(info.smallest_subnormal if subnormal else info.eps)
     original = np.full((1000, 1000), 0 if subnormal else 1.5, dtype)
-    moves = (wide(shared_base(original, np.full(original.shape, fraction * unit), 0)) - wide(original)) / unit
+    moves = (wide(dense_base(original, np.full(original.shape, fraction * unit), 0)) - wide(original)) / unit
     deviation = abs(fraction) ** 0.5
     assert moves.mean() == pytest.approx(fraction, abs=4 * deviation / 1000)
     assert set(np.unique(moves)) == {0, np.sign(fraction)}
@@ -61,7 +66,7 @@ def test_a_change_below_the_last_place_survives_on_average(dtype, fraction, subn
 
 def test_a_growing_residual_moves_each_weight_once_and_never_back():
     original = np.ones((100, 100), BFLOAT16)
-    bases = np.array([wide(shared_base(original, np.full((100, 100), step * 2.0**-11), 0)) for step in range(17)])
+    bases = np.array([wide(dense_base(original, np.full((100, 100), step * 2.0**-11), 0)) for step in range(17)])
     assert (np.diff(bases, axis=0) >= 0).all()
     assert (np.count_nonzero(np.diff(bases, axis=0), axis=0) == 1).all()
 
@@ -69,7 +74,7 @@ def test_a_growing_residual_moves_each_weight_once_and_never_back():
 def test_matrices_and_tails_have_independent_dithers():
     ones, half = np.ones((300, 300), BFLOAT16), np.full((300, 300), 2.0**-8)
     tail = Head(np.full((300, 1), 2.0**-8, BFLOAT16), np.ones((1, 300), BFLOAT16))
-    results = [shared_base(ones, half, matrix) for matrix in range(3)] + [fold_tail(ones, tail, 0, 0)]
+    results = [dense_base(ones, half, matrix) for matrix in range(3)] + [fold(ones, tail, 0, 0)]
     assert np.abs(np.corrcoef([wide(result).ravel() for result in results]) - np.eye(4)).max() < 0.02
 
 
@@ -85,7 +90,7 @@ def test_a_folded_tail_is_within_a_unit_and_the_same_on_every_processor(on_every
     rng = np.random.default_rng(3)
     head, base = random_head(rng, shape, 100), twin.unaligned(rng.standard_normal(shape).astype(dtype))
     for start in {0, head.rank // 3, head.rank}:
-        results = on_every_instruction_set(lambda start=start: fold_tail(base, head, start, 4))
+        results = on_every_instruction_set(lambda start=start: fold(base, head, start, 4))
         assert len({result.tobytes() for result in results}) == 1
         exact = wide(base) + product(head, start)
         assert size(wide(results[0]) - exact) <= float(ml_dtypes.finfo(dtype).eps) * size(exact)
@@ -94,7 +99,7 @@ def test_a_folded_tail_is_within_a_unit_and_the_same_on_every_processor(on_every
 def test_a_tail_that_underflows_is_the_same_on_every_processor(on_every_instruction_set):
     rng = np.random.default_rng(4)
     head = Head(*((1e-21 * rng.standard_normal((40, 40))).astype(BFLOAT16) for _ in range(2)))
-    results = on_every_instruction_set(lambda: fold_tail(np.zeros((40, 40), np.float32), head, 0, 0).tobytes())
+    results = on_every_instruction_set(lambda: fold(np.zeros((40, 40), np.float32), head, 0, 0).tobytes())
     assert len(set(results)) == 1
 
 
@@ -105,7 +110,7 @@ def test_the_bytes_of_a_fold_are_pinned(instruction_set):
         return ((np.arange(rows * columns) ** 2 % 251 - 125) * unit).reshape(rows, columns).astype(BFLOAT16)
 
     head, base = Head(pattern(50, 80, 2.0**-14), pattern(80, 90, 2.0**-10)), pattern(50, 90, 2.0**-8)
-    folded = fold_tail(base, head, 4, 11)
+    folded = fold(base, head, 4, 11)
     assert folded.tobytes() == twin.dithered(wide(base) + product(head, 4), BFLOAT16, 11, stream=2).tobytes()
     assert hashlib.sha256(folded.tobytes()).hexdigest()[:16] == "c0360177883ceea5"
 

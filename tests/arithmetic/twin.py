@@ -31,13 +31,16 @@ def mean(sites, head, total_weight):
     return sum(weight * update(factors, head) for factors, weight in sites) / total_weight
 
 
+def dither(shape, matrix, stream=1):
+    key = np.uint32((2 * matrix + stream) * 0x632BE5AB % 2**32)
+    noise = np.arange(np.prod(shape), dtype=np.uint32).reshape(shape) * np.uint32(0x9E3779B1) + key
+    noise = (noise ^ noise >> 16) * np.uint32(0x85EBCA6B)
+    return (noise ^ noise >> 13) * np.uint32(0xC2B2AE35)
+
+
 def dithered(values, dtype, matrix, stream=1):
     """Rounding as docs/arithmetic.md defines it."""
-    key = np.uint32((2 * matrix + stream) * 0x632BE5AB % 2**32)
-    noise = np.arange(values.size, dtype=np.uint32).reshape(values.shape) * np.uint32(0x9E3779B1) + key
-    noise = (noise ^ noise >> 16) * np.uint32(0x85EBCA6B)
-    noise = (noise ^ noise >> 13) * np.uint32(0xC2B2AE35)
-    info = ml_dtypes.finfo(dtype)
+    info, noise = ml_dtypes.finfo(dtype), dither(values.shape, matrix, stream)
     unit = np.ldexp(1.0, np.maximum(np.frexp(values)[1] - 1, info.minexp) - info.nmant)
     fraction, whole = np.modf(np.abs(values) / unit)
     magnitude = (whole + (fraction + noise / 2**32 >= 1)) * unit
@@ -77,3 +80,10 @@ def merge(sites, head, total_weight, seed=1):
     """As a merger does it: in float32, and again in float64 if that is not trusted."""
     result = attempt(sites, head, total_weight, seed=seed)
     return result if result.trusted else attempt(sites, head, total_weight, precise=True, seed=seed)
+
+
+def units_off(held, exact, dtype):
+    """As promise 6 measures it."""
+    info = ml_dtypes.finfo(dtype)
+    powers = np.frexp(np.maximum(np.abs(exact), float(info.smallest_normal)))[1] - 1
+    return size(held - exact) / size(np.ldexp(1.0, powers - info.nmant))

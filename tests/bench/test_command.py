@@ -56,7 +56,9 @@ def test_parts_merge_their_records_and_a_later_command_continues_the_model(clust
     sizes = two["result_bytes"]
     assert (two["round"], two["warm_up"]) == (2, False)
     assert start_at + 1 <= two["started_at"] + 1 <= two["closed_at"] <= two["published_at"]
-    assert two["download_bytes"] == 20 * sizes["head"] + 16 * sizes["patch"] + 4 * sizes["base"]
+    assert two["download_bytes"] == 16 * (sizes["head_patch"] + sizes["patch"]) + 4 * sum(
+        sizes[kind] for kind in ("head", "base", "grid")
+    )
     assert json.loads((tmp_path / "report.json").read_text())["rounds"] == [two]
 
 

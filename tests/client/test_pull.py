@@ -11,6 +11,7 @@ import pytest
 
 from exactmerge import ExactMergeError, Refused, Site, Unavailable
 from exactmerge.client.site.history import History
+from exactmerge.client.site.rebuilding import WRITE_EVERY
 from tests.client.federation import WEIGHTS, Federation, contents, distance, pull_until_killed, weights, with_adapter
 
 ONE_UNIT = 2.0**-7  # in the last place of bfloat16
@@ -55,11 +56,49 @@ def test_patches_end_in_the_bytes_of_a_first_pull(cluster, tmp_path):
     assert len(site.workspace.pieces.names()) == len(federation.site(folder="new-6").workspace.pieces.names())
 
 
+def test_a_site_that_follows_fetches_patches_and_seldom_writes_a_grid(cluster, tmp_path):
+    federation = Federation(cluster, tmp_path, width=256, max_rank=8, keep_versions=2)
+    site, written, bases, sparse = federation.site(), set(), {}, []
+
+    def each(matrix, change, head):
+        if found := change.sparse():
+            bases[matrix].reshape(-1)[found[0]] = found[1]
+            sparse.append(matrix)
+        elif change.changed:
+            bases[matrix] = change.whole()
+
+    version, rounds = site.fetch(each=each), 2 * WRITE_EVERY + 1
+    for number in range(1, rounds + 1):
+        federation.advance(step=2e-4)
+        if number % 2:
+            version = site.fetch(since=version, each=each)
+        start, manifest = site.pull(rank=8), site.fetch().published.manifest
+        if not number % 2:
+            assert start.downloaded_bytes == sum(result.update_bytes for result in manifest.matrices)
+            assert {result.update for result in manifest.matrices} == {("head_patch", "patch")}
+            version = site.fetch(since=version, each=each)
+        found = weights(start.base)
+        assert all(np.array_equal(found[spec.key], bases[at]) for at, spec in enumerate(version.layout.matrices))
+        written |= {name for name in site.workspace.pieces.names() if name.startswith("cells.0.")}
+        assert sum(name.startswith("manifest") for name in site.workspace.pieces.names()) <= WRITE_EVERY
+    assert len(written) == 3 and len(sparse) >= rounds
+    assert held(start) == held(federation.site(folder="new").pull(rank=8))
+
+
+def test_a_rollback_gives_the_start_that_it_repeats(federation):
+    federation.advance(2, step=5e-3)
+    before = held(federation.site().pull(rank=4))
+    federation.advance(step=5e-3)
+    federation.site().pull(rank=4)
+    federation.admin.rollback(federation.model, 2)
+    assert held(federation.site().pull(rank=4, wait=True, timeout=60)) == before
+
+
 def test_one_new_version_costs_its_head_and_patch_and_another_rank_nothing(federation):
     site = federation.site()
     site.pull(rank=4)
     federation.advance()
-    assert site.pull(rank=4).downloaded_bytes <= sizes(federation, 1, "head") + sizes(federation, 1, "patch")
+    assert site.pull(rank=4).downloaded_bytes <= sizes(federation, 1, "head") + sizes(federation, 1, "grid")
     assert site.pull(rank=16).downloaded_bytes == 0
     assert site.pull(rank=0).downloaded_bytes == 0
     assert not os.path.lexists(site.workspace.adapter)

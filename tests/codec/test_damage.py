@@ -4,20 +4,27 @@ import numpy as np
 import pytest
 
 from exactmerge.codec.head import decode_head, encode_head
-from exactmerge.codec.patch import apply_patch, encode_patch
+from exactmerge.codec.head_patch import apply_head_patch, encode_head_patch
+from exactmerge.codec.patch import apply_patch, decode_grid, encode_grid, encode_patch
 from exactmerge.errors import Damaged
-from tests.codec.samples import DTYPES, MATRIX, bases, normal_head, uneven
+from tests.codec.samples import DTYPES, MATRIX, grids, heads, normal_head
 
 SHAPE = (40, 90)
 
 
-@pytest.fixture(params=[*DTYPES, "head"], ids=str)
+@pytest.fixture(params=[*DTYPES, "grid", "head", "head patch"], ids=str)
 def coded(request):
     """Whole bytes, and their decoder."""
-    if isinstance(request.param, str):
+    if not isinstance(request.param, str):
+        old, new = grids(SHAPE, request.param, 3e-5)[-2:]
+        return encode_patch(old, new, MATRIX), lambda data: apply_patch(old, data, MATRIX).cells.astype(np.int32)
+    if request.param == "grid":
+        data = encode_grid(grids(SHAPE, rms=1e-4)[-1], MATRIX)
+        return data, lambda data: decode_grid(data, *SHAPE, MATRIX).cells.astype(np.int32)
+    if request.param == "head":
         return encode_head(normal_head(*SHAPE, 6)), lambda data: decode_head(data, *SHAPE, 6).a
-    old, new = bases(SHAPE, request.param, 3e-5 * uneven(SHAPE, 1.0), earlier_rounds=0)
-    return encode_patch(old, new, MATRIX), lambda data: apply_patch(old, data)
+    last, head = heads(*SHAPE, 6)
+    return encode_head_patch(last, head), lambda data: apply_head_patch(last, data).a
 
 
 def mutated(data, random):

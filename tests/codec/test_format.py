@@ -1,6 +1,6 @@
-"""Pins format 1. Published versions must stay readable, and every processor must write the same bytes.
+"""Pins the formats. Published versions must stay readable, and every processor must write the same bytes.
 
-golden.npz holds the arrays as bits beside their coded bytes. It is never made again: a new format adds a new file.
+The golden files hold the arrays as bits beside their coded bytes. They are never made again: a new format adds one.
 """
 
 from pathlib import Path
@@ -8,19 +8,28 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from exactmerge.arithmetic.types import BFLOAT16, FLOATS, Head
+from exactmerge.arithmetic.types import BFLOAT16, Head
 from exactmerge.codec.head import decode_head, encode_head
-from exactmerge.codec.patch import apply_patch, encode_patch
-from tests.codec.samples import MATRIX, same_bits
+from exactmerge.codec.head_patch import apply_head_patch
+from exactmerge.codec.patch import apply_patch, decode_grid, encode_grid, encode_patch, parse_plain_grid
+from tests.codec.samples import MATRIX, plain, same_bits
 
-GOLDEN = dict(np.load(Path(__file__).with_name("golden.npz")))
+GOLDEN = {**np.load(Path(__file__).with_name("golden.npz")), **np.load(Path(__file__).with_name("golden2.npz"))}
+SHAPE = (40, 90)
 
 
-@pytest.mark.parametrize("name", ["BF16 first round", "BF16 uneven", "BF16 unchanged", "F16 uneven", "F32 uneven"])
-def test_patch(name):
-    old, new = GOLDEN[f"{name} arrays"].view(FLOATS[name.split()[0]])
-    assert same_bits(apply_patch(old, GOLDEN[name].tobytes()), new)
-    assert encode_patch(old, new, MATRIX) == GOLDEN[name].tobytes()
+@pytest.mark.parametrize("dtype", ["bfloat16", "float16", "float32"])
+def test_grid(dtype):
+    old, new = (parse_plain_grid(GOLDEN[f"{dtype} {name}"].tobytes(), *SHAPE) for name in ("old", "new"))
+    patch, whole = (GOLDEN[f"{dtype} {name}"].tobytes() for name in ("patch", "whole"))
+    assert plain(apply_patch(old, patch, MATRIX)) == plain(decode_grid(whole, *SHAPE, MATRIX)) == plain(new)
+    assert (encode_patch(old, new, MATRIX), encode_grid(new, MATRIX)) == (patch, whole)
+
+
+@pytest.mark.parametrize("name", ["coarse", "fine"])
+def test_head_patch(name):
+    old, patch, new = (GOLDEN[f"{name} {part}"].tobytes() for part in ("old", "patch", "new"))
+    assert encode_head(apply_head_patch(decode_head(old, *SHAPE, 6), patch)) == new
 
 
 @pytest.mark.parametrize("name", ["head", "head on a grid"])

@@ -1,131 +1,93 @@
-from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 
 import numpy as np
 import pytest
 
-from exactmerge.arithmetic.types import BFLOAT16
-from exactmerge.codec.patch import apply_patch, encode_patch
+from exactmerge.arithmetic.types import BFLOAT16, Head
+from exactmerge.codec.head import encode_head
+from exactmerge.codec.head_patch import apply_head_patch, encode_head_patch
+from exactmerge.codec.integers import decode_integers, encode_integers
+from exactmerge.codec.patch import apply_patch, decode_grid, encode_grid, encode_patch, parse_plain_grid
 from exactmerge.errors import Damaged
-from tests.codec.samples import DTYPES, MATRIX, any_bits, bases, same_bits, step_entropy, uneven
-
-SHAPES = [(0, 3), (3, 0), (1, 1), (1, 15), (17, 1), (3, 5), (2, 1024), (1, 2049), (2049, 1), (37, 301), (3, 5000)]
-each_dtype = pytest.mark.parametrize("dtype", DTYPES, ids=str)
+from tests.codec.samples import DTYPES, MATRIX, grids, heads, normal_head, plain, same_bits
 
 
-def bits_a_weight(old, new, matrix=None):
-    patch = encode_patch(old, new, matrix)
-    assert same_bits(apply_patch(old, patch), new)
-    return 8 * len(patch) / max(old.size, 1)
+@pytest.mark.parametrize("dtype", DTYPES, ids=str)
+@pytest.mark.parametrize("shape", [(1, 1), (1, 33), (70, 1), (64, 32), (61, 203)])
+@pytest.mark.parametrize("rms", [0, 1e-6, 1e-4, 1e-3])
+def test_a_grid_survives_all_three_forms(dtype, shape, rms):
+    found = grids(shape, dtype, rms, rounds=10)
+    for old, new in pairwise(found):
+        assert plain(decode_grid(encode_grid(new, MATRIX), *shape, MATRIX)) == plain(new)
+        assert plain(parse_plain_grid(plain(new), *shape)) == plain(new)
+        if new.steps is old.steps:
+            assert plain(apply_patch(old, encode_patch(old, new, MATRIX), MATRIX)) == plain(new)
 
 
-@each_dtype
-@pytest.mark.parametrize("shape", SHAPES, ids=str)
-@pytest.mark.parametrize("matrix", [None, MATRIX])
-def test_any_two_arrays_round_trip(dtype, shape, matrix):
+def test_a_patch_can_widen_the_cells():
+    old, new = grids((64, 64), rms=4.5e-4, rounds=2)
+    assert (old.cells.itemsize, new.cells.itemsize) == (1, 2)
+    assert plain(apply_patch(old, encode_patch(old, new, MATRIX), MATRIX)) == plain(new)
+
+
+@pytest.mark.parametrize(("first", "rounds", "most"), [(0, 2, 0.65), (1e-3, 30, 0.80)], ids=["dither", "history"])
+def test_contexts_beat_the_entropy_of_the_moves_alone(first, rounds, most):
+    old, new = grids((512, 512), rounds=rounds, first=first)[-2:]
+    counts = np.unique((new.cells >> 4) - (old.cells >> 4), return_counts=True)[1]
+    assert 8 * len(encode_patch(old, new, MATRIX)) < most * -(counts * np.log2(counts / counts.sum())).sum()
+
+
+def test_a_grid_that_has_not_moved_costs_a_header():
+    old, new = grids((64, 64), rms=0, first=1e-4, rounds=2)
+    assert len(encode_patch(old, new, MATRIX)) == 7
+
+
+def test_a_patch_for_another_grid_is_refused():
+    oldest, old, new = grids((64, 64), rms=1e-4)
+    for other, matrix in ((oldest, MATRIX), (old, MATRIX + 1), (grids((64, 32))[0], MATRIX)):
+        with pytest.raises(Damaged):
+            apply_patch(other, encode_patch(old, new, MATRIX), matrix)
+    with pytest.raises(Damaged, match="format 1"):
+        apply_patch(old, b"\1" + encode_patch(old, new, MATRIX)[1:], MATRIX)
+
+
+def test_integers_of_every_size_survive():
     random = np.random.default_rng(0)
-    noise, zeros = any_bits(shape, dtype, random), np.zeros(shape, dtype)
-    specials = random.choice([0.0, -0.0, np.inf, -np.inf, np.nan, 6e4, -6e4, 1e-7, 1e-40], shape).astype(dtype)
-    weights = (0.02 * random.standard_normal(shape)).astype(dtype)
-    moved = (weights.astype(np.float64) + 1e-4 * uneven(shape, 1.0) * random.standard_normal(shape)).astype(dtype)
-    arrays = [noise, any_bits(shape, dtype, random), zeros, specials, weights, -weights, moved]
-    for old in arrays:
-        for new in arrays:
-            assert same_bits(apply_patch(old, encode_patch(old, new, matrix)), new)
+    values = random.integers(-(2**31), 2**31, 5000, np.int32) >> random.integers(32, size=5000, dtype=np.int32)
+    values[:2], contexts = (-(2**31), 2**31 - 1), random.integers(256, size=5000)
+    assert same_bits(decode_integers(memoryview(encode_integers(values, contexts)), contexts, "list"), values)
 
 
-@pytest.mark.parametrize("dtype", DTYPES[:2], ids=str)
-@pytest.mark.parametrize("start", [0x0000, 0x8000, 0x3CA3, 0xBC80, 0x7F80, 0x7FFF, 0xFFFF])
-def test_every_16_bit_value_can_be_reached_and_left(dtype, start):
-    every = np.arange(1 << 16, dtype=np.uint16).reshape(256, 256).view(dtype)
-    one = np.full(every.shape, start, np.uint16).view(dtype)
-    assert bits_a_weight(one, every) < 16.1
-    assert bits_a_weight(every, one) < 16.1
-
-
-@each_dtype
-@pytest.mark.parametrize("rms", [1e-6, 1e-5, 1e-4])
-def test_a_patch_is_close_to_the_entropy_given_the_exponent(dtype, rms):
-    old, new = bases((1024, 1024), dtype, rms)
-    assert bits_a_weight(old, new, MATRIX) < 1.01 * step_entropy(old, new) + 0.006
-
-
-def test_the_reference_residual_takes_under_0_91_bits_a_weight():
-    assert bits_a_weight(*bases((1024, 1024)), MATRIX) < 0.91
-
-
-def test_the_coder_knows_the_dither_of_the_shared_base():
-    old, new = bases((512, 512), earlier_rounds=0)
-    blind = bits_a_weight(old, new)
-    assert bits_a_weight(old, new, MATRIX) < 0.82 * blind
-    assert bits_a_weight(old, new, MATRIX + 1) < 1.005 * blind
-
-
-def test_rows_and_columns_that_move_unevenly_cost_less_than_the_exponent_alone_allows():
-    old, new = bases((1024, 1024), rms=1e-5 * uneven((1024, 1024), 0.7))
-    assert bits_a_weight(old, new) < 0.92 * step_entropy(old, new)
-
-
-def test_pruned_weights_and_outliers_do_not_spoil_the_rest():
-    old, new = bases((512, 512))
-    plain = bits_a_weight(old, new)
-    pruned = np.random.default_rng(0).random(old.shape) < 0.75
-    old[pruned] = new[pruned] = 0
-    old[0, 0], new[1, 1], new[2, 2] = np.inf, np.nan, 1e30
-    assert bits_a_weight(old, new) < 0.28 * plain
-
-
-def test_little_or_no_change_takes_few_bytes():
-    old, _ = bases((512, 512))
-    new = old.copy()
-    assert len(encode_patch(old, new)) == 11
-    assert not np.shares_memory(apply_patch(old, encode_patch(old, new)), old)
-    new[-1, -1] = 1
-    assert bits_a_weight(old, new) < 0.005
-
-
-@each_dtype
-def test_transposed_unaligned_and_read_only_arrays_give_the_same_patch(dtype):
-    old, new = bases((33, 70), dtype)
-    patch = encode_patch(old, new)
-    unaligned = np.frombuffer(b"\0" + old.tobytes(), dtype, offset=1).reshape(old.shape)
-    for same in (unaligned, np.asfortranarray(old)):
-        assert encode_patch(same, np.asfortranarray(new)) == patch
-        assert same_bits(apply_patch(same, memoryview(b"\0" + patch)[1:]), new)
-
-
-def test_threads_get_the_same_bytes():
-    old, new = bases((256, 300))
-    with ThreadPoolExecutor(4) as pool:
-        patches = list(pool.map(lambda _: encode_patch(old, new, MATRIX), range(32)))
-        assert set(patches) == {encode_patch(old, new, MATRIX)}
-        assert all(same_bits(result, new) for result in pool.map(lambda patch: apply_patch(old, patch), patches))
-
-
-def test_a_patch_for_another_matrix_is_refused():
-    old, new = bases((64, 48))
-    patch = encode_patch(old, new)
-    for other in (old.reshape(48, 64), old.view(np.float16), old[:32]):
-        with pytest.raises(Damaged, match="not for a"):
-            apply_patch(other, patch)
-    with pytest.raises(Damaged, match="not the one"):
-        apply_patch(bases((64, 48), seed=1)[0], patch)
-
-
-def test_a_later_format_asks_for_an_upgrade():
-    old, new = bases((8, 8))
-    with pytest.raises(Damaged, match=r"format 2.*upgrade"):
-        apply_patch(old, b"\2" + encode_patch(old, new)[1:])
+def tiny(head):
+    return Head((head.b.astype(np.float32) * 2.0**-90).astype(BFLOAT16), head.a)
 
 
 @pytest.mark.parametrize(
-    ("old", "new"),
+    "pair",
     [
-        (np.zeros((2, 3), BFLOAT16), np.zeros((3, 2), BFLOAT16)),
-        (np.zeros((2, 3), BFLOAT16), np.zeros((2, 3), np.float16)),
-        (np.zeros((2, 3)), np.zeros((2, 3))),
-        (np.zeros(6, BFLOAT16), np.zeros(6, BFLOAT16)),
+        heads(1, 1, 1),
+        heads(40, 7, 7),
+        heads(96, 200, 16, shared_step=0.0),
+        heads(96, 200, 16, move=3),
+        [normal_head(50, 60, 8, seed) for seed in (0, 1)],
+        [tiny(head) for head in heads(96, 200, 16)],
+        [Head(np.zeros((50, 8), BFLOAT16), normal_head(50, 60, 8).a), normal_head(50, 60, 8, 1)],
+        [normal_head(50, 60, 8, 1), Head(np.zeros((50, 8), BFLOAT16), normal_head(50, 60, 8).a)],
     ],
 )
-def test_arrays_that_no_patch_can_join_are_an_error(old, new):
-    with pytest.raises(ValueError, match=r"[Pp]atch"):
-        encode_patch(old, new)
+def test_a_head_survives_its_patch(pair):
+    decoded = apply_head_patch(pair[0], encode_head_patch(*pair))
+    assert same_bits(decoded.b, pair[1].b) and same_bits(decoded.a, pair[1].a)
+
+
+def test_a_heads_patch_is_under_half_of_the_head():
+    old, new = heads(1024, 1024, 32)
+    assert len(encode_head_patch(old, new)) < len(encode_head(new)) / 2
+    assert apply_head_patch(old, encode_head_patch(old, old)) is old
+
+
+@pytest.mark.parametrize("value", [-0.0, np.nan, np.inf, 1e-39, 1e-30])
+def test_a_head_that_has_no_patch_is_left_to_be_sent_whole(value):
+    old, new = heads(40, 40, 4)
+    new.b[3, 1] = value
+    assert encode_head_patch(old, new) is None

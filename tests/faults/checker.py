@@ -191,7 +191,7 @@ def _starts(record: Record, exact: list[Exact]) -> Iterator[Violation]:
         digests[start.version, start.settings].add(start.digest)
         if not (error := start_error(start.weights, exact[start.version])) <= 1:
             yield Violation("wrong start", f"{start.client} is {error:.3g} units from version {start.version}")
-        published = {result.base.hash for result in record.versions[start.version].manifest.matrices}
+        published = record.versions[start.version].shared
         for module, digest in start.shared.items():
             if digest not in published:
                 yield Violation("wrong download", f"{module} of {start.client} is not in version {start.version}")

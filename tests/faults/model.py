@@ -11,6 +11,10 @@ import numpy as np
 from blake3 import blake3
 from safetensors.numpy import load_file, save_file
 
+from exactmerge.arithmetic.grid import Shared
+from exactmerge.arithmetic.rounding import fold_tail
+from exactmerge.client.site.rebuilding import as_matrix
+from exactmerge.codec.patch import decode_grid
 from tests.faults.record import Weights
 
 MAX_RANK = 16
@@ -114,3 +118,15 @@ class Adapter:
             )
             for module, (b, a) in self.factors.items()
         }
+
+
+def shared_hashes(layout, manifest, files) -> frozenset[str]:
+    """Of each matrix's shared base, from a version's whole files, with no patch and no workspace."""
+    found, left = set(), dict(files)
+    for matrix, (spec, result) in enumerate(zip(layout.matrices, manifest.matrices, strict=True)):
+        pieces = {kind: data[: result.piece(kind).size] for kind, data in left.items()}
+        left = {kind: data[result.piece(kind).size :] for kind, data in left.items()}
+        base = as_matrix(pieces["base"], spec)
+        grid = decode_grid(pieces["grid"], *base.shape, matrix) if pieces["grid"] else None
+        found.add(hash_of(fold_tail(Shared(base, grid), None, 0, base.dtype, matrix)))
+    return frozenset(found)

@@ -88,6 +88,7 @@ class Version:
     counted: tuple[Receipt, ...]
     dropped: tuple[Receipt, ...]
     weights: Weights  # the float64 export
+    shared: frozenset[str]  # the hash of each matrix's shared base, as the published files give it
 
 
 @dataclass(frozen=True)

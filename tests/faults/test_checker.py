@@ -16,7 +16,7 @@ def version_of(number, counted, weights):
     result = Result("blob", *(Piece(1, f"{kind}{number}") for kind in ("head", "patch", "base", "residual")), 1.0)
     parent = f"digest{number - 1}" if number else None
     manifest = Manifest("m", number, "origin", parent, (result,), len(counted), sum(r.examples for r in counted))
-    return Version(f"digest{number}", manifest, tuple(counted), (), {"w": weights})
+    return Version(f"digest{number}", manifest, tuple(counted), (), {"w": weights}, frozenset([f"base{number}"]))
 
 
 @pytest.fixture

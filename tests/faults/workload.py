@@ -19,7 +19,7 @@ from msgspec import json
 
 from exactmerge import Admin, Refused, Site, Unavailable
 from exactmerge.formats.api import Latest
-from exactmerge.formats.manifest import KINDS, Manifest, Receipts
+from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.formats.pack import digest
 from tests.faults import model
 from tests.faults.cluster import wait_until
@@ -179,7 +179,9 @@ class Workload:
                 receipts = json.decode(self.get(url, f"versions/{number}/receipts"), type=Receipts)
             weights = model.read_matrices(folder, self.record.base)
             decoded = json.decode(manifest, type=Manifest)
-            return Version(digest(manifest), decoded, receipts.counted, receipts.dropped, weights)
+            files = {kind: self.get(url, f"versions/{number}/{kind}") for kind in ("base", "grid")}
+            shared = model.shared_hashes(json.decode(self.get(url, "origin"), type=Origin).layout, decoded, files)
+            return Version(digest(manifest), decoded, receipts.counted, receipts.dropped, weights, shared)
 
         if version := self.call("exporter", "export", read)[1]:
             self.record.versions.append(version)

@@ -311,7 +311,8 @@ class Load:
                 continue
             fetched = event["version"]
             self.newest = max(self.newest, fetched)
-            for file in ("manifest", "head", "base", "residual", "receipts", "patch")[: 6 if fetched else 3]:
+            files = ("manifest", "head", "base", "residual", "receipts", "patch", "grid", "head_patch")
+            for file in files[: None if fetched else 3]:
                 with self.call("file", url, version=fetched, file=file) as event:
                     body = line.ask(f"{self.path}/versions/{fetched}/{file}")
                     event["digest"] = hashlib.sha256(body).hexdigest()

@@ -44,10 +44,11 @@ def test_it_fails_if_one_site_was_merged_at_another_weight(federation, command, 
     assert "q_proj is off by" in command(federation.cluster, "audit", federation.model, code=1)
 
 
-def test_it_fails_if_the_patch_does_not_lead_to_the_base(federation, monkeypatch):
-    federation.advance()
-    monkeypatch.setattr(auditing, "apply_patch", lambda old, _: np.zeros_like(old))
-    assert "the patch does not lead to the base" in audit(federation.admin, federation.model).problems[0]
+@pytest.mark.parametrize("apply", ["apply_patch", "apply_head_patch"])
+def test_it_fails_if_a_patch_does_not_lead_to_its_piece(federation, monkeypatch, apply):
+    federation.advance(2, step=0.01)
+    monkeypatch.setattr(auditing, apply, lambda old, *_: old)
+    assert "the patches do not lead to" in audit(federation.admin, federation.model).problems[0]
 
 
 def test_it_fails_if_the_base_is_further_from_the_weights_than_rounding_allows(federation, monkeypatch):

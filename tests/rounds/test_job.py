@@ -8,7 +8,7 @@ import pytest
 from exactmerge.arithmetic.head import first_head
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.memory import MemoryPlan
-from exactmerge.formats.manifest import Piece
+from exactmerge.formats.manifest import Manifest, Piece, Result
 from exactmerge.formats.pack import digest
 from exactmerge.rounds import admin
 from exactmerge.rounds.facts import Cluster
@@ -39,6 +39,12 @@ class Node:
 
     async def head(self, model, version, matrix):
         return first_head(4, 4, 4, 0)
+
+    async def grid(self, model, version, matrix):
+        return None
+
+    async def manifest(self, model, version):
+        return Manifest("m", version, "origin", None, (Result("blob", *[Piece(0, "")] * 4, 0.0),))
 
     async def residual(self, model, version, matrix):
         return np.full((4, 4), float(version))

@@ -117,21 +117,76 @@ static PyObject *narrow(PyObject *self, PyObject *args) {
     return finish_narrowing(buffers, 3, fits, clipped);
 }
 
+/* A grid arrives as the tuple (cells, row steps, column steps, centred). */
+#define GRID_INTO(grid, buffers) &(buffers)[0], &(buffers)[1], &(buffers)[2], &grid.centred
+
+static int take_grid(Grid *grid, const Py_buffer *buffers, Size rows, Size columns, uint32_t matrix) {
+    grid->row_steps = buffers[1].buf, grid->column_steps = buffers[2].buf;
+    grid->columns = columns, grid->key = dither_key(matrix, DITHER_WEIGHTS);
+    return take_cells(&grid->cells, buffers[0].buf, buffers[0].len, rows * columns) &&
+           (!buffers[0].buf || (holds(buffers + 1, rows, F64) && holds(buffers + 2, columns, F64)));
+}
+
 static PyObject *fold(PyObject *self, PyObject *args) {
-    Py_buffer buffers[4], *base = buffers + 2, *out = buffers + 3;
+    Py_buffer buffers[7], *base = buffers + 5, *out = buffers + 6;
     Panels tail;
-    int kind, clipped = 0;
+    Grid grid;
+    int kind, out_kind, clipped = 0;
     unsigned int matrix;
-    if (!PyArg_ParseTuple(args, PANELS "y*w*iI", PANELS_INTO(tail, buffers), base, out, &kind, &matrix)) return NULL;
-    int fits = take_panels(&tail, buffers, buffers + 1, F32) && tail.capacity > 0 &&
-               holds(base, tail.rows * tail.columns, kind) && out->len == base->len;
+    if (!PyArg_ParseTuple(args, PANELS "(z*z*z*p)y*iw*iI", PANELS_INTO(tail, buffers), GRID_INTO(grid, buffers + 2), base,
+                          &kind, out, &out_kind, &matrix))
+        return NULL;
+    const int precise = out_kind >= F32; /* A float32 sum would itself be off by a few units. */
+    int fits = take_panels(&tail, buffers, buffers + 1, precise ? F64 : F32) &&
+               take_grid(&grid, buffers + 2, tail.rows, tail.columns, matrix) &&
+               holds(base, tail.rows * tail.columns, kind) && holds(out, tail.rows * tail.columns, out_kind);
     if (fits) {
-        Narrowing job = {base->buf, kind, out->buf, kind, dither_key(matrix, DITHER_TAIL), 0};
+        Narrowing job = {base->buf, kind, out->buf, out_kind, dither_key(matrix, DITHER_TAIL), 0};
         Py_BEGIN_ALLOW_THREADS
-        clipped = kernels->fold(&tail, &job);
+        clipped = kernels->fold(&tail, precise, &grid, &job);
         Py_END_ALLOW_THREADS
     }
-    return finish_narrowing(buffers, 4, fits, clipped);
+    return finish_narrowing(buffers, 7, fits, clipped);
+}
+
+static PyObject *survey(PyObject *self, PyObject *args) {
+    Py_buffer buffers[6], *original = buffers + 2, *residual = buffers + 3, *by_row = buffers + 4,
+                          *by_column = buffers + 5;
+    Panels head;
+    Survey job = {0};
+    int kind;
+    if (!PyArg_ParseTuple(args, PANELS "y*iy*dw*w*", PANELS_INTO(head, buffers), original, &kind, residual,
+                          &job.least_normal, by_row, by_column))
+        return NULL;
+    if (!take_panels(&head, buffers, buffers + 1, F32) || !holds(original, head.rows * head.columns, kind) ||
+        !holds(residual, head.rows * head.columns, F64) || !holds(by_row, head.rows, F32) ||
+        !holds(by_column, head.columns, F32))
+        return finish(buffers, 6, 0);
+    job.original = original->buf, job.kind = kind, job.residual = residual->buf;
+    job.by_row = by_row->buf, job.by_column = by_column->buf;
+    Py_BEGIN_ALLOW_THREADS
+    kernels->survey(&head, &job);
+    Py_END_ALLOW_THREADS
+    release(buffers, 6);
+    return Py_BuildValue("dd", job.squares, job.fourths);
+}
+
+static PyObject *place(PyObject *self, PyObject *args) {
+    Py_buffer buffers[5], *residual = buffers + 3, *old = buffers + 4;
+    Grid grid;
+    Cells before;
+    Placing found = {0};
+    unsigned int matrix;
+    if (!PyArg_ParseTuple(args, "(w*y*y*p)y*z*I", GRID_INTO(grid, buffers), residual, old, &matrix)) return NULL;
+    Size rows = buffers[1].len / sizeof(double), columns = buffers[2].len / sizeof(double);
+    if (!take_grid(&grid, buffers, rows, columns, matrix) || !holds(residual, rows * columns, F64) ||
+        !take_cells(&before, old->buf, old->len, rows * columns))
+        return finish(buffers, 5, 0);
+    Py_BEGIN_ALLOW_THREADS
+    kernels->place(residual->buf, rows, before, &grid, &found);
+    Py_END_ALLOW_THREADS
+    release(buffers, 5);
+    return Py_BuildValue("nidd", found.moves, found.extent, found.plain, found.centred);
 }
 
 static PyObject *stack(PyObject *self, PyObject *args) {
@@ -228,6 +283,8 @@ static PyMethodDef methods[] = {
     {"squares", squares, METH_VARARGS, NULL},
     {"narrow", narrow, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
+    {"survey", survey, METH_VARARGS, NULL},
+    {"place", place, METH_VARARGS, NULL},
     {"stack", stack, METH_VARARGS, NULL},
     {"multiply", multiply, METH_VARARGS, NULL},
     {"add_product", add_product, METH_VARARGS, NULL},

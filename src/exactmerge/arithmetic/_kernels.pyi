@@ -4,6 +4,7 @@ from exactmerge.arithmetic.types import Array
 PANEL_ROWS: int
 PANEL_COLUMNS: int
 PROBES: int
+Grid = tuple[Array | None, Array | None, Array | None, bool]  # cells, row steps, column steps, centred
 
 # `narrow` and `fold` raise OverflowError if they had to clip a value. `out` is complete even so.
 
@@ -11,7 +12,11 @@ def squares(values: Array, kind: int, count: int, /) -> float: ...
 def narrow(
     values: Array, kind: int, change: Array | None, out: Array, out_kind: int, count: int, matrix: int, first: int, /
 ) -> None: ...
-def fold(tail: Panels, base: Array, out: Array, kind: int, matrix: int, /) -> None: ...
+def fold(tail: Panels, grid: Grid, base: Array, kind: int, out: Array, out_kind: int, matrix: int, /) -> None: ...
+def survey(
+    head: Panels, original: Array, kind: int, residual: Array, least_normal: float, by_row: Array, by_column: Array, /
+) -> tuple[float, float]: ...
+def place(grid: Grid, residual: Array, old: Array | None, matrix: int, /) -> tuple[int, int, float, float]: ...
 def stack(
     panels: Panels,
     position: int,

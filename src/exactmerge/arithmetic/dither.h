@@ -4,7 +4,7 @@
 
 #include <stdint.h>
 
-/* A tail is folded into weights that were rounded once already, so it needs a dither independent of theirs. */
+/* A start is folded from a residual that was rounded once already, so it needs a dither independent of that one. */
 typedef enum { DITHER_WEIGHTS = 1, DITHER_TAIL = 2 } DitherStream;
 
 static inline uint32_t dither_key(uint32_t matrix, DitherStream stream) { return (2 * matrix + stream) * 0x632BE5ABu; }

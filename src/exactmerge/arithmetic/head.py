@@ -1,6 +1,7 @@
 """The head: the leading components of the merged update, which sites go on training."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,12 +15,23 @@ OVERSAMPLING = 8
 SHIFT = 1e-6
 WIDEST_NORM = 1e30  # Beyond this or its inverse the SVD would leave float32's range, and the residual takes all.
 # The head is rounded to a grid, which shortens its code. The error that this moves to the residual is at most these
-# shares of what the head leaves to the residual anyway, and of the head itself.
-GRID_OF_REST = 1 / 4
-GRID_OF_HEAD = 1 / 16
+# shares of the round's update and of the head itself.
+HEAD_ERROR_OF_UPDATE = 1 / 8
+HEAD_ERROR_OF_HEAD = 1 / 16
+PATCH_BITS = 4.0  # that a patch takes for a weight, for each step of the shared grid that the residual moves in RMS
 # The residual has a grid too, which more than halves what must be copied before a publish. Its error is at most this
 # share of the round's own update, a tenth of the promise, and so cannot outgrow that over the rounds.
 GRID_OF_UPDATE = 1e-7
+
+
+class Scale(NamedTuple):
+    """What decides how finely a head is worth sending."""
+
+    update_norm: float
+    shared_step: float  # the typical step of the grid on which sites get the residual
+
+
+EXACT = Scale(0.0, 0.0)
 
 
 def first_head(rows: int, columns: int, rank: int, seed: int) -> Head:
@@ -35,7 +47,12 @@ def residual_step(update_norm: float, entries: int) -> float:
 
 
 def advance(
-    head: Head, residual: Float64Matrix | None, update: Float64Matrix, seed: int, step: float = 0.0
+    head: Head,
+    residual: Float64Matrix | None,
+    update: Float64Matrix,
+    seed: int,
+    step: float = 0.0,
+    scale: Scale = EXACT,
 ) -> tuple[Head, Float64Matrix]:
     """The next head and residual, whose sum is `head + residual + update`. The residual takes over update's memory.
 
@@ -51,7 +68,7 @@ def advance(
     norm = add_product(update, head.b, head.a)
     if 1 / WIDEST_NORM < norm < WIDEST_NORM:
         b, a = _leading(update, norm, head.a.astype(np.float64), seed)
-        following = _published(b, a, norm)
+        following = _published(b, a, norm, scale)
     else:
         following = Head(np.zeros_like(head.b), head.a)
     # Against the head as published, so neither the approximate SVD nor the rounding costs any exactness.
@@ -115,15 +132,27 @@ def _orthonormal(rows: Float64Matrix) -> Float64Matrix:
     return rows
 
 
-def _published(b: Float64Matrix, a: Float64Matrix, norm: float) -> Head:
+def _published(b: Float64Matrix, a: Float64Matrix, norm: float, scale: Scale) -> Head:
     """`norm * b` and `a` in bfloat16, no finer than is worth sending."""
     strengths = np.linalg.norm(b, axis=0)
     held = float(strengths @ strengths)
-    squared_error = max(min(GRID_OF_REST**2 * (1 - held), GRID_OF_HEAD**2 * held), 1e-14)
+    cheapest = _cheapest_error(max(1 - held, 0.0), b.size + a.size, len(b) * a.shape[1], scale.shared_step / norm)
+    largest = min((HEAD_ERROR_OF_UPDATE * scale.update_norm / norm) ** 2, HEAD_ERROR_OF_HEAD**2 * held)
+    squared_error = max(min(cheapest, largest), 1e-14)
     # At these steps every value of b and a adds the same error to the product, which takes the fewest bits.
     step = math.sqrt(12 * squared_error / (b.size + a.size))
     coarsest = 0.25 / math.sqrt(max(a.shape[1], 4096))  # Keeps the rows of a orthonormal to about 1%.
     return Head(_on_grid(b * norm, step * norm), _on_grid(a, step / np.maximum(strengths, step / coarsest)[:, None]))
+
+
+def _cheapest_error(rest: float, values: int, weights: int, shared_step: float) -> float:
+    """The head's squared error at which head and patch together are shortest, given the squared norm that it leaves.
+
+    Doubling the error saves a bit on each of the head's values. The patch grows in proportion to the residual's move
+    while that is below a step, which gives the first term, and with its logarithm above that, which gives the second.
+    """
+    price = (values * shared_step / (PATCH_BITS * math.log(2))) ** 2 / weights
+    return (price + math.sqrt(price * price + 4 * price * rest)) / 2 + rest * values / weights
 
 
 def _on_grid(factor: Float64Matrix, steps: Array | float) -> Array:

@@ -5,6 +5,7 @@
 #include <stdint.h>
 #include <string.h>
 
+#include "cells.h"
 #include "dither.h"
 
 typedef ptrdiff_t Size;
@@ -64,6 +65,30 @@ typedef struct {
     uint32_t first; /* the position of values[0] in its tensor */
 } Narrowing;
 
+/* An entry's step is its row's times its column's. */
+typedef struct {
+    Cells cells;
+    const double *row_steps, *column_steps;
+    Size columns;
+    int centred;  /* whether the dither is subtracted again */
+    uint32_t key; /* of the dither */
+} Grid;
+
+/* The sizes of the merged weights. A power is a weight's magnitude, rounded down to a power of two. */
+typedef struct {
+    const char *original, *residual;
+    Kind kind;
+    double least_normal;       /* the least power */
+    float *by_row, *by_column; /* zeroed; sums of the roots of the magnitudes */
+    double squares, fourths;   /* of the powers */
+} Survey;
+
+typedef struct {
+    Size moves;
+    int32_t extent;        /* has the bit length of the largest cell, without its sign */
+    double plain, centred; /* the squared error of each way to read the grid */
+} Placing;
+
 typedef struct {
     const char *name;
     double (*squares)(const char *values, Kind kind, Size count);
@@ -71,7 +96,9 @@ typedef struct {
     void (*stack)(const Panels *panels, const Site *site);
     void (*multiply)(const Panels *panels, Size depth, Size first_row, Size last_row, double *total, int keep);
     double (*add_product)(const Panels *factors, double *total, double scale, const char *plus, double step);
-    int (*fold)(const Panels *tail, const Narrowing *job);
+    int (*fold)(const Panels *tail, int precise, const Grid *grid, const Narrowing *job);
+    void (*survey)(const Panels *head, Survey *job);
+    void (*place)(const char *residual, Size rows, Cells old, const Grid *grid, Placing *found);
 } Kernels;
 
 #define INLINE static inline __attribute__((always_inline))
@@ -93,6 +120,9 @@ INLINE Size padded(Size size, Size unit) { return (size + unit - 1) / unit * uni
 INLINE void prefetch(const char *start, Size bytes) {
     for (Size offset = 0; offset < bytes; offset += 64) __builtin_prefetch(start + offset);
 }
+
+/* Strictly between 0 and 1, so that a residual of zero has a count of zero. */
+INLINE double grid_dither(uint32_t key, uint32_t entry) { return (int32_t)(dither_at(key, entry) >> 1 | 1) * 0x1p-31; }
 
 INLINE float from_bfloat16(uint16_t code) { return float_of((uint32_t)code << 16); }
 

@@ -92,8 +92,11 @@ TARGET static int OWN(narrow)(const Narrowing *job, const char *change, Size fir
 #include "products.h"
 #include "stacking.h"
 
+#include "grids.h"
+
 static const Kernels OWN(kernels) = {
-    QUOTE(SET), OWN(squares), OWN(narrow), OWN(stack), OWN(multiply), OWN(add_product), OWN(fold),
+    QUOTE(SET),       OWN(squares), OWN(narrow), OWN(stack), OWN(multiply),
+    OWN(add_product), OWN(fold),    OWN(survey), OWN(place),
 };
 
 #undef SET

@@ -8,10 +8,12 @@ from numpy.typing import DTypeLike
 
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic._kernels import PANEL_COLUMNS, PANEL_ROWS
-from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix
+from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head
 
 KINDS = {dtype: kind for kind, dtype in enumerate(FLOATS.values())}
 _CACHE_LINE = 64
+# Products of bfloat16 values above this are exact in float32, so a fused multiply-add cannot change them.
+_LEAST_FACTOR = 2.0**-60
 
 
 class Panels(NamedTuple):
@@ -50,6 +52,14 @@ def in_panels(factor: Array, side: int, dtype: DTypeLike = np.float32) -> Array:
     panels = aligned((len(factor) // side, components, side), dtype)
     panels[:] = factor.reshape(len(panels), side, components).transpose(0, 2, 1)
     return panels
+
+
+def head_panels(head: Head, first: int, dtype: DTypeLike) -> Panels:
+    """The components from `first` on, such that their product is the same on every processor."""
+    left, right = in_panels(head.b[:, first:], PANEL_ROWS, dtype), in_panels(head.a[first:].T, PANEL_COLUMNS, dtype)
+    for panels in (left, right):
+        panels *= np.abs(panels) >= _LEAST_FACTOR
+    return Panels(left, right, len(head.b), head.a.shape[1], head.rank - first)
 
 
 def add_product(

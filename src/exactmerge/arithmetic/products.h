@@ -67,20 +67,6 @@ TARGET static void OWN(multiply)(const Panels *panels, Size depth, Size first_ro
             OWN(strip)(panels, depth, row, first, total + row * columns + first, columns, keep);
 }
 
-TARGET static int OWN(fold)(const Panels *tail, const Narrowing *job) {
-    double product[PANEL_ROWS * STRIP] __attribute__((aligned(64)));
-    const Size columns = tail->columns;
-    int clipped = 0;
-    for (Size row = 0; row < tail->rows; row += PANEL_ROWS)
-        for (Size first = 0; first < columns; first += STRIP) {
-            OWN(strip)(tail, tail->capacity, row, first, product, STRIP, 0);
-            for (Size i = 0; i < least(PANEL_ROWS, tail->rows - row); i++)
-                clipped |= OWN(narrow)(job, (char *)(product + i * STRIP), (row + i) * columns + first,
-                                       least(STRIP, columns - first));
-        }
-    return clipped;
-}
-
 /* Like `tile`, for float64 panels. */
 TARGET INLINE void OWN(wide_tile)(const double *left, const double *right, Size depth, double tile[][PANEL_COLUMNS]) {
     for (int row = 0; row < PANEL_ROWS; row += TILE_ROWS)

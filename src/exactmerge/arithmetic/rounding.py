@@ -2,23 +2,22 @@
 
 Rounding to nearest would drop every change under half a unit in the last place, which is most of what training does.
 With a dither, a weight moves up with a chance equal to the fraction cut off. The dither depends on the matrix and the
-entry but never on the round, so a weight that stays the same keeps its bits and patches stay small.
+entry but never on the round, so a weight that stays the same keeps its bits.
 """
 
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
+from ml_dtypes import finfo
 
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.blocks import row_blocks
-from exactmerge.arithmetic.panels import KINDS, Panels, in_panels
+from exactmerge.arithmetic.grid import Shared
+from exactmerge.arithmetic.panels import KINDS, empty_panels, head_panels
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 from exactmerge.errors import Refused, quote
-
-# Products of bfloat16 values above this are exact in float32, so a fused multiply-add cannot change them.
-_LEAST_FACTOR = 2.0**-60
 
 
 @contextmanager
@@ -35,34 +34,34 @@ def narrow(values: Array, dtype: np.dtype[Any], matrix: int, first: int = 0) -> 
     return _round(values, None, np.empty(values.shape, dtype), matrix, first)
 
 
-def shared_base(original: Array, residual: Float64Matrix | None, matrix: int) -> Array:
-    """The original weights plus the residual, in the original's dtype."""
+def dense_base(original: Array, residual: Float64Matrix | None, matrix: int) -> Array:
+    """The original weights plus the residual, in the original's dtype, for a residual that no grid can hold."""
     out = np.empty(original.shape, original.dtype)
-    with suppress(OverflowError):  # The round must still be published. `start` refuses such a base.
-        _round(original, residual, out, matrix)
+    try:
+        return _round(original, residual, out, matrix)
+    except OverflowError:  # The round must still be published, so `start` is left to refuse these.
+        out[np.abs(out) == finfo(out.dtype).max] = np.inf  # type: ignore[no-untyped-call]
+        return out
+
+
+def fold_tail(shared: Shared, head: Head | None, start_rank: int, dtype: np.dtype[Any], matrix: int) -> Array:
+    """The shared base plus the head's components from `start_rank` on, rounded once, alike on every processor."""
+    (rows, columns), base, grid = shared.base.shape, np.ascontiguousarray(shared.base), shared.grid
+    tail = empty_panels(rows, columns, 0)
+    if head is not None and head.b[:, start_rank:].view(np.uint16).any():
+        tail = head_panels(head, start_rank, np.float64 if dtype.itemsize > 2 else np.float32)
+    out = np.empty(base.shape, dtype)
+    steps = grid.for_kernels() if grid else (None, None, None, False)
+    _kernels.fold(tail, steps, base, KINDS[base.dtype], out, KINDS[dtype], matrix)
     return out
 
 
-def fold_tail(base: Array, head: Head, start_rank: int, matrix: int) -> Array:
-    """The shared base plus the head's components from `start_rank` on. The bytes are the same on every processor."""
-    left = in_panels(head.b[:, start_rank:], _kernels.PANEL_ROWS)
-    if not left.any():
-        return base.copy()
-    right = in_panels(head.a[start_rank:].T, _kernels.PANEL_COLUMNS)
-    for panels in (left, right):
-        panels *= np.abs(panels) >= _LEAST_FACTOR
-    tail = Panels(left, right, len(head.b), head.a.shape[1], head.rank - start_rank)
-    out = np.empty(base.shape, base.dtype)
-    _kernels.fold(tail, np.ascontiguousarray(base), out, KINDS[base.dtype], matrix)
-    return out
-
-
-def start(base: Array, head: Head, start_rank: int, matrix: int, module: str) -> Array:
-    """The frozen weights that a site of this rank trains from."""
-    with in_range(module, base.dtype, "ask the admin to roll the model back, or to create it in bfloat16"):
-        if base.dtype == np.float16 and (base.view(np.uint16) & 0x7FFF).max() == 0x7BFF:
+def start(shared: Shared, head: Head | None, start_rank: int, dtype: np.dtype[Any], matrix: int, module: str) -> Array:
+    """The frozen weights that a site of this rank trains from. With no head, the shared base alone."""
+    with in_range(module, dtype, "ask the admin to roll the model back, or to create it with site_dtype bfloat16"):
+        if shared.grid is None and shared.base.dtype == np.float16 and np.isinf(shared.base).any():
             raise OverflowError
-        return fold_tail(base, head, start_rank, matrix)
+        return fold_tail(shared, head, start_rank, dtype, matrix)
 
 
 def merged(original: Array, residual: Float64Matrix | None, head: Head, dtype: np.dtype[Any], matrix: int) -> Array:

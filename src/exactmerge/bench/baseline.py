@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from exactmerge.arithmetic.head import advance, first_head
-from exactmerge.arithmetic.rounding import shared_base
+from exactmerge.arithmetic.rounding import dense_base
 from exactmerge.arithmetic.types import BFLOAT16, Array, Factors, Float64Matrix, Head
 from exactmerge.bench.floors import cores
 from exactmerge.codec.head import encode_head
@@ -132,7 +132,7 @@ class Baseline:
 
     def _store(self, version: int, matrix: int) -> tuple[Result, bytes]:
         residual = self.residuals[version][matrix]
-        base = shared_base(self.originals[matrix], residual, matrix).reshape(-1).view(np.uint8).data
+        base = dense_base(self.originals[matrix], residual, matrix).reshape(-1).view(np.uint8).data
         head = encode_head(self._heads[matrix])
         self.path(version, "base").touch()
         with self.path(version, "base").open("r+b") as file:

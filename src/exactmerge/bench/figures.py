@@ -167,7 +167,7 @@ def round_figures(
     acknowledged_s = [_ended(run, "upload") - run.trained_at for run in sites]
     sizes = {kind: sum(result.piece(kind).size for result in record.manifest.matrices) for kind in KINDS}
     uploads, downloads = sum(run.sent_bytes for run in sites), sum(run.received_bytes for run in sites)
-    dense = len(sites) * (sizes["head"] + sizes["base"])
+    dense = len(sites) * (sizes["head"] + sizes["base"] + sizes["grid"])
     weights = workload.matrices * workload.width**2
     nodes = node_figures(record.before, record.after)
     moved = [node.received_bytes + node.sent_bytes for node in nodes]
@@ -178,7 +178,7 @@ def round_figures(
         rush = plan.arrivals == "rush"
         products = 2.0 * int(workload.ranks.sum()) * weights
         stored = sum(result.packed_bytes or result.residual.size for result in record.manifest.matrices)
-        results = sum(sizes.values()) - sizes["residual"] + stored
+        results = sum(sizes.values()) - sizes["base"] - sizes["residual"] + stored
         floor = floor_times(floors, record.after.copies, uploads * rush, results, products * rush, downloads, dense)
     if 0 < plan.dense < plan.sites and downloads:
         scaled = version.published_at - trained_at + (ended_at - version.published_at) * dense / downloads
@@ -203,7 +203,7 @@ def round_figures(
         download_bytes=downloads,
         result_bytes=sizes,
         upload_bits_a_value=8 * uploads / (2 * workload.width * workload.matrices * int(workload.ranks.sum())),
-        patch_bits_a_weight=8 * sizes["patch"] / weights,
+        patch_bits_a_weight=8 * (sizes["patch"] or sizes["grid"]) / weights,
         calls=dict(Counter(call.outcome for run in sites for call in run.calls)),
         pulls=[
             PullFigures(

@@ -65,7 +65,9 @@ class LoadSite:
 
     async def _fetch(self, latest: Latest) -> None:
         version = await get_version(self._transport, self._model, latest.version, latest.manifest)
-        spans = version.spans("head") + version.spans("base" if self.run.dense else "patch")
+        spans = version.update_spans()
+        if self.run.dense:
+            spans = [span for kind in ("head", "base", "grid") for span in version.spans(kind)]
         await download(self._transport, spans, lanes=self._plan.lanes)
         self.run.received_bytes = sum(span.size for span in spans)
         self.run.holds = VersionId(version.number, version.digest)

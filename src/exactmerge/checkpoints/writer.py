@@ -2,7 +2,6 @@
 
 import json
 import os
-import zlib
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -107,19 +106,13 @@ class CheckpointWriter:
         if chunk.kind == "file":
             return self._write(chunk.name, chunk.offset, data)
         position, stored = self.plan.positions[chunk.name], self._stored[chunk.name]
-        if position.dtype != stored:
-            seed = zlib.crc32(f"{chunk.name}@{chunk.offset}".encode()) >> 1
-            values = np.frombuffer(data, FLOATS[stored]).reshape(1, -1)
-            data = raw_bytes(_convert(values, position.dtype, seed, chunk.name))
+        data = converted(data, stored, position.dtype, chunk.name)
         offset = chunk.offset // ITEM_BYTES[stored] * ITEM_BYTES[position.dtype]
         self._write(position.file, position.offset + offset, data)
 
     def close(self, sync: bool) -> None:
         if self._dtype and any(file.name == CONFIG for file in self._layout.files):
-            config = json.loads((self.folder / CONFIG).read_bytes())
-            config["dtype"] = FLOATS[self._dtype].name
-            _set_dtypes(config, config["dtype"])
-            (self.folder / CONFIG).write_text(json.dumps(config, indent=2) + "\n")
+            (self.folder / CONFIG).write_bytes(config_in((self.folder / CONFIG).read_bytes(), self._dtype))
         if sync:
             for path in [*(self.folder / file.name for file in self.plan.files), self.folder]:
                 descriptor = os.open(path, os.O_RDONLY)
@@ -133,6 +126,26 @@ class CheckpointWriter:
         with (self.folder / name).open("r+b") as file:
             file.seek(offset)
             file.write(data)
+
+
+def config_in(text: bytes, dtype: str) -> bytes:
+    """A checkpoint's config, once its tensors have this dtype."""
+    config = json.loads(text)
+    config["dtype"] = FLOATS[dtype].name
+    _set_dtypes(config, config["dtype"])
+    return json.dumps(config, indent=2).encode() + b"\n"
+
+
+def converted(data: Buffer, stored: str, dtype: str, key: str) -> Buffer:
+    """Part of a tensor that no round changes. It is rounded to nearest, as a trainer's own cast of it would be."""
+    if stored == dtype:
+        return data
+    values = np.frombuffer(data, FLOATS[stored])
+    with in_range(key, FLOATS[dtype], WIDER), np.errstate(over="ignore"):
+        cast = values.astype(FLOATS[dtype])
+        if (np.isinf(cast) != np.isinf(values)).any():
+            raise OverflowError
+    return raw_bytes(cast)
 
 
 def _set_dtypes(config: dict[str, object], name: str) -> None:

@@ -87,6 +87,11 @@ def _register_models(commands: Commands) -> None:
         "--task", help="add a head that sites train, as for text-classification or token-classification"
     )
     create.add_argument("--labels", type=_labels, metavar="A,B", help="the names of the head's labels, or their number")
+    create.add_argument(
+        "--site-dtype",
+        metavar="DTYPE",
+        help="of what sites pull (by default the checkpoint's); bfloat16 is the cheapest",
+    )
     for parser in (
         create,
         add_model_command(commands, "policy", "show or change the rules of a model's rounds", _policy),
@@ -131,9 +136,16 @@ def _create(args: argparse.Namespace) -> None:
     admin = open_admin(args)
     head = {"extras": args.extras, "task": args.task, "labels": args.labels}
     model = admin.create_model(
-        args.model, args.base, args.targets, max_rank=args.max_rank, **head, **_given_policy(args)
+        args.model,
+        args.base,
+        args.targets,
+        max_rank=args.max_rank,
+        site_dtype=args.site_dtype,
+        **head,
+        **_given_policy(args),
     )
-    show(args, model, f"Created {model.name} with {model.matrices} matrices. {policy_text(model.policy)}")
+    cost = admin.round_cost(args.model)
+    show(args, model, f"Created {model.name} with {model.matrices} matrices. {policy_text(model.policy)}\n{cost}")
 
 
 def _delete(args: argparse.Namespace) -> None:

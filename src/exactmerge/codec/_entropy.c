@@ -4,7 +4,7 @@
 
 #include "factor.h"
 #include "grid.h"
-#include "steps.h"
+#include "moves.h"
 
 #define MOST_ENTRIES ((Py_ssize_t)1 << 30) /* Counts are 32 bits wide. */
 
@@ -18,15 +18,13 @@ static bool set_shape(Model *model, const Py_buffer *array, Py_ssize_t rows, Py_
     return true;
 }
 
-static bool set_arrays(Steps *steps, const Py_buffer *old, const Py_buffer *new, Py_ssize_t rows, Py_ssize_t columns) {
-    int bits = steps->fraction_bits, entry_bytes = bits == 23 ? 4 : 2;
-    if (bits != 7 && bits != 10 && bits != 23) {
-        PyErr_SetString(PyExc_ValueError, "Expected the fraction bits of bfloat16, float16 or float32.");
-        return false;
-    }
-    steps->old = old->buf, steps->new = new->buf;
-    return set_shape(&steps->model, old, rows, columns, entry_bytes) &&
-           set_shape(&steps->model, new, rows, columns, entry_bytes);
+static bool set_cells(Moves *moves, const Py_buffer *old, const Py_buffer *new, Py_ssize_t entries, uint32_t matrix) {
+    *moves = (Moves){.entries = entries, .key = dither_key(matrix, DITHER_WEIGHTS)};
+    if (entries > 0 && entries <= MOST_ENTRIES && take_cells(&moves->old, old->buf, old->len, entries) &&
+        take_cells(&moves->new, new->buf, new->len, entries))
+        return true;
+    PyErr_SetString(PyExc_ValueError, "Expected 1 to 2^30 aligned cells of 1, 2 or 4 bytes.");
+    return false;
 }
 
 static PyObject *encoded_bytes(Outcome outcome, Encoded *out) {
@@ -40,38 +38,68 @@ static PyObject *whether_whole(Outcome outcome) {
     return outcome == NO_MEMORY ? PyErr_NoMemory() : PyBool_FromLong(outcome == DONE);
 }
 
-static PyObject *py_encode_steps(PyObject *module, PyObject *args) {
+static PyObject *py_encode_moves(PyObject *module, PyObject *args) {
     Py_buffer old, new;
-    Py_ssize_t rows, columns, matrix;
-    Steps steps = {0};
-    if (!PyArg_ParseTuple(args, "y*y*nnin", &old, &new, &rows, &columns, &steps.fraction_bits, &matrix)) return NULL;
-    if (matrix >= 0 && matrix < MOST_ENTRIES) steps.matrix = (uint32_t)matrix, steps.model.hint_bits = BUCKET_BITS;
+    Py_ssize_t entries;
+    unsigned int matrix;
+    Moves moves;
+    if (!PyArg_ParseTuple(args, "z*y*nI", &old, &new, &entries, &matrix)) return NULL;
     PyObject *result = NULL;
-    if (set_arrays(&steps, &old, &new, rows, columns)) {
-        Encoded out = {0};
+    if (set_cells(&moves, &old, &new, entries, matrix)) {
+        Encoded flags = {0}, values = {0};
         PyThreadState *thread = PyEval_SaveThread();
-        Outcome outcome = encode_steps(&steps, &out);
+        Outcome outcome = encode_moves(&moves, &flags, &values);
         PyEval_RestoreThread(thread);
-        result = encoded_bytes(outcome, &out);
+        PyObject *second = values.memory ? encoded_bytes(outcome, &values) : PyBytes_FromString("");
+        result = Py_BuildValue("NN", encoded_bytes(outcome, &flags), second);
     }
     PyBuffer_Release(&old), PyBuffer_Release(&new);
     return result;
 }
 
-static PyObject *py_decode_steps(PyObject *module, PyObject *args) {
-    Py_buffer stream, old, new;
-    Py_ssize_t rows, columns;
-    Steps steps = {0};
-    if (!PyArg_ParseTuple(args, "y*y*w*nni", &stream, &old, &new, &rows, &columns, &steps.fraction_bits)) return NULL;
+static PyObject *py_decode_moves(PyObject *module, PyObject *args) {
+    Py_buffer flags, values, old, new;
+    Py_ssize_t entries;
+    unsigned int matrix;
+    Moves moves;
+    if (!PyArg_ParseTuple(args, "y*y*z*w*nI", &flags, &values, &old, &new, &entries, &matrix)) return NULL;
     PyObject *result = NULL;
-    if (set_arrays(&steps, &old, &new, rows, columns)) {
-        Reader reader;
+    if (set_cells(&moves, &old, &new, entries, matrix)) {
         PyThreadState *thread = PyEval_SaveThread();
-        Outcome outcome = open_stream(&reader, stream.buf, stream.len) ? decode_steps(&steps, &reader) : DAMAGED;
+        Outcome outcome = decode_moves(&moves, flags.buf, flags.len, values.buf, values.len);
         PyEval_RestoreThread(thread);
         result = whether_whole(outcome);
     }
-    PyBuffer_Release(&stream), PyBuffer_Release(&old), PyBuffer_Release(&new);
+    PyBuffer_Release(&flags), PyBuffer_Release(&values), PyBuffer_Release(&old), PyBuffer_Release(&new);
+    return result;
+}
+
+static PyObject *py_encode_integers(PyObject *module, PyObject *args) {
+    Py_buffer contexts, values;
+    if (!PyArg_ParseTuple(args, "y*y*", &contexts, &values)) return NULL;
+    PyObject *result = NULL;
+    if (set_shape(&(Model){0}, &values, 1, contexts.len, 4)) {
+        Encoded out = {0};
+        PyThreadState *thread = PyEval_SaveThread();
+        Outcome outcome = encode_integers(contexts.buf, values.buf, contexts.len, &out);
+        PyEval_RestoreThread(thread);
+        result = encoded_bytes(outcome, &out);
+    }
+    PyBuffer_Release(&contexts), PyBuffer_Release(&values);
+    return result;
+}
+
+static PyObject *py_decode_integers(PyObject *module, PyObject *args) {
+    Py_buffer stream, contexts, values;
+    if (!PyArg_ParseTuple(args, "y*y*w*", &stream, &contexts, &values)) return NULL;
+    PyObject *result = NULL;
+    if (set_shape(&(Model){0}, &values, 1, contexts.len, 4)) {
+        PyThreadState *thread = PyEval_SaveThread();
+        Outcome outcome = decode_integers(stream.buf, stream.len, contexts.buf, values.buf, contexts.len);
+        PyEval_RestoreThread(thread);
+        result = whether_whole(outcome);
+    }
+    PyBuffer_Release(&stream), PyBuffer_Release(&contexts), PyBuffer_Release(&values);
     return result;
 }
 
@@ -152,8 +180,10 @@ static PyMethodDef methods[] = {
     {"packed_bound", py_packed_bound, METH_O, NULL},
     {"pack_values", py_pack_values, METH_VARARGS, NULL},
     {"unpack_values", py_unpack_values, METH_VARARGS, NULL},
-    {"encode_steps", py_encode_steps, METH_VARARGS, NULL},
-    {"decode_steps", py_decode_steps, METH_VARARGS, NULL},
+    {"encode_moves", py_encode_moves, METH_VARARGS, NULL},
+    {"decode_moves", py_decode_moves, METH_VARARGS, NULL},
+    {"encode_integers", py_encode_integers, METH_VARARGS, NULL},
+    {"decode_integers", py_decode_integers, METH_VARARGS, NULL},
     {"encode_factor", py_encode_factor, METH_VARARGS, NULL},
     {"decode_factor", py_decode_factor, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},

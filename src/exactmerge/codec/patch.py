@@ -1,51 +1,91 @@
-"""The lossless patch from one shared base to the next. docs/patches.md has the format."""
+"""A grid as a patch from the last one, whole, and plain. All three are lossless. docs/patches.md has the formats."""
 
+import math
 import struct
 
 import numpy as np
 
-from exactmerge.arithmetic.types import BFLOAT16, Array
+from exactmerge.arithmetic.grid import CELLS, SCALES, Grid, Steps
+from exactmerge.arithmetic.types import Array, raw_bytes
 from exactmerge.codec import _entropy
-from exactmerge.codec.framing import bits_of, split_header
+from exactmerge.codec.framing import split_header
+from exactmerge.codec.integers import decode_integers, encode_integers
 from exactmerge.errors import Damaged
 from exactmerge.formats.pack import Buffer
 
-VERSION = 1
-_HEADER = struct.Struct("<BBII")  # The version, the dtype's fraction bits, rows, columns.
-_FRACTION_BITS = {BFLOAT16: 7, np.dtype(np.float16): 10, np.dtype(np.float32): 23}
+VERSION = 2
+_PATCH = struct.Struct("<BB?I")  # The version, a cell's bytes, centred, the bytes of the flags.
+_WHOLE = struct.Struct("<BQI")  # The version, the bits of the step's size, the bytes of the scales. Then a patch.
+_PLAIN = struct.Struct("<BB?5xQ")  # The version, a cell's bytes, centred, the bits of the step's size.
+_WIDTHS = {dtype.itemsize: dtype for dtype in CELLS}
 
 
-def encode_patch(old: Array, new: Array, matrix: int | None = None) -> bytes:
-    """The patch that turns `old` into `new`, bit for bit, whatever they hold.
-
-    `matrix` is the number that `shared_base` rounded them with. Knowing the dither makes the patch smaller.
-    """
-    if (old.shape, old.dtype) != (new.shape, new.dtype):
-        raise ValueError(f"A patch cannot turn {old.dtype} {old.shape} into {new.dtype} {new.shape}.")
-    fraction_bits, rows, columns = _form(old)
-    header = _HEADER.pack(VERSION, fraction_bits, rows, columns)
-    before, after = bits_of(old), bits_of(new)
-    # The first row nearly always settles it, which saves a pass over the rest.
-    if np.array_equal(before[:1], after[:1]) and np.array_equal(before, after):
-        return header + b"\0"
-    return header + _entropy.encode_steps(before, after, rows, columns, fraction_bits, -1 if matrix is None else matrix)
+def encode_patch(old: Grid, new: Grid, matrix: int) -> bytes:
+    """`new` must be what `share` made of `old`, on the same steps."""
+    if new.cells is old.cells:
+        return _PATCH.pack(VERSION, new.cells.itemsize, new.centred, 0)
+    return _encode(old.cells, new, matrix)
 
 
-def apply_patch(old: Array, patch: Buffer) -> Array:
-    """A new array. The patch holds no checksum: the caller checks the result against the manifest."""
-    fraction_bits, rows, columns = _form(old)
-    form, stream = split_header(patch, _HEADER, VERSION, "patch")
-    if form != [fraction_bits, rows, columns]:
-        raise Damaged(f"The patch is not for a {old.dtype} matrix of {rows} x {columns}. Fetch it again.")
-    if len(stream) == 1 and not stream[0]:
-        return old.copy()
-    new = np.empty(old.shape, old.dtype)
-    if not (new.size and _entropy.decode_steps(stream, bits_of(old), bits_of(new), rows, columns, fraction_bits)):
-        raise Damaged("The patch is damaged, or the matrix is not the one that it was made from. Fetch both again.")
-    return new
+def apply_patch(old: Grid, patch: Buffer, matrix: int) -> Grid:
+    """The patch holds no checksum: the caller checks the result against the manifest."""
+    return _decode(patch, old.steps, old.cells, matrix)
 
 
-def _form(values: Array) -> tuple[int, int, int]:
-    if values.ndim != 2 or values.dtype not in _FRACTION_BITS:
-        raise ValueError(f"Patches are for bfloat16, float16 and float32 matrices, not {values.dtype} {values.shape}.")
-    return _FRACTION_BITS[values.dtype], values.shape[0], values.shape[1]
+def encode_grid(grid: Grid, matrix: int) -> bytes:
+    steps = grid.steps
+    scales = encode_integers(np.append(steps.row_scales, steps.column_scales), _sides(*grid.cells.shape))
+    return b"".join([_WHOLE.pack(VERSION, _bits(steps.size), len(scales)), scales, _encode(None, grid, matrix)])
+
+
+def decode_grid(data: Buffer, rows: int, columns: int, matrix: int) -> Grid:
+    (size, scale_bytes), rest = split_header(data, _WHOLE, VERSION, "grid")
+    scales = decode_integers(rest[:scale_bytes], _sides(rows, columns), "grid")
+    return _decode(rest[scale_bytes:], _steps(size, scales, rows), None, matrix)
+
+
+def plain_grid(grid: Grid) -> list[Buffer]:
+    """The bytes that the manifest's hash is of, and that a site keeps."""
+    header = _PLAIN.pack(VERSION, grid.cells.itemsize, grid.centred, _bits(grid.steps.size))
+    return [header, *map(raw_bytes, (grid.cells, grid.steps.row_scales, grid.steps.column_scales))]
+
+
+def parse_plain_grid(data: Buffer, rows: int, columns: int) -> Grid:
+    """The cells share the memory of `data`."""
+    (width, centred, size), rest = split_header(data, _PLAIN, VERSION, "grid")
+    if width not in _WIDTHS or len(rest) != rows * columns * width + rows + columns:
+        raise Damaged(f"The grid is not one of {rows} x {columns}. Fetch it again.")
+    cells = np.require(np.frombuffer(rest, _WIDTHS[width], rows * columns), requirements="A")
+    steps = _steps(size, np.frombuffer(rest[cells.nbytes :], np.int8), rows)
+    return Grid(steps, cells.reshape(rows, columns), bool(centred))
+
+
+def _encode(old: Array | None, new: Grid, matrix: int) -> bytes:
+    flags, values = _entropy.encode_moves(old, new.cells, new.cells.size, matrix)
+    return b"".join([_PATCH.pack(VERSION, new.cells.itemsize, new.centred, len(flags)), flags, values])
+
+
+def _decode(data: Buffer, steps: Steps, old: Array | None, matrix: int) -> Grid:
+    (width, centred, flag_bytes), streams = split_header(data, _PATCH, VERSION, "patch")
+    if old is not None and (width, flag_bytes, len(streams)) == (old.itemsize, 0, 0):
+        return Grid(steps, old, bool(centred))
+    if width in _WIDTHS and flag_bytes <= len(streams):
+        cells = np.empty((len(steps.row_scales), len(steps.column_scales)), _WIDTHS[width])
+        if _entropy.decode_moves(streams[:flag_bytes], streams[flag_bytes:], old, cells, cells.size, matrix):
+            return Grid(steps, cells, bool(centred))
+    raise Damaged("The patch is damaged, or the grid is not the one that it was made from. Fetch both again.")
+
+
+def _sides(rows: int, columns: int) -> Array:
+    return np.arange(rows + columns) >= rows
+
+
+def _bits(size: float) -> int:
+    return int(np.float64(size).view(np.uint64))
+
+
+def _steps(bits: int, scales: Array, rows: int) -> Steps:
+    size = float(np.uint64(bits).view(np.float64))
+    if not (0 < size < math.ldexp(1, 200) and SCALES[0] <= scales.min() and scales.max() <= SCALES[1]):
+        raise Damaged("The grid's steps are damaged. Fetch it again.")
+    return Steps(size, scales[:rows].astype(np.int8), scales[rows:].astype(np.int8))

@@ -98,11 +98,15 @@ class Layout(Document, frozen=True):
     partial_classes: tuple[tuple[Key, Key], ...] = ()  # each class that would draw a weight at random, and the weight
     extras: tuple[Key, ...] = ()  # modules that are trained whole: PEFT's modules_to_save
     biases: bool = False  # whether every bias is trained
+    site_dtype: Literal["F32", "F16", "BF16"] | None = None  # of all that sites pull; by default the checkpoint's
 
     def largest_rank(self, matrix: int) -> int:
         """Of an upload's record. The change of a whole tensor is sent as a product with one or two identities."""
         spec = self.matrices[matrix]
         return 2 * spec.columns if spec.whole else self.max_rank
+
+    def start_dtype(self, matrix: int) -> str:
+        return self.site_dtype or self.matrices[matrix].dtype
 
     def head_rank(self, matrix: int) -> int:
         return min(self.max_rank, self.matrices[matrix].rows, self.matrices[matrix].columns)

@@ -5,17 +5,18 @@ so a client works out any piece's byte range from the manifest alone.
 """
 
 import math
-from typing import Literal
+from typing import ClassVar, Literal
 
 from msgspec import Struct
 
 from exactmerge.formats.documents import Document
 from exactmerge.formats.layout import Layout
+from exactmerge.formats.pack import digest
 from exactmerge.formats.review import Measures
 
-Kind = Literal["head", "patch", "base", "residual"]
-# Also the order of the parts in a result's pack.
-KINDS: tuple[Kind, ...] = ("head", "patch", "base", "residual")
+Kind = Literal["head", "patch", "base", "residual", "grid", "head_patch"]
+# Also the order of the parts in a result's pack. A pack from a manifest of format 1 has only the first four.
+KINDS: tuple[Kind, ...] = ("head", "patch", "base", "residual", "grid", "head_patch")
 
 
 class Piece(Struct, frozen=True, array_like=True):
@@ -23,23 +24,34 @@ class Piece(Struct, frozen=True, array_like=True):
     hash: str
 
 
-class Result(Struct, frozen=True):
-    """One matrix in one version."""
+EMPTY = Piece(0, digest())
 
-    blob: str  # the pack that holds the four pieces
+
+class Result(Struct, frozen=True):
+    """One matrix in one version. Its shared base is `base` plus the grid, if it has one."""
+
+    blob: str  # the pack that holds the pieces
     head: Piece  # coded by codec.head
-    patch: Piece  # coded by codec.patch, from the parent's base; empty in version 0
-    base: Piece  # the shared base: raw (out, in), in the checkpoint's dtype
+    patch: Piece  # coded by codec.patch, from the parent's grid; it means nothing where there is no grid
+    base: Piece  # raw (out, in), in the checkpoint's dtype; if it equals version 0's, only that pack holds it
     residual: Piece  # raw (out, in) float64; empty while it is zero
     head_norm: float  # no less than the norm of any leading part of the head
     update_norm: float = 0.0  # of the round's mean update
     error: float = 0.0  # measured by the probes, relative to update_norm
     precise: bool = False  # whether the sum had to be redone in float64
     packed_bytes: int = 0  # of the residual in its pack, if it is coded there by codec.residual
+    grid: Piece = EMPTY  # coded whole by codec.patch
+    grid_hash: str = ""  # of the grid's plain form
+    head_patch: Piece = EMPTY  # coded by codec.head_patch, from the parent's head
+    update: tuple[Kind, ...] = ("head", "base")  # the pieces that a site needs if it holds the parent
 
     def piece(self, kind: Kind) -> Piece:
         piece: Piece = getattr(self, kind)
         return piece
+
+    @property
+    def update_bytes(self) -> int:
+        return sum(self.piece(kind).size for kind in self.update)
 
 
 class Fixed(Struct, frozen=True):
@@ -69,6 +81,7 @@ class Origin(Document, frozen=True):
 class Manifest(Document, frozen=True):
     """A version is known by the digest of its manifest's bytes."""
 
+    NEWEST: ClassVar[int] = 2  # In format 1 every base is dense, and its patch is of a kind that is no longer read.
     model: str
     version: int
     origin: str  # digest of the Origin's bytes

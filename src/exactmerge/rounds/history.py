@@ -13,7 +13,7 @@ from exactmerge.rounds.view import View
 
 ROUNDS = 200
 
-# When each step of a round first happened for each site: "upload" began; the end of "head", "patch" or "base" was sent.
+# When each step of a round first happened for each site: "upload" began; the end of a file was sent.
 Steps = dict[str, dict[str, float]]
 
 
@@ -46,11 +46,12 @@ def earliest(reports: Iterable[Steps]) -> Steps:
 
 
 def turnaround(steps: Steps, version: Version, counted: Iterable[str]) -> Turnaround | None:
-    uploads, heads, patches, bases = (steps.get(step, {}) for step in ("upload", "head", "patch", "base"))
+    def sent(site: str, *files: str) -> float:
+        return min(steps.get(file, {}).get(site, math.inf) for file in files)
+
+    uploads = steps.get("upload", {})
     began = max((at for at in uploads.values() if at <= version.closed_at), default=version.closed_at)
-    ends = (
-        max(heads.get(site, math.inf), min(patches.get(site, math.inf), bases.get(site, math.inf))) for site in counted
-    )
+    ends = (max(sent(site, "head", "head_patch"), sent(site, "patch", "grid", "base")) for site in counted)
     waits = sorted(round(max(0.0, end - began), 3) for end in ends if end < math.inf)
     if not waits:
         return None

@@ -288,7 +288,7 @@ def publish(
         closed_at=current.closed_at,
         published_at=now,
         error=max(result.error for result in manifest.matrices),
-        download_bytes=sum(result.head.size + result.patch.size for result in manifest.matrices),
+        download_bytes=sum(result.update_bytes for result in manifest.matrices),
         restores=manifest.restores,
     )
     if _is_to_hold(model):

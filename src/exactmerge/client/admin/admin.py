@@ -141,17 +141,19 @@ class Admin(Client):
         extras: Sequence[str] = (),
         task: str | None = None,
         labels: Sequence[str] | int | None = None,
+        site_dtype: object = None,
         **policy: Any,
     ) -> api.ModelStatus:
         """Publish a checkpoint as version 0. `base` is its folder, or its name on the Hugging Face Hub.
 
         `extras` are modules that sites train whole, or "bias" for every bias. `task` gives the model that task's head
         for these `labels`, names or a number, and makes it an extra.
+        `site_dtype` is the dtype of what sites pull, by default the checkpoint's.
         `policy` takes the fields of `Policy`, and `round_every` in seconds or as text such as "20m".
         """
         # These load numpy, which most admin commands can start without.
         from exactmerge.checkpoints.base import Checkpoint
-        from exactmerge.client.admin.creating import base_folder, create_model
+        from exactmerge.client.admin.creating import base_folder, create_model, served_in
         from exactmerge.client.site.unfolded import target_list
 
         check_name(name, "model")
@@ -159,12 +161,20 @@ class Admin(Client):
         max_rank = whole_number(max_rank, "max_rank", 1, limits.RANK)
         checkpoint = Checkpoint(base_folder(base), task, target_list(labels) if isinstance(labels, str) else labels)
         layout = checkpoint.layout(target_list(targets), max_rank, extras or ())
+        layout = served_in(layout, site_dtype)
         for sentence in checkpoint.skipped(target_list(targets)):
             log.warning("%s", sentence)
         with self.progress_bar("upload", sum(chunk.size for chunk in layout.chunks())) as bar:
             created = self.run(create_model(self.transport, name, checkpoint, layout, rules, bar))
         self._seen[name], self._ids[name] = 0, created.id
         return created
+
+    def round_cost(self, model: str) -> str:
+        """In words: about what a round of this model costs a site each way."""
+        from exactmerge.client.admin.costs import round_cost
+
+        origin = self.run(get_origin(self.transport, self.run(get_version(self.transport, model, 0)).manifest))
+        return round_cost(origin.layout, getattr(self.model_status(model).policy, "upload_tolerance", 0) > 0)
 
     def delete_model(self, model: str, id: str) -> None:
         """Delete a model for good, with its versions, uploads and sites. `id` is `model_status(model).id`.

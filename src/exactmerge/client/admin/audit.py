@@ -14,22 +14,26 @@ from ml_dtypes import finfo
 from msgspec import Struct
 
 from exactmerge.arithmetic.blocks import row_blocks
-from exactmerge.arithmetic.types import Array, Factors, Float64Matrix
+from exactmerge.arithmetic.grid import Shared
+from exactmerge.arithmetic.rounding import fold_tail
+from exactmerge.arithmetic.types import FLOATS, Factors, Float64Matrix
 from exactmerge.client.admin.admin import Admin
 from exactmerge.client.blas import one_blas_thread
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.download import Progress, Span, download, together
 from exactmerge.client.http.transport import Transport, route
 from exactmerge.client.http.versions import Version, get_origin, get_version
-from exactmerge.client.site.pulling import as_head, as_matrix
+from exactmerge.client.site.rebuilding import as_head, as_matrix
 from exactmerge.client.workers import jobs_at_once, workers
-from exactmerge.codec.patch import apply_patch
+from exactmerge.codec.head import encode_head
+from exactmerge.codec.head_patch import apply_head_patch
+from exactmerge.codec.patch import apply_patch, decode_grid, plain_grid
 from exactmerge.errors import Damaged, Refused, quote
 from exactmerge.formats.api import CopyCheck
 from exactmerge.formats.documents import decode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt, Receipts
-from exactmerge.formats.pack import Buffer, Header
+from exactmerge.formats.pack import Buffer, Header, digest
 from exactmerge.formats.upload import Cover, parse_record
 from exactmerge.limits import MIB
 
@@ -38,7 +42,7 @@ ROUNDING = 2.0**-48  # of the terms' sizes: what float64 can vouch for where the
 GROUP_BYTES = 256 * MIB  # of sums, stacked factors and pieces in a group, unless one matrix needs more
 GROUPS_AT_ONCE = 3  # so that some are fetched while others are computed
 BLOCK_ENTRIES = 1 << 18
-PIECE_BYTES = 24  # for each entry: two residuals and four bases
+PIECE_BYTES = 24  # for each entry: two residuals, two bases and the grids
 STACK_COLUMNS = 512
 REQUEST_BYTES = 64 * MIB  # if all its uploads have the largest rank
 UPLOADS_AT_ONCE, MATRICES_AT_ONCE = 64, 256  # So many fit in one URL.
@@ -130,10 +134,13 @@ class _Recomputation:
             "old residual": before.spans("residual"),
             "head": version.spans("head"),
             "residual": version.spans("residual"),
-            "base": version.spans("base"),
+            "grid": version.spans("grid"),
         }
+        pairs = zip(first.spans("base"), version.spans("base"), strict=True)
+        self._spans["base"] = [original if original.hash == base.hash else base for original, base in pairs]
         if before.digest == version.manifest.parent:
-            self._spans |= {"old base": before.spans("base"), "patch": version.spans("patch")}
+            self._spans |= {"old grid": before.spans("grid"), "patch": version.spans("patch")}
+            self._spans["head patch"] = version.spans("head_patch")
         self.problems: list[str] = []
         self.matrices: list[MatrixCheck] = []
 
@@ -215,7 +222,13 @@ class _Recomputation:
 
         old_residual, old_b, old_a = weights(data["old head"], data["old residual"])
         residual, b, a = weights(data["head"], data["residual"])
-        original, shared = as_matrix(data["original"], spec), as_matrix(data["base"], spec)
+        original, problems = as_matrix(data["original"], spec), []
+        grid = decode_grid(data["grid"], spec.rows, spec.columns, matrix) if len(data["grid"]) else None
+        dtype = FLOATS[self._layout.start_dtype(matrix)]
+        try:
+            shared = fold_tail(Shared(as_matrix(data["base"], spec), grid), None, 0, dtype, matrix)
+        except OverflowError:
+            shared = np.full(original.shape, np.inf, dtype)
         left, right, blocks = np.hstack([old_b, -b]), np.vstack([old_a, a]), []
         for rows, difference in summed.updates(old_b, old_a):
             norms = [_norm(difference), _norm(old_residual[rows])]
@@ -231,22 +244,34 @@ class _Recomputation:
         update_norm, old_norm, error, base_norm, base_error = (math.hypot(*each) for each in zip(*blocks, strict=True))
 
         magnitude = summed.magnitude + old_norm + float(np.linalg.norm(old_b, axis=0).sum())
-        exact, problems = error <= TOLERANCE * update_norm + ROUNDING * magnitude, []
+        exact = error <= TOLERANCE * update_norm + ROUNDING * magnitude
         if not exact:
             problems.append(f"{spec.module} is off by {error:.3g}, where the exact mean update is {update_norm:.3g}")
-        limits = finfo(shared.dtype)  # type: ignore[no-untyped-call]
+        limits = finfo(dtype if grid else max(dtype, original.dtype, key=lambda each: finfo(each).eps))  # type: ignore[no-untyped-call]
+        base_norm += float(np.linalg.norm(b))  # A grid's step follows the merged weights.
         if not base_error <= float(limits.eps) * base_norm + float(limits.smallest_subnormal) * shared.size**0.5:
             problems.append(f"{spec.module}: the base that sites get is not the merged weights, rounded")
-        if "patch" in data and not _leads_to(as_matrix(data["old base"], spec), data["patch"], shared):
-            problems.append(f"{spec.module}: the patch does not lead to the base")
+        if not self._patches_hold(matrix, data):
+            problems.append(f"{spec.module}: the patches do not lead to the head and the grid")
+        if grid and digest(*plain_grid(grid)) != self._version.manifest.matrices[matrix].grid_hash:
+            problems.append(f"{spec.module}: the grid is not the one that the manifest names")
         return MatrixCheck(spec.module, update_norm, error / (update_norm or 1.0), exact), problems
 
-
-def _leads_to(old: Array, patch: Buffer, new: Array) -> bool:
-    try:
-        return np.array_equal(apply_patch(old, patch).view(np.uint8), new.view(np.uint8))
-    except Damaged:
-        return False
+    def _patches_hold(self, matrix: int, data: Mapping[str, Buffer]) -> bool:
+        spec, result = self._layout.matrices[matrix], self._version.manifest.matrices[matrix]
+        try:
+            if len(data.get("head patch", b"")):
+                head = apply_head_patch(as_head(data["old head"], self._layout, matrix), data["head patch"])
+                if digest(encode_head(head)) != result.head.hash:
+                    return False
+            if result.grid.size and len(data.get("patch", b"")):
+                grid = apply_patch(
+                    decode_grid(data["old grid"], spec.rows, spec.columns, matrix), data["patch"], matrix
+                )
+                return digest(*plain_grid(grid)) == result.grid_hash
+        except Damaged:
+            return False
+        return True
 
 
 def _paper_problems(version: Version, receipts: Receipts, copies: list[CopyCheck]) -> Iterator[str]:

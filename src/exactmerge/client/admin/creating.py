@@ -5,7 +5,10 @@ import secrets
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from exactmerge.checkpoints.base import INDEX, PICKLED, PICKLES, TRAVELS, Checkpoint
+from exactmerge.client.admin.exporting import dtype_code
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.download import Progress, together
 from exactmerge.client.http.transport import Transport, route
@@ -54,6 +57,13 @@ def base_folder(base: str | Path) -> Path:
     if pickled:
         raise Refused(PICKLED)
     return folder
+
+
+def served_in(layout: Layout, dtype: object) -> Layout:
+    """The layout of a model whose sites get this dtype."""
+    if (code := dtype_code(dtype)) == "F64":
+        raise Refused("site_dtype must be bfloat16, float16 or float32")
+    return replace(layout, site_dtype=code)
 
 
 def batches(chunks: Sequence[Chunk], most: int) -> Iterator[range]:

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from exactmerge.arithmetic.rounding import in_range, merged, start
+from exactmerge.arithmetic.rounding import in_range, merged
 from exactmerge.arithmetic.types import FLOATS, Head
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.writer import WIDER, CheckpointWriter, dtype_name, plan
@@ -21,7 +21,7 @@ from exactmerge.client.http.download import Progress, Span, download
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.versions import Version, fixed_spans
 from exactmerge.client.site.folding import ADAPTER, BASE, AdapterWriter, Scaling
-from exactmerge.client.site.pulling import as_head, as_matrix
+from exactmerge.client.site.rebuilding import as_head, as_matrix
 from exactmerge.client.workers import workers
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import Document, decode, encode
@@ -94,11 +94,7 @@ class Export:
         everything = tuple(range(len(self._layout.matrices)))
         stamp = Stamp(origin.model_id, version.number, version.digest, self._layout.max_rank, everything)
         self._adapter = AdapterWriter(self._layout, stamp, Scaling()) if adapter else None
-        # Beside an adapter, in the checkpoint's dtype, the shared base is the answer at a fifth of the bytes.
-        self._as_shared = adapter and dtype is None
-        sources = [version.spans("base")] if self._as_shared else [first.spans("base"), version.spans("residual")]
-        self._pieces_per_matrix = len(sources) + 1
-        matrices = zip(version.spans("head"), *sources, strict=True)
+        matrices = zip(version.spans("head"), first.spans("base"), version.spans("residual"), strict=True)
         self._spans = [*fixed_spans(origin), *(span for spans in matrices for span in spans)]
         self.download_bytes = sum(span.size for span in self._spans)
 
@@ -115,7 +111,7 @@ class Export:
                 await loop.run_in_executor(pool, writer.write_fixed, self._chunks[span.item], data)
                 return
             arrived[span.item][span.kind] = data
-            if len(arrived[span.item]) == self._pieces_per_matrix:
+            if arrived[span.item].keys() == {"head", "base", "residual"}:
                 await loop.run_in_executor(pool, self._write_matrix, writer, span.item, arrived.pop(span.item))
 
         with one_blas_thread():
@@ -131,11 +127,8 @@ class Export:
         if self._adapter:
             self._adapter.add(matrix, head)
             head = Head(np.zeros_like(head.b), head.a)
-        if self._as_shared:
-            values = start(values, head, head.rank, matrix, spec.module)
-        else:
-            residual = np.frombuffer(pieces["residual"]).reshape(values.shape) if pieces["residual"] else None
-            dtype = FLOATS[self._dtype or spec.dtype]
-            with in_range(spec.module, dtype, WIDER):
-                values = merged(values, residual, head, dtype, matrix)
+        residual = np.frombuffer(pieces["residual"]).reshape(values.shape) if pieces["residual"] else None
+        dtype = FLOATS[self._dtype or spec.dtype]
+        with in_range(spec.module, dtype, WIDER):
+            values = merged(values, residual, head, dtype, matrix)
         writer.write_matrix(matrix, values)

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.download import Span
@@ -21,6 +21,7 @@ POLL_S = 8.0
 class Version:
     manifest: Manifest
     digest: str
+    _spans: dict[Kind, list[Span]] = field(default_factory=dict, compare=False, repr=False)
 
     @classmethod
     def of(cls, data: bytes) -> "Version":
@@ -32,8 +33,14 @@ class Version:
 
     def spans(self, kind: Kind) -> list[Span]:
         """One for each matrix."""
-        path = route("models", self.manifest.model, "versions", self.number, kind, id=self.digest)
-        return _spans(kind, path, [result.piece(kind) for result in self.manifest.matrices])
+        if kind not in self._spans:
+            path = route("models", self.manifest.model, "versions", self.number, kind, id=self.digest)
+            self._spans[kind] = _spans(kind, path, [result.piece(kind) for result in self.manifest.matrices])
+        return self._spans[kind]
+
+    def update_spans(self) -> list[Span]:
+        """What a site fetches if it holds the version before."""
+        return [self.spans(kind)[at] for at, result in enumerate(self.manifest.matrices) for kind in result.update]
 
 
 def fixed_spans(origin: Origin) -> list[Span]:

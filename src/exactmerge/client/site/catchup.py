@@ -1,41 +1,74 @@
-"""Decides how each matrix gets from what a workspace has to a version's shared base. No I/O."""
+"""Decides how each matrix gets from what a workspace has to a version's head and grid. No I/O."""
 
 from collections.abc import Sequence, Set
 from typing import NamedTuple
 
 from exactmerge.client.http.download import Span
 from exactmerge.client.http.versions import Version
-from exactmerge.client.site.pieces import name_of
+from exactmerge.client.site.pieces import cells_name, name_of
+from exactmerge.formats.manifest import Kind
 
 
 class Way(NamedTuple):
-    source: Span  # a shared base: the wanted one itself if there are no patches
-    patches: tuple[Span, ...]  # oldest first
+    source: Span | str  # the wanted piece whole, or the name of one that the workspace holds
+    patches: tuple[Span, ...] = ()  # oldest first
+
+    @property
+    def spans(self) -> tuple[Span, ...]:
+        return self.patches if isinstance(self.source, str) else (self.source, *self.patches)
+
+    @property
+    def names(self) -> list[str]:
+        return [self.source if isinstance(self.source, str) else name_of(self.source), *map(name_of, self.patches)]
+
+
+class Ways(NamedTuple):
+    base: Span
+    head: Way
+    grid: Way | None
+
+    @property
+    def spans(self) -> tuple[Span, ...]:
+        return self.base, *self.head.spans, *(self.grid.spans if self.grid else ())
 
 
 class Plan(NamedTuple):
-    ways: list[Way]
+    ways: list[Ways]
     look_further: bool  # whether an older manifest might show a cheaper way
 
 
-def plan(chain: Sequence[Version], have: Set[str]) -> Plan:
-    """`chain` is the wanted version, then its parent, and so on. All but the last must still be served."""
-    bases = [version.spans("base") for version in chain]
-    patches = [version.spans("patch") for version in chain]
-    held = {name.split(".")[1] for name in have if name.startswith("base.")}
-    ways, look_further = [], False
-    for matrix, wanted in enumerate(bases[0]):
-        way, steps, cost = Way(wanted, ()), list[Span](), 0
-        for age in range(len(chain) if str(matrix) in held else 0):
-            if name_of(bases[age][matrix]) in have:
-                way = Way(bases[age][matrix], tuple(reversed(steps)))
-                break
-            if age + 1 == len(chain):
-                look_further = look_further or cost + patches[age][matrix].size < wanted.size
-            elif bases[age + 1][matrix].hash != bases[age][matrix].hash:
-                steps.append(patches[age][matrix])
-                cost += 0 if name_of(steps[-1]) in have else steps[-1].size
-                if cost >= wanted.size or not steps[-1].size:
-                    break
-        ways.append(way)
-    return Plan(ways, look_further)
+def plan(chain: Sequence[Version], have: Set[str], served: Set[int]) -> Plan:
+    """`chain` is the wanted version, then its parent, and so on. Only versions in `served` can still be fetched."""
+    held = {_series(name) for name in have}
+    found = [ways_of(matrix, chain, have, served) for matrix in range(len(chain[0].manifest.matrices))]
+    return Plan([ways for ways, _ in found], any(held & open_ended for _, open_ended in found))
+
+
+def ways_of(matrix: int, chain: Sequence[Version], have: Set[str], served: Set[int]) -> tuple[Ways, set[str]]:
+    """And the series of pieces in which an older one than the chain shows would be a cheaper source."""
+    open_ended = set()
+
+    def cheapest(kind: Kind, patch_kind: Kind, states: list[str]) -> Way:
+        """Each version's patch leads to its state from the state before it."""
+        whole, steps, cost = chain[0].spans(kind)[matrix], list[Span](), 0
+        price = 0 if name_of(whole) in have else whole.size
+        for age, state in enumerate(states):
+            if state in have:
+                return Way(state, tuple(reversed(steps)))
+            if states[age + 1 : age + 2] != [state]:
+                steps.append(patch := chain[age].spans(patch_kind)[matrix])
+                if name_of(patch) not in have:
+                    cost += patch.size if patch.size and chain[age].number in served else price + 1
+                if cost > price:
+                    return Way(whole)
+        open_ended.add(_series(states[0]))
+        return Way(whole)
+
+    head = cheapest("head", "head_patch", [name_of(version.spans("head")[matrix]) for version in chain])
+    results = [version.manifest.matrices[matrix] for version in chain]
+    grid = cheapest("grid", "patch", [cells_name(matrix, each) for each in results]) if results[0].grid.size else None
+    return Ways(chain[0].spans("base")[matrix], head, grid), open_ended
+
+
+def _series(name: str) -> str:
+    return name.rpartition(".")[0]

@@ -2,15 +2,17 @@
 
 import json
 import math
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.rounding import start
-from exactmerge.arithmetic.types import Array, Head
+from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.writer import CheckpointWriter
+from exactmerge.client.site.rebuilding import Rebuilt
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer
@@ -57,18 +59,19 @@ class Folding:
     def __init__(self, folder: Path, layout: Layout, stamp: Stamp, scaling: Scaling) -> None:
         self._folder, self._layout, self._stamp = folder, layout, stamp
         self._chunks = layout.fixed_chunks()
-        self._writer = CheckpointWriter(folder / BASE, layout)
+        self._writer = CheckpointWriter(folder / BASE, layout, layout.site_dtype)
         self._adapter = AdapterWriter(layout, stamp, scaling) if stamp.rank else None
-        self.size = sum(chunk.size for chunk in layout.chunks()) + (self._adapter.size if self._adapter else 0)
+        self.size = sum(file.size for file in self._writer.plan.files) + (self._adapter.size if self._adapter else 0)
 
-    def matrix(self, matrix: int, base: Array, head: Head) -> None:
+    def matrix(self, matrix: int, rebuilt: Rebuilt) -> None:
+        head, dtype = rebuilt.head, FLOATS[self._layout.start_dtype(matrix)]
         start_rank, module = self._stamp.start_rank(self._layout, matrix), self._layout.matrices[matrix].module
-        self._writer.write_matrix(matrix, start(base, head, start_rank, matrix, module))
+        self._writer.write_matrix(matrix, start(rebuilt.shared, head, start_rank, dtype, matrix, module))
         if self._adapter:
             self._adapter.add(matrix, head)
 
-    def fixed(self, chunk: int, data: Buffer) -> None:
-        self._writer.write_fixed(self._chunks[chunk], data)
+    def fixed(self, chunk: int, read: Callable[[], Buffer]) -> None:
+        self._writer.write_fixed(self._chunks[chunk], read())
 
     def finish(self, base: Path) -> None:
         """`base` is where the base will be, for the adapter's config."""

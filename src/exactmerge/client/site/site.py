@@ -22,6 +22,7 @@ from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import PATIENCE_S, route
 from exactmerge.client.http.uploading import send_upload
 from exactmerge.client.http.versions import get_latest, get_version, wait_for_version
+from exactmerge.client.site.changes import Changes, Each
 from exactmerge.client.site.folding import Folding, Scaling
 from exactmerge.client.site.history import History
 from exactmerge.client.site.notes import Teller, checked_metrics
@@ -148,11 +149,24 @@ class Site(Client):
 
         return self._take(fold, wait, timeout)
 
-    def fetch(self, *, wait: bool = False, timeout: float | str | None = None) -> Unfolded:
-        """Like `pull`, for a trainer that loads the pieces itself: it folds nothing and writes no folders."""
+    def fetch(
+        self,
+        *,
+        wait: bool = False,
+        timeout: float | str | None = None,
+        since: Unfolded | None = None,
+        each: Each | None = None,
+    ) -> Unfolded:
+        """Like `pull`, for a trainer that loads the pieces itself: it folds nothing and writes no folders.
+
+        `each` gets every matrix as soon as it has arrived, with its change from the version `since`.
+        """
+        held = [since]
 
         def update(version: Unfolded, kept: Sequence[int]) -> Unfolded:
-            self._update(version, kept, None)
+            # A second try follows one that handed on some matrices of another version.
+            earlier = held.pop() if held else None
+            self._update(version, kept, Changes(version, earlier, each) if each else None)
             return version
 
         return self._take(update, wait, timeout)

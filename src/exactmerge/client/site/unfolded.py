@@ -2,10 +2,12 @@
 
 import contextlib
 from collections.abc import Sequence
+from functools import cached_property
 from pathlib import Path
 
 import numpy as np
 
+from exactmerge.arithmetic.grid import Grid, Shared
 from exactmerge.arithmetic.rounding import start
 from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.base import select
@@ -14,9 +16,11 @@ from exactmerge.checkpoints.writer import CheckpointWriter
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import Span, download
 from exactmerge.client.http.versions import Version, fixed_spans
+from exactmerge.client.site.catchup import ways_of
 from exactmerge.client.site.pieces import Pieces, name_of
-from exactmerge.client.site.pulling import as_head, as_matrix
+from exactmerge.client.site.rebuilding import Rebuilder, as_head, as_matrix
 from exactmerge.client.units import whole_number
+from exactmerge.codec.patch import decode_grid
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.manifest import Origin
 from exactmerge.formats.pack import Buffer
@@ -30,7 +34,6 @@ class Unfolded:
 
     def __init__(self, client: Client, pieces: Pieces, origin: Origin, version: Version) -> None:
         self._client, self._pieces = client, pieces
-        self._bases, self._heads = version.spans("base"), version.spans("head")
         self.origin, self.layout, self.published = origin, origin.layout, version
         self.version = version.number
 
@@ -45,19 +48,36 @@ class Unfolded:
     def changed_since(self, earlier: "Unfolded | None") -> list[int]:
         """The matrices whose shared base differs."""
         if earlier is None or earlier.origin.model_id != self.origin.model_id:
-            return list(range(len(self._bases)))
-        return [new.item for old, new in zip(earlier._bases, self._bases, strict=True) if old.hash != new.hash]
+            return list(range(len(self.layout.matrices)))
+        pairs = enumerate(zip(earlier.published.manifest.matrices, self.published.manifest.matrices, strict=True))
+        return [matrix for matrix, (old, new) in pairs if (old.base, old.grid_hash) != (new.base, new.grid_hash)]
 
     def base(self, matrix: int) -> Array:
-        return as_matrix(self._read(self._bases[matrix]), self.layout.matrices[matrix])
+        """The shared base, in the dtype that sites get."""
+        return self._start(matrix, None, 0)
 
     def head(self, matrix: int) -> Head:
-        return as_head(self._read(self._heads[matrix]), self.layout, matrix)
+        return as_head(self._read(self.published.spans("head")[matrix]), self.layout, matrix)
 
     def folded(self, matrix: int, stamp: Stamp) -> Array:
         """The matrix as a pull with this stamp writes it."""
-        start_rank, module = stamp.start_rank(self.layout, matrix), self.layout.matrices[matrix].module
-        return start(self.base(matrix), self.head(matrix), start_rank, matrix, module)
+        return self._start(matrix, self.head(matrix), stamp.start_rank(self.layout, matrix))
+
+    def _start(self, matrix: int, head: Head | None, start_rank: int) -> Array:
+        spec, dtype = self.layout.matrices[matrix], FLOATS[self.layout.start_dtype(matrix)]
+        shared = Shared(as_matrix(self._read(self.published.spans("base")[matrix]), spec), self._grid(matrix))
+        return start(shared, head, start_rank, dtype, matrix, spec.module)
+
+    def _grid(self, matrix: int) -> Grid | None:
+        spec, whole = self.layout.matrices[matrix], self.published.spans("grid")[matrix]
+        with contextlib.suppress(Damaged):
+            way = ways_of(matrix, self._chain, self._pieces.names(), set())[0].grid
+            return Rebuilder(self._pieces, self.layout, self.published).grid(matrix, way)[0]
+        return decode_grid(self._read(whole), spec.rows, spec.columns, matrix)
+
+    @cached_property
+    def _chain(self) -> list[Version]:
+        return self._pieces.chain(self.published)
 
     def tensor(self, key: str) -> Array:
         """A tensor that no round changes, as the checkpoint stores it. One that is not a float comes as bytes."""
@@ -70,10 +90,10 @@ class Unfolded:
 
     def write_base(self, folder: Path) -> None:
         """The shared base as a checkpoint, with no part of the head in it."""
-        writer = CheckpointWriter(folder, self.layout)
+        writer = CheckpointWriter(folder, self.layout, self.layout.site_dtype)
         for chunk, span in zip(self.layout.fixed_chunks(), fixed_spans(self.origin), strict=True):
             writer.write_fixed(chunk, self._read(span))
-        for matrix in range(len(self._bases)):
+        for matrix in range(len(self.layout.matrices)):
             writer.write_matrix(matrix, self.base(matrix))
         writer.close(sync=False)
 

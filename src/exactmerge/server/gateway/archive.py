@@ -2,6 +2,7 @@
 
 import json
 import tarfile
+from dataclasses import replace
 from typing import Annotated
 
 from aiohttp import web
@@ -11,6 +12,7 @@ from exactmerge import limits
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.types import raw_bytes
 from exactmerge.checkpoints import starting, writer
+from exactmerge.checkpoints.base import CONFIG
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import transpose
 from exactmerge.formats.layout import Layout
@@ -59,9 +61,25 @@ async def _adapter(call: Call, layout: Layout, stamp: Stamp, asked: PullQuery) -
     return buffers
 
 
+async def _plan(call: Call, layout: Layout) -> writer.Plan:
+    """A config that must name another dtype changes its size, so it is made first."""
+    plan, addresses = writer.plan(layout, layout.site_dtype), await call.services.catalog.fixed_addresses(call.model)
+    text = b""
+    for chunk, address in zip(layout.fixed_chunks(), addresses, strict=True):
+        if layout.site_dtype and (chunk.kind, chunk.name) == ("file", CONFIG):
+            async with call.services.catalog.bases.hold(address) as data:
+                text += data
+    if not (layout.site_dtype and text):
+        return plan
+    text = writer.config_in(text, layout.site_dtype)
+    config = writer.PlannedFile(CONFIG, len(text), text)
+    return replace(plan, files=tuple(config if file.name == CONFIG else file for file in plan.files))
+
+
 async def _send_base(call: Call, layout: Layout, stamp: Stamp, plan: writer.Plan) -> None:
     services = call.services
     matrices = {spec.key: matrix for matrix, spec in enumerate(layout.matrices)}
+    stored = {tensor.key: tensor.dtype for tensor in layout.tensors}
     fixed: dict[tuple[str, str], list[Address]] = {}
     for chunk, address in zip(layout.fixed_chunks(), await services.catalog.fixed_addresses(call.model), strict=True):
         fixed.setdefault((chunk.kind, chunk.name), []).append(address)
@@ -69,7 +87,11 @@ async def _send_base(call: Call, layout: Layout, stamp: Stamp, plan: writer.Plan
     async def send_fixed(kind: str, name: str) -> None:
         for address in fixed.get((kind, name), []):
             async with services.catalog.bases.hold(address) as data:
-                await call.write(data)
+                if kind == "tensor" and layout.site_dtype:
+                    dtypes = (stored[name], plan.positions[name].dtype)
+                    await call.write(await services.threads.run(writer.converted, data, *dtypes, name))
+                else:
+                    await call.write(data)
 
     for file in plan.files:
         await call.write(_entry(f"base/{file.name}", file.size) + file.lead)
@@ -90,11 +112,11 @@ async def pull_archive(call: Call) -> web.StreamResponse:
     """The folders base/ and adapter/ for one rank, which plain PEFT loads. It is always a whole download."""
     (model, version), asked = await kept_version(call), call.query(PullQuery)
     layout = await call.services.catalog.layout(model)
-    stamp, plan = stamp_for(call, layout, version, asked.rank, asked.targets), writer.plan(layout)
+    stamp, plan = stamp_for(call, layout, version, asked.rank, asked.targets), await _plan(call, layout)
     adapter_bytes = sum(
         spec.size if spec.whole else 4 * stamp.rank * (spec.rows + spec.columns) for spec in layout.matrices
     )
-    async with call.services.bulk.claim(adapter_bytes + 2 * max(spec.size for spec in layout.matrices), limits.QUEUE_S):
+    async with call.services.bulk.claim(adapter_bytes + 3 * max(spec.size for spec in layout.matrices), limits.QUEUE_S):
         adapter = await _adapter(call, layout, stamp, asked) if stamp.rank else []
         base_bytes = sum(
             len(_entry(f"base/{file.name}", file.size) + _padding(file.size)) + file.size for file in plan.files

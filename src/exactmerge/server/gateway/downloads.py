@@ -162,7 +162,7 @@ async def origin(call: Call) -> web.StreamResponse:
 
 @routes.add("GET", MODEL + "/versions/{version}/{file}", Access.MODEL, query=FileQuery, answer=BYTES, current=False)
 async def version_file(call: Call) -> web.StreamResponse:
-    """An immutable file of a version: manifest, head, patch, base or (version 0) fixed.
+    """An immutable file of a version: manifest, head, head_patch, base, grid, patch or (version 0) fixed.
 
     The admin may also read residual and receipts, and the files of a held version. One Range and the ETag are honoured.
     """
@@ -191,9 +191,10 @@ async def version_file(call: Call) -> web.StreamResponse:
         pieces = await catalog.addresses(model, number, file)
     else:
         raise Refused(f"version {number} has no file {quote(file)}", "not_found")
-    return await _send(
-        call, f"{manifest}-{file}", pieces, catalog.updates if file in ("head", "patch") else catalog.bases
-    )
+    # A whole grid is an update where it follows none, as in round 1. Otherwise only a newcomer wants it.
+    results = (await catalog.manifest(model, number)).matrices if file == "grid" else ()
+    hot = file in ("head", "head_patch", "patch") or 2 * sum(file in each.update for each in results) > len(results)
+    return await _send(call, f"{manifest}-{file}", pieces, catalog.updates if hot else catalog.bases)
 
 
 async def warm(catalog: Catalog, model: Model) -> None:
@@ -207,7 +208,10 @@ async def warm(catalog: Catalog, model: Model) -> None:
 
     version = model.version
     catalog.updates.forget(lambda blob: blob.model_id == model.round.model_id and blob.round < version)
-    files = [await catalog.addresses(model, version, "head"), await catalog.addresses(model, version, "patch")]
-    wanted = [address for pieces in files for address in host.random().sample(pieces, len(pieces))]
+    results, wanted = (await catalog.manifest(model, version)).matrices, []
+    for kind in ("head_patch", "head", "patch", "grid"):
+        pieces = await catalog.addresses(model, version, kind)
+        wanted += [address for address, result in zip(pieces, results, strict=True) if kind in result.update]
+    host.random().shuffle(wanted)
     if sum(address.size for address in wanted) <= catalog.updates.limit_bytes:
         await all_of(*(fetch(wanted[lane::WARMING_LANES]) for lane in range(WARMING_LANES)))

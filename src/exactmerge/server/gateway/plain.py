@@ -15,7 +15,8 @@ from aiohttp.http import HttpProcessingError
 from msgspec import Meta, Struct
 
 from exactmerge import limits
-from exactmerge.arithmetic.rounding import fold_tail
+from exactmerge.arithmetic.grid import Shared
+from exactmerge.arithmetic.rounding import start
 from exactmerge.arithmetic.types import FLOATS, Array
 from exactmerge.checkpoints.adapter import read_adapter, stamp_of
 from exactmerge.checkpoints.base import select
@@ -61,9 +62,15 @@ def stamp_for(call: Call, layout: Layout, version: int, rank: int, targets: str 
 async def starting_matrix(call: Call, stamp: Stamp, matrix: int) -> Array:
     """The matrix as a site with this start has it in its base."""
     catalog, model = call.services.catalog, call.model
-    start_rank = stamp.start_rank(await catalog.layout(model), matrix)
-    base, head = await catalog.base(model, stamp.version, matrix), await catalog.head(model, stamp.version, matrix)
-    return await call.services.threads.run(fold_tail, base, head, start_rank, matrix)
+    layout, where = await catalog.layout(model), (model, stamp.version, matrix)
+    shared, head = Shared(await catalog.base(*where), await catalog.grid(*where)), await catalog.head(*where)
+    form = (
+        stamp.start_rank(layout, matrix),
+        FLOATS[layout.start_dtype(matrix)],
+        matrix,
+        layout.matrices[matrix].module,
+    )
+    return await call.services.threads.run(start, shared, head, *form)
 
 
 async def _fixed_tensor(call: Call, layout: Layout, key: str) -> Array:

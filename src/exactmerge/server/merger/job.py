@@ -11,7 +11,7 @@ from functools import partial
 from exactmerge import failpoints
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.blocks import Spread
-from exactmerge.arithmetic.types import Array, Head
+from exactmerge.arithmetic.types import FLOATS, Head
 from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import LANES, SAMPLES, TICK_S
 from exactmerge.flow.memory import MemoryPlan, finishing_bytes
@@ -25,7 +25,7 @@ from exactmerge.server.host import Pool, Threads
 from exactmerge.server.merger import results
 from exactmerge.server.merger.following import Slice, follow
 from exactmerge.server.merger.reserving import SumMemory
-from exactmerge.server.merger.results import Made, Weights
+from exactmerge.server.merger.results import Held, Made, Weights
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.waiting import Budget, all_of, persist, spawn
@@ -34,8 +34,8 @@ from exactmerge.server.store.waiting import Budget, all_of, persist, spawn
 MOST_FINISHERS = 8
 NICENESS = 5  # Products can catch up in any idle moment, and a link that waits for a core cannot.
 
-Earlier = tuple[Weights, Array, Array]
-Make = Callable[[Weights, Array, Array, int], Made | None]
+Earlier = tuple[Weights, Held]
+Make = Callable[[Weights, Held, int], Made | None]
 
 log = logging.getLogger(__name__)
 
@@ -208,10 +208,10 @@ class Job:
         sums, uploads = await self._sum(matrices, precise)
         number, weight, doubtful = self.round.number, sum(receipt.examples for receipt in uploads), set()
 
-        def make(weights: Weights, original: Array, base: Array, matrix: int) -> Made | None:
+        def make(weights: Weights, held: Held, matrix: int) -> Made | None:
             mean = sums.pop(matrix).mean(weight, self._spread(len(matrices)))
             if mean.trusted or precise:
-                return results.next_version(weights, original, base, mean, number, matrix)
+                return results.next_version(weights, held, mean, number, matrix)
             log.info(
                 "matrix %d of round %d has an error of %.1e, so it is redone in float64", matrix, number, mean.error
             )
@@ -245,11 +245,15 @@ class Job:
         await persist(attempt, "reading the previous version")
 
     async def _earlier(self, matrix: int, version: int) -> Earlier:
-        """A version's weights, the original, and the shared base that sites hold now."""
+        """A version's weights, and what sites hold now."""
         catalog, model, parent = self._catalog, self._model, self.round.number - 1
-        head, residual = await catalog.head(model, version, matrix), await catalog.residual(model, version, matrix)
-        original = await catalog.base(model, 0, matrix)
-        return Weights(head, residual), original, await catalog.base(model, parent, matrix) if parent else original
+        head, grid = await catalog.head(model, version, matrix), await catalog.grid(model, version, matrix)
+        weights = Weights(head, await catalog.residual(model, version, matrix), grid)
+        if version != parent:
+            head, grid = await catalog.head(model, parent, matrix), await catalog.grid(model, parent, matrix)
+        first, last = [(await catalog.manifest(model, number)).matrices[matrix].base for number in (0, parent)]
+        dtype = FLOATS[self._layout.start_dtype(matrix)]
+        return weights, Held(await catalog.base(model, 0, matrix), first, last, head, grid, dtype)
 
     async def _record(self, matrix: int, made: Made, inputs: str) -> None:
         if matrix not in self.matrices:

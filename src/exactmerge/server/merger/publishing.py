@@ -31,6 +31,7 @@ def _documents(
         fixed = tuple(recorded.fixed for recorded in results if recorded.fixed)
         parts.append(encode(Origin(model.name, model.round.model_id, layout, norms, fixed)))
     manifest = Manifest(
+        format=Manifest.NEWEST,
         model=model.name,
         version=number,
         origin=origin or digest(parts[-1]),

@@ -2,17 +2,22 @@
 
 import zlib
 from dataclasses import dataclass
+from typing import Any
 
+import numpy as np
 from msgspec.structs import replace
 
 from exactmerge.arithmetic.accumulate import Mean
-from exactmerge.arithmetic.head import advance, first_head, norm_bound, residual_step
-from exactmerge.arithmetic.rounding import shared_base
+from exactmerge.arithmetic.bounds import norm
+from exactmerge.arithmetic.grid import Grid, share, typical_step
+from exactmerge.arithmetic.head import Scale, advance, first_head, norm_bound, residual_step
+from exactmerge.arithmetic.rounding import dense_base
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head, raw_bytes
 from exactmerge.codec.head import encode_head
-from exactmerge.codec.patch import encode_patch
+from exactmerge.codec.head_patch import encode_head_patch
+from exactmerge.codec.patch import encode_grid, encode_patch, plain_grid
 from exactmerge.codec.residual import pack_residual
-from exactmerge.formats.manifest import Piece, Result
+from exactmerge.formats.manifest import KINDS, Kind, Piece, Result
 from exactmerge.formats.pack import Buffer, Header, digest
 
 
@@ -31,6 +36,19 @@ class Weights:
 
     head: Head
     residual: Float64Matrix | None
+    grid: Grid | None = None
+
+
+@dataclass(frozen=True)
+class Held:
+    """One matrix as sites hold it now."""
+
+    original: Array
+    original_piece: Piece
+    base_piece: Piece
+    head: Head
+    grid: Grid | None
+    dtype: np.dtype[Any]  # of their starts
 
 
 def seed_for(number: int, matrix: int) -> int:
@@ -38,34 +56,58 @@ def seed_for(number: int, matrix: int) -> int:
     return zlib.crc32(f"{number}/{matrix}".encode())
 
 
-def _make(weights: Weights, patch: bytes, base: Array) -> Made:
-    """The residual is stored packed. The result still describes it as it is served."""
-    plain = b"" if weights.residual is None else raw_bytes(weights.residual)
-    packed = None if weights.residual is None else pack_residual(weights.residual)
-    parts: list[Buffer] = [encode_head(weights.head), patch, raw_bytes(base), packed or plain]
+def _pack(stored: dict[Kind, Buffer], head: Head) -> Made:
+    parts = [stored.get(kind, b"") for kind in KINDS]
     header = Header.of(parts)
-    head, coded, shared, residual = (Piece(size, header.hash_of(part)) for part, size in enumerate(header.sizes))
-    result = Result(header.name, head, coded, shared, residual, norm_bound(weights.head))
-    if packed:
-        result = replace(result, residual=Piece(len(plain), digest(plain)), packed_bytes=len(packed))
-    return Made(result, header, parts)
+    pieces: dict[str, Any] = {kind: Piece(header.sizes[at], header.hash_of(at)) for at, kind in enumerate(KINDS)}
+    return Made(Result(blob=header.name, head_norm=norm_bound(head), **pieces), header, parts)
 
 
 def first_version(original: Array, rank: int, matrix: int) -> Made:
     head = first_head(original.shape[0], original.shape[1], rank, seed_for(0, matrix))
-    return _make(Weights(head, None), b"", original)
+    return _pack({"head": encode_head(head), "base": raw_bytes(original)}, head)
 
 
-def same_weights(weights: Weights, original: Array, previous_base: Array, matrix: int) -> Made:
-    base = shared_base(original, weights.residual, matrix)
-    return _make(weights, encode_patch(previous_base, base, matrix), base)
+def _made(head: Head, residual: Float64Matrix | None, last: Grid | None, held: Held, matrix: int) -> Made:
+    """`last` is the grid whose steps and history this one should go on from."""
+    stored: dict[Kind, Buffer] = {"head": encode_head(head)}
+    if (patch := encode_head_patch(held.head, head)) and len(patch) < len(stored["head"]):
+        stored["head_patch"] = patch
+    facts: dict[str, Any] = {"base": held.original_piece}
+    if residual is not None:
+        grid = share(held.original, residual, head, last, held.dtype, matrix)
+        if grid is None:
+            stored["base"] = raw_bytes(dense_base(held.original, residual, matrix))
+            del facts["base"]
+        else:
+            stored["grid"], facts["grid_hash"] = encode_grid(grid, matrix), digest(*plain_grid(grid))
+            if held.grid and last is held.grid and grid.steps is last.steps:
+                stored["patch"] = encode_patch(last, grid, matrix)
+        # The residual is stored packed. The result still describes it as it is served.
+        plain, packed = raw_bytes(residual), pack_residual(residual)
+        stored["residual"] = packed or plain
+        if packed:
+            facts |= {"residual": Piece(len(plain), digest(plain)), "packed_bytes": len(packed)}
+    made = _pack(stored, head)
+    result = replace(made.result, **facts)
+    update: list[Kind] = ["head_patch" if "head_patch" in stored else "head"]
+    update += ["base"] if result.base != held.base_piece else []
+    update += ["patch"] if "patch" in stored else ["grid"] if "grid" in stored else []
+    return Made(replace(result, update=tuple(update)), made.header, made.parts)
 
 
-def next_version(
-    previous: Weights, original: Array, previous_base: Array, mean: Mean, number: int, matrix: int
-) -> Made:
-    step = residual_step(mean.norm, mean.update.size)
-    weights = Weights(*advance(previous.head, previous.residual, mean.update, seed_for(number, matrix), step))
-    made = same_weights(weights, original, previous_base, matrix)
+def same_weights(weights: Weights, held: Held, matrix: int) -> Made:
+    """For a rollback. The steps are those of the version that it repeats, so the starts are too."""
+    alike = weights.grid and held.grid and weights.grid.steps.equals(held.grid.steps)
+    return _made(weights.head, weights.residual, held.grid if alike else weights.grid, held, matrix)
+
+
+def next_version(previous: Weights, held: Held, mean: Mean, number: int, matrix: int) -> Made:
+    head, residual = previous.head, previous.residual
+    if mean.norm:
+        step, entries = residual_step(mean.norm, mean.update.size), mean.update.size
+        scale = Scale(mean.norm, typical_step(norm(held.original), entries, held.dtype))
+        head, residual = advance(head, residual, mean.update, seed_for(number, matrix), step, scale)
+    made = _made(head, residual, held.grid, held, matrix)
     result = replace(made.result, update_norm=mean.norm, error=mean.error, precise=mean.precise)
     return Made(result, made.header, made.parts)

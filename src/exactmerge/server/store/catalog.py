@@ -2,20 +2,22 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
 import numpy as np
 
+from exactmerge.arithmetic.grid import Grid
 from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head, raw_bytes
 from exactmerge.codec.head import decode_head
+from exactmerge.codec.patch import decode_grid
 from exactmerge.codec.residual import unpack_residual
 from exactmerge.errors import Unavailable
 from exactmerge.formats.documents import decode
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.manifest import KINDS, Kind, Manifest, Origin, Receipts
+from exactmerge.formats.manifest import KINDS, Kind, Manifest, Origin, Receipts, Result
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.view import Model
 from exactmerge.server.store.blobs import Store
@@ -36,6 +38,8 @@ class Address:
 
 
 async def _read(store: Store, address: Address, largest_bytes: int) -> memoryview:
+    if not address.size:
+        return memoryview(b"")
     if 2 * address.size > largest_bytes:  # It arrives in chunks, which are then joined.
         raise Unavailable(f"node {store.node} has too little memory for a piece of {address.size} bytes", "memory")
     (data,) = await store.reader.read(address.blob, [address.part])
@@ -148,15 +152,20 @@ class Catalog:
 
     async def addresses(self, model: Model, version: int, kind: Kind) -> list[Address]:
         """Where each matrix's piece of this kind is stored."""
-        results, part = (await self.manifest(model, version)).matrices, KINDS.index(kind)
-        return [Address(model.blob(result.blob, version), part, result.piece(kind).size) for result in results]
+        results, firsts = await self._results(model, version, kind)
+        return [_address(model, version, *pair, kind) for pair in zip(results, firsts, strict=True)]
+
+    async def _results(self, model: Model, version: int, kind: Kind) -> tuple[Sequence[Result], Sequence[Result]]:
+        """The version's, and for a base also version 0's."""
+        results = (await self.manifest(model, version)).matrices
+        return results, (await self.manifest(model, 0)).matrices if kind == "base" else results
 
     async def fixed_addresses(self, model: Model) -> list[Address]:
         return [Address(model.blob(fixed.blob, 0), 0, fixed.piece.size) for fixed in (await self.origin(model)).fixed]
 
     async def _address(self, model: Model, version: int, matrix: int, kind: Kind) -> Address:
-        result = (await self.manifest(model, version)).matrices[matrix]
-        return Address(model.blob(result.blob, version), KINDS.index(kind), result.piece(kind).size)
+        results, firsts = await self._results(model, version, kind)
+        return _address(model, version, results[matrix], firsts[matrix], kind)
 
     async def head(self, model: Model, version: int, matrix: int) -> Head:
         layout = await self.layout(model)
@@ -169,6 +178,11 @@ class Catalog:
         data = await _read(self._store, await self._address(model, version, matrix, "base"), self._largest_bytes)
         return np.frombuffer(data, FLOATS[spec.dtype]).reshape(spec.rows, spec.columns)
 
+    async def grid(self, model: Model, version: int, matrix: int) -> Grid | None:
+        spec = (await self.layout(model)).matrices[matrix]
+        data = await _read(self._store, await self._address(model, version, matrix, "grid"), self._largest_bytes)
+        return await self._store.disk.run(lambda: decode_grid(data, spec.rows, spec.columns, matrix)) if data else None
+
     async def residual(self, model: Model, version: int, matrix: int) -> Float64Matrix | None:
         spec = (await self.layout(model)).matrices[matrix]
         address = await self._address(model, version, matrix, "residual")
@@ -177,6 +191,12 @@ class Catalog:
         return np.frombuffer(await _read(self._store, address, self._largest_bytes), np.float64).reshape(
             spec.rows, spec.columns
         )
+
+
+def _address(model: Model, version: int, result: Result, first: Result, kind: Kind) -> Address:
+    if kind == "base" and result.base == first.base:
+        version, result = 0, first
+    return Address(model.blob(result.blob, version), KINDS.index(kind), result.piece(kind).size)
 
 
 def version_blob(model: Model, version: int) -> BlobId:

@@ -1,0 +1,137 @@
+"""The residual as sites get it: a whole number of steps for each entry, rounded with a fixed dither.
+
+    count = floor(residual / step + u)        u is fixed for each entry, between 0 and 1
+
+`count * step` is unbiased, and is zero where the residual is. Once the residual has spread over a good part of a step,
+`(count - u + 1/2) * step` has half the squared error, and is as unbiased. The grid says which reading is the nearer.
+"""
+
+import math
+from dataclasses import dataclass, replace
+from typing import Any, NamedTuple
+
+import numpy as np
+from ml_dtypes import finfo
+
+from exactmerge.arithmetic import _kernels
+from exactmerge.arithmetic.panels import KINDS, head_panels
+from exactmerge.arithmetic.types import Array, Float64Matrix, Head
+
+CELLS: tuple[np.dtype[Any], ...] = tuple(map(np.dtype, (np.int8, np.int16, np.int32)))
+SCALES = (-16, 12)  # in quarter octaves
+SHORTEST_LINE = 32  # The size of a shorter row or column is mostly chance.
+
+# A start may be off by one unit in the last place, in norm. Its last rounding takes a sixth of the square of that,
+# and the grid may take this much, less what a matrix with few entries must allow for chance.
+LIMIT, LEAST_LIMIT, CHANCE = 0.80, 1 / 64, 4.5
+AIM = 0.92  # of the limit, so that a grid lasts while the weights drift
+# In units of a typical weight. Promise 6 would let one huge weight make the grid coarse for all the others.
+COARSEST = 5.0
+OUTGROWN = 2.0  # how much finer than it need be a grid may get
+
+_QUARTERS = np.array([1.0, 1.189207115002721, 1.4142135623730951, 1.681792830507429])  # No libm, whose bits vary.
+
+
+@dataclass(frozen=True, slots=True)
+class Steps:
+    """An entry's step is `size * 2 ** ((its row's scale + its column's scale) / 4)`."""
+
+    size: float
+    row_scales: Array  # int8
+    column_scales: Array
+
+    def by_line(self) -> tuple[Array, Array]:
+        rows, columns = (np.ldexp(_QUARTERS[each & 3], each >> 2) for each in (self.row_scales, self.column_scales))
+        return rows * self.size, columns
+
+    def equals(self, other: "Steps") -> bool:
+        return all(map(np.array_equal, self.by_line(), other.by_line()))
+
+
+@dataclass(frozen=True, slots=True)
+class Grid:
+    steps: Steps
+    cells: Array  # (out, in), in one of CELLS: each count times 16, plus its history. See cells.h.
+    centred: bool  # whether the dither is subtracted again
+
+    def for_kernels(self) -> tuple[Array, Array, Array, bool]:
+        return self.cells, *self.steps.by_line(), self.centred
+
+
+class Shared(NamedTuple):
+    """A matrix of a version without its head: the original weights and a grid, or else dense weights alone."""
+
+    base: Array
+    grid: Grid | None = None
+
+
+class _Survey(NamedTuple):
+    limit: float  # of the grid's squared error
+    steps: Steps  # that suit the weights as they are now
+
+
+def moved(old: Grid, new: Grid) -> Array:
+    """Whether each entry's count differs."""
+    differs: Array = (old.cells ^ new.cells) & -16 != 0
+    return differs
+
+
+def typical_step(weights_norm: float, entries: int, dtype: np.dtype[Any]) -> float:
+    """About the step that `share` chooses for normal weights with this norm."""
+    return 2.2 * float(finfo(dtype).eps) * weights_norm / math.sqrt(entries)  # type: ignore[no-untyped-call]
+
+
+def share(
+    original: Array, residual: Float64Matrix, head: Head, last: Grid | None, dtype: np.dtype[Any], matrix: int
+) -> Grid | None:
+    """The residual on the last grid's steps while those keep promise 6 for starts in `dtype`, and else on new ones.
+
+    None if the steps would have to be so fine that the counts overflow, as when a round erases a float32 matrix.
+    """
+    residual = np.ascontiguousarray(residual)
+    limit, steps = _survey(original, residual, head, dtype)
+    if last and steps.size < OUTGROWN * last.steps.size:
+        grid, error = _place(residual, last.steps, last.cells, matrix)
+        if error <= limit:
+            return grid
+    for _ in range(3):
+        grid, error = _place(residual, steps, None, matrix)
+        if error <= limit:
+            return grid
+        steps = replace(steps, size=steps.size / 2)
+    return None
+
+
+def _survey(original: Array, residual: Float64Matrix, head: Head, dtype: np.dtype[Any]) -> _Survey:
+    info = finfo(dtype)  # type: ignore[no-untyped-call]
+    unit, least = float(info.eps), float(info.smallest_normal)
+    by_row, by_column = (np.zeros(length, np.float32) for length in original.shape)
+    weights = (np.ascontiguousarray(original), KINDS[original.dtype], residual)
+    squares, fourths = _kernels.survey(head_panels(head, 0, np.float32), *weights, least, by_row, by_column)
+    chance = CHANCE * math.sqrt(fourths) / squares
+    allowed = unit**2 * squares * max(LIMIT - chance, LEAST_LIMIT)
+
+    # A line's size is the square of its mean root, which neither a few huge weights nor many zeros move far.
+    typical = max((float(np.median(by_row)) / len(by_column)) ** 2, least)
+    shape = Steps(1.0, _scales(by_row, len(by_column)), _scales(by_column, len(by_row)))
+    spread = math.prod(float(line @ line) for line in shape.by_line())
+    size = math.sqrt(12 * allowed * max(AIM - chance, 1 / 2) / spread)
+    return _Survey(allowed, replace(shape, size=min(size, COARSEST * unit * typical)))
+
+
+def _scales(roots: Array, length: int) -> Array:
+    if length < SHORTEST_LINE:
+        return np.zeros(len(roots), np.int8)
+    scales: Array = np.rint(8 * np.log2(roots / np.median(roots))).clip(*SCALES)
+    return scales.astype(np.int8)
+
+
+def _place(residual: Float64Matrix, steps: Steps, old: Array | None, matrix: int) -> tuple[Grid, float]:
+    """The grid and its squared error. If no count has moved, the cells are the old array itself."""
+    width = CELLS[0] if old is None else old.dtype
+    while True:
+        cells = np.empty(residual.shape, width)
+        moves, extent, plain, centred = _kernels.place((cells, *steps.by_line(), False), residual, old, matrix)
+        if extent <= np.iinfo(width).max:
+            return Grid(steps, cells if moves or old is None else old, centred < plain), min(plain, centred)
+        width = next(wider for wider in CELLS if extent <= np.iinfo(wider).max)

@@ -1,0 +1,116 @@
+/* The residual on its grid: putting it there, and making weights of it. Part of loops.h. */
+
+/* One panel of rows by one strip of columns of a head's product, which may have no components. */
+TARGET INLINE void OWN(head_strip)(const Panels *head, int precise, Size row, Size first, double *product) {
+    if (!head->capacity) {
+        memset(product, 0, PANEL_ROWS * STRIP * sizeof *product);
+    } else if (!precise) {
+        OWN(strip)(head, head->capacity, row, first, product, STRIP, 0);
+    } else {
+        double tile[PANEL_ROWS][PANEL_COLUMNS] __attribute__((aligned(64)));
+        for (Size column = 0; column < least(STRIP, head->columns - first); column += PANEL_COLUMNS) {
+            OWN(wide_tile)((double *)head->left + row * head->capacity,
+                           (double *)head->right + (first + column) * head->capacity, head->capacity, tile);
+            for (int i = 0; i < PANEL_ROWS; i++) memcpy(product + i * STRIP + column, tile[i], sizeof tile[i]);
+        }
+    }
+}
+
+TARGET INLINE void OWN(add_grid)(const Grid *grid, Size row, Size first, int count, double *restrict line) {
+    int32_t cells[STRIP];
+    const Size entry = row * grid->columns + first;
+    const double *restrict steps = grid->column_steps + first, step = grid->row_steps[row];
+    const uint32_t key = grid->key;
+    load_cells(grid->cells, entry, count, cells);
+    prefetch((char *)grid->cells.values + (entry + 2 * STRIP) * grid->cells.width, STRIP * grid->cells.width);
+    if (grid->centred) {
+        for (int i = 0; i < count; i++)
+            line[i] += (count_of(cells[i]) - grid_dither(key, (uint32_t)entry + i) + 0.5) * (step * steps[i]);
+    } else {
+        for (int i = 0; i < count; i++) line[i] += count_of(cells[i]) * (step * steps[i]);
+    }
+}
+
+TARGET static int OWN(fold)(const Panels *tail, int precise, const Grid *grid, const Narrowing *job) {
+    double product[PANEL_ROWS * STRIP] __attribute__((aligned(64)));
+    const Size columns = tail->columns;
+    int clipped = 0;
+    for (Size row = 0; row < tail->rows; row += PANEL_ROWS)
+        for (Size first = 0; first < columns; first += STRIP) {
+            const int count = (int)least(STRIP, columns - first);
+            OWN(head_strip)(tail, precise, row, first, product);
+            for (Size i = 0; i < least(PANEL_ROWS, tail->rows - row); i++) {
+                if (grid->cells.values) OWN(add_grid)(grid, row + i, first, count, product + i * STRIP);
+                clipped |= OWN(narrow)(job, (char *)(product + i * STRIP), (row + i) * columns + first, count);
+            }
+        }
+    return clipped;
+}
+
+/* Sums are kept for each position in a strip, since the compiler may not reorder a sum of floats. */
+TARGET static void OWN(survey)(const Panels *head, Survey *job) {
+    double product[PANEL_ROWS * STRIP] __attribute__((aligned(64))), wide[STRIP], squares[STRIP] = {0},
+                                                                                  fourths[STRIP] = {0};
+    const Size columns = head->columns;
+    const double least_normal = job->least_normal;
+    for (Size row = 0; row < head->rows; row += PANEL_ROWS) {
+        const Size rows = least(PANEL_ROWS, head->rows - row);
+        float roots[PANEL_ROWS][STRIP] = {{0}};
+        for (Size first = 0; first < columns; first += STRIP) {
+            const int count = (int)least(STRIP, columns - first);
+            float *restrict by_column = job->by_column + first;
+            OWN(head_strip)(head, 0, row, first, product);
+            for (Size line = 0; line < rows; line++) {
+                const Size entry = (row + line) * columns + first;
+                const AnyDouble *restrict residual = (const AnyDouble *)job->residual + entry;
+                OWN(widen)(job->original + entry * ITEM_BYTES[job->kind], job->kind, count, wide);
+                prefetch((const char *)(residual + STRIP), STRIP * sizeof(double));
+                for (int i = 0; i < count; i++) {
+                    double size = fabs(wide[i] + residual[i] + product[line * STRIP + i]);
+                    double power = double_of(bits_of_double(size) & 0x7ffull << 52);
+                    power = power < least_normal ? least_normal : power;
+                    squares[i] += power * power, fourths[i] += power * power * (power * power);
+                    float root = float_of((bits_of_float((float)size) >> 1) + 0x1fbd1df5); /* Within 4%. */
+                    roots[line][i] += root, by_column[i] += root;
+                }
+            }
+        }
+        for (Size line = 0; line < rows; line++)
+            for (int i = 0; i < STRIP; i++) job->by_row[row + line] += roots[line][i];
+    }
+    for (int i = 0; i < STRIP; i++) job->squares += squares[i], job->fourths += fourths[i];
+}
+
+TARGET static void OWN(place)(const char *residual, Size rows, Cells old, const Grid *grid, Placing *found) {
+    double plain[STRIP] = {0}, centred[STRIP] = {0};
+    int32_t cells[STRIP], counts[STRIP], extent = 0;
+    const uint32_t key = grid->key;
+    for (Size row = 0; row < rows; row++)
+        for (Size first = 0; first < grid->columns; first += STRIP) {
+            const int count = (int)least(STRIP, grid->columns - first);
+            const Size entry = row * grid->columns + first;
+            const AnyDouble *restrict values = (const AnyDouble *)residual + entry;
+            const double *restrict steps = grid->column_steps + first, row_step = grid->row_steps[row];
+            prefetch((const char *)(values + 2 * STRIP), STRIP * sizeof(double));
+            for (int i = 0; i < count; i++) {
+                double step = row_step * steps[i], dither = grid_dither(key, (uint32_t)entry + i);
+                double position = values[i] / step + dither, lifted = position + 0x1.8p52;
+                /* A count beyond the range wraps, and so shows as a huge error. */
+                int32_t whole = (int32_t)bits_of_double(lifted) - (lifted - 0x1.8p52 > position);
+                counts[i] = whole = count_of((int32_t)((uint32_t)whole << HISTORY_BITS));
+                double missed = whole * step - values[i], shifted = missed + (0.5 - dither) * step;
+                plain[i] += missed * missed, centred[i] += shifted * shifted;
+            }
+            load_cells(old, entry, count, cells);
+            int32_t moves = 0;
+            for (int i = 0; i < count; i++) {
+                int32_t before = count_of(cells[i]), moved = -(counts[i] != before);
+                cells[i] = (moved_to(counts[i], counts[i] < before) & moved) | (aged(cells[i]) & ~moved);
+                moves -= moved, extent |= cells[i] ^ cells[i] >> 31;
+            }
+            store_cells(grid->cells, entry, count, cells);
+            found->moves += moves;
+        }
+    found->extent = extent;
+    for (int i = 0; i < STRIP; i++) found->plain += plain[i], found->centred += centred[i];
+}

@@ -1,0 +1,266 @@
+/* A grid's cells, given the cells before them: a flag for each that says whether it moved, then the moves.
+
+   Few cells move, so the flags are nearly all of the work. They have a binary rANS of their own whose 32 lanes the
+   compiler turns into vector code. A cell's context is its freshness, and how far its nearest edge is from a residual
+   of zero: while the residual is far below a step, only cells with such an edge can move at all.
+
+       the number of moves, 256 roots of probabilities | 32 final states | 16-bit words */
+#pragma once
+
+#include "../arithmetic/cells.h"
+#include "../arithmetic/dither.h"
+#include "integers.h"
+
+#define FLAG_LANES 32
+#define CONTEXTS 256
+#define LEAST_STATE (1 << 15) /* Between flags, a state is in [2^15, 2^31). */
+#define LARGEST_ROOT 181
+#define FLAG_FIELD_BYTES (16 + 3 * CONTEXTS)
+
+#define FOUR_BITS(from) 1u << (from), 2u << (from), 4u << (from), 8u << (from)
+static const uint32_t LANE_BITS[FLAG_LANES] = {FOUR_BITS(0),  FOUR_BITS(4),  FOUR_BITS(8),  FOUR_BITS(12),
+                                               FOUR_BITS(16), FOUR_BITS(20), FOUR_BITS(24), FOUR_BITS(28)};
+
+typedef struct {
+    Cells old, new; /* With no old cells, a move is the whole of a new cell, history and all. */
+    size_t entries, count;
+    uint32_t key;
+    uint32_t *positions; /* These three have an item for each move. */
+    uint8_t *contexts;
+    int32_t *values;
+    int32_t frequencies[CONTEXTS]; /* Of a move, in SLOTS. */
+} Moves;
+
+typedef struct {
+    size_t first, count;
+    int32_t cells[BLOCK], frequencies[BLOCK];
+    uint8_t contexts[BLOCK], flags[BLOCK];
+} Stretch;
+
+WIDE void classify_cells(const Moves *moves, size_t first, Stretch *restrict at) {
+    const uint32_t key = moves->key, count = (uint32_t)MIN(BLOCK, moves->entries - first);
+    at->first = first, at->count = count;
+    load_cells(moves->old, first, count, at->cells);
+    for (uint32_t i = 0; i < count; i++) {
+        int32_t cell = at->cells[i], dither = (int32_t)(dither_at(key, (uint32_t)first + i) >> 16);
+        int32_t lower = CLAMP(count_of(cell), -2, 2) * 65536 - dither, bits;
+        float distance = (float)(MIN(MIN(abs(lower), abs(lower + 65536)), 65534) + 1);
+        memcpy(&bits, &distance, sizeof bits); /* The conversion is exact, and its top bits count half octaves. */
+        at->contexts[i] = (uint8_t)((cell & FRESH) * 32 + (bits >> 22) - 254);
+    }
+}
+
+/* The last stretch is filled up with cells that stay. */
+static void look_up_frequencies(const Moves *restrict moves, Stretch *restrict at) {
+#pragma GCC unroll 8
+    for (size_t i = 0; i < at->count; i++) at->frequencies[i] = moves->frequencies[at->contexts[i]];
+    for (size_t i = at->count; i % FLAG_LANES; i++) at->frequencies[i] = 1;
+}
+
+/* Adds the stretch's flagged cells to the list of moves, which has room for them. */
+static void list_moves(Moves *moves, Stretch *at) {
+    memset(at->flags + at->count, 0, -at->count % 64);
+    uint32_t *restrict positions = moves->positions;
+    uint8_t *restrict contexts = moves->contexts;
+    size_t count = moves->count;
+    for (size_t first = 0; first < at->count; first += 64) {
+        uint64_t mask = 0;
+        for (int part = 0; part < 8; part++) {
+            uint64_t eight;
+            memcpy(&eight, at->flags + first + 8 * part, 8);
+            mask |= eight * 0x0102040810204080u >> 56 << 8 * part;
+        }
+        for (; mask; mask &= mask - 1, count++) {
+            size_t i = first + __builtin_ctzll(mask);
+            positions[count] = (uint32_t)(at->first + i), contexts[count] = at->contexts[i];
+        }
+    }
+    moves->count = count;
+}
+
+/* A cell that has moved most likely moves back, and any other across its nearer edge. */
+INLINE uint32_t expects_down(const Moves *moves, uint32_t position, int32_t old) {
+    return old & FRESH ? !(old & DOWN) : dither_at(moves->key, position) >> 31 ^ 1;
+}
+
+INLINE int32_t mirrored(int32_t cell, uint32_t down) {
+    return down ? (int32_t)((uint32_t)-count_of(cell) << HISTORY_BITS | ((cell & 15) ^ DOWN)) : cell;
+}
+
+/* Both signs are turned so that the likelier is positive, and then 1 becomes 0, since no move is 0. */
+static void measure_moves(const Moves *moves) {
+    for (size_t i = 0; i < moves->count; i++) {
+        int32_t old, new;
+        load_cells(moves->old, moves->positions[i], 1, &old), load_cells(moves->new, moves->positions[i], 1, &new);
+        int32_t down = expects_down(moves, moves->positions[i], old);
+        int32_t move = ((count_of(new) - count_of(old)) ^ -down) + down;
+        moves->values[i] = moves->old.values ? move - (move > 0) : mirrored(new, down);
+    }
+}
+
+static void make_moves(const Moves *moves) {
+    for (size_t i = 0; i < moves->count; i++) {
+        int32_t old, value = moves->values[i];
+        load_cells(moves->old, moves->positions[i], 1, &old);
+        uint32_t down = expects_down(moves, moves->positions[i], old);
+        uint32_t move = (((uint32_t)value + (value >= 0)) ^ -down) + down;
+        int32_t new = moves->old.values ? moved_to(count_of(old) + move, move >> 31) : mirrored(value, down);
+        store_cells(moves->new, moves->positions[i], 1, &new);
+    }
+}
+
+WIDE void flag_moves(const Moves *moves, Stretch *restrict at) {
+    int32_t new[BLOCK];
+    const size_t count = at->count;
+    const int ignored = moves->old.values ? HISTORY_BITS : 0;
+    load_cells(moves->new, at->first, count, new);
+    for (size_t i = 0; i < count; i++) at->flags[i] = (new[i] ^ at->cells[i]) >> ignored != 0;
+}
+
+WIDE void store_aged(const Moves *moves, Stretch *restrict at) {
+    const size_t count = at->count;
+    for (size_t i = 0; i < count; i++) at->cells[i] = aged(at->cells[i]);
+    store_cells(moves->new, at->first, count, at->cells);
+}
+
+/* Codes from the last flag to the first, writes words downwards from `words`, and returns the lowest. */
+WIDE uint8_t *push_flags(int32_t *restrict states, uint8_t *restrict words, const Stretch *restrict at) {
+    for (size_t group = (at->count + FLAG_LANES - 1) / FLAG_LANES; group--;) {
+        int32_t frequencies[FLAG_LANES], starts[FLAG_LANES], any = 0;
+        for (int lane = 0; lane < FLAG_LANES; lane++) {
+            int32_t moving = at->frequencies[group * FLAG_LANES + lane], flag = -at->flags[group * FLAG_LANES + lane];
+            frequencies[lane] = (moving & flag) | ((SLOTS - moving) & ~flag), starts[lane] = moving & ~flag;
+            any |= frequencies[lane] - 1 - (states[lane] >> 16);
+        }
+        for (int lane = FLAG_LANES - 1; any < 0 && lane >= 0; lane--) {
+            int full = states[lane] >> 16 >= frequencies[lane];
+            memcpy(words - 2, &states[lane], 2);
+            words -= 2 * full, states[lane] >>= 16 * full;
+        }
+        for (int lane = 0; lane < FLAG_LANES; lane++) {
+            int32_t quotient = (int32_t)((double)states[lane] / frequencies[lane]); /* Exact at these sizes. */
+            states[lane] += starts[lane] + quotient * ((int32_t)SLOTS - frequencies[lane]);
+        }
+    }
+    return words;
+}
+
+/* Returns the number of words used, which is above `size` if they ran out. */
+WIDE size_t pop_flags(uint32_t *restrict states, const uint8_t *restrict words, size_t used, size_t size,
+                      Stretch *restrict at) {
+    uint32_t flags[BLOCK];
+    const size_t count = at->count;
+    for (size_t first = 0; first < count; first += FLAG_LANES) {
+        int32_t any = 0;
+        for (int lane = 0; lane < FLAG_LANES; lane++) {
+            uint32_t moving = at->frequencies[first + lane], state = states[lane], slot = state & (SLOTS - 1);
+            uint32_t moved = (state >> PRECISION) * moving, flag = (int32_t)slot < (int32_t)moving;
+            states[lane] = state = flag ? moved + slot : state - moved - moving;
+            flags[first + lane] = flag, any |= (int32_t)(state - LEAST_STATE);
+        }
+        if (any >= 0) continue;
+        uint32_t low = 0;
+        for (int lane = 0; lane < FLAG_LANES; lane++) low |= -(uint32_t)(states[lane] < LEAST_STATE) & LANE_BITS[lane];
+        for (; low; low &= low - 1, used++) {
+            if (used >= size) return size + 1;
+            uint16_t word;
+            memcpy(&word, words + 2 * used, 2);
+            states[__builtin_ctz(low)] = states[__builtin_ctz(low)] << 16 | word;
+        }
+    }
+    for (size_t i = 0; i < count; i++) at->flags[i] = (uint8_t)flags[i];
+    return used;
+}
+
+/* Room for so many moves and a stretch more. Pages that are never written cost nothing. */
+static bool reserve_moves(Moves *moves, size_t count) {
+    moves->positions = malloc((count + BLOCK) * sizeof *moves->positions);
+    moves->values = malloc((count + BLOCK) * sizeof *moves->values);
+    moves->contexts = malloc(count + BLOCK);
+    return moves->positions && moves->values && moves->contexts;
+}
+
+static void free_moves(Moves *moves) { free(moves->positions), free(moves->values), free(moves->contexts); }
+
+/* Lists the moves, and writes how likely one is in each context. */
+static void fit_flags(Moves *moves, Writer *fields) {
+    uint32_t totals[8][CONTEXTS] = {{0}}, moved[CONTEXTS] = {0}; /* Eight, or each count would wait for the last. */
+    Stretch at;
+    for (size_t first = 0; first < moves->entries; first += BLOCK) {
+        classify_cells(moves, first, &at), flag_moves(moves, &at), list_moves(moves, &at);
+#pragma GCC unroll 8
+        for (size_t i = 0; i < at.count; i++) totals[i % 8][at.contexts[i]]++;
+    }
+    for (size_t i = 0; i < moves->count; i++) moved[moves->contexts[i]]++;
+    put_number(fields, (uint32_t)moves->count);
+    for (int32_t context = 0, last = 1; context < CONTEXTS; context++) {
+        uint64_t total = 0;
+        for (int part = 0; part < 8; part++) total += totals[part][context];
+        int32_t root = total ? (int32_t)rounded_root((uint32_t)((uint64_t)moved[context] * SLOTS / total)) : last;
+        root = CLAMP(root, 1, LARGEST_ROOT);
+        put_number(fields, zigzag(root - last));
+        moves->frequencies[context] = root * root, last = root;
+    }
+}
+
+/* The caller has set the cells, the entries and the key, and frees both streams. `values` is unused if nothing moved. */
+static Outcome encode_moves(Moves *moves, Encoded *flags, Encoded *values) {
+    const size_t room = FLAG_FIELD_BYTES + 4 * FLAG_LANES + 2 * (moves->entries + 2 * FLAG_LANES);
+    if (!reserve_moves(moves, moves->entries) || !(flags->memory = malloc(room))) return free_moves(moves), NO_MEMORY;
+    flags->fields = (Writer){.next = flags->memory}, flags->raw = (Writer){.next = flags->raw_start = flags->memory};
+    flags->words = flags->end = flags->memory + room;
+    fit_flags(moves, &flags->fields);
+
+    int32_t states[FLAG_LANES];
+    for (int lane = 0; lane < FLAG_LANES; lane++) states[lane] = LEAST_STATE;
+    Stretch at;
+    for (size_t block = (moves->entries + BLOCK - 1) / BLOCK, left = moves->count; block--;) {
+        classify_cells(moves, block * BLOCK, &at), look_up_frequencies(moves, &at);
+        memset(at.flags, 0, sizeof at.flags);
+        for (; left && moves->positions[left - 1] >= at.first; left--) at.flags[moves->positions[left - 1] % BLOCK] = 1;
+        flags->words = push_flags(states, flags->words, &at);
+    }
+    memcpy(flags->words -= sizeof states, states, sizeof states);
+
+    measure_moves(moves);
+    Outcome outcome = moves->count ? encode_integers(moves->contexts, moves->values, moves->count, values) : DONE;
+    return free_moves(moves), outcome;
+}
+
+static bool pop_moves(Moves *moves, Reader *reader, size_t size, size_t count) {
+    for (int32_t context = 0, root = 1; context < CONTEXTS; context++) {
+        root += unzigzag(get_number(reader));
+        if (root < 1 || root > LARGEST_ROOT) return false;
+        moves->frequencies[context] = root * root;
+    }
+    uint32_t states[FLAG_LANES];
+    const size_t start = (reader->position + 7) / 8 + sizeof states;
+    if (start > size || (size - start) % 2) return false;
+    memcpy(states, reader->data + start - sizeof states, sizeof states);
+    size_t used = 0, words = (size - start) / 2;
+    Stretch at;
+    for (size_t first = 0; first < moves->entries; first += BLOCK) {
+        classify_cells(moves, first, &at), look_up_frequencies(moves, &at);
+        if ((used = pop_flags(states, reader->data + start, used, words, &at)) > words) return false;
+        list_moves(moves, &at), store_aged(moves, &at);
+        if (moves->count > count) return false;
+    }
+    /* A whole stream is used up exactly, and leaves the states where the encoder began. */
+    bool whole = used == words && moves->count == count;
+    for (int lane = 0; lane < FLAG_LANES; lane++) whole &= states[lane] == LEAST_STATE;
+    return whole;
+}
+
+static Outcome decode_moves(Moves *moves, const uint8_t *flags, size_t flag_bytes, const uint8_t *values,
+                            size_t value_bytes) {
+    Reader reader;
+    size_t count;
+    if (!open_stream(&reader, flags, flag_bytes) || (count = get_number(&reader)) > moves->entries) return DAMAGED;
+    Outcome outcome = !reserve_moves(moves, count)                   ? NO_MEMORY
+                      : !pop_moves(moves, &reader, flag_bytes, count) ? DAMAGED
+                      : count       ? decode_integers(values, value_bytes, moves->contexts, moves->values, count)
+                      : value_bytes ? DAMAGED
+                                    : DONE;
+    if (outcome == DONE) make_moves(moves);
+    return free_moves(moves), outcome;
+}
