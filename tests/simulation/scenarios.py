@@ -1,0 +1,46 @@
+"""Timed scenarios. `python -m tests.simulation time NAME` runs one, and each option here is one of that command's."""
+
+import time
+
+from tests.simulation import timing
+from tests.simulation.cluster import Cluster
+from tests.simulation.timing import Federation, Timing
+
+LINKS = {"clinic": timing.CLINIC, "mixed": timing.MIXED, "rush": timing.RUSH}
+
+
+def healthy(cluster: Cluster, nodes=8, sites=100, matrices=28, links="rush", rounds=2, spread_s=0.0) -> list[Timing]:
+    cluster.add_nodes(nodes)
+    federation = Federation(cluster, sites, matrices, LINKS[links])
+    return [federation.round(spread_s) for _ in range(rounds)]
+
+
+def one_fault(
+    cluster: Cluster, fault="lost", at="close", after_s=0.2, nodes=8, sites=100, matrices=28, links="rush"
+) -> list[Timing]:
+    """Two healthy rounds, then one in which a node is lost, paused or slowed, `after_s` from the start or the close."""
+    victim = cluster.world.random.choice(cluster.add_nodes(nodes))
+    strike = {
+        "lost": lambda: victim.kill(loses_power=True),
+        "killed": victim.kill,
+        "paused": victim.pause,
+        "slow": lambda: victim.slow_down(link=0.1, cores=0.1, disk=0.1),
+        "slow-link": lambda: victim.slow_down(link=0.1),
+        "slow-cores": lambda: victim.slow_down(cores=0.1),
+        "slow-disk": lambda: victim.slow_down(disk=0.05),
+    }[fault]
+    federation = Federation(cluster, sites, matrices, LINKS[links])
+    timings = [federation.round(), federation.round()]
+    return [*timings, federation.round(**{f"at_{at}": lambda: (time.sleep(after_s), strike())})]
+
+
+def half_speed_node(cluster: Cluster, nodes=8, sites=100, matrices=28, links="rush", rounds=3) -> list[Timing]:
+    cluster.add_nodes(nodes)[0].slow_down(link=0.5, cores=0.5, disk=0.5)
+    federation = Federation(cluster, sites, matrices, LINKS[links])
+    return [federation.round() for _ in range(rounds)]
+
+
+def slow_senders(cluster: Cluster, nodes=3, sites=90, matrices=14, rank=64) -> list[Timing]:
+    """Clinics that all send to one node."""
+    first = cluster.add_nodes(nodes)[0]
+    return [Federation(cluster, sites, matrices, timing.CLINIC, [rank], [first.url]).round()]

@@ -1,0 +1,110 @@
+"""Puts the world in place of the clock, randomness, sockets and threads. None of it is undone, so see `runner`."""
+
+import contextlib
+import functools
+import logging
+import math
+import os
+import random
+import socket
+import sys
+import time
+
+import aiohttp
+from aiohttp.http_writer import StreamWriter
+
+from exactmerge import limits
+from exactmerge.arithmetic.accumulate import Accumulator
+from exactmerge.client import files
+from exactmerge.client.http import blocking, download
+from exactmerge.server.merger import results
+from tests.simulation.network import Connector, Network
+from tests.simulation.world import EPOCH_S, World
+
+CORE_FLOPS = 220e9
+FINISH_S_PER_ENTRY = 60e-9  # from a sum to a head, a residual and a patch
+SCALED = ("exactmerge.flow", "exactmerge.server", "exactmerge.client.http", "exactmerge.client.admin.creating")
+UNSCALED = ("exactmerge.server.ledger", "PROBLEM_BYTES", "FACTS_BYTES")  # They are about JSON.
+
+
+def substitute(world: World, network: Network) -> None:
+    time.monotonic, time.sleep = lambda: world.now, world.sleep
+    time.time = lambda: EPOCH_S + world.now + world.running.machine.skew_s
+    time.thread_time = time.process_time = lambda: world.running.spent_s
+    random.seed(f"{world.seed} shared")
+    os.urandom = random._urandom = world.random_for("secrets").randbytes
+    sys.set_asyncgen_hooks(finalizer=lambda generator: world.running.create_task(generator.aclose()))
+
+    socket.socket.connect = socket.socket.connect_ex = _no_sockets
+    aiohttp.TCPConnector = functools.partial(Connector, network)
+
+    def close(transports: dict) -> None:
+        for transport in transports.values():
+            if transport._session:
+                transport._session._loop.create_task(transport.close())
+
+    blocking._loop, blocking._close = lambda: None, close
+    blocking.run = world.wait_for
+    blocking.Client.run = staticmethod(world.wait_for)
+    files.syncing = lambda _: contextlib.nullcontext()  # A site's own disk is real, and never loses power.
+    os.fsync = lambda _: None
+
+    _charge_for_arithmetic(world)
+    if world.scale > 1:
+        _scale_sizes(world.scale)
+    logging.getLogger().handlers = [_Log(world)]
+
+
+def _no_sockets(*_: object) -> None:
+    raise RuntimeError("the simulation tried to use a real socket")
+
+
+def _charge_for_arithmetic(world: World) -> None:
+    """A real matrix stands for one whose sides and ranks are each larger by the root of the scale."""
+    add, next_version = Accumulator.add, results.next_version
+
+    def charged_add(self, factors, *args):
+        world.compute(2 * factors.b.size * factors.a.shape[1] * world.scale**1.5 / CORE_FLOPS)
+        return add(self, factors, *args)
+
+    def charged_version(*args, **options):
+        mean = next(argument for argument in args if hasattr(argument, "update"))
+        world.compute(FINISH_S_PER_ENTRY * mean.update.size * world.scale)
+        return next_version(*args, **options)
+
+    Accumulator.add, results.next_version = charged_add, charged_version
+
+
+def _scale_sizes(scale: int) -> None:
+    """Every constant with BYTES in its name, and aiohttp's buffers, shrink as the data has."""
+    for name, module in list(sys.modules.items()):
+        if name.startswith(SCALED) and not name.startswith(UNSCALED):
+            for constant, value in list(vars(module).items()):
+                if "BYTES" in constant and constant not in UNSCALED and isinstance(value, int | float):
+                    setattr(module, constant, max(1, value // scale) if isinstance(value, int) else value / scale)
+    download.coalesce.__defaults__ = (download.RUN_BYTES,)
+    limits.PROGRESS_BYTES = max(1, limits.PROGRESS_BYTES // scale)
+    limits.RANK //= math.isqrt(scale)
+    StreamWriter.write.__kwdefaults__["LIMIT"] //= scale
+    make_reader = aiohttp.StreamReader.__init__
+
+    def make_small_reader(self, protocol, limit, **options):
+        make_reader(self, protocol, max(1, limit // scale), **options)
+
+    aiohttp.StreamReader.__init__ = make_small_reader
+
+
+class _Log(logging.Handler):
+    """A failure with a traceback is kept as an error. With SIMULATION_LOG=INFO or WARNING, lines are printed."""
+
+    def __init__(self, world: World) -> None:
+        super().__init__()
+        self._world, self._shown = world, os.environ.get("SIMULATION_LOG")
+        logging.getLogger().setLevel(self._shown or logging.ERROR)
+
+    def emit(self, record: logging.LogRecord) -> None:
+        line = f"{self._world.now:.3f} {self._world.running.machine.name}: {self.format(record)}"
+        if record.exc_info:
+            self._world.errors.append(line)
+        if self._shown:
+            print(line, flush=True)
