@@ -98,7 +98,9 @@ class Server:
             process.context = contextvars.copy_context()
             cluster.network.listeners[machine] = (process, await node.start())
             await node.run(process.create_future(), lambda: cluster.network.listeners.pop(machine))
-        except Refused as refusal:  # A write of its last life can land late and take its name. A supervisor restarts it.
+        except (
+            Refused
+        ) as refusal:  # A write of its last life can land late and take its name. A supervisor restarts it.
             log.warning("the node has stopped: %s", refusal)
             self.kill()
             self.start()

@@ -88,7 +88,9 @@ class Disk(Files):
         self._settle()
 
     def copy(self) -> dict[Path, dict[str, bytes]]:
-        return {path: {name: bytes(inode.data) for name, inode in names.items()} for path, names in self.folders.items()}
+        return {
+            path: {name: bytes(inode.data) for name, inode in names.items()} for path, names in self.folders.items()
+        }
 
     def replace(self, copy: dict[Path, dict[str, bytes]]) -> None:
         self.folders = {

@@ -127,7 +127,9 @@ class Ledger:
     def _expire(self, number: int) -> None:
         if self.outages or self.world.now < self._leases[number].ends_at:
             # etcd looks for expired leases twice a second.
-            self.world.at(max(self.world.now, self._leases[number].ends_at) + self.random.random() / 2, self._expire, number)
+            self.world.at(
+                max(self.world.now, self._leases[number].ends_at) + self.random.random() / 2, self._expire, number
+            )
         else:
             del self._leases[number]
             self._apply({key: None for key, lease in self._leased.items() if lease == number})

@@ -172,7 +172,7 @@ class Federation:
             latest = await wait_for_version(client.transport, self.name, version.version, version.version)
             if latest.version > version.version:
                 newest = await get_version(client.transport, self.name, latest.version, latest.manifest)
-                await download(client.transport, newest.spans("head") + newest.spans("patch"))
+                await download(client.transport, newest.update_spans())
             return latest.version > version.version
 
         while not _insist(lambda: client.run(fetch_next())):  # The cluster has lost the upload.
