@@ -33,6 +33,8 @@ PARTS_A_READ, READS_AT_ONCE = 8, 4
 START_IDLE_S = 5.0
 START_TIMEOUT = ClientTimeout(sock_connect=START_IDLE_S, sock_read=START_IDLE_S)
 
+REQUEST_BYTES = 64 << 10  # what any request holds, however small its body
+
 routes = Routes()
 
 
@@ -47,7 +49,7 @@ def buffer_bytes(layout: Layout, size: int) -> int:
     largest_record = 4 * max(
         layout.largest_rank(at) * (spec.rows + spec.columns) for at, spec in enumerate(layout.matrices)
     )
-    return 64 * 1024 + min(size, max(STEP_BYTES, largest_record))
+    return REQUEST_BYTES + min(size, max(STEP_BYTES, largest_record))
 
 
 def _incoming(call: Call, again: int = 0) -> Incoming:
