@@ -34,7 +34,7 @@ class Accumulator:
     """
 
     def __init__(self, head: Head, seed: int, precise: bool = False) -> None:
-        self._head = head
+        self.head = head
         self._seed = seed
         self._precise = precise
         self._shape = (len(head.b), head.a.shape[1])
@@ -47,7 +47,7 @@ class Accumulator:
         """Count `weight` times a site's update. The factors are not needed after the call."""
         if self._batch is None:
             kind = Float64Batch if self._precise else Float32Batch
-            self._batch = kind(self._head, self._probes(), BATCH_COMPONENTS)
+            self._batch = kind(self.head, self._probes(), BATCH_COMPONENTS)
         if self._stacked + factors.rank > BATCH_COMPONENTS:
             self._multiply(self._batch, spread)
         self._batch.stack(self._stacked, factors, weight)
@@ -61,8 +61,8 @@ class Accumulator:
         images, drift = self._batch.images, self._batch.drift
         self._batch, self._total = None, None
         probes = self._probes()
-        components = self._head.rank if self._head.b.any() and drift.any() else 0
-        head_b, drift = self._head.b[:, :components], drift[:components]
+        components = self.head.rank if self.head.b.any() and drift.any() else 0
+        head_b, drift = self.head.b[:, :components], drift[:components]
 
         @np.errstate(all="ignore")  # Products beyond float32's range end as an untrusted mean.
         def finish(rows: slice) -> tuple[float, float]:

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
+from exactmerge.arithmetic.differences import NEAR
 from exactmerge.arithmetic.types import BFLOAT16, Array, Factors, Head
 from exactmerge.errors import Refused
 
@@ -61,7 +62,8 @@ def repeats_the_tail(factors: Factors, head: Head) -> bool:
     """Whether the adapter holds components of the head that its base is said to hold already."""
     first = slice(factors.start_rank, min(factors.rank, head.rank, factors.start_rank + QUICK_COMPONENTS))
     b, a = head.b[:, first], head.a[first]
-    if not len(a) or np.abs(_dots(_unit(factors.a[first]), _unit(a))).min() < 0.9 or not b.any():
+    moved = factors.a[first].astype(np.float64) - a.astype(np.float64)
+    if not len(a) or _dots(moved, moved).max() > NEAR**2 or not b.any():
         return False
     return np.abs(_dots(_unit(factors.b[:, first].T), _unit(b.T))).min() >= 0.5 and _holds_half(factors, b, a)
 
@@ -127,7 +129,8 @@ class Ancestry:
     _sampled: int = 0
     _comparisons: dict[int, _Comparison] = field(default_factory=dict)
 
-    def add(self, factors: Factors, head: Head, module: str) -> None:
+    def add(self, factors: Factors, head: Head, module: str, whole: bool = False) -> None:
+        """A tensor that is trained `whole` is sent as its change, which shows nothing of its start."""
         if has_lost_its_start(factors, head):
             raise Refused(
                 f"{module}: the factors did not start from those of version {self.version}, so merging them would "
@@ -136,7 +139,7 @@ class Ancestry:
                 "from the pulled adapter, loaded with PeftModel.from_pretrained",
                 "wrong_start",
             )
-        if repeats_the_tail(factors, head):
+        if not whole and repeats_the_tail(factors, head):
             raise Refused(
                 f"{module}: the factors come from a pull at a higher rank or with more targets, so earlier rounds "
                 "would count twice. Push them with the start that they were trained from",

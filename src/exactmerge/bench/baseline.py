@@ -18,11 +18,12 @@ from exactmerge.arithmetic.rounding import dense_base
 from exactmerge.arithmetic.types import BFLOAT16, Array, Factors, Float64Matrix, Head
 from exactmerge.bench.floors import cores
 from exactmerge.codec.head import encode_head
+from exactmerge.codec.upload import read_record
 from exactmerge.formats.api import NewModel, VersionStatus
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.manifest import Manifest, Piece, Receipt, Receipts, Result
 from exactmerge.formats.pack import Buffer, Header, digest
-from exactmerge.formats.upload import Cover, parse_record
+from exactmerge.formats.upload import Cover
 
 TOLERANCE = 1e-4  # It multiplies whole factors in float32, so it cannot keep exactmerge's promise.
 # The stack is multiplied in slabs of this many columns. That is as fast as all at once, and needs no fresh pages.
@@ -68,7 +69,7 @@ class Baseline:
         parts = [data[start:end] for start, end in pairwise(offsets)]
         cover = decode(parts[0], Cover, "the cover")
         receipt = Receipt(self.request.name, cover.site, cover.version + 1, name, cover.examples)
-        records = [parse_record(part, self.layout, matrix) for matrix, part in enumerate(parts[1:])]
+        records = [read_record(part, self.layout, matrix, self._heads[matrix]) for matrix, part in enumerate(parts[1:])]
         if self.receipts.setdefault(name, receipt) is receipt:
             self._uploads.append((receipt, records))
             if len(self._uploads) == self.request.policy.close_at:

@@ -49,9 +49,9 @@ class Loader:
         link.send(None)
         start = await self._read(await link.receive(VersionId))
         for _ in range(self._plan.rounds):
-            training = Training(self._work, start.version.number + 1)
+            training = Training(self._work, start.version.number + 1, self._plan.upload_tolerance)
             link.send(oracle.train_sites(training, start.heads, self._uploads).tobytes())
-            await self._play(link, start.version)
+            await self._play(link, start.version, start.heads)
             end = await self._read(await link.receive(VersionId))
             link.send(await self._inspect(training, start, end))
             start = end
@@ -88,7 +88,7 @@ class Loader:
         cover = Cover(site_name(site), start.number, start.digest, int(self._work.examples[site]), stamped=True)
         return LoadSite(self._plan, model, transport, cover, SiteRun(site, self._plan.is_dense(site), link))
 
-    async def _play(self, link: Link, start: Version) -> None:
+    async def _play(self, link: Link, start: Version, heads: list[Head]) -> None:
         delays_s = self._plan.delays_s(self._setup.seed, start.number + 1)
         sites = [self._site(site, start) for site in self._uploads]
         if not self._plan.ordered:
@@ -102,10 +102,10 @@ class Loader:
             one.run.trained_at = started_at + delays_s[one.run.site]
         await sleep_until(started_at)
         began_cpu_s, watch = time.process_time(), asyncio.create_task(self._watch_stalls())
-        hashing, following = asyncio.Lock(), []
+        coding, following = asyncio.Lock(), []
 
         async def upload(site: LoadSite) -> None:
-            await site.upload(self._uploads[site.run.site], hashing)
+            await site.upload(self._uploads[site.run.site], self._work.layout, heads, coding)
             following.append(asyncio.create_task(site.follow()))
 
         try:

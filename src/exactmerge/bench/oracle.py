@@ -37,7 +37,7 @@ def train_sites(training: Training, heads: Sequence[Head], uploads: Mapping[int,
         start = training.start(matrix, head)
         started = {rank: probes.of_product(head.b[:, :rank], head.a[:rank]) for rank in start}
         for site, records in uploads.items():
-            factors = training.train(matrix, site, start, records[matrix])
+            factors = training.as_sent(site, training.train(matrix, site, start, records[matrix]), head)
             update = factors.scale * probes.of_product(factors.b, factors.a) - started[factors.start_rank]
             seen[matrix] += shares[site] * update
     return seen
@@ -54,7 +54,7 @@ def mean_update(training: Training, matrix: int, head: Head, rows: slice) -> Flo
     for first in range(0, work.sites, STACKED_SITES):
         used = 0
         for site in range(first, min(first + STACKED_SITES, work.sites)):
-            factors = training.train(matrix, site, start, blanks[int(work.ranks[site])])
+            factors = training.as_sent(site, training.train(matrix, site, start, blanks[int(work.ranks[site])]), head)
             left[:, used : used + factors.rank] = factors.b[rows].astype(np.float64) * factors.scale * work.shares[site]
             right[used : used + factors.rank] = factors.a
             used += factors.rank

@@ -39,6 +39,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     width: int
     rounds: int = 2
     residual: float = 1e-5
+    upload_tolerance: float = 0.0
     seed: int | None = None
     model: str | None = None
     arrivals: Arrivals = "rush"
@@ -65,6 +66,7 @@ class Plan(Struct, frozen=True, kw_only=True):
             f"--matrices must be from 1 to {limits.MATRICES}": 1 <= self.matrices <= limits.MATRICES,
             f"--width must be from {2 * HEAD_RANK} to 32768": 2 * HEAD_RANK <= self.width <= 32768,
             "--residual must be from 1e-9 to 1e-2": 1e-9 <= self.residual <= 1e-2,
+            "--upload-tolerance must be from 0 to 0.5": 0 <= self.upload_tolerance <= 0.5,
             "--rounds, --processes and --lanes must be 1 or more": min(self.rounds, self.processes, self.lanes) >= 1,
             "--seed, --keep-uploads and --full-checks cannot be negative": (
                 min(self.seed or 0, self.keep_uploads, self.full_checks) >= 0
@@ -109,8 +111,10 @@ class Plan(Struct, frozen=True, kw_only=True):
 
     def policy(self, workload: Workload) -> Policy:
         return Policy(
+            min_sites=1,
             close_at=self.sites if self.arrivals == "rush" else None,
             max_update=workload.max_update,
+            upload_tolerance=self.upload_tolerance,
             keep_versions=2,
             keep_uploads=self.keep_uploads,
         )

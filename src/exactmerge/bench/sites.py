@@ -5,7 +5,7 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
-from exactmerge.arithmetic.types import Factors
+from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.bench.meeting import sleep_until
 from exactmerge.bench.plan import Plan
 from exactmerge.bench.records import Call, CallKind, Outcome, SiteRun, VersionId
@@ -13,10 +13,12 @@ from exactmerge.client.http.download import download
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.uploading import send_upload
 from exactmerge.client.http.versions import get_version, wait_for_version
+from exactmerge.codec.upload import Draft
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
+from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer
-from exactmerge.formats.upload import Cover, upload_buffers
+from exactmerge.formats.upload import Cover
 
 T = TypeVar("T")
 
@@ -30,11 +32,14 @@ class LoadSite:
         self._buffers: list[Buffer] = []
         self._tried = False
 
-    async def upload(self, records: Sequence[Factors], hashing: asyncio.Lock) -> None:
+    async def upload(
+        self, records: Sequence[Factors], layout: Layout, heads: Sequence[Head], coding: asyncio.Lock
+    ) -> None:
         await sleep_until(self.run.trained_at)
-        async with hashing:
-            header, self._buffers = upload_buffers(self._cover, records)
-            await asyncio.sleep(0)  # Lets the sites that are done hashing send before the next one hashes.
+        async with coding:
+            header, self._buffers = await asyncio.to_thread(
+                lambda: Draft(self._cover, records, layout).code(heads.__getitem__, self._plan.upload_tolerance)
+            )
         self.run.upload, self.run.sent_bytes = header.name, header.total_size
         await self._call("upload", self._send)
 

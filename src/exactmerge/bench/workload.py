@@ -13,7 +13,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from exactmerge.arithmetic.types import BFLOAT16, Array, Factors, Head
+from exactmerge.codec.upload import code_record
 from exactmerge.formats.layout import File, Layout, Matrix, Tensor
+from exactmerge.formats.upload import Cover, record_digest
 
 HEAD_RANK = 64
 # Repeated over the sites. The mean is 16, and any run of sites has nearly the same mix.
@@ -100,8 +102,8 @@ def site_name(site: int) -> str:
 class Training:
     """What the sites do to the head in one round. The first round also gives the head a direction that all share."""
 
-    def __init__(self, workload: Workload, round: int) -> None:
-        self.workload, self.round = workload, round
+    def __init__(self, workload: Workload, round: int, tolerance: float = 0.0) -> None:
+        self.workload, self.round, self.tolerance = workload, round, tolerance
         random = workload._random(_NOISE, round)
         # Drawing every entry afresh would take longer than the round. The sum of two windows into one pool is ten
         # times quicker, and still differs for every site and matrix.
@@ -133,6 +135,14 @@ class Training:
             np.add(pool[one : one + factor.size], pool[other : other + factor.size], out=factor.reshape(-1))
             factor += begun
         return into
+
+    def as_sent(self, site: int, factors: Factors, head: Head) -> Factors:
+        """The factors after the rounding that the site's upload will give them."""
+        if not self.tolerance:
+            return factors
+        cover = Cover(site_name(site), self.round - 1, "", 1, stamped=True)
+        _, rounded = code_record(factors, head, self.tolerance, cover, record_digest(factors))
+        return rounded.sent if rounded else factors
 
 
 def blank_uploads(workload: Workload, sites: range) -> dict[int, list[Factors]]:

@@ -32,6 +32,7 @@ POLICY: dict[str, tuple[Callable[[str], object], str, str]] = {
     "round_every": (_or_none(duration), "TIME", "close each round this long after it opens, such as 20m, or none"),
     "close_at": (_or_none(int), "N", "close a round once this many sites have uploaded, or none"),
     "min_sites": (_or_none(int), "N", "the fewest sites behind each change; none (at first) for 3, or all if fewer"),
+    "upload_tolerance": (float, "X", "how far a site may round its update, relative to its norm (at first 0)"),
     "max_update": (float, "X", "the largest update to a matrix, in multiples of its norm (at first 1)"),
     "max_examples": (_or_none(int), "N", "the most weight that a site may claim, or none"),
     "keep_versions": (int, "N", "how many versions stay, besides pinned ones (at first 8)"),

@@ -25,8 +25,13 @@ def _text(audit: "Audit") -> str:
     if audit.restores is not None:
         lines.append(f"It restores the weights of version {audit.restores}.")
     if audit.counted:
-        rows = [(item.site, f"{item.examples:,}", f"{item.weight:.4%}", item.upload[:16]) for item in audit.counted]
-        lines.append(table([("site", "examples", "weight", "upload"), *rows], "  "))
+        rows = [
+            (item.site, f"{item.examples:,}", f"{item.weight:.4%}", f"{item.rounding_error:.1%}", item.upload[:16])
+            for item in audit.counted
+        ]
+        lines.append(table([("site", "examples", "weight", "rounded by", "upload"), *rows], "  "))
+    if audit.rounding_error:
+        lines.append(f"The sites' rounding comes to {audit.rounding_error:.2%} of the mean update.")
     lines += [f"Set aside by an admin: {receipt.site}" for receipt in audit.dropped]
     states = Counter(copy.state for copy in audit.copies)
     lines.append(f"Copies: {', '.join(f'{count:,} {state}' for state, count in states.items())}.")

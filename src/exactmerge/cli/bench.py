@@ -32,6 +32,7 @@ def register(commands: Commands) -> None:
     add("--arrivals", choices=("rush", "spread"), default="rush")
     add("--links", choices=("none", "clinic", "mixed"), default="none", help="give each site a paced link of its own")
     add("--spread", type=duration, default=60.0, metavar="TIME", help="how long a spread lasts (default 60s)")
+    add("--upload-tolerance", type=float, default=0.0, metavar="X", help="by which sites round (default 0)")
     add("--residual", type=float, default=1e-5, metavar="RMS", help="that a round leaves (default 1e-5)")
     add("--seed", type=int, help="by default new on each run")
     add("--ordered", action="store_true", help="upload in a fixed order, so that a seed always gives the same bytes")
@@ -138,7 +139,7 @@ def _plan(args: argparse.Namespace) -> "Plan":
 
 
 _SAME_NAME = (
-    *("rounds", "residual", "seed", "model", "arrivals", "links", "ordered"),
+    *("rounds", "residual", "upload_tolerance", "seed", "model", "arrivals", "links", "ordered"),
     *("lanes", "full_checks", "keep_uploads", "pull_parts", "pulls_alone"),
 )
 

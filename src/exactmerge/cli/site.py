@@ -25,8 +25,9 @@ def register(commands: Commands) -> None:
         "--metrics", type=assignments, metavar="NAME=X,...", help="for the admin, such as loss=1.3,eval_loss=1.4"
     )
     push.add_argument(
-        "--assume-start", action="store_true", help="vouch that training began from the last pull, if its stamp is lost"
+        "--assume-start", action="store_true", help="vouch for an adapter that lost its stamp, or that did not move"
     )
+    push.add_argument("--exact", action="store_true", help="do not round, whatever the model's upload_tolerance")
 
     wait = add_command(commands, "wait", "wait for a new version", _wait, connects=True)
     wait.add_argument("--from", dest="folder", default="work", metavar="FOLDER", help=WORKSPACE_HELP)
@@ -66,9 +67,11 @@ def _pull(args: argparse.Namespace) -> None:
 
 def _push(args: argparse.Namespace) -> None:
     receipt = open_site(args, args.folder).push(
-        args.adapter, args.examples, assume_start=args.assume_start, metrics=args.metrics
+        args.adapter, args.examples, assume_start=args.assume_start, metrics=args.metrics, exact=args.exact
     )
-    show(args, receipt, f"Accepted into round {receipt.round} of {receipt.model}, with {receipt.examples:,} examples.")
+    rounded = f" Its update was rounded by {receipt.rounding_error:.1%}." if receipt.rounding_error else ""
+    accepted = f"Accepted into round {receipt.round} of {receipt.model}, with {receipt.examples:,} examples."
+    show(args, receipt, accepted + rounded)
 
 
 def _wait(args: argparse.Namespace) -> None:

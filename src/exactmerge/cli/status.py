@@ -43,7 +43,10 @@ def policy_text(policy: "Policy") -> str:
     least = f", never with fewer than {policy.min_sites or 3:,} sites" if policy.min_sites != 1 else ""
     least += " (or all, if fewer are enrolled)" if policy.min_sites is None else ""
     held = " Each version waits for approval." if policy.hold else ""
-    return f"Rounds close {' or '.join(causes) or 'by command'}{least}.{held}"
+    rounded = (
+        f" Sites may round their updates by {100 * policy.upload_tolerance:g}%." if policy.upload_tolerance else ""
+    )
+    return f"Rounds close {' or '.join(causes) or 'by command'}{least}.{held}{rounded}"
 
 
 def model_text(model: "ModelStatus") -> str:
@@ -56,6 +59,10 @@ def model_text(model: "ModelStatus") -> str:
         state = f"is closed with {model.accepted:,} uploads; {model.merged} of {model.matrices} matrices are merged"
     lines = [f"Model {model.name} is at version {model.version}. {policy_text(model.policy)}"]
     lines += [f"  Round {model.round} {state}.", f"  It is waiting for {model.waiting_for}."]
+    if (newest := max(model.versions, key=lambda kept: kept.version)).rounding_error:
+        lines.append(
+            f"  The sites' rounding comes to {newest.rounding_error:.2%} of version {newest.version}'s update."
+        )
     if model.excluded:
         lines.append(f"  Excluded: {', '.join(model.excluded[:20])}{', ...' if len(model.excluded) > 20 else ''}")
     if model.metrics:

@@ -7,7 +7,9 @@
 #include "bits.h"
 
 #define SYMBOLS 248
+#ifndef PRECISION
 #define PRECISION 15
+#endif
 #define SLOTS (1u << PRECISION)
 #define TABLE_BYTES (SYMBOLS * 5) /* The most that one table takes in the stream. */
 

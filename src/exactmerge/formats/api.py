@@ -50,6 +50,7 @@ class Policy(Request, frozen=True):
     hold: bool = False  # a merged version waits for approval
     refuse_outliers: bool = False  # refuse an update that the round's report would flag as too large
     settings: Settings = {}
+    upload_tolerance: Annotated[float, Meta(ge=0, le=0.5)] = 0.0  # how far a site may round its update, relative to it
 
 
 class NewModel(Request, frozen=True):
@@ -118,6 +119,7 @@ class Latest(Struct, frozen=True):
     settings: Settings = {}
     now: float = 0.0  # by the cluster's clock, which `deadline` is on
     round_s: float | None = None  # from a round's opening to its deadline
+    upload_tolerance: float = 0.0
 
 
 class UploadState(Struct, frozen=True):
@@ -162,6 +164,7 @@ class VersionStatus(Struct, frozen=True):
     pinned: bool
     uploads_kept: bool
     restores: int | None
+    rounding_error: float = 0.0  # of the uploads together, relative to the mean update
 
 
 class ModelStatus(Struct, frozen=True):

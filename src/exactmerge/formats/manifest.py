@@ -90,6 +90,7 @@ class Manifest(Document, frozen=True):
     sites: int = 0
     examples: int = 0
     restores: int | None = None  # the earlier version whose weights a rollback repeats
+    rounding_error: float = 0.0  # of the uploads together, relative to the mean update
 
     @property
     def learnt(self) -> set[int]:
@@ -103,6 +104,7 @@ class Receipt(Struct, frozen=True):
     round: int
     upload: str  # the name of the upload's pack
     examples: int
+    rounding_error: float = 0.0  # how far the site rounded its update, relative to its norm
 
 
 class Receipts(Document, frozen=True):

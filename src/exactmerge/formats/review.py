@@ -26,6 +26,8 @@ class Measures(Struct, frozen=True, omit_defaults=True):
     update_norm: float | None = None  # Frobenius, over all its matrices
     changes: bytes | None = None  # a bit for each matrix that it changes, first matrix in the highest bit
     metrics: Metrics = {}
+    rounding_error: float = 0.0  # these two as in the upload's cover
+    rounding_norm: float = 0.0
 
 
 class Obstacle(Struct, frozen=True):

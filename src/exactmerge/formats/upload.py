@@ -1,17 +1,20 @@
 """An upload is a pack. Part 0 is its cover, and part 1 + i is the record of matrix i, empty if left out.
 
-    rank (u16), start rank (u16), dtype (4 ASCII bytes, padded with zeros), scale (f64)
-    A (rank, in), then B (out, rank), then zeros up to a multiple of 16 bytes
+    rank (u16), start rank (u16), tag (4 ASCII bytes, padded with zeros), scale (f64), and then
+    if it is plain:  A (rank, in), then B (out, rank), then zeros up to a multiple of 16 bytes
+    if it is coded:  the size of B's stream (u32), B's stream, A's stream
 
-A record needs nothing else, so a merger reads only the parts for its own matrices.
+A record needs only its own matrix's head, so a merger reads only the parts for its own matrices.
 """
 
 import struct
-from collections.abc import Sequence
-from typing import Annotated
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Annotated, Any, ClassVar
 
 import numpy as np
 from msgspec import Meta
+from msgspec.structs import replace
 
 from exactmerge import limits
 from exactmerge.arithmetic.types import FLOATS, Factors, raw_bytes
@@ -23,43 +26,109 @@ from exactmerge.formats.pack import Buffer, Header, digest
 RECORD = struct.Struct("<HH4sd")
 ALIGNMENT = 16
 COVER_BYTES = 2048
+STREAM_BYTES = struct.Struct("<I")
 FACTOR_DTYPES = {name.encode().ljust(4, b"\0"): FLOATS[name] for name in ("F32", "F16", "BF16")}
 _TAGS = {dtype: tag for tag, dtype in FACTOR_DTYPES.items()}
+# The dtype that a coded record decodes to, and whether it was rounded.
+_CODED = {
+    b"cF32": (FLOATS["F32"], False),
+    b"cF16": (FLOATS["F16"], False),
+    b"cB16": (FLOATS["BF16"], False),
+    b"rF32": (FLOATS["F32"], True),
+}
+_CODED_TAGS = {kind: tag for tag, kind in _CODED.items()}
+
+
+@dataclass(frozen=True, slots=True)
+class Coded:
+    """Factors as codec.change codes them."""
+
+    rank: int
+    start_rank: int
+    scale: float
+    dtype: np.dtype[Any]
+    rounded: bool
+    streams: tuple[Buffer, Buffer]  # of B and of A
 
 
 class Cover(Document, frozen=True):
+    """Uploads of format 1 have only plain records. Those that were stored are still read, and no new one is taken."""
+
+    NEWEST: ClassVar[int] = 2
     site: str
     version: Annotated[int, Meta(ge=0)]  # that the site trained from; the upload belongs to the next round
     manifest: str  # the digest of that version's manifest
     examples: Annotated[int, Meta(ge=1, le=limits.EXAMPLES)]
     stamped: bool  # whether the adapter itself showed where it started
     vouched: bool = False  # the site means to send this adapter even if it did not move
+    factors: Annotated[str, Meta(pattern=r"^([0-9a-f]{16})?\Z")] = ""  # `adapter_digest`, if any record is coded
+    rounding_norm: Annotated[float, Meta(ge=0, le=1e40)] = 0.0  # of the sent update less the exact one
+    rounding_error: Annotated[float, Meta(ge=0, le=1)] = 0.0  # the same, relative to the exact one
+
+
+def check_format(cover: Cover) -> None:
+    if cover.format < Cover.NEWEST:
+        raise Refused(
+            "this upload was made by a release before 0.4.0; run `pip install -U exactmerge` and push again", "upgrade"
+        )
 
 
 def cover_part(cover: Cover) -> bytes:
-    text = encode(cover)
+    text = encode(replace(cover, format=Cover.NEWEST))
     return text + b" " * (-len(text) % ALIGNMENT)
 
 
-def record_buffers(factors: Factors | None) -> list[Buffer]:
+def record_buffers(factors: Factors | Coded | None) -> list[Buffer]:
     """A record as views of the factors' own memory."""
     if factors is None:
         return []
+    if isinstance(factors, Coded):
+        tag, (first, second) = _CODED_TAGS[factors.dtype, factors.rounded], factors.streams
+        lead = RECORD.pack(factors.rank, factors.start_rank, tag, factors.scale) + STREAM_BYTES.pack(len(first))
+        return [lead, first, second]
     lead = RECORD.pack(factors.rank, factors.start_rank, _TAGS[factors.a.dtype], factors.scale)
     a, b = raw_bytes(factors.a), raw_bytes(factors.b)
     return [lead, a, b, bytes(-(len(a) + len(b)) % ALIGNMENT)]
 
 
-def upload_buffers(cover: Cover, records: Sequence[Factors | None]) -> tuple[Header, list[Buffer]]:
+def record_digest(record: Factors | Coded | None) -> str:
+    return digest(*record_buffers(record))
+
+
+def upload_buffers(
+    cover: Cover, records: Sequence[Factors | Coded | None], spread: Callable[..., Iterable[str]] = map
+) -> tuple[Header, list[Buffer]]:
     """The header of an upload, and the whole pack as buffers to send end to end."""
-    parts: list[list[Buffer]] = [[cover_part(cover)], *(record_buffers(factors) for factors in records)]
-    header = Header.build((sum(map(len, part)), digest(*part)) for part in parts)
+    parts: list[list[Buffer]] = [[cover_part(cover)], *map(record_buffers, records)]
+    hashes = spread(lambda part: digest(*part), parts)
+    header = Header.build(zip((sum(map(len, part)) for part in parts), hashes, strict=True))
     return header, [header.raw, *(buffer for part in parts for buffer in part if len(buffer))]
 
 
-def factors_digest(header: Header) -> str:
-    """Equal for two uploads of the same adapter, whatever their covers say."""
-    return digest(*(header.hash_of(part).encode() for part in range(1, len(header.sizes))))[:16]
+def adapter_digest(hashes: Iterable[str]) -> str:
+    """From the digests of its plain records. So it is the same however the adapter was coded or rounded."""
+    return digest(*(one.encode() for one in hashes))[:16]
+
+
+def factors_digest(header: Header, cover: Cover) -> str:
+    """Equal for two uploads of the same adapter, whatever else their covers say."""
+    return cover.factors or adapter_digest(map(header.hash_of, range(1, len(header.sizes))))
+
+
+def check_shapes(records: Sequence[Factors | None], layout: Layout) -> None:
+    if len(records) != len(layout.matrices):
+        raise Refused(f"the upload has {len(records)} records and the model has {len(layout.matrices)} matrices")
+    for matrix, (factors, spec) in enumerate(zip(records, layout.matrices, strict=True)):
+        if factors is None:
+            continue
+        if factors.a.dtype not in _TAGS or factors.b.dtype != factors.a.dtype:
+            raise Refused(f"{spec.module}: both factors must be float32, both float16 or both bfloat16")
+        if (factors.b.shape, factors.a.shape) != ((spec.rows, factors.rank), (factors.rank, spec.columns)):
+            raise Refused(
+                f"{spec.module}: B has shape {factors.b.shape} and A has shape {factors.a.shape}, but the base needs "
+                f"({spec.rows}, r) and (r, {spec.columns})"
+            )
+        _check_lead(factors.rank, factors.start_rank, factors.scale, layout, matrix)
 
 
 def _record_size(layout: Layout, matrix: int, rank: int, item_bytes: int) -> int:
@@ -91,23 +160,31 @@ def check_sizes(header: Header, layout: Layout) -> None:
             raise Refused(f"{module}: the factors exceed the model's largest rank, {layout.max_rank}", "too_large")
 
 
-def parse_record(data: Buffer, layout: Layout, matrix: int) -> Factors | None:
-    """The factors as views of `data`. Their values are not looked at."""
+def _check_lead(rank: int, start_rank: int, scale: float, layout: Layout, matrix: int) -> None:
+    module = layout.matrices[matrix].module
+    if not 1 <= rank <= layout.largest_rank(matrix):
+        raise Refused(f"{module}: rank {rank} is outside the model's range of 1 to {layout.max_rank}")
+    if not 0 <= start_rank <= layout.head_rank(matrix):
+        raise Refused(f"{module}: the start rank {start_rank} is larger than the head")
+    if not abs(scale) <= limits.SCALE:
+        raise Refused(f"{module}: the scale {scale} is not a finite number up to {limits.SCALE:g}")
+
+
+def parse_record(data: Buffer, layout: Layout, matrix: int) -> Factors | Coded | None:
+    """Views of `data`. Values and streams are not looked at."""
     if not len(data):
         return None
-    spec = layout.matrices[matrix]
-    if len(data) < RECORD.size:
+    spec, streams = layout.matrices[matrix], memoryview(data)[RECORD.size + STREAM_BYTES.size :]
+    if not streams:
         raise Refused(f"{spec.module}: the record is cut short")
     rank, start_rank, tag, scale = RECORD.unpack_from(data)
+    _check_lead(rank, start_rank, scale, layout, matrix)
+    if tag in _CODED:
+        (first,) = STREAM_BYTES.unpack_from(data, RECORD.size)
+        return Coded(rank, start_rank, scale, *_CODED[tag], (streams[:first], streams[first:]))
     dtype = FACTOR_DTYPES.get(tag)
     if dtype is None:
         raise Refused(f"{spec.module}: factors must be float32, float16 or bfloat16")
-    if not 1 <= rank <= layout.largest_rank(matrix):
-        raise Refused(f"{spec.module}: rank {rank} is outside the model's range of 1 to {layout.max_rank}")
-    if start_rank > layout.head_rank(matrix):
-        raise Refused(f"{spec.module}: the start rank {start_rank} is larger than the head")
-    if not abs(scale) <= limits.SCALE:
-        raise Refused(f"{spec.module}: the scale {scale} is not a finite number up to {limits.SCALE:g}")
     if len(data) != _record_size(layout, matrix, rank, dtype.itemsize):
         raise Refused(f"{spec.module}: the record's size does not fit the shape of the matrix at rank {rank}")
     a = np.frombuffer(data, dtype, rank * spec.columns, RECORD.size)

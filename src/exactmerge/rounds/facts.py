@@ -155,6 +155,7 @@ class Version(Struct, frozen=True):
     error: float
     download_bytes: int
     restores: int | None
+    rounding_error: float = 0.0
 
 
 class Copies(Struct, frozen=True):

@@ -32,6 +32,7 @@ class Point(Struct, frozen=True, array_like=True):
     error: float
     download_bytes: int
     turnaround: Turnaround | None = None
+    rounding_error: float = 0.0
 
 
 def earliest(reports: Iterable[Steps]) -> Steps:
@@ -68,6 +69,7 @@ def points(view: View, name: str) -> dict[int, Point]:
             round(max(0.0, version.published_at - version.closed_at), 3),
             float(f"{version.error:.3g}"),
             version.download_bytes,
+            rounding_error=float(f"{version.rounding_error:.3g}"),
         )
         for number, version in view.model(name, unfinished=True).versions.items()
         if number

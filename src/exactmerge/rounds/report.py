@@ -2,8 +2,9 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Iterable
 
-from exactmerge.formats.manifest import Receipt, Receipts
+from exactmerge.formats.manifest import Receipt, Receipts, Result
 from exactmerge.formats.review import BASE_BITS, Measures, RoundMetrics, RoundReport, SiteReport
 from exactmerge.rounds import obstacles, outliers
 from exactmerge.rounds.view import Model
@@ -16,6 +17,15 @@ def receipts_of(model: Model) -> Receipts:
     dropped = tuple(receipt for receipt in model.accepted if receipt.site in model.round.dropped)
     measures = {receipt.site: model.entries[receipt.site].measures for receipt in model.accepted}
     return Receipts(tuple(model.counted), dropped, measures)
+
+
+def rounding_error(receipts: Receipts, results: Iterable[Result]) -> float:
+    """Of the mean update, relative to its norm. Sites' errors are unbiased and independent, so their squares add."""
+    total = sum(receipt.examples for receipt in receipts.counted)
+    errors = (
+        item.examples / total * receipts.measures.get(item.site, Measures()).rounding_norm for item in receipts.counted
+    )
+    return math.hypot(*errors) / (math.hypot(*(result.update_norm for result in results)) or 1.0)
 
 
 def metrics_of(number: int, receipts: Receipts) -> RoundMetrics:

@@ -25,7 +25,9 @@ def uploads_expired(model: Model, number: int) -> bool:
 
 def _expired_versions(model: Model, lag: int) -> list[int]:
     needed = {0, model.round.restores, *model.pins}  # Version 0 holds the weights that every later one is built on.
-    return [v for v in model.versions if v + lag <= model.version - model.policy.keep_versions and v not in needed]
+    # An upload is coded against the head of the version before its round.
+    kept = max(model.policy.keep_versions, model.policy.keep_uploads + 1)
+    return [v for v in model.versions if v + lag <= model.version - kept and v not in needed]
 
 
 def with_expired(view: View) -> list[str]:

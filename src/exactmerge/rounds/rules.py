@@ -113,6 +113,12 @@ def check_offer(model: Model, offer: Offer) -> None:
         raise Refused(
             f"the upload did not start from this cluster's version {cover.version}; pull again", "wrong_start"
         )
+    if cover.rounding_error > model.policy.upload_tolerance:
+        raise Refused(
+            f"the update was rounded by {cover.rounding_error:.3g} of its norm, and the model's upload_tolerance is "
+            f"{model.policy.upload_tolerance:g}; push it again",
+            "tolerance",
+        )
     obstacles.check_claim(model, cover.site, cover.examples)
     entry = model.entries.get(cover.site)
     if entry and not cover.stamped and offer.factors in entry.recent:
@@ -290,6 +296,7 @@ def publish(
         error=max(result.error for result in manifest.matrices),
         download_bytes=sum(result.update_bytes for result in manifest.matrices),
         restores=manifest.restores,
+        rounding_error=manifest.rounding_error,
     )
     if _is_to_hold(model):
         return Transaction((*_same_results(view, model), *guards), (Put(f"held/{name}", encode(version)), copies))

@@ -81,6 +81,7 @@ def model_status(view: View, model: Model, modules: Sequence[str], now: float) -
             pinned=number in model.pins,
             uploads_kept=number in with_uploads,
             restores=version.restores,
+            rounding_error=version.rounding_error,
         )
 
     return ModelStatus(

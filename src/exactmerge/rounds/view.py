@@ -99,8 +99,9 @@ class Model:
         return entry is not None and (site in self.round.dropped or self.round.dropped_earlier.get(site) == entry.round)
 
     def receipt(self, site: str) -> Receipt | None:
-        entry = self.entries.get(site)
-        return Receipt(self.name, site, entry.round, entry.upload, entry.examples) if entry else None
+        if (entry := self.entries.get(site)) is None:
+            return None
+        return Receipt(self.name, site, entry.round, entry.upload, entry.examples, entry.measures.rounding_error)
 
     def blob(self, name: str, number: int | None = None) -> BlobId:
         return BlobId(self.round.model_id, self.round.number if number is None else number, name)

@@ -16,7 +16,7 @@ from msgspec import Struct
 from exactmerge.arithmetic.blocks import row_blocks
 from exactmerge.arithmetic.grid import Shared
 from exactmerge.arithmetic.rounding import fold_tail
-from exactmerge.arithmetic.types import FLOATS, Factors, Float64Matrix
+from exactmerge.arithmetic.types import FLOATS, Factors, Float64Matrix, Head
 from exactmerge.client.admin.admin import Admin
 from exactmerge.client.blas import one_blas_thread
 from exactmerge.client.http.attempt import Attempt
@@ -28,13 +28,14 @@ from exactmerge.client.workers import jobs_at_once, workers
 from exactmerge.codec.head import encode_head
 from exactmerge.codec.head_patch import apply_head_patch
 from exactmerge.codec.patch import apply_patch, decode_grid, plain_grid
+from exactmerge.codec.upload import read_record
 from exactmerge.errors import Damaged, Refused, quote
 from exactmerge.formats.api import CopyCheck
 from exactmerge.formats.documents import decode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import Buffer, Header, digest
-from exactmerge.formats.upload import Cover, parse_record
+from exactmerge.formats.upload import Cover
 from exactmerge.limits import MIB
 
 TOLERANCE = 1e-6
@@ -60,6 +61,7 @@ class Counted(Struct, frozen=True):
     examples: int
     weight: float  # its share of the mean
     upload: str
+    rounding_error: float = 0.0  # as the site measured it, relative to its update
 
 
 class Audit(Struct, frozen=True):
@@ -74,6 +76,7 @@ class Audit(Struct, frozen=True):
     dropped: list[Receipt]
     copies: list[CopyCheck]
     matrices: list[MatrixCheck]
+    rounding_error: float = 0.0  # of the uploads together, relative to the mean update
 
 
 def _norm(matrix: Float64Matrix) -> float:
@@ -141,6 +144,7 @@ class _Recomputation:
         if before.digest == version.manifest.parent:
             self._spans |= {"old grid": before.spans("grid"), "patch": version.spans("patch")}
             self._spans["head patch"] = version.spans("head_patch")
+        self.rounding_norms: dict[str, float] = {}  # by site, from its upload's cover
         self.problems: list[str] = []
         self.matrices: list[MatrixCheck] = []
 
@@ -161,8 +165,13 @@ class _Recomputation:
                 pieces[span] = buffers.pop()
 
             wanted = dict.fromkeys(spans[matrix] for spans in self._spans.values() for matrix in group)
-            fetching = download(self._transport, wanted, receive, whole=True)
-            await together([fetching, self._add_all(counted, sums, pool)])
+            starts = {matrix: self._spans["old head"][matrix] for matrix in group}
+            await download(self._transport, dict.fromkeys(starts.values()), receive, whole=True)
+            heads = await asyncio.get_running_loop().run_in_executor(
+                pool, lambda: {matrix: as_head(pieces[span], self._layout, matrix) for matrix, span in starts.items()}
+            )
+            fetching = download(self._transport, [span for span in wanted if span not in pieces], receive, whole=True)
+            await together([fetching, self._add_all(counted, sums, heads, pool)])
             await together(compare(matrix, sums.pop(matrix), pieces) for matrix in group)
 
         async def lane() -> None:
@@ -176,23 +185,29 @@ class _Recomputation:
             self.matrices.append(outcome)
             self.problems += problems
 
-    async def _add_all(self, counted: Sequence[Counted], sums: dict[int, _Sum], pool: Executor) -> None:
+    async def _add_all(
+        self, counted: Sequence[Counted], sums: dict[int, _Sum], heads: dict[int, Head], pool: Executor
+    ) -> None:
         specs = {matrix: self._layout.matrices[matrix] for matrix in sums}
         values = sum(self._layout.largest_rank(matrix) * (spec.rows + spec.columns) for matrix, spec in specs.items())
         at_once = max(1, min(UPLOADS_AT_ONCE, REQUEST_BYTES // (4 * values)))
         for start in range(0, len(counted), at_once):
-            await self._add(counted[start : start + at_once], sums, pool)
+            await self._add(counted[start : start + at_once], sums, heads, pool)
 
-    async def _add(self, uploads: Sequence[Counted], sums: dict[int, _Sum], pool: Executor) -> None:
+    async def _add(
+        self, uploads: Sequence[Counted], sums: dict[int, _Sum], heads: dict[int, Head], pool: Executor
+    ) -> None:
         found = await self._parts([upload.upload for upload in uploads], [0, *(1 + matrix for matrix in sums)])
 
         def add() -> None:
             for upload, (text, *records) in zip(uploads, found, strict=True):
                 cover, parent = decode(text, Cover, "an upload's cover"), self._version.manifest.parent
-                if (cover.site, cover.examples, cover.manifest) != (upload.site, upload.examples, parent):
+                stated = (upload.site, upload.examples, upload.rounding_error, parent)
+                self.rounding_norms[upload.site] = cover.rounding_norm
+                if (cover.site, cover.examples, cover.rounding_error, cover.manifest) != stated:
                     self.problems.append(f"the upload of {quote(upload.site)} does not match its receipt or its start")
                 for (matrix, total), record in zip(sums.items(), records, strict=True):
-                    if factors := parse_record(record, self._layout, matrix):
+                    if factors := read_record(record, self._layout, matrix, heads[matrix]):
                         total.add(factors, upload.weight)
 
         await asyncio.get_running_loop().run_in_executor(pool, add)
@@ -301,7 +316,10 @@ def audit(admin: Admin, model: str, version: int | None = None) -> Audit:
     audited = load(number)
     receipts = admin.run(transport.get(route("models", model, "versions", number, "receipts"), Receipts))
     total = sum(receipt.examples for receipt in receipts.counted)
-    counted = [Counted(item.site, item.examples, item.examples / total, item.upload) for item in receipts.counted]
+    counted = [
+        Counted(item.site, item.examples, item.examples / total, item.upload, item.rounding_error)
+        for item in receipts.counted
+    ]
     problems, restores = list(_paper_problems(audited, receipts, copies)), audited.manifest.restores
     if number - 1 in kept and audited.manifest.parent != kept[number - 1].manifest:
         problems.append(f"its parent is not version {number - 1}")
@@ -317,6 +335,10 @@ def audit(admin: Admin, model: str, version: int | None = None) -> Audit:
         with admin.progress_bar("audit", sum(spec.size for spec in layout.matrices)) as bar, one_blas_thread():
             admin.run(job.run(counted, bar))
         problems, matrices = list(dict.fromkeys(problems + job.problems)), job.matrices
+        combined = math.hypot(*(item.weight * job.rounding_norms[item.site] for item in counted))
+        stated = audited.manifest.rounding_error * (math.hypot(*(check.update_norm for check in matrices)) or 1.0)
+        if not math.isclose(combined, stated, rel_tol=1e-3):
+            problems.append("the rounding error that it states does not follow from those of its uploads")
     return Audit(
         model=model,
         version=number,
@@ -329,4 +351,5 @@ def audit(admin: Admin, model: str, version: int | None = None) -> Audit:
         dropped=list(receipts.dropped),
         copies=copies,
         matrices=matrices,
+        rounding_error=audited.manifest.rounding_error,
     )

@@ -3,11 +3,16 @@
 import mmap
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from exactmerge.client.files import DRAFT, write_whole
-from exactmerge.errors import Damaged
+from exactmerge.errors import Damaged, Refused
+from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import Buffer, Header
+from exactmerge.formats.upload import Cover, factors_digest
 
 ABANDONED_S = 3600  # A draft that nobody has written to for this long was left by a kill.
 
@@ -21,6 +26,22 @@ class Outbox:
 
     def has(self, round: int, name: str) -> bool:
         return self._path(round, name).exists()
+
+    def find(self, wanted: Cover, exact: bool) -> str | None:
+        """The name of a whole upload of the same adapter with the same cover, however it was coded."""
+        round = wanted.version + 1
+        for path in sorted(self.folder.glob(f"{round}.{'?' * 64}")):
+            name = path.name.partition(".")[2]
+            with suppress(Damaged, Refused):
+                data = self.read(round, name)
+                header = Header.parse(data, name)
+                cover = decode(data[header.offsets[0] : header.offsets[1]], Cover, "a cover")
+                plain = replace(cover, format=wanted.format, rounding_norm=0.0, rounding_error=0.0)
+                if replace(plain, factors=factors_digest(header, cover)) == wanted and not (
+                    exact and cover.rounding_error
+                ):
+                    return name
+        return None
 
     def keep(self, round: int, name: str, buffers: Sequence[Buffer]) -> None:
         write_whole(self._path(round, name), buffers, mode=0o600)

@@ -6,6 +6,7 @@ import logging
 import math
 import time
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -30,12 +31,15 @@ from exactmerge.client.site.pulling import Output, Pull, load_origin, load_versi
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.units import seconds, whole_number
+from exactmerge.client.workers import jobs_at_once
+from exactmerge.codec.upload import Draft
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.names import named_in
+from exactmerge.formats.pack import Buffer
 from exactmerge.formats.review import Metrics, Refusal, Setting
-from exactmerge.formats.upload import Cover, upload_buffers
+from exactmerge.formats.upload import Cover
 
 log = logging.getLogger(__name__)
 
@@ -53,6 +57,12 @@ class Start:
     adapter: Path | None  # None at rank 0, where the site makes a fresh adapter
     stamp: Stamp
     downloaded_bytes: int = 0
+
+
+def _long_past(version: int) -> ExactMergeError:
+    """Not a refusal: the adapter may be one that counted in its day."""
+    message = f"version {version}, where this adapter started, is long past; pull and train again"
+    return ExactMergeError(message, "forgotten")
 
 
 class Site(Client):
@@ -179,10 +189,12 @@ class Site(Client):
         *,
         assume_start: bool = False,
         metrics: Mapping[str, float] | None = None,
+        exact: bool = False,
     ) -> Receipt:
         """Upload a folder that PEFT saved, trained from `start`: by default the workspace's last pull.
 
         `assume_start` vouches for that where the adapter has no stamp, and for an adapter that did not move.
+        With `exact` the update is never rounded, whatever the model's `upload_tolerance`.
         """
         examples, metrics = whole_number(examples, "examples", 1), checked_metrics(metrics)
         folder = Path(adapter).expanduser()
@@ -206,7 +218,8 @@ class Site(Client):
         check_tokenizer(folder, self.workspace.base)
         if not (read.stamped or assume_start):
             self.workspace.history().check_saved_at(weights_path(folder).stat().st_mtime_ns, stamp.version)
-        return self._send(read.records, examples, stamp, read.stamped, assume_start, metrics)
+        cover = Cover(self.name, stamp.version, stamp.manifest, examples, read.stamped, assume_start)
+        return self._send(cover, read.records, version, metrics, exact)
 
     def push_factors(
         self,
@@ -216,11 +229,13 @@ class Site(Client):
         *,
         assume_start: bool = False,
         metrics: Mapping[str, float] | None = None,
+        exact: bool = False,
     ) -> Receipt:
         """Upload factors from memory: one entry for each matrix of the model, None where it was not trained."""
-        return self._send(
-            records, whole_number(examples, "examples", 1), stamp, True, assume_start, checked_metrics(metrics)
+        cover = Cover(
+            self.name, stamp.version, stamp.manifest, whole_number(examples, "examples", 1), True, assume_start
         )
+        return self._send(cover, records, self._started_from(stamp), checked_metrics(metrics), exact)
 
     def _published(self, number: int, manifest: str) -> Unfolded:
         pieces = self.workspace.pieces
@@ -240,50 +255,57 @@ class Site(Client):
                 latest = self.latest()
                 ours = self._published(latest.version, latest.manifest).origin.model_id == stamp.model_id
                 if ours and stamp.version < latest.version and stamp.version not in latest.kept:
-                    # Not a refusal: this adapter may be one that counted in its day.
-                    message = f"version {stamp.version}, where this adapter started, is long past; pull and train again"
-                    raise ExactMergeError(message, "forgotten") from None
+                    raise _long_past(stamp.version) from None
         raise Refused(
             f"the start was pulled from another model or cluster than this token's model, {self.model}", "wrong_start"
         )
 
     def _send(
-        self,
-        records: Sequence[Factors | None],
-        examples: int,
-        stamp: Stamp,
-        stamped: bool,
-        vouched: bool,
-        metrics: Metrics,
+        self, cover: Cover, records: Sequence[Factors | None], start: Unfolded, metrics: Metrics, exact: bool
     ) -> Receipt:
-        cover = Cover(self.name, stamp.version, stamp.manifest, examples, stamped, vouched)
-        header, buffers = upload_buffers(cover, records)
-        round, outbox = stamp.version + 1, self.workspace.outbox
-        with disk_errors(self.workspace.folder, "this push"):
-            self.workspace.create()
-            tried_before = outbox.has(round, header.name)
-            outbox.keep(round, header.name, buffers)
+        round, outbox = cover.version + 1, self.workspace.outbox
+
+        def send(name: str, buffers: Sequence[Buffer], tried_before: bool) -> Receipt:
             try:
-                receipt = self._send_kept(round, header.name, tried_before, metrics)
+                receipt = self._send_pack(round, name, buffers, tried_before, metrics)
             except Refused as refusal:
-                outbox.discard(round, header.name)
+                outbox.discard(round, name)
                 if refusal.code == "duplicate":  # The round may be waiting for the upload that did count.
                     with contextlib.suppress(ExactMergeError):
                         self.latest()
                 raise
-            self.workspace.remember(lambda history: history.saw(stamp.version))
-        return receipt
+            self.workspace.remember(lambda history: history.saw(cover.version))
+            return receipt
 
-    def _send_kept(self, round: int, name: str, tried_before: bool, metrics: Metrics | None = None) -> Receipt:
-        data = self.workspace.outbox.read(round, name)
-        with self.progress_bar("upload", len(data)) as bar:
+        with disk_errors(self.workspace.folder, "this push"), ThreadPoolExecutor(jobs_at_once(1), "code") as pool:
+            draft = Draft(cover, records, start.layout, pool.map)
+            # An earlier attempt may have counted, so it goes first even if the tolerance has changed since.
+            if kept := outbox.find(draft.cover, exact):
+                try:
+                    return send(kept, [outbox.read(round, kept)], tried_before=True)
+                except Refused as refusal:
+                    if refusal.code not in ("tolerance", "upgrade"):
+                        raise
+            tolerance = 0.0 if exact else self.run(get_latest(self.transport, self.model)).upload_tolerance
+            try:
+                header, buffers = draft.code(start.head, tolerance)
+            except Refused as refusal:
+                raise _long_past(cover.version) if refusal.code == "not_found" else refusal from None
+            tried_before = outbox.has(round, header.name)
+            outbox.keep(round, header.name, buffers)
+            return send(header.name, buffers, tried_before)
+
+    def _send_pack(
+        self, round: int, name: str, buffers: Sequence[Buffer], tried_before: bool, metrics: Metrics | None = None
+    ) -> Receipt:
+        with self.progress_bar("upload", sum(map(len, buffers))) as bar:
             return self.run(
                 send_upload(
                     self.transport,
                     self.model,
                     round,
                     name,
-                    [data],
+                    buffers,
                     tried_before=tried_before,
                     progress=bar,
                     metrics=metrics,
@@ -316,7 +338,7 @@ class Site(Client):
             round, name = latest.receipt.round, latest.receipt.upload
             log.warning("the cluster has lost this site's upload for round %d; sending it again", round)
             try:
-                self._send_kept(round, name, tried_before=True)
+                self._send_pack(round, name, [self.workspace.outbox.read(round, name)], tried_before=True)
             except ExactMergeError as error:
                 if isinstance(error, Damaged):
                     self._unsendable = name

@@ -91,7 +91,7 @@ class Incoming:
         if cover.version + 1 != self.round:
             raise Refused(f"an upload that starts from version {cover.version} belongs to round {cover.version + 1}")
         model = self.model
-        factors, hashed = upload.factors_digest(header), token_hash(self.call.token)
+        factors, hashed = upload.factors_digest(header, cover), token_hash(self.call.token)
         return rules.Offer(
             model.name,
             self.name,
@@ -100,7 +100,7 @@ class Incoming:
             hashed,
             model.policy.max_update,
             self.again,
-            Measures(metrics=self.metrics),
+            Measures(metrics=self.metrics, rounding_error=cover.rounding_error, rounding_norm=cover.rounding_norm),
         )
 
     async def _accept(self, source: Source, size: int) -> Receipt:
@@ -114,6 +114,7 @@ class Incoming:
         offer = self._offer(header, cover_part)
         resent = rules.earlier_receipt(self.model, self.site, self.round, self.name) is not None
         if not resent:
+            upload.check_format(offer.cover)
             rules.check_offer(self.model, offer)
         # Bytes that were accepted once are not judged again, whatever the policy has become.
         inspection = None
@@ -143,7 +144,7 @@ class Incoming:
             return rules.accept(view, offer, placed, host.wall())
 
         await services.mirror.transact(decide, "accept", wait=False)
-        return Receipt(offer.model, self.site, self.round, self.name, offer.cover.examples)
+        return Receipt(offer.model, self.site, self.round, self.name, offer.cover.examples, offer.cover.rounding_error)
 
     async def _write(
         self, partial: Partial, header: Header, source: Source, lead: list[Buffer], inspection: Inspection | None

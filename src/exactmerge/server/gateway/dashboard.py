@@ -45,6 +45,7 @@ class RoundFigures(Struct, frozen=True):
     merge_s: float  # from the close to the publish
     error: float
     download_bytes: int
+    rounding_error: float  # of the uploads together, relative to the mean update
     fetched_by: int  # of its sites, so far
     turnaround_p50_s: float | None  # from the start of the last upload until those sites had been sent the version
     turnaround_p99_s: float | None
@@ -87,7 +88,15 @@ def round_figures(view: View, name: str) -> list[RoundFigures]:
         took = point.turnaround
         measured = (took.sites, took.p50_s, took.p99_s) if took else (0, None, None)
         figures.append(
-            RoundFigures(point.version, point.sites, point.merge_s, point.error, point.download_bytes, *measured)
+            RoundFigures(
+                point.version,
+                point.sites,
+                point.merge_s,
+                point.error,
+                point.download_bytes,
+                point.rounding_error,
+                *measured,
+            )
         )
     return figures
 

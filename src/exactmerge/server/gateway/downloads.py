@@ -83,6 +83,7 @@ async def latest(call: Call) -> Latest:
         waiting_for=waiting_for,
         stalled=stalled,
         settings=model.policy.settings,
+        upload_tolerance=model.policy.upload_tolerance,
     )
 
 

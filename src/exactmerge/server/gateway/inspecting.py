@@ -11,7 +11,8 @@ from exactmerge.arithmetic.ancestry import Ancestry, has_moved
 from exactmerge.arithmetic.bounds import check_factors, check_update
 from exactmerge.arithmetic.movement import update_norm
 from exactmerge.arithmetic.types import Factors, Head
-from exactmerge.errors import ExactMergeError
+from exactmerge.codec.upload import decoded
+from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats import upload
 from exactmerge.formats.manifest import Manifest, Origin
 from exactmerge.formats.pack import Buffer
@@ -39,15 +40,18 @@ class Inspection:
         return await services.heads.get(services.catalog, self._call.model, version, matrix)
 
     def check(self, matrix: int, record: Buffer, head: Head) -> None:
-        factors = upload.parse_record(record, self._origin.layout, matrix)
-        if factors is None:
+        layout = self._origin.layout
+        if (parsed := upload.parse_record(record, layout, matrix)) is None:
             return
+        if isinstance(parsed, upload.Coded) and parsed.rounded and not self._offer.cover.rounding_error:
+            raise Refused(f"{layout.matrices[matrix].module}: the record is rounded, but the cover states no error")
+        factors = decoded(parsed, layout, matrix, head)
         spec = self._origin.layout.matrices[matrix]
         module = spec.module
         largest_update = self._offer.max_update * self._origin.update_scale(matrix)
         if not check_factors(factors, module, largest_update, self._start.matrices[matrix].head_norm):
             check_update(factors, head, module, largest_update)
-        self._ancestry.add(factors, head, module)
+        self._ancestry.add(factors, head, module, spec.whole)
         self._rank = max(self._rank, 0 if spec.whole else factors.rank)
         if has_moved(factors, head):
             self._changes[matrix] = True

@@ -22,6 +22,7 @@ from exactmerge.checkpoints.adapter import read_adapter, stamp_of
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.starting import ADAPTER_CONFIG, ADAPTER_WEIGHTS
+from exactmerge.codec.upload import Draft
 from exactmerge.errors import Refused, quote
 from exactmerge.formats import upload
 from exactmerge.formats.layout import Layout
@@ -185,7 +186,10 @@ async def push_adapter(call: Call) -> Receipt:
         cover = upload.Cover(
             call.site or "", start.version, start.manifest, asked.examples, adapter.stamped, asked.assume_start
         )
-        return upload.upload_buffers(cover, adapter.records)
+        # Never rounded: that would save nothing on the site's link.
+        return Draft(cover, adapter.records, layout).code(
+            lambda matrix: fetch(services.heads.get(services.catalog, call.model, start.version, matrix))
+        )
 
     async with (
         services.admission.slot(size, buffer_bytes(layout, size)),

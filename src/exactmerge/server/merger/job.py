@@ -12,12 +12,12 @@ from exactmerge import failpoints
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.types import FLOATS, Head
+from exactmerge.codec.upload import read_record
 from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import LANES, SAMPLES, TICK_S
 from exactmerge.flow.memory import MemoryPlan, finishing_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
-from exactmerge.formats.upload import parse_record
 from exactmerge.rounds import rules
 from exactmerge.rounds.facts import Recorded
 from exactmerge.rounds.view import Model
@@ -185,7 +185,7 @@ class Job:
         def add(lane: Sequence[tuple[int, Accumulator]], group: Sequence[Slice], spread: Spread) -> None:
             for matrix, accumulator in lane:
                 for item in group:
-                    if factors := parse_record(item.records[matrix], self._layout, matrix):
+                    if factors := read_record(item.records[matrix], self._layout, matrix, accumulator.head):
                         accumulator.add(factors, item.receipt.examples, spread)
 
         sums = dict(await all_of(*map(start, sorted(matrices))))

@@ -25,7 +25,8 @@ def _documents(
 ) -> tuple[Manifest, list[bytes]]:
     """The manifest, and the parts of the version's own blob. `origin` is None for version 0, which defines it."""
     counted, number = tuple(model.counted), model.round.number
-    parts = [encode(report.receipts_of(model))]
+    receipts, matrices = report.receipts_of(model), tuple(recorded.result for recorded in results if recorded.result)
+    parts = [encode(receipts)]
     if origin is None:
         norms = tuple(recorded.norm for recorded in results if recorded.result)
         fixed = tuple(recorded.fixed for recorded in results if recorded.fixed)
@@ -36,10 +37,11 @@ def _documents(
         version=number,
         origin=origin or digest(parts[-1]),
         parent=model.versions[number - 1].manifest if number else None,
-        matrices=tuple(recorded.result for recorded in results if recorded.result),
+        matrices=matrices,
         sites=len(counted),
         examples=sum(receipt.examples for receipt in counted),
         restores=model.round.restores,
+        rounding_error=report.rounding_error(receipts, matrices),
     )
     return manifest, [encode(manifest), *parts]
 

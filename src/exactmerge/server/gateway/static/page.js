@@ -96,6 +96,7 @@ function showModel(model, overview) {
     element("span", { className: state, title: `${module}: ${state}${by ? ` by ${by}` : ""}` })));
   fill("plot-turnaround", plot(overview.history, { p99: "turnaround_p99_s", p50: "turnaround_p50_s" }, duration));
   fill("plot-error", plot(overview.history, { error: "error" }, (error) => error.toExponential(1)));
+  fill("plot-rounding", plot(overview.history, { rounding: "rounding_error" }, (error) => `${+(100 * error).toPrecision(2)}%`));
   fill("plot-download", plot(overview.history, { "head and patch": "download_bytes" }, size));
 }
 

@@ -1,0 +1,183 @@
+/* One factor of an upload, seen as `rank` components of `length` values, beside the start that it was trained from.
+
+   All that is computed here and in change.h is IEEE arithmetic in a fixed order, without contraction. So it has the
+   same bits on every processor, as a resend's bytes and a decoder's predictions must. */
+#pragma once
+
+#include "lanes.h"
+
+#define MOST_RANK 256
+#define GRAM_RUN 512
+
+typedef enum { BF16, F16, F32 } Kind; /* In the order of FLOATS in types.py. */
+
+/* Value i of component j is entry j * across + i * along. Components from `rank` on are zero. */
+typedef struct {
+    uint8_t *data;
+    Kind kind;
+    size_t rank, length, across, along;
+    float divisor; /* Of each value as it is loaded. */
+} Components;
+
+typedef uint32_t AnyU32 __attribute__((aligned(1), may_alias));
+typedef uint16_t FourU16 __attribute__((vector_size(8), aligned(1), may_alias));
+typedef uint32_t FourU32 __attribute__((vector_size(16), aligned(1), may_alias));
+typedef uint32_t FloatBits __attribute__((may_alias));
+typedef float Floats __attribute__((vector_size(64), aligned(4), may_alias));
+
+INLINE float as_float(uint32_t bits) {
+    float value;
+    memcpy(&value, &bits, 4);
+    return value;
+}
+
+INLINE uint32_t as_bits(float value) {
+    uint32_t bits;
+    memcpy(&bits, &value, 4);
+    return bits;
+}
+
+/* Masks stand in for branches, so that loops become vector code. */
+INLINE uint32_t choose(bool condition, uint32_t yes, uint32_t no) { return no ^ ((yes ^ no) & -(uint32_t)condition); }
+
+INLINE uint32_t widened_half(uint32_t code) {
+    uint32_t size = code & 0x7FFF, subnormal = as_bits((float)(int32_t)size * 0x1p-24f);
+    uint32_t normal = (size << 13) + choose(size >= 0x7C00, 224u << 23, 112u << 23);
+    return choose(size < 0x400, subnormal, normal) | (code & 0x8000) << 16;
+}
+
+/* Exact for a value that float16 holds. */
+INLINE uint32_t narrowed_half(uint32_t bits) {
+    uint32_t size = MIN(bits & INT32_MAX, 143u << 23), subnormal = as_bits(as_float(size) + 0.5f) & 0x3FF;
+    return choose(size < 113u << 23, subnormal, (size >> 13) - (112u << 10)) | (bits >> 16 & 0x8000);
+}
+
+INLINE size_t tile_count(const Components *factor, size_t first) { return MIN(TILE, factor->length - first); }
+
+#define EACH(i) for (int i = 0; i < TILE; i++)
+
+INLINE void transpose(FourU32 *rows) {
+    const FourU32 even = __builtin_shufflevector(rows[0], rows[1], 0, 4, 1, 5);
+    const FourU32 odd = __builtin_shufflevector(rows[0], rows[1], 2, 6, 3, 7);
+    const FourU32 later_even = __builtin_shufflevector(rows[2], rows[3], 0, 4, 1, 5);
+    const FourU32 later_odd = __builtin_shufflevector(rows[2], rows[3], 2, 6, 3, 7);
+    rows[0] = __builtin_shufflevector(even, later_even, 0, 1, 4, 5);
+    rows[1] = __builtin_shufflevector(even, later_even, 2, 3, 6, 7);
+    rows[2] = __builtin_shufflevector(odd, later_odd, 0, 1, 4, 5);
+    rows[3] = __builtin_shufflevector(odd, later_odd, 2, 3, 6, 7);
+}
+
+/* Moves codes between a factor and tiles that are `stride` apart. `wide` and `stores` are constants where it is used. */
+INLINE void move_codes(const Components *factor, size_t first, uint32_t *restrict tiles, size_t stride, bool wide, bool stores) {
+    const size_t rank = factor->rank, across = factor->across, along = factor->along, count = tile_count(factor, first);
+    const size_t item = wide ? 4 : 2;
+    uint8_t *restrict data = factor->data + first * along * item;
+    size_t j = 0;
+#define MOVE(tile, at)                                                                                   \
+    if (stores) wide ? (((AnyU32 *)data)[at] = tile) : (((AnyU16 *)data)[at] = (uint16_t)tile); \
+    else tile = wide ? ((AnyU32 *)data)[at] : ((AnyU16 *)data)[at]
+    for (; count == TILE && along == 1 && j < rank; j++) {
+        /* The processor cannot follow so many rows by itself. */
+        for (size_t byte = 0; byte < TILE * item; byte += 64) __builtin_prefetch(data + (j * across + TILE) * item + byte);
+        EACH(i) { MOVE(tiles[j * stride + i], j * across + i); }
+    }
+    if (count == TILE && along > 1) {
+        for (size_t i = 0; i < TILE; i += 4)
+            for (j = 0; j + 4 <= rank; j += 4) {
+                FourU32 block[4];
+                uint8_t *at = data + (i * along + j) * item;
+                for (int row = 0; row < 4; row++)
+                    block[row] = stores ? *(FourU32 *)(tiles + (j + row) * stride + i)
+                                 : wide ? *(FourU32 *)(at + row * along * item)
+                                        : __builtin_convertvector(*(FourU16 *)(at + row * along * item), FourU32);
+                transpose(block);
+                for (int row = 0; row < 4; row++)
+                    if (!stores) *(FourU32 *)(tiles + (j + row) * stride + i) = block[row];
+                    else if (wide) *(FourU32 *)(at + row * along * item) = block[row];
+                    else *(FourU16 *)(at + row * along * item) = __builtin_convertvector(block[row], FourU16);
+            }
+    }
+    for (; j < rank; j++)
+        for (size_t i = 0; i < count; i++) { MOVE(tiles[j * stride + i], j * across + i * along); }
+}
+
+/* A tile of each of `rank` components, as the bits of float32s, with zeros past the end. */
+WIDE void load_tiles(const Components *from, size_t first, size_t rank, uint32_t *restrict tiles, size_t stride) {
+    for (size_t j = tile_count(from, first) < TILE ? 0 : from->rank; j < rank; j++) EACH(i) tiles[j * stride + i] = 0;
+    from->kind == F32 ? move_codes(from, first, tiles, stride, true, false) : move_codes(from, first, tiles, stride, false, false);
+    const float divisor = from->divisor;
+    for (uint32_t *tile = tiles; tile < tiles + from->rank * stride; tile += stride) {
+        if (from->kind == BF16) EACH(i) tile[i] <<= 16;
+        if (from->kind == F16) EACH(i) tile[i] = widened_half(tile[i]);
+        if (divisor != 1) EACH(i) tile[i] = as_bits(as_float(tile[i]) / divisor);
+    }
+}
+
+/* Overwrites the tiles, which lie end to end. */
+WIDE void store_tiles(const Components *to, size_t first, uint32_t *restrict tiles) {
+    for (uint32_t *tile = tiles; tile < tiles + to->rank * TILE; tile += TILE) {
+        if (to->kind == BF16) EACH(i) tile[i] >>= 16;
+        if (to->kind == F16) EACH(i) tile[i] = narrowed_half(tile[i]);
+    }
+    to->kind == F32 ? move_codes(to, first, tiles, TILE, true, true) : move_codes(to, first, tiles, TILE, false, true);
+}
+
+#define GRAM_STRIDE (GRAM_RUN + 16) /* Rows a power of two apart would share their cache sets. */
+
+INLINE float lane_sum(const Floats *lanes) {
+    typedef float Four __attribute__((vector_size(16), aligned(4), may_alias));
+    const Four *parts = (const Four *)lanes;
+    Four sum = (parts[0] + parts[2]) + (parts[1] + parts[3]);
+    return (sum[0] + sum[2]) + (sum[1] + sum[3]);
+}
+
+/* gram[i][j] += left[i] . right[j], in blocks of 4 x 4. If the two are the same, blocks over the diagonal are skipped. */
+INLINE void add_dots(const float *left, const float *right, size_t rank, size_t run, double *gram) {
+    for (size_t i = 0; i < rank; i += 4)
+        for (size_t j = 0; j < (left == right ? i + 1 : rank); j += 4) {
+            Floats sums[16] = {0};
+            for (size_t at = 0; at < run; at += 16)
+#pragma GCC unroll 16
+                for (int pair = 0; pair < 16; pair++)
+                    sums[pair] += *(const Floats *)(left + (i + pair / 4) * GRAM_STRIDE + at) *
+                                  *(const Floats *)(right + (j + pair % 4) * GRAM_STRIDE + at);
+            float dots[16];
+#pragma GCC unroll 16
+            for (int pair = 0; pair < 16; pair++) {
+                Floats sum = sums[pair];
+                dots[pair] = lane_sum(&sum);
+            }
+            for (size_t row = i; row < MIN(i + 4, rank); row++)
+                for (size_t column = j; column < MIN(j + 4, rank); column++)
+                    gram[row * rank + column] += dots[(row - i) * 4 + column - j];
+        }
+}
+
+/* With S the start and D = values - S: the first `count` of D D', D S' and S S'. Also all the values' bits, or-ed. */
+WIDE Outcome fill_grams(const Components *values, const Components *start, size_t count, double *grams, uint32_t *any) {
+    const size_t rank = values->rank, rows = (rank + 3) / 4 * 4, square = rank * rank;
+    float *change = aligned_alloc(64, 2 * rows * GRAM_STRIDE * sizeof *change), *begun = change + rows * GRAM_STRIDE;
+    if (!change) return NO_MEMORY;
+    memset(change + rank * GRAM_STRIDE, 0, (rows - rank) * GRAM_STRIDE * sizeof *change);
+    memset(begun + rank * GRAM_STRIDE, 0, (rows - rank) * GRAM_STRIDE * sizeof *begun);
+    memset(grams, 0, count * square * sizeof *grams);
+    uint32_t seen[TILE] = {0};
+    for (size_t first = 0; first < values->length; first += GRAM_RUN) {
+        size_t run = 0;
+        for (; run < GRAM_RUN && first + run < values->length; run += TILE) {
+            FloatBits *new = (FloatBits *)change + run, *old = (FloatBits *)begun + run;
+            load_tiles(values, first + run, rank, new, GRAM_STRIDE), load_tiles(start, first + run, rank, old, GRAM_STRIDE);
+            for (size_t j = 0; j < rank; j++, new += GRAM_STRIDE, old += GRAM_STRIDE)
+                EACH(i) seen[i] |= new[i], new[i] = as_bits(as_float(new[i]) - as_float(old[i]));
+        }
+        for (size_t gram = 0; gram < count; gram++)
+            add_dots(gram < 2 ? change : begun, gram < 1 ? change : begun, rank, run, grams + gram * square);
+    }
+    for (size_t gram = 0; gram < count; gram += 2)
+        for (size_t i = 0; i < rank; i++)
+            for (size_t j = 0; j < i; j++) grams[gram * square + j * rank + i] = grams[gram * square + i * rank + j];
+    *any = 0;
+    for (int i = 0; i < TILE; i++) *any |= seen[i];
+    free(change);
+    return DONE;
+}

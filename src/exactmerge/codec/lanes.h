@@ -1,0 +1,123 @@
+/* rANS in 16 or 32 lanes of 32 bits, which take turns along a tile and share one stream of 16-bit words.
+
+   It is coarser than rans.h, whose symbols can be far rarer, so that a symbol takes one lookup and a vector unit can
+   do 16 at once. Both forms below give the same bytes. */
+#pragma once
+
+#define PRECISION 12
+#include "tables.h"
+
+#define TILE 64 /* Values of one component that are worked on together. */
+#define MOST_LANES 32
+#define LOWEST_STATE (1u << 16)
+#define TILE_WORD_BYTES (2 * TILE) /* The most that a tile reads or writes. */
+
+typedef struct {
+    uint32_t states[MOST_LANES];
+    size_t count;
+    uint8_t *words; /* The encoder writes downwards from it, and the decoder reads upwards. */
+} Lanes;
+
+typedef uint16_t AnyU16 __attribute__((aligned(1), may_alias));
+
+static void fill_codings(const Table *table, uint32_t *codings) {
+    Range ranges[SYMBOLS];
+    share_slots(table, ranges);
+    for (uint32_t symbol = 0; symbol < table->symbols; symbol++)
+        codings[symbol] = (uint32_t)ranges[symbol].start << 16 | ranges[symbol].frequency;
+}
+
+/* For each slot: its place in its symbol's range (12 bits), that range's size less one (12), and the symbol (8). */
+WIDE void fill_slots(const Table *table, uint32_t *slots) {
+    Range ranges[SYMBOLS];
+    share_slots(table, ranges);
+    for (uint32_t symbol = 0; symbol < table->symbols; symbol++) {
+        const uint32_t frequency = ranges[symbol].frequency;
+        uint32_t *range = slots + ranges[symbol].start;
+        for (uint32_t place = 0; place < frequency; place++) range[place] = place << 20 | (frequency - 1) << 8 | symbol;
+    }
+}
+
+/* `entries` index `codings`. */
+static void push_portably(Lanes *lanes, const uint32_t *codings, const uint16_t *entries) {
+    uint8_t *words = lanes->words;
+    for (size_t i = TILE, last = lanes->count - 1; i--;) {
+        const uint32_t coding = codings[entries[i]], frequency = coding & 0xFFFF, state = lanes->states[i & last];
+        const uint32_t full = state >> (32 - PRECISION) >= frequency, kept = state >> 16 * full;
+        *(AnyU16 *)(words - 2) = (uint16_t)state, words -= 2 * full;
+        lanes->states[i & last] = (kept / frequency << PRECISION) + kept % frequency + (coding >> 16);
+    }
+    lanes->words = words;
+}
+
+/* `tables` holds where each symbol's table begins in `slots`. */
+static void pop_portably(Lanes *lanes, const uint32_t *slots, const uint32_t *tables, uint32_t *symbols) {
+    uint8_t *words = lanes->words;
+    for (size_t i = 0, last = lanes->count - 1; i < TILE; i++) {
+        const uint32_t state = lanes->states[i & last], slot = slots[tables[i] + (state & (SLOTS - 1))];
+        const uint32_t left = (state >> PRECISION) * ((slot >> 8 & (SLOTS - 1)) + 1) + (slot >> 20);
+        const uint32_t low = left < LOWEST_STATE;
+        lanes->states[i & last] = left << 16 * low | (*(const AnyU16 *)words & -low), words += 2 * low;
+        symbols[i] = slot & 255;
+    }
+    lanes->words = words;
+}
+
+static void (*push_tile)(Lanes *, const uint32_t *, const uint16_t *) = push_portably;
+static void (*pop_tile)(Lanes *, const uint32_t *, const uint32_t *, uint32_t *) = pop_portably;
+
+#if defined(__x86_64__) && !defined(PORTABLE)
+#include <immintrin.h>
+
+#define AVX512 __attribute__((target("avx512f,avx512bw,avx512vl,popcnt")))
+#define ALL _mm512_set1_epi32
+
+AVX512 static void push_by_vectors(Lanes *lanes, const uint32_t *codings, const uint16_t *entries) {
+    uint8_t *words = lanes->words;
+    for (size_t i = TILE, last = lanes->count - 1; i;) {
+        i -= 16;
+        const __m512i entry = _mm512_cvtepu16_epi32(_mm256_loadu_si256((const __m256i *)(entries + i)));
+        const __m512i coding = _mm512_i32gather_epi32(entry, codings, 4), frequency = coding & ALL(0xFFFF);
+        __m512i state = _mm512_loadu_si512(lanes->states + (i & last));
+        const __mmask16 full = _mm512_cmpge_epu32_mask(_mm512_srli_epi32(state, 32 - PRECISION), frequency);
+        const int count = __builtin_popcount(full);
+        words -= 2 * count;
+        _mm256_mask_storeu_epi16(words, (1u << count) - 1, _mm512_cvtepi32_epi16(_mm512_maskz_compress_epi32(full, state)));
+        state = _mm512_mask_srli_epi32(state, full, state, 16);
+        /* The quotient is under 2^20, so float32 gets it to within a half: the nearest integer is right or one over. */
+        const __m512 inverse = _mm512_div_ps(_mm512_set1_ps(1), _mm512_cvtepi32_ps(frequency));
+        __m512i quotient = _mm512_cvtps_epi32(_mm512_mul_ps(_mm512_cvtepu32_ps(state), inverse));
+        const __mmask16 over = _mm512_cmplt_epi32_mask(_mm512_sub_epi32(state, _mm512_mullo_epi32(quotient, frequency)), ALL(0));
+        quotient = _mm512_mask_sub_epi32(quotient, over, quotient, ALL(1));
+        const __m512i gain = _mm512_mullo_epi32(quotient, _mm512_sub_epi32(ALL(SLOTS), frequency));
+        state = _mm512_add_epi32(_mm512_add_epi32(state, _mm512_srli_epi32(coding, 16)), gain);
+        _mm512_storeu_si512(lanes->states + (i & last), state);
+    }
+    lanes->words = words;
+}
+
+AVX512 static void pop_by_vectors(Lanes *lanes, const uint32_t *slots, const uint32_t *tables, uint32_t *symbols) {
+    uint8_t *words = lanes->words;
+    for (size_t i = 0, last = lanes->count - 1; i < TILE; i += 16) {
+        __m512i state = _mm512_loadu_si512(lanes->states + (i & last));
+        const __m512i slot = _mm512_i32gather_epi32(_mm512_loadu_si512(tables + i) | (state & ALL(SLOTS - 1)), slots, 4);
+        const __m512i frequency = _mm512_add_epi32(_mm512_srli_epi32(slot, 8) & ALL(SLOTS - 1), ALL(1));
+        state = _mm512_mullo_epi32(_mm512_srli_epi32(state, PRECISION), frequency);
+        state = _mm512_add_epi32(state, _mm512_srli_epi32(slot, 20));
+        const __mmask16 low = _mm512_cmplt_epu32_mask(state, ALL(LOWEST_STATE));
+        const __m512i next = _mm512_cvtepu16_epi32(_mm256_loadu_si256((const __m256i *)words));
+        state = _mm512_mask_slli_epi32(state, low, state, 16) | _mm512_maskz_expand_epi32(low, next);
+        words += 2 * __builtin_popcount(low);
+        _mm512_storeu_si512(lanes->states + (i & last), state);
+        _mm512_storeu_si512(symbols + i, slot & ALL(255));
+    }
+    lanes->words = words;
+}
+
+static void choose_lanes(void) {
+    if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl"))
+        push_tile = push_by_vectors, pop_tile = pop_by_vectors;
+}
+#else
+static void choose_lanes(void) {}
+#endif

@@ -1,0 +1,102 @@
+"""Whole uploads: each record coded against the head that it started from, and read back."""
+
+import math
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
+from exactmerge.codec import change
+from exactmerge.errors import Refused
+from exactmerge.formats import upload
+from exactmerge.formats.layout import Layout
+from exactmerge.formats.pack import Buffer, Header, digest
+from exactmerge.formats.upload import Coded, Cover
+
+# A lossless code is tried as well if rounding takes more than this a value. It seldom takes less.
+MANY_BITS = 5.0
+
+
+def _size(streams: Sequence[Buffer]) -> int:
+    return sum(map(len, streams))
+
+
+class Draft:
+    """An adapter on its way to being an upload. `spread` is `map`, or that of a pool of threads."""
+
+    def __init__(
+        self,
+        cover: Cover,
+        records: Sequence[Factors | None],
+        layout: Layout,
+        spread: Callable[..., Iterable[Any]] = map,
+    ) -> None:
+        upload.check_shapes(records, layout)
+        self._records, self._layout, self._spread = records, layout, spread
+        self._hashes = list(spread(upload.record_digest, records))
+        self.cover = replace(cover, factors=upload.adapter_digest(self._hashes))
+
+    def code(self, head_of: Callable[[int], Head], tolerance: float = 0.0) -> tuple[Header, list[Buffer]]:
+        """The header, and the whole pack as buffers. The same draft, heads and tolerance give the same bytes."""
+
+        def one(matrix: int) -> tuple[Factors | Coded | None, float, float]:
+            """The record, and the norms of its rounding error and of its update."""
+            factors = self._records[matrix]
+            if factors is None or not change.can_code(factors):
+                return factors, 0.0, 0.0
+            head = head_of(matrix) if factors.start_rank else _no_head(factors)
+            allowed = 0.0 if self._layout.matrices[matrix].whole else tolerance
+            coded, rounded = code_record(factors, head, allowed, self.cover, self._hashes[matrix])
+            if rounded:
+                return coded, rounded.error, rounded.update
+            return coded, 0.0, change.update_norm(factors, head) if tolerance else 0.0
+
+        records, errors, updates = zip(*self._spread(one, range(len(self._records))), strict=True)
+        error = math.hypot(*errors)
+        cover = replace(self.cover, rounding_norm=error, rounding_error=error and error / math.hypot(*updates))
+        return upload.upload_buffers(cover, records, self._spread)
+
+
+def _no_head(factors: Factors) -> Head:
+    return Head(np.empty((len(factors.b), 0), BFLOAT16), np.empty((0, factors.a.shape[1]), BFLOAT16))
+
+
+def code_record(
+    factors: Factors, head: Head, tolerance: float, cover: Cover, exact_hash: str
+) -> tuple[Factors | Coded, change.Rounded | None]:
+    """The smallest of the rounded, the lossless and the plain record; and its rounding, if it has any."""
+
+    def record(streams: Sequence[bytes], dtype: np.dtype[Any], rounded: bool) -> Coded:
+        return Coded(factors.rank, factors.start_rank, factors.scale, dtype, rounded, (streams[0], streams[1]))
+
+    # Sites' errors must be independent of each other and from round to round, and a resend must round the same way.
+    seed = bytes.fromhex(digest(f"{cover.site} {cover.version} {exact_hash}".encode())[:16])
+    rounded = change.encode_rounded(factors, head, tolerance, seed) if tolerance else None
+    plain_bytes, exact = factors.a.nbytes + factors.b.nbytes, None
+    if not rounded or 8 * _size(rounded.streams) > MANY_BITS * (factors.a.size + factors.b.size):
+        exact = change.encode_exact(factors, head)
+    exact_bytes = _size(exact) if exact else plain_bytes
+    if rounded and _size(rounded.streams) < min(exact_bytes, plain_bytes - upload.ALIGNMENT):
+        return record(rounded.streams, rounded.sent.a.dtype, True), rounded
+    if exact and exact_bytes < plain_bytes - upload.ALIGNMENT:
+        return record(exact, factors.a.dtype, False), None
+    return factors, None
+
+
+def decoded(record: Factors | Coded, layout: Layout, matrix: int, head: Head) -> Factors:
+    """`head` is that of the version which the upload's cover names."""
+    if isinstance(record, Factors):
+        return record
+    spec = layout.matrices[matrix]
+    b, a = np.empty((spec.rows, record.rank), record.dtype), np.empty((record.rank, spec.columns), record.dtype)
+    factors = Factors(b, a, record.scale, record.start_rank)
+    if not (change.can_code(factors) and change.decode(record.streams, record.rounded, head, factors)):
+        raise Refused(f"{spec.module}: the record is malformed, or was not coded against the version that it names")
+    return factors
+
+
+def read_record(data: Buffer, layout: Layout, matrix: int, head: Head) -> Factors | None:
+    record = upload.parse_record(data, layout, matrix)
+    return None if record is None else decoded(record, layout, matrix, head)

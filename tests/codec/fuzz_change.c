@@ -1,0 +1,61 @@
+/* A coverage-guided fuzzer for the coder of uploads. docs/uploads.md has the command.
+
+   The first bytes choose a code and a shape. The rest is decoded as a stream, and is also taken as values, which must
+   survive a round trip. Their stream is then damaged and decoded, which reaches further than chance would. */
+#include "../../src/exactmerge/codec/change.h"
+
+static Components blank(Kind kind, size_t rank, size_t length, bool by_columns, float divisor) {
+    uint8_t *data = calloc(rank * length, kind == F32 ? 4 : 2);
+    return (Components){data, kind, rank, length, by_columns ? 1 : length, by_columns ? rank : 1, divisor};
+}
+
+static Outcome decode(Components start, Components out, bool rounded, const uint8_t *stream, size_t size) {
+    return decode_change(&(Change){.start = start, .out = out}, rounded, stream, size);
+}
+
+int LLVMFuzzerInitialize(int *count, char ***arguments) {
+    fill_log_table(), choose_lanes();
+    return 0;
+}
+
+int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+    if (size < 12) return 0;
+    const bool rounds = data[0] & 1, by_columns = data[0] & 2;
+    const Kind kind = (data[0] >> 2) % 3, sent_kind = rounds ? F32 : kind;
+    const size_t rank = 1 + data[1] % 12, length = 1 + data[2], count = rank * length, rest = size - 11;
+    Components start = blank(BF16, rank, length, by_columns, data[0] & 64 ? 3 : 1);
+    Components values = blank(kind, rank, length, by_columns, 1);
+    Components sent = blank(sent_kind, rank, length, by_columns, 1), out = blank(sent_kind, rank, length, by_columns, 1);
+    start.rank -= data[1] / 12 % (rank + 1);
+    const uint32_t mask = *(const AnyU32 *)(data + 3);
+    for (size_t i = 0; i < count; i++) {
+        uint32_t noise = 0;
+        for (size_t byte = 0; byte < 4; byte++) noise = noise << 8 | data[11 + (4 * i + byte + i / rest) % rest];
+        const uint32_t begun = ((AnyU16 *)start.data)[i] = 0x3C00 ^ (dither_at(1, i) & 0x81FF);
+        const uint32_t bits = begun << 16 ^ (noise & mask);
+        kind == F32 ? (((AnyU32 *)values.data)[i] = bits) : (((AnyU16 *)values.data)[i] = bits >> 16);
+    }
+    decode(start, out, rounds, data + 11, rest);
+
+    double gram[144], waters[12];
+    uint32_t any;
+    bool finite = fill_grams(&values, &start, 1, gram, &any) == DONE;
+    for (size_t j = 0; j < rank; j++) finite &= gram[j * rank + j] < 1e36, waters[j] = ldexp(1, -data[7] / 2);
+    if (finite) {
+        Encoded encoded = {0};
+        Change change = {.values = values, .start = start, .out = sent, .seed = mask};
+        change.fraction_bits = 23 - __builtin_ctz(any | 1u << 23);
+        if (encode_change(&change, gram, rounds ? waters : NULL, &encoded) != DONE) abort();
+        /* In an allocation of exactly its size, so that the sanitizer sees a read past it. */
+        const size_t bytes = stream_size(&encoded);
+        uint8_t *stream = malloc(bytes);
+        copy_stream(stream, &encoded);
+        if (decode(start, out, rounds, stream, bytes) != DONE) abort();
+        if (memcmp(out.data, rounds ? sent.data : values.data, count * (sent_kind == F32 ? 4 : 2))) abort();
+        for (size_t i = 0; i <= data[10] % 4; i++) stream[(*(const AnyU16 *)(data + 8) + i) % bytes] ^= data[11 + i % rest];
+        decode(start, out, rounds, stream, bytes);
+        free(stream), free(encoded.memory);
+    }
+    free(start.data), free(values.data), free(sent.data), free(out.data);
+    return 0;
+}

@@ -1,0 +1,170 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from exactmerge.arithmetic.head import starting_factors
+from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
+from exactmerge.codec.upload import Draft, read_record
+from exactmerge.errors import Refused
+from exactmerge.formats.documents import decode
+from exactmerge.formats.layout import Layout, Matrix
+from exactmerge.formats.pack import digest
+from exactmerge.formats.upload import Cover, factors_digest, upload_buffers
+from tests.codec.test_damage import mutated
+
+COVER = Cover("clinic", 3, "ab" * 32, 10, True)
+
+
+def uniform(shape, size, seed):
+    """Exact multiples of 2^-24, the same under every release of numpy."""
+    bits = np.random.PCG64(seed).random_raw(int(np.prod(shape))).reshape(shape)
+    return ((bits >> np.uint64(40)).astype(np.float64) * 2.0**-23 - 1) * size
+
+
+def case(rows=300, columns=200, rank=8, start_rank=8, step=2e-3, dtype=np.float32, scale=2.0, shared=0.0):
+    """`shared` is how much of the change all components have in common."""
+    head = Head(uniform((rows, 64), 0.01, 1).astype(BFLOAT16), uniform((64, columns), 0.1, 2).astype(BFLOAT16))
+    b, a = starting_factors(Head(head.b[:, :start_rank], head.a[:start_rank]), rank, scale, 0)
+    b = b + uniform(b.shape, step, 3) + uniform((rows, 1), shared * step, 4)
+    a = a + uniform(a.shape, step, 5) + uniform((1, columns), shared * step, 6)
+    return Factors(b.astype(np.float32).astype(dtype), a.astype(np.float32).astype(dtype), scale, start_rank), head
+
+
+def layout_of(factors):
+    return Layout((), (), (Matrix("w.weight", "w", "linear", "F32", len(factors.b), factors.a.shape[1]),))
+
+
+def send(factors, head, tolerance=0.0, cover=COVER):
+    """The cover and the record."""
+    header, buffers = Draft(cover, [factors], layout_of(factors)).code(lambda _: head, tolerance)
+    text, record = header.split(b"".join(buffers[1:]), [0, 1])
+    return decode(text, Cover, "the cover"), record
+
+
+def received(factors, head, tolerance=0.0, cover=COVER):
+    cover, record = send(factors, head, tolerance, cover)
+    return cover, read_record(record, layout_of(factors), 0, head)
+
+
+def bits(factors, head, tolerance=0.0):
+    return 8 * len(send(factors, head, tolerance)[1]) / (factors.a.size + factors.b.size)
+
+
+def update(factors, head):
+    b, a = head.b[:, : factors.start_rank].astype(np.float64), head.a[: factors.start_rank].astype(np.float64)
+    return factors.scale * factors.b.astype(np.float64) @ factors.a.astype(np.float64) - b @ a
+
+
+def assert_same(one, other):
+    assert (one.scale, one.start_rank, one.a.dtype) == (other.scale, other.start_rank, other.a.dtype)
+    assert (one.b.tobytes(), one.a.tobytes()) == (other.b.tobytes(), other.a.tobytes())
+
+
+SHAPES = [
+    {},
+    {"rows": 65, "columns": 127, "rank": 7, "start_rank": 5, "scale": 3.0},
+    {"rows": 640, "columns": 513, "rank": 64, "start_rank": 64, "shared": 3.0},
+    {"rank": 3, "start_rank": 0},
+    {"rank": 4, "start_rank": 8},
+    {"rows": 2, "columns": 900, "rank": 16, "start_rank": 2},
+    {"step": 1e-7},
+    {"step": 1.0},
+]
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float16, BFLOAT16])
+@pytest.mark.parametrize("shape", SHAPES)
+def test_lossless_records_keep_every_bit(shape, dtype):
+    factors, head = case(**shape, dtype=dtype)
+    factors.a[0, :8] = [0.0, -0.0, 1e-7, -1e-40, 1e-45, 6e4, -3.0, 1e-20]
+    factors.b[:, -1] = 0
+    cover, found = received(factors, head)
+    assert_same(found, factors)
+    assert cover.rounding_error == 0
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, 1e30])
+def test_wild_values_arrive_for_the_cluster_to_name(value):
+    factors, head = case()
+    factors.b[5, 2] = value
+    assert_same(received(factors, head, 0.1)[1], factors)
+
+
+def test_bits_follow_the_change_and_not_the_values():
+    assert bits(*case(step=0)) < 0.6
+    plain, alike = (bits(*case(2048, 2048, 32, 32, shared=shared), 0.1) for shared in (0.0, 3.0))
+    assert plain < 3.4 and alike < plain - 0.5
+    factors, head = case(2048, 2048, dtype=BFLOAT16)
+    widened = Factors(factors.b.astype(np.float32), factors.a.astype(np.float32), 2.0, 8)
+    assert bits(factors, head) == bits(widened, head) < 7
+
+
+@pytest.mark.parametrize("tolerance", [1e-4, 0.1, 0.5])
+@pytest.mark.parametrize("shape", SHAPES)
+def test_the_stated_error_is_the_true_one_and_within_the_tolerance(shape, tolerance):
+    factors, head = case(**shape)
+    cover, found = received(factors, head, tolerance)
+    error = np.linalg.norm(update(found, head) - update(factors, head))
+    assert error <= tolerance * np.linalg.norm(update(factors, head))
+    assert cover.rounding_norm == pytest.approx(error, rel=1e-3)
+    assert cover.rounding_error == pytest.approx(error / np.linalg.norm(update(factors, head)), rel=1e-2)
+
+
+def test_an_update_that_cancels_is_sent_exactly():
+    factors, head = case(step=1e-6)
+    swapped = Factors(factors.b[:, ::-1].copy(), factors.a[::-1].copy(), 2.0, 8)
+    assert_same(received(swapped, head, 0.1)[1], swapped)
+
+
+@pytest.mark.parametrize("tolerance", [0.1, 0.5])
+def test_sites_errors_are_unbiased_and_independent(tolerance):
+    factors, head = case(shared=1.0)
+    factors.b[:, 4:] = head.b[:, 4:8].astype(np.float32) / 2 + np.float32(1e-6)  # far under any step
+    sent = [received(factors, head, tolerance, replace(COVER, site=f"site {site}")) for site in range(400)]
+    mean = sum(update(found, head) for _, found in sent) / len(sent)
+    stated = np.linalg.norm([cover.rounding_norm for cover, _ in sent]) / len(sent)
+    assert np.linalg.norm(mean - update(factors, head)) == pytest.approx(stated, rel=0.05)
+
+
+def test_an_adapter_is_known_by_its_exact_factors():
+    factors, head = case()
+    header, _ = upload_buffers(COVER, [factors])
+    covers = [
+        send(factors, head, tolerance, replace(COVER, version=at))[0] for at, tolerance in enumerate((0, 0.1, 0.1))
+    ]
+    assert {cover.factors for cover in covers} == {factors_digest(header, COVER)}
+    assert covers[1].rounding_norm != covers[2].rounding_norm
+
+
+@pytest.mark.parametrize(("tolerance", "expected"), [(0.0, "9d32a3785ae21fef"), (0.1, "137bf76ffc1d8cd1")])
+def test_the_bytes_are_the_same_on_every_machine(tolerance, expected):
+    assert digest(send(*case(640, 513, 64, 64, shared=3.0), tolerance)[1])[:16] == expected
+
+
+def test_a_thread_that_flushes_subnormals_makes_the_same_bytes():
+    torch = pytest.importorskip("torch")
+    factors, head = case(step=1e-22, start_rank=0, shared=3.0)
+    expected = send(factors, head)
+    torch.set_flush_denormal(True)
+    try:
+        assert send(factors, head) == expected
+    finally:
+        torch.set_flush_denormal(False)
+
+
+@pytest.mark.parametrize("tolerance", [0.0, 0.1])
+def test_damage_and_another_head_are_refused(tolerance):
+    factors, head = case(70, 90, shared=3.0)
+    record, layout, random = bytes(send(factors, head, tolerance)[1]), layout_of(factors), np.random.default_rng(0)
+    whole, passed = read_record(record, layout, 0, head), 0
+    with pytest.raises(Refused, match="not coded against"):
+        read_record(record, layout, 0, Head(head.b, head.a[::-1].copy()))
+    for wrong in [*(record[:length] for length in range(1, len(record))), record + b"\0"]:
+        with pytest.raises(Refused):
+            read_record(wrong, layout, 0, head)
+    for _ in range(3000):
+        try:
+            passed += read_record(mutated(record, random), layout, 0, head).a.tobytes() != whole.a.tobytes()
+        except Refused:
+            continue
+    assert passed == 0
