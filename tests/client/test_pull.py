@@ -57,7 +57,7 @@ def test_patches_end_in_the_bytes_of_a_first_pull(cluster, tmp_path):
 
 
 def test_a_site_that_follows_fetches_patches_and_seldom_writes_a_grid(cluster, tmp_path):
-    federation = Federation(cluster, tmp_path, width=256, max_rank=8, keep_versions=2)
+    federation = Federation(cluster, tmp_path, width=256, max_rank=8, keep_versions=2, keep_uploads=0)
     site, written, bases, sparse = federation.site(), set(), {}, []
 
     def each(matrix, change, head):

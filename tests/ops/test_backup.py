@@ -86,7 +86,7 @@ def test_a_later_backup_copies_only_what_is_new_or_damaged_and_drops_merged_uplo
 
 
 def test_a_version_that_expires_during_the_backup_is_left_out(federation, monkeypatch):
-    federation.admin.set_policy(federation.model, keep_versions=1)
+    federation.admin.set_policy(federation.model, keep_versions=1, keep_uploads=0)
     federation.advance()
     need_space = backup.files.need_space
 

@@ -151,7 +151,7 @@ def test_nginx_serves_versions_from_its_cache_and_access_is_still_checked(start_
             ("residual", token, "forbidden"),
         ):
             assert get(file, caller).json["code"] == code
-        admin.set_policy(model, keep_versions=1)
+        admin.set_policy(model, keep_versions=1, keep_uploads=0)
         federation.advance()
         until(lambda: 2 not in admin.latest(model).kept, "version 2 to expire")
         assert get("base", token).json["code"] == "not_found"

@@ -79,7 +79,7 @@ def test_a_backup_keeps_an_upload_that_the_cluster_lost_and_fails_for_one_that_i
 
 def test_a_deleted_model_stays_in_the_backup_and_is_restored_beside_one_that_has_moved_on(federation, command):
     cluster, admin, folder = federation.cluster, federation.admin, federation.folder / "backup"
-    admin.set_policy(federation.model, keep_versions=1)
+    admin.set_policy(federation.model, keep_versions=1, keep_uploads=0)
     federation.advance()
     spare = admin.create_model("spare", federation.base)
     back_up(admin, folder)
@@ -105,7 +105,7 @@ def test_a_deleted_model_stays_in_the_backup_and_is_restored_beside_one_that_has
 @pytest.mark.parametrize("since", ["an upload", "the end of a token", "version 1"])
 def test_a_cluster_that_went_back_does_not_overwrite_a_newer_backup(federation, since):
     older, newer = federation.folder / "older", federation.folder / "newer"
-    federation.admin.set_policy(federation.model, keep_versions=1)
+    federation.admin.set_policy(federation.model, keep_versions=1, keep_uploads=0)
     federation.site("a"), federation.site("other")
     back_up(federation.admin, older)
     if since == "the end of a token":
@@ -146,7 +146,7 @@ def test_a_ledger_from_before_a_revocation_is_refused_and_once_accepted_still_sh
 
 
 def test_a_ledger_older_than_the_kept_versions_resumes_from_the_newest(start_cluster, tmp_path):
-    federation = Federation(start_cluster(nodes=3), tmp_path, min_sites=1, keep_versions=2)
+    federation = Federation(start_cluster(nodes=3), tmp_path, min_sites=1, keep_versions=2, keep_uploads=0)
     admin, model, site = federation.admin, federation.model, federation.site("other")
     federation.advance()
     copy_ledger(federation)

@@ -13,7 +13,7 @@ from tests.rounds.toy import LAYOUT, Toy
 
 @pytest.fixture
 def toy():
-    toy = Toy(keep_versions=1)
+    toy = Toy(keep_versions=1, keep_uploads=0)
     toy.round()
     toy.round()
     return toy

@@ -174,7 +174,7 @@ class Admin(Client):
         from exactmerge.client.admin.costs import round_cost
 
         origin = self.run(get_origin(self.transport, self.run(get_version(self.transport, model, 0)).manifest))
-        return round_cost(origin.layout, getattr(self.model_status(model).policy, "upload_tolerance", 0) > 0)
+        return round_cost(origin.layout, self.model_status(model).policy.upload_tolerance > 0)
 
     def delete_model(self, model: str, id: str) -> None:
         """Delete a model for good, with its versions, uploads and sites. `id` is `model_status(model).id`.
