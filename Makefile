@@ -6,6 +6,8 @@ BIN := $(VENV)/bin
 PIP := $(BIN)/python -m pip install --quiet --disable-pip-version-check
 # Most tests start a cluster of three nodes.
 WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 3 ? 1 : cores / 3)))
+# The oldest Python that we allow, and the newest that there is. Both come from conda-forge.
+PYTHONS ?= 3.11 3.15
 SOURCES := pyproject.toml setup.py $(shell find src -name '*.[ch]')
 # Each is a program that the tests run, and its Debian package.
 TEST_PROGRAMS := etcd:etcd-server etcdctl:etcd-client nginx:nginx-light haproxy:haproxy chromium:chromium \
@@ -16,7 +18,7 @@ APT := $(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive 
 
 export PATH := $(abspath $(BIN)):$(PATH):/usr/sbin:/sbin
 
-.PHONY: demo test lint dist clean test-programs
+.PHONY: demo test lint dist test-wheel test-sanitized clean test-programs
 
 demo: $(VENV)/.installed
 	$(BIN)/exactmerge demo
@@ -29,10 +31,29 @@ lint: $(VENV)/.installed-for-tests
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 
-# The wheel is built from the sdist, which shows that the sdist is whole.
+# The wheel is built from the sdist, which shows that the sdist is whole. It leaves OpenSSL to the system, which updates it.
 dist: $(VENV)/.installed
-	$(PIP) build
+	$(PIP) auditwheel build patchelf
+	rm -rf dist
 	$(BIN)/python -m build
+	$(BIN)/auditwheel repair --exclude 'libssl.so.*' --exclude 'libcrypto.so.*' --wheel-dir dist dist/*-linux_*.whl
+	rm dist/*-linux_*.whl
+
+test-wheel: test-programs dist $(PYTHONS:%=build/python%/bin/python)
+	for version in $(PYTHONS); do tests/try_wheel.sh build/python$$version/bin/python dist/*.whl || exit; done
+
+build/python%/bin/python:
+	@command -v micromamba >/dev/null || { echo Installing micromamba; $(APT) micromamba; }
+	micromamba create --yes --quiet --prefix $(abspath build/python$*) --override-channels --channel conda-forge python=$*
+
+# The tests of the native modules, on a build that stops at a bad access or undefined behaviour. Python itself leaks.
+test-sanitized: dist $(VENV)/.installed-for-tests
+	rm -rf build/sanitized
+	CFLAGS='-g -fsanitize=address,undefined -fno-sanitize-recover=all' LDFLAGS=-fsanitize=address,undefined \
+		$(PIP) --no-deps --no-cache-dir --target build/sanitized dist/*.tar.gz
+	LD_PRELOAD="$$(gcc -print-file-name=libasan.so) $$(gcc -print-file-name=libstdc++.so.6)" ASAN_OPTIONS=detect_leaks=0 \
+		PYTHONMALLOC=malloc PYTHONPATH=$(abspath build/sanitized) \
+		$(BIN)/python -m pytest -n $(WORKERS) --capture=sys tests/arithmetic tests/codec tests/wire
 
 clean:
 	rm -rf $(VENV) build dist src/*.egg-info

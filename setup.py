@@ -1,8 +1,15 @@
 """Builds the native modules. Everything else about the package is in pyproject.toml."""
 
+import sys
 from pathlib import Path
 
 from setuptools import Extension, setup
+
+if sys.platform == "win32":
+    sys.exit(
+        "exactmerge does not run on Windows itself. It runs in WSL 2, GPU included: run `wsl --install`, open the "
+        "Linux that it installs, and install exactmerge there. Keep its folders under ~, not under /mnt/c."
+    )
 
 # Only nodes need it, so a site can install without Linux or OpenSSL's headers.
 PUMP = Path("src/exactmerge/wire/_pump.c")

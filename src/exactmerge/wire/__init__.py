@@ -1,11 +1,13 @@
 """A node's connections. Their system calls and TLS run on threads that never need the interpreter."""
 
-from importlib.util import find_spec
+from importlib import import_module
 
 from exactmerge.errors import Refused
 
-if find_spec("exactmerge.wire._pump") is None:
+try:
+    import_module("exactmerge.wire._pump")
+except ImportError as error:
     raise Refused(
-        "this installation cannot run a node, since it was built without OpenSSL's headers or not on Linux; "
+        f"this installation cannot run a node ({error}). A node needs Linux and OpenSSL 3. To build from source, "
         "install libssl-dev (or openssl-devel), then install exactmerge again with pip's --no-cache-dir"
-    )
+    ) from error
