@@ -14,6 +14,8 @@ def test_no_field_hides_a_name_that_its_class_is_annotated_with():
                 fields = [line for line in node.body if isinstance(line, ast.AnnAssign)]
                 names = {field.target.id for field in fields}
                 names |= {line.name for line in node.body if isinstance(line, ast.FunctionDef | ast.AsyncFunctionDef)}
-                used = {part.id for field in fields for part in ast.walk(field.annotation) if isinstance(part, ast.Name)}
+                used = {
+                    part.id for field in fields for part in ast.walk(field.annotation) if isinstance(part, ast.Name)
+                }
                 hidden += [f"{path.name}: {node.name}.{name}" for name in sorted(names & used)]
     assert hidden == []

@@ -11,7 +11,7 @@ from exactmerge.rounds.facts import BlobId
 from exactmerge.server.files import File, Files
 from exactmerge.server.host import Threads
 from exactmerge.server.store import disk
-from exactmerge.server.store.intake import Cut, Source
+from exactmerge.server.store.intake import Cut, Source, copy_in, keeping_the_rest
 from exactmerge.server.store.meter import Meter
 from exactmerge.server.store.waiting import Budget
 
@@ -48,6 +48,22 @@ async def test_a_source_gives_exact_amounts_and_holds_what_came_before_a_cut():
     with pytest.raises(Cut):
         await source.read(4)
     assert b"".join(source.held) == b"fgh"
+
+
+@pytest.mark.parametrize("arrived", [1000, disk.STEP_BYTES + 1000])
+async def test_what_is_kept_of_a_cut_copy_is_its_true_start(tmp_path, files, arrived):
+    data = os.urandom(2 * disk.STEP_BYTES)
+    header, store = Header.of([data]), disk.Disk(tmp_path, None, Meter(), files, Threads(1, "disk"))
+
+    async def chunks():
+        yield data[:arrived]
+
+    partial, source = await store.begin(BlobId("m", 1, header.name), header.total_size, 0), Source(chunks())
+    with pytest.raises(Cut):
+        await keeping_the_rest(partial, source, copy_in(partial, header, source))
+    size, path = store.longest_start(partial.blob)
+    assert size == (len(header.raw) + arrived if arrived > disk.STEP_BYTES else 0)
+    assert not size or path.read_bytes() == (header.raw + data)[:size]
 
 
 async def test_a_budget_refuses_in_time_and_gets_everything_back():

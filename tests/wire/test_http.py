@@ -83,7 +83,8 @@ def test_nodes_and_ordinary_clients_are_served(tls, address, host):
 def test_curl_is_served(tls, options):
     async def main():
         async with node(tls) as (port, _):
-            command = ["curl", "-sS", "--noproxy", "*", "-H", "Expect:", "--data-binary", "@-", *options]
+            command = ["env", "-u", "LD_PRELOAD"]  # curl hangs under a sanitizer's runtime.
+            command += ["curl", "-sS", "--noproxy", "*", "-H", "Expect:", "--data-binary", "@-", *options]
             command += [*(["--cacert", tls[0]] if tls else []), url(tls, port)]
             return await asyncio.to_thread(subprocess.check_output, command, input=BODY, timeout=PATIENCE_S)
 

@@ -86,8 +86,9 @@ async def keeping_the_rest(partial: Partial, source: Source, work: Awaitable[Non
     try:
         await work
     except Cut:
-        await partial.append(lambda: source.held)
-        partial.abandon(keep=True)
+        if partial.written:  # Otherwise even the header is missing, and what is held would pass for it.
+            await partial.append(lambda: source.held)
+            partial.abandon(keep=True)
         raise
 
 
