@@ -3,7 +3,7 @@ import pytest
 
 from exactmerge.arithmetic.grid import Shared, share
 from exactmerge.arithmetic.head import first_head
-from exactmerge.arithmetic.rounding import dense_base, fold_tail
+from exactmerge.arithmetic.rounding import dense_base, fold_tail, start_at
 from exactmerge.arithmetic.types import BFLOAT16, Head
 from tests.arithmetic import twin
 from tests.arithmetic.twin import product, random_head, units_off, wide
@@ -37,6 +37,8 @@ def test_counts_and_starts_match_their_definition_on_every_processor(on_every_in
     for dtype in twin.DTYPES:
         starts = on_every_instruction_set(lambda dtype=dtype: fold_tail(Shared(original, grid), head, 0, dtype, 3))
         assert len({start.tobytes() for start in starts}) == 1
+        some, whole = np.arange(0, residual.size, 7), fold_tail(Shared(original, grid), None, 0, dtype, 3)
+        assert start_at(Shared(original, grid), some, dtype, 3, "").tobytes() == whole.reshape(-1)[some].tobytes()
 
 
 @pytest.mark.parametrize(("spread", "centred"), [(0, False), (1e-3, True)])

@@ -11,7 +11,7 @@ import pytest
 
 from exactmerge import ExactMergeError, Refused, Site, Unavailable
 from exactmerge.client.site.history import History
-from exactmerge.client.site.rebuilding import WRITE_EVERY
+from exactmerge.client.site.rebuilding import WRITE_EVERY_FOLDING
 from tests.client.federation import WEIGHTS, Federation, contents, distance, pull_until_killed, weights, with_adapter
 
 ONE_UNIT = 2.0**-7  # in the last place of bfloat16
@@ -67,7 +67,7 @@ def test_a_site_that_follows_fetches_patches_and_seldom_writes_a_grid(cluster, t
         elif change.changed:
             bases[matrix] = change.whole()
 
-    version, rounds = site.fetch(each=each), 2 * WRITE_EVERY + 1
+    version, rounds = site.fetch(each=each), 2 * WRITE_EVERY_FOLDING + 1
     for number in range(1, rounds + 1):
         federation.advance(step=2e-4)
         if number % 2:
@@ -80,7 +80,7 @@ def test_a_site_that_follows_fetches_patches_and_seldom_writes_a_grid(cluster, t
         found = weights(start.base)
         assert all(np.array_equal(found[spec.key], bases[at]) for at, spec in enumerate(version.layout.matrices))
         written |= {name for name in site.workspace.pieces.names() if name.startswith("cells.0.")}
-        assert sum(name.startswith("manifest") for name in site.workspace.pieces.names()) <= WRITE_EVERY
+        assert sum(name.startswith("manifest") for name in site.workspace.pieces.names()) <= WRITE_EVERY_FOLDING
     assert len(written) == 3 and len(sparse) >= rounds
     assert held(start) == held(federation.site(folder="new").pull(rank=8))
 

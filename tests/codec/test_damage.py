@@ -5,14 +5,22 @@ import pytest
 
 from exactmerge.codec.head import decode_head, encode_head
 from exactmerge.codec.head_patch import apply_head_patch, encode_head_patch
-from exactmerge.codec.patch import apply_patch, decode_grid, encode_grid, encode_patch
+from exactmerge.codec.patch import (
+    apply_patch,
+    decode_grid,
+    encode_grid,
+    encode_patch,
+    encode_trace,
+    follow_patch,
+    follow_trace,
+)
 from exactmerge.errors import Damaged
 from tests.codec.samples import DTYPES, MATRIX, grids, heads, normal_head
 
 SHAPE = (40, 90)
 
 
-@pytest.fixture(params=[*DTYPES, "grid", "head", "head patch"], ids=str)
+@pytest.fixture(params=[*DTYPES, "grid", "trace", "head", "head patch"], ids=str)
 def coded(request):
     """Whole bytes, and their decoder."""
     if not isinstance(request.param, str):
@@ -21,6 +29,10 @@ def coded(request):
     if request.param == "grid":
         data = encode_grid(grids(SHAPE, rms=1e-4)[-1], MATRIX)
         return data, lambda data: decode_grid(data, *SHAPE, MATRIX).cells.astype(np.int32)
+    if request.param == "trace":
+        old, new = grids(SHAPE, rms=1e-4)[-2:]
+        data = encode_trace(follow_patch(old, encode_patch(old, new, MATRIX), MATRIX))
+        return data, lambda data: follow_trace(old, data).grid.cells.astype(np.int32)
     if request.param == "head":
         return encode_head(normal_head(*SHAPE, 6)), lambda data: decode_head(data, *SHAPE, 6).a
     last, head = heads(*SHAPE, 6)

@@ -7,7 +7,16 @@ from exactmerge.arithmetic.types import BFLOAT16, Head
 from exactmerge.codec.head import encode_head
 from exactmerge.codec.head_patch import apply_head_patch, encode_head_patch
 from exactmerge.codec.integers import decode_integers, encode_integers
-from exactmerge.codec.patch import apply_patch, decode_grid, encode_grid, encode_patch, parse_plain_grid
+from exactmerge.codec.patch import (
+    apply_patch,
+    decode_grid,
+    encode_grid,
+    encode_patch,
+    encode_trace,
+    follow_patch,
+    follow_trace,
+    parse_plain_grid,
+)
 from exactmerge.errors import Damaged
 from tests.codec.samples import DTYPES, MATRIX, grids, heads, normal_head, plain, same_bits
 
@@ -15,13 +24,16 @@ from tests.codec.samples import DTYPES, MATRIX, grids, heads, normal_head, plain
 @pytest.mark.parametrize("dtype", DTYPES, ids=str)
 @pytest.mark.parametrize("shape", [(1, 1), (1, 33), (70, 1), (64, 32), (61, 203)])
 @pytest.mark.parametrize("rms", [0, 1e-6, 1e-4, 1e-3])
-def test_a_grid_survives_all_three_forms(dtype, shape, rms):
+def test_a_grid_survives_every_form(dtype, shape, rms):
     found = grids(shape, dtype, rms, rounds=10)
     for old, new in pairwise(found):
         assert plain(decode_grid(encode_grid(new, MATRIX), *shape, MATRIX)) == plain(new)
         assert plain(parse_plain_grid(plain(new), *shape)) == plain(new)
         if new.steps is old.steps:
-            assert plain(apply_patch(old, encode_patch(old, new, MATRIX), MATRIX)) == plain(new)
+            patched = follow_patch(old, encode_patch(old, new, MATRIX), MATRIX)
+            for grid, moved in (patched, follow_trace(old, encode_trace(patched))):
+                assert plain(grid) == plain(new)
+                assert np.array_equal(moved, np.flatnonzero(old.cells >> 4 != new.cells >> 4))
 
 
 def test_a_patch_can_widen_the_cells():

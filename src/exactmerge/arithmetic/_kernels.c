@@ -149,6 +149,29 @@ static PyObject *fold(PyObject *self, PyObject *args) {
     return finish_narrowing(buffers, 7, fits, clipped);
 }
 
+static PyObject *fold_at(PyObject *self, PyObject *args) {
+    Py_buffer buffers[6], *positions = buffers + 3, *base = buffers + 4, *out = buffers + 5;
+    Grid grid;
+    int kind, out_kind, clipped = 0;
+    unsigned int matrix;
+    if (!PyArg_ParseTuple(args, "(y*y*y*p)y*y*iw*iI", GRID_INTO(grid, buffers), positions, base, &kind, out, &out_kind,
+                          &matrix))
+        return NULL;
+    const Size rows = buffers[1].len / sizeof(double), columns = buffers[2].len / sizeof(double);
+    const Size count = positions->len / sizeof(int64_t);
+    const int64_t *at = positions->buf;
+    int fits = take_grid(&grid, buffers, rows, columns, matrix) && holds(base, rows * columns, kind) &&
+               holds(out, count, out_kind);
+    for (Size i = 0; i < count; i++) fits &= within(at[i], 0, rows * columns - 1);
+    if (fits) {
+        Narrowing job = {base->buf, kind, out->buf, out_kind, dither_key(matrix, DITHER_TAIL), 0};
+        Py_BEGIN_ALLOW_THREADS
+        clipped = kernels->fold_at(&grid, &job, at, count);
+        Py_END_ALLOW_THREADS
+    }
+    return finish_narrowing(buffers, 6, fits, clipped);
+}
+
 static PyObject *survey(PyObject *self, PyObject *args) {
     Py_buffer buffers[6], *original = buffers + 2, *residual = buffers + 3, *by_row = buffers + 4,
                           *by_column = buffers + 5;
@@ -283,6 +306,7 @@ static PyMethodDef methods[] = {
     {"squares", squares, METH_VARARGS, NULL},
     {"narrow", narrow, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
+    {"fold_at", fold_at, METH_VARARGS, NULL},
     {"survey", survey, METH_VARARGS, NULL},
     {"place", place, METH_VARARGS, NULL},
     {"stack", stack, METH_VARARGS, NULL},

@@ -70,12 +70,6 @@ class _Survey(NamedTuple):
     steps: Steps  # that suit the weights as they are now
 
 
-def moved(old: Grid, new: Grid) -> Array:
-    """Whether each entry's count differs."""
-    differs: Array = (old.cells ^ new.cells) & -16 != 0
-    return differs
-
-
 def typical_step(weights_norm: float, entries: int, dtype: np.dtype[Any]) -> float:
     """About the step that `share` chooses for normal weights with this norm."""
     return 2.2 * float(finfo(dtype).eps) * weights_norm / math.sqrt(entries)  # type: ignore[no-untyped-call]

@@ -22,7 +22,7 @@ TARGET INLINE void OWN(add_grid)(const Grid *grid, Size row, Size first, int cou
     const double *restrict steps = grid->column_steps + first, step = grid->row_steps[row];
     const uint32_t key = grid->key;
     load_cells(grid->cells, entry, count, cells);
-    prefetch((char *)grid->cells.values + (entry + 2 * STRIP) * grid->cells.width, STRIP * grid->cells.width);
+    prefetch((char *)grid->cells.values + (entry + 2 * STRIP) * grid->cells.width, count / 16 * 16 * grid->cells.width);
     if (grid->centred) {
         for (int i = 0; i < count; i++)
             line[i] += (count_of(cells[i]) - grid_dither(key, (uint32_t)entry + i) + 0.5) * (step * steps[i]);
@@ -44,6 +44,23 @@ TARGET static int OWN(fold)(const Panels *tail, int precise, const Grid *grid, c
                 clipped |= OWN(narrow)(job, (char *)(product + i * STRIP), (row + i) * columns + first, count);
             }
         }
+    return clipped;
+}
+
+/* Like `fold` with no tail, for some entries only. They go to `job->out` side by side. */
+TARGET static int OWN(fold_at)(const Grid *grid, const Narrowing *job, const int64_t *positions, Size count) {
+    int clipped = 0;
+    for (Size i = 0; i < count; i++) {
+        const uint32_t at = (uint32_t)positions[i], columns = (uint32_t)grid->columns;
+        const int64_t ahead = positions[least(i + 16, count - 1)];
+        __builtin_prefetch(job->values + ahead * ITEM_BYTES[job->kind]);
+        __builtin_prefetch((char *)grid->cells.values + ahead * grid->cells.width);
+        double change = 0;
+        Narrowing one = *job;
+        one.values += at * ITEM_BYTES[job->kind], one.out += i * ITEM_BYTES[job->out_kind], one.first = at;
+        OWN(add_grid)(grid, at / columns, at % columns, 1, &change);
+        clipped |= OWN(narrow_run)(&one, (char *)&change, 0, 1);
+    }
     return clipped;
 }
 

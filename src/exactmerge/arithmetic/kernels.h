@@ -97,6 +97,7 @@ typedef struct {
     void (*multiply)(const Panels *panels, Size depth, Size first_row, Size last_row, double *total, int keep);
     double (*add_product)(const Panels *factors, double *total, double scale, const char *plus, double step);
     int (*fold)(const Panels *tail, int precise, const Grid *grid, const Narrowing *job);
+    int (*fold_at)(const Grid *grid, const Narrowing *job, const int64_t *positions, Size count);
     void (*survey)(const Panels *head, Survey *job);
     void (*place)(const char *residual, Size rows, Cells old, const Grid *grid, Placing *found);
 } Kernels;

@@ -26,7 +26,7 @@ TARGET INLINE double OWN(sum_of)(Doubles vector) {
     return sum;
 }
 
-TARGET static void OWN(widen)(const char *restrict values, Kind kind, Size count, double *restrict wide) {
+TARGET INLINE void OWN(widen)(const char *restrict values, Kind kind, Size count, double *restrict wide) {
     if (kind == BF16) {
         for (Size i = 0; i < count; i++) wide[i] = from_bfloat16(((const AnyU16 *)values)[i]);
     } else if (kind == F16) {
@@ -57,7 +57,7 @@ TARGET static double OWN(squares)(const char *values, Kind kind, Size count) {
 
 /* Entries first to first + count of the job, plus as many float64 values at `change` unless that is NULL.
    Returns whether a finite value was too large for the new kind, and so was clipped. */
-TARGET static int OWN(narrow)(const Narrowing *job, const char *change, Size first, Size count) {
+TARGET INLINE int OWN(narrow_run)(const Narrowing *job, const char *change, Size first, Size count) {
     double wide[RUN] __attribute__((aligned(64)));
     const uint32_t key = job->key;
     const double beyond = BEYOND[job->out_kind];
@@ -70,8 +70,8 @@ TARGET static int OWN(narrow)(const Narrowing *job, const char *change, Size fir
         const char *values = job->values + (first + start) * ITEM_BYTES[job->kind];
         OWN(widen)(values, job->kind, length, wide);
         /* A fold takes runs from eight rows in turn, which the processor does not foresee. */
-        prefetch(values + RUN * ITEM_BYTES[job->kind], length * ITEM_BYTES[job->kind]);
-        prefetch(out + RUN * ITEM_BYTES[job->out_kind], length * ITEM_BYTES[job->out_kind]);
+        prefetch(values + RUN * ITEM_BYTES[job->kind], length / 16 * 16 * ITEM_BYTES[job->kind]);
+        prefetch(out + RUN * ITEM_BYTES[job->out_kind], length / 16 * 16 * ITEM_BYTES[job->out_kind]);
         for (int i = 0; i < length; i++) clipped |= (fabs(wide[i] + plus[i]) >= beyond) & (fabs(wide[i]) < INFINITY);
         if (job->out_kind == BF16) {
             for (int i = 0; i < length; i++)
@@ -89,6 +89,10 @@ TARGET static int OWN(narrow)(const Narrowing *job, const char *change, Size fir
     return (int)clipped;
 }
 
+TARGET static int OWN(narrow)(const Narrowing *job, const char *change, Size first, Size count) {
+    return OWN(narrow_run)(job, change, first, count);
+}
+
 #include "products.h"
 #include "stacking.h"
 
@@ -96,7 +100,7 @@ TARGET static int OWN(narrow)(const Narrowing *job, const char *change, Size fir
 
 static const Kernels OWN(kernels) = {
     QUOTE(SET),       OWN(squares), OWN(narrow), OWN(stack), OWN(multiply),
-    OWN(add_product), OWN(fold),    OWN(survey), OWN(place),
+    OWN(add_product), OWN(fold),    OWN(fold_at), OWN(survey), OWN(place),
 };
 
 #undef SET

@@ -19,6 +19,9 @@ from exactmerge.arithmetic.panels import KINDS, empty_panels, head_panels
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 from exactmerge.errors import Refused, quote
 
+_NO_GRID = (None, None, None, False)
+_START_ADVICE = "ask the admin to roll the model back, or to create it with site_dtype bfloat16"
+
 
 @contextmanager
 def in_range(name: str, dtype: np.dtype[Any], advice: str) -> Iterator[None]:
@@ -51,17 +54,28 @@ def fold_tail(shared: Shared, head: Head | None, start_rank: int, dtype: np.dtyp
     if head is not None and head.b[:, start_rank:].view(np.uint16).any():
         tail = head_panels(head, start_rank, np.float64 if dtype.itemsize > 2 else np.float32)
     out = np.empty(base.shape, dtype)
-    steps = grid.for_kernels() if grid else (None, None, None, False)
+    steps = grid.for_kernels() if grid else _NO_GRID
     _kernels.fold(tail, steps, base, KINDS[base.dtype], out, KINDS[dtype], matrix)
     return out
 
 
 def start(shared: Shared, head: Head | None, start_rank: int, dtype: np.dtype[Any], matrix: int, module: str) -> Array:
     """The frozen weights that a site of this rank trains from. With no head, the shared base alone."""
-    with in_range(module, dtype, "ask the admin to roll the model back, or to create it with site_dtype bfloat16"):
+    with in_range(module, dtype, _START_ADVICE):
         if shared.grid is None and shared.base.dtype == np.float16 and np.isinf(shared.base).any():
             raise OverflowError
         return fold_tail(shared, head, start_rank, dtype, matrix)
+
+
+def start_at(shared: Shared, positions: Array, dtype: np.dtype[Any], matrix: int, module: str) -> Array:
+    """These entries of the flattened shared base, which has a grid."""
+    base, out = np.ascontiguousarray(shared.base), np.empty(len(positions), dtype)
+    steps = shared.grid.for_kernels() if shared.grid else _NO_GRID
+    with in_range(module, dtype, _START_ADVICE):
+        _kernels.fold_at(
+            steps, positions.astype(np.int64, copy=False), base, KINDS[base.dtype], out, KINDS[dtype], matrix
+        )
+    return out
 
 
 def merged(original: Array, residual: Float64Matrix | None, head: Head, dtype: np.dtype[Any], matrix: int) -> Array:

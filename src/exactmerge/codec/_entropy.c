@@ -68,10 +68,28 @@ static PyObject *py_decode_moves(PyObject *module, PyObject *args) {
         PyThreadState *thread = PyEval_SaveThread();
         Outcome outcome = decode_moves(&moves, flags.buf, flags.len, values.buf, values.len);
         PyEval_RestoreThread(thread);
-        result = whether_whole(outcome);
+        result = outcome == DONE      ? PyBytes_FromStringAndSize((char *)moves.positions, 4 * moves.count)
+                 : outcome == DAMAGED ? Py_NewRef(Py_None)
+                                      : PyErr_NoMemory();
+        free_moves(&moves);
     }
     PyBuffer_Release(&flags), PyBuffer_Release(&values), PyBuffer_Release(&old), PyBuffer_Release(&new);
     return result;
+}
+
+static PyObject *py_age_cells(PyObject *module, PyObject *args) {
+    Py_buffer old, new;
+    Py_ssize_t entries;
+    Moves moves;
+    if (!PyArg_ParseTuple(args, "y*w*n", &old, &new, &entries)) return NULL;
+    bool fits = set_cells(&moves, &old, &new, entries, 0);
+    if (fits) {
+        PyThreadState *thread = PyEval_SaveThread();
+        age_cells(&moves);
+        PyEval_RestoreThread(thread);
+    }
+    PyBuffer_Release(&old), PyBuffer_Release(&new);
+    return fits ? Py_NewRef(Py_None) : NULL;
 }
 
 static PyObject *py_encode_integers(PyObject *module, PyObject *args) {
@@ -182,6 +200,7 @@ static PyMethodDef methods[] = {
     {"unpack_values", py_unpack_values, METH_VARARGS, NULL},
     {"encode_moves", py_encode_moves, METH_VARARGS, NULL},
     {"decode_moves", py_decode_moves, METH_VARARGS, NULL},
+    {"age_cells", py_age_cells, METH_VARARGS, NULL},
     {"encode_integers", py_encode_integers, METH_VARARGS, NULL},
     {"decode_integers", py_decode_integers, METH_VARARGS, NULL},
     {"encode_factor", py_encode_factor, METH_VARARGS, NULL},

@@ -80,11 +80,12 @@ static void list_moves(Moves *moves, Stretch *at) {
 
 /* A cell that has moved most likely moves back, and any other across its nearer edge. */
 INLINE uint32_t expects_down(const Moves *moves, uint32_t position, int32_t old) {
-    return old & FRESH ? !(old & DOWN) : dither_at(moves->key, position) >> 31 ^ 1;
+    uint32_t has_moved = (old & FRESH) != 0;
+    return ((((old & DOWN) != 0) & has_moved) | (dither_at(moves->key, position) >> 31 & ~has_moved)) ^ 1;
 }
 
 INLINE int32_t mirrored(int32_t cell, uint32_t down) {
-    return down ? (int32_t)((uint32_t)-count_of(cell) << HISTORY_BITS | ((cell & 15) ^ DOWN)) : cell;
+    return (int32_t)(((count_of(cell) ^ -down) + down) << HISTORY_BITS | ((cell & 15) ^ DOWN * down));
 }
 
 /* Both signs are turned so that the likelier is positive, and then 1 becomes 0, since no move is 0. */
@@ -117,25 +118,33 @@ WIDE void flag_moves(const Moves *moves, Stretch *restrict at) {
     for (size_t i = 0; i < count; i++) at->flags[i] = (new[i] ^ at->cells[i]) >> ignored != 0;
 }
 
-WIDE void store_aged(const Moves *moves, Stretch *restrict at) {
-    const size_t count = at->count;
-    for (size_t i = 0; i < count; i++) at->cells[i] = aged(at->cells[i]);
-    store_cells(moves->new, at->first, count, at->cells);
+WIDE void store_aged(Cells new, size_t first, size_t count, int32_t *restrict cells) {
+    for (size_t i = 0; i < count; i++) cells[i] = aged(cells[i]);
+    store_cells(new, first, count, cells);
+}
+
+WIDE void age_cells(const Moves *moves) {
+    int32_t cells[BLOCK];
+    for (size_t first = 0; first < moves->entries; first += BLOCK) {
+        const size_t count = MIN(BLOCK, moves->entries - first);
+        load_cells(moves->old, first, count, cells), store_aged(moves->new, first, count, cells);
+    }
 }
 
 /* Codes from the last flag to the first, writes words downwards from `words`, and returns the lowest. */
 WIDE uint8_t *push_flags(int32_t *restrict states, uint8_t *restrict words, const Stretch *restrict at) {
     for (size_t group = (at->count + FLAG_LANES - 1) / FLAG_LANES; group--;) {
-        int32_t frequencies[FLAG_LANES], starts[FLAG_LANES], any = 0;
+        int32_t frequencies[FLAG_LANES], starts[FLAG_LANES];
+        uint32_t full = 0;
         for (int lane = 0; lane < FLAG_LANES; lane++) {
             int32_t moving = at->frequencies[group * FLAG_LANES + lane], flag = -at->flags[group * FLAG_LANES + lane];
             frequencies[lane] = (moving & flag) | ((SLOTS - moving) & ~flag), starts[lane] = moving & ~flag;
-            any |= frequencies[lane] - 1 - (states[lane] >> 16);
+            full |= -(uint32_t)(states[lane] >> 16 >= frequencies[lane]) & LANE_BITS[lane];
         }
-        for (int lane = FLAG_LANES - 1; any < 0 && lane >= 0; lane--) {
-            int full = states[lane] >> 16 >= frequencies[lane];
-            memcpy(words - 2, &states[lane], 2);
-            words -= 2 * full, states[lane] >>= 16 * full;
+        for (int lane; full; full ^= 1u << lane) {
+            lane = 31 - __builtin_clz(full);
+            memcpy(words -= 2, &states[lane], 2);
+            states[lane] >>= 16;
         }
         for (int lane = 0; lane < FLAG_LANES; lane++) {
             int32_t quotient = (int32_t)((double)states[lane] / frequencies[lane]); /* Exact at these sizes. */
@@ -151,16 +160,13 @@ WIDE size_t pop_flags(uint32_t *restrict states, const uint8_t *restrict words, 
     uint32_t flags[BLOCK];
     const size_t count = at->count;
     for (size_t first = 0; first < count; first += FLAG_LANES) {
-        int32_t any = 0;
+        uint32_t low = 0;
         for (int lane = 0; lane < FLAG_LANES; lane++) {
             uint32_t moving = at->frequencies[first + lane], state = states[lane], slot = state & (SLOTS - 1);
             uint32_t moved = (state >> PRECISION) * moving, flag = (int32_t)slot < (int32_t)moving;
             states[lane] = state = flag ? moved + slot : state - moved - moving;
-            flags[first + lane] = flag, any |= (int32_t)(state - LEAST_STATE);
+            flags[first + lane] = flag, low |= -(uint32_t)(state < LEAST_STATE) & LANE_BITS[lane];
         }
-        if (any >= 0) continue;
-        uint32_t low = 0;
-        for (int lane = 0; lane < FLAG_LANES; lane++) low |= -(uint32_t)(states[lane] < LEAST_STATE) & LANE_BITS[lane];
         for (; low; low &= low - 1, used++) {
             if (used >= size) return size + 1;
             uint16_t word;
@@ -242,7 +248,7 @@ static bool pop_moves(Moves *moves, Reader *reader, size_t size, size_t count) {
     for (size_t first = 0; first < moves->entries; first += BLOCK) {
         classify_cells(moves, first, &at), look_up_frequencies(moves, &at);
         if ((used = pop_flags(states, reader->data + start, used, words, &at)) > words) return false;
-        list_moves(moves, &at), store_aged(moves, &at);
+        list_moves(moves, &at), store_aged(moves->new, first, at.count, at.cells);
         if (moves->count > count) return false;
     }
     /* A whole stream is used up exactly, and leaves the states where the encoder began. */
@@ -251,6 +257,7 @@ static bool pop_moves(Moves *moves, Reader *reader, size_t size, size_t count) {
     return whole;
 }
 
+/* Leaves the list of moves for the caller to free. */
 static Outcome decode_moves(Moves *moves, const uint8_t *flags, size_t flag_bytes, const uint8_t *values,
                             size_t value_bytes) {
     Reader reader;
@@ -262,5 +269,5 @@ static Outcome decode_moves(Moves *moves, const uint8_t *flags, size_t flag_byte
                       : value_bytes ? DAMAGED
                                     : DONE;
     if (outcome == DONE) make_moves(moves);
-    return free_moves(moves), outcome;
+    return outcome;
 }

@@ -2,6 +2,7 @@
 
 import math
 import struct
+from typing import NamedTuple
 
 import numpy as np
 
@@ -17,7 +18,13 @@ VERSION = 2
 _PATCH = struct.Struct("<BB?I")  # The version, a cell's bytes, centred, the bytes of the flags.
 _WHOLE = struct.Struct("<BQI")  # The version, the bits of the step's size, the bytes of the scales. Then a patch.
 _PLAIN = struct.Struct("<BB?5xQ")  # The version, a cell's bytes, centred, the bits of the step's size.
+_TRACE = _PATCH  # The last field is the number of moves.
 _WIDTHS = {dtype.itemsize: dtype for dtype in CELLS}
+
+
+class Patched(NamedTuple):
+    grid: Grid
+    moved: Array  # the positions of the counts that changed, in the flattened grid and in order
 
 
 def encode_patch(old: Grid, new: Grid, matrix: int) -> bytes:
@@ -29,7 +36,33 @@ def encode_patch(old: Grid, new: Grid, matrix: int) -> bytes:
 
 def apply_patch(old: Grid, patch: Buffer, matrix: int) -> Grid:
     """The patch holds no checksum: the caller checks the result against the manifest."""
+    return follow_patch(old, patch, matrix).grid
+
+
+def follow_patch(old: Grid, patch: Buffer, matrix: int) -> Patched:
     return _decode(patch, old.steps, old.cells, matrix)
+
+
+def encode_trace(patched: Patched) -> bytes:
+    """A patch as a site keeps it: half as long again, and several times quicker to apply, since it has no contexts."""
+    grid, moved = patched
+    header = _TRACE.pack(VERSION, grid.cells.itemsize, grid.centred, len(moved))
+    values = np.append(np.diff(moved, prepend=0), grid.cells.reshape(-1)[moved])
+    return header + (encode_integers(values, _sides(len(moved), len(moved))) if len(moved) else b"")
+
+
+def follow_trace(old: Grid, trace: Buffer) -> Patched:
+    (width, centred, count), stream = split_header(trace, _TRACE, VERSION, "trace")
+    if not (count or len(stream)):
+        return Patched(Grid(old.steps, old.cells, bool(centred)), np.empty(0, np.intp))
+    if width in _WIDTHS and 0 < count <= old.cells.size:
+        gaps, values = decode_integers(stream, _sides(count, count), "trace").reshape(2, count)
+        moved, cells = gaps.view(np.uint32).cumsum(dtype=np.intp), np.empty(old.cells.shape, _WIDTHS[width])
+        if moved[-1] < cells.size:
+            _entropy.age_cells(old.cells, cells, cells.size)
+            cells.reshape(-1)[moved] = values
+            return Patched(Grid(old.steps, cells, bool(centred)), moved)
+    raise Damaged("The trace of a patch is damaged.")
 
 
 def encode_grid(grid: Grid, matrix: int) -> bytes:
@@ -41,7 +74,7 @@ def encode_grid(grid: Grid, matrix: int) -> bytes:
 def decode_grid(data: Buffer, rows: int, columns: int, matrix: int) -> Grid:
     (size, scale_bytes), rest = split_header(data, _WHOLE, VERSION, "grid")
     scales = decode_integers(rest[:scale_bytes], _sides(rows, columns), "grid")
-    return _decode(rest[scale_bytes:], _steps(size, scales, rows), None, matrix)
+    return _decode(rest[scale_bytes:], _steps(size, scales, rows), None, matrix).grid
 
 
 def plain_grid(grid: Grid) -> list[Buffer]:
@@ -65,19 +98,21 @@ def _encode(old: Array | None, new: Grid, matrix: int) -> bytes:
     return b"".join([_PATCH.pack(VERSION, new.cells.itemsize, new.centred, len(flags)), flags, values])
 
 
-def _decode(data: Buffer, steps: Steps, old: Array | None, matrix: int) -> Grid:
+def _decode(data: Buffer, steps: Steps, old: Array | None, matrix: int) -> Patched:
     (width, centred, flag_bytes), streams = split_header(data, _PATCH, VERSION, "patch")
     if old is not None and (width, flag_bytes, len(streams)) == (old.itemsize, 0, 0):
-        return Grid(steps, old, bool(centred))
+        return Patched(Grid(steps, old, bool(centred)), np.empty(0, np.intp))
     if width in _WIDTHS and flag_bytes <= len(streams):
         cells = np.empty((len(steps.row_scales), len(steps.column_scales)), _WIDTHS[width])
-        if _entropy.decode_moves(streams[:flag_bytes], streams[flag_bytes:], old, cells, cells.size, matrix):
-            return Grid(steps, cells, bool(centred))
+        moved = _entropy.decode_moves(streams[:flag_bytes], streams[flag_bytes:], old, cells, cells.size, matrix)
+        if moved is not None:
+            return Patched(Grid(steps, cells, bool(centred)), np.frombuffer(moved, np.uint32).astype(np.intp))
     raise Damaged("The patch is damaged, or the grid is not the one that it was made from. Fetch both again.")
 
 
-def _sides(rows: int, columns: int) -> Array:
-    return np.arange(rows + columns) >= rows
+def _sides(first: int, second: int) -> Array:
+    """The contexts of two lists, end to end."""
+    return np.concatenate([np.zeros(first, np.uint8), np.ones(second, np.uint8)])
 
 
 def _bits(size: float) -> int:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from exactmerge.client.http.download import Span
 from exactmerge.client.http.versions import Version
-from exactmerge.client.site.pieces import cells_name, name_of
+from exactmerge.client.site.pieces import cells_name, name_of, trace_of
 from exactmerge.formats.manifest import Kind
 
 
@@ -56,7 +56,8 @@ def ways_of(matrix: int, chain: Sequence[Version], have: Set[str], served: Set[i
             if state in have:
                 return Way(state, tuple(reversed(steps)))
             if states[age + 1 : age + 2] != [state]:
-                steps.append(patch := chain[age].spans(patch_kind)[matrix])
+                patch = chain[age].spans(patch_kind)[matrix]
+                steps.append(patch := trace_of(patch) if name_of(trace_of(patch)) in have else patch)
                 if name_of(patch) not in have:
                     cost += patch.size if patch.size and chain[age].number in served else price + 1
                 if cost > price:

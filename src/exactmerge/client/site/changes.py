@@ -2,17 +2,14 @@
 
 from collections.abc import Callable
 
-import numpy as np
-
-from exactmerge.arithmetic.grid import moved
-from exactmerge.arithmetic.rounding import start
+from exactmerge.arithmetic.rounding import start, start_at
 from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.client.site.rebuilding import Rebuilt
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer
 
-DENSE_SHARE = 1 / 8  # of the entries, above which copying them all is quicker
+DENSE_SHARE = 1 / 16  # of the entries, above which copying them all is quicker
 
 
 class Change:
@@ -20,24 +17,19 @@ class Change:
 
     def __init__(self, layout: Layout, matrix: int, rebuilt: Rebuilt, changed: bool, follows: bool) -> None:
         self.changed = changed
-        self._layout, self._matrix, self._shared = layout, matrix, rebuilt.shared
-        self._earlier = rebuilt.earlier if follows else None
+        self._matrix, self._shared = matrix, rebuilt.shared
+        self._dtype, self._module = FLOATS[layout.start_dtype(matrix)], layout.matrices[matrix].module
+        self._moved = rebuilt.moved if changed and follows else None
 
     def whole(self) -> Array:
         """As (out, in), in the dtype that sites get."""
-        dtype, module = FLOATS[self._layout.start_dtype(self._matrix)], self._layout.matrices[self._matrix].module
-        return start(self._shared, None, 0, dtype, self._matrix, module)
+        return start(self._shared, None, 0, self._dtype, self._matrix, self._module)
 
     def sparse(self) -> tuple[Array, Array] | None:
         """The positions in the flattened whole that have changed, and their values. None if it is best copied whole."""
-        old, new = self._earlier, self._shared.grid
-        if not (self.changed and old and new and old.centred == new.centred):
+        if self._moved is None or len(self._moved) > DENSE_SHARE * self._shared.base.size:
             return None
-        flags = moved(old, new)
-        if np.count_nonzero(flags) > DENSE_SHARE * flags.size:
-            return None
-        positions = np.flatnonzero(flags)
-        return positions, self.whole().reshape(-1)[positions]
+        return self._moved, start_at(self._shared, self._moved, self._dtype, self._matrix, self._module)
 
 
 # Gets a matrix's number, its change and its head. It is called from several threads, in any order.

@@ -20,9 +20,16 @@ from exactmerge.errors import Damaged
 from exactmerge.formats.manifest import Result
 from exactmerge.formats.pack import Buffer, digest
 
+TRACE = "trace"
+
 
 def name_of(span: Span) -> str:
     return f"{span.kind}.{span.item}.{span.hash}"
+
+
+def trace_of(patch: Span) -> Span:
+    """What a workspace keeps of a grid's patch once it has applied it. The hash is the patch's."""
+    return patch._replace(kind=TRACE)
 
 
 def cells_name(matrix: int, result: Result) -> str:

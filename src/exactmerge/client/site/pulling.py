@@ -14,7 +14,7 @@ from exactmerge.client.http.download import Progress, Span, download, together
 from exactmerge.client.http.transport import Transport, parse, route
 from exactmerge.client.http.versions import Version, fixed_spans, get_document, manifest_path
 from exactmerge.client.site.catchup import Ways, plan
-from exactmerge.client.site.pieces import Pieces, cells_name, manifest_name, name_of, origin_name
+from exactmerge.client.site.pieces import TRACE, Pieces, cells_name, manifest_name, name_of, origin_name
 from exactmerge.client.site.rebuilding import Rebuilder, Rebuilt
 from exactmerge.client.workers import workers
 from exactmerge.errors import Damaged, ExactMergeError, Refused
@@ -65,7 +65,8 @@ class Pull:
     ) -> None:
         self._transport, self._pieces, self._output = transport, pieces, output
         self._layout = origin.layout
-        self._chain, self._rebuilder = pieces.chain(version), Rebuilder(pieces, origin.layout, version)
+        self._chain = pieces.chain(version)
+        self._rebuilder = Rebuilder(pieces, origin.layout, version, folding=bool(output and output.size))
         self._bases, self._fixed = version.spans("base"), fixed_spans(origin)
         self._matrices_left = set(range(len(self._bases)))
         self._chunks_left = set(range(len(self._fixed)))
@@ -159,6 +160,6 @@ class Pull:
         else:
             if ways.head.patches:
                 self._rebuilder.head(matrix, ways.head)
-            if ways.grid and ways.grid.spans:
+            if ways.grid and any(span.kind != TRACE for span in ways.grid.spans):
                 self._rebuilder.grid(matrix, ways.grid)
         self._matrices_left.remove(matrix)

@@ -10,22 +10,24 @@ from exactmerge.arithmetic.grid import Grid, Shared
 from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.client.http.versions import Version
 from exactmerge.client.site.catchup import Way, Ways
-from exactmerge.client.site.pieces import Pieces, cells_name, name_of
+from exactmerge.client.site.pieces import TRACE, Pieces, cells_name, name_of, trace_of
 from exactmerge.codec.head import decode_head, encode_head
 from exactmerge.codec.head_patch import apply_head_patch
-from exactmerge.codec.patch import apply_patch, decode_grid, parse_plain_grid, plain_grid
+from exactmerge.codec.patch import decode_grid, encode_trace, follow_patch, follow_trace, parse_plain_grid, plain_grid
 from exactmerge.errors import Damaged
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.formats.pack import Buffer, digest
 
-# A grid is written out once in so many versions, each matrix in its own turn. Meanwhile its patches are applied anew.
-WRITE_EVERY = 6
+# A grid is written out once in so many versions, each matrix in its own turn. Meanwhile traces lead to it.
+# A pull that folds writes far more than that anyway, and has less time to spare for traces.
+WRITE_EVERY, WRITE_EVERY_FOLDING = 12, 6
+DENSE_BITS = 0.5  # a weight. After a longer patch, writing the grid is quicker than following traces.
 
 
 class Rebuilt(NamedTuple):
     shared: Shared
     head: Head
-    earlier: Grid | None  # the grid that the last patch was applied to
+    moved: Array | None  # the positions of all entries that the last patch changed, unless that is every entry
 
 
 def as_matrix(data: Buffer, spec: Matrix) -> Array:
@@ -41,12 +43,13 @@ def as_head(data: Buffer, layout: Layout, matrix: int) -> Head:
 class Rebuilder:
     """Only outcomes are hashed: if one is right, so was all that went into it. If not, all of that is deleted."""
 
-    def __init__(self, pieces: Pieces, layout: Layout, version: Version) -> None:
+    def __init__(self, pieces: Pieces, layout: Layout, version: Version, folding: bool = False) -> None:
+        self._period = WRITE_EVERY_FOLDING if folding else WRITE_EVERY
         self._pieces, self._layout, self._version = pieces, layout, version
 
     def matrix(self, matrix: int, ways: Ways) -> Rebuilt:
-        head, (grid, earlier) = self.head(matrix, ways.head), self.grid(matrix, ways.grid)
-        return Rebuilt(Shared(self.base(matrix), grid), head, earlier)
+        head, (grid, moved) = self.head(matrix, ways.head), self.grid(matrix, ways.grid)
+        return Rebuilt(Shared(self.base(matrix), grid), head, moved)
 
     def base(self, matrix: int) -> Array:
         return as_matrix(self._pieces.map(name_of(self._version.spans("base")[matrix])), self._layout.matrices[matrix])
@@ -63,24 +66,32 @@ class Rebuilder:
                 self._pieces.write(name_of(wanted), [data])
         return head
 
-    def grid(self, matrix: int, way: Way | None) -> tuple[Grid | None, Grid | None]:
-        """The grid, and the one that the last patch was applied to."""
+    def grid(self, matrix: int, way: Way | None) -> tuple[Grid | None, Array | None]:
+        """The grid, and `Rebuilt.moved`."""
         if way is None:
             return None, None
         spec, result = self._layout.matrices[matrix], self._version.manifest.matrices[matrix]
-        (source, *patches), earlier, whole = way.names, None, not isinstance(way.source, str)
+        shape, whole, moved, traces = (spec.rows, spec.columns), not isinstance(way.source, str), None, {}
+        in_turn = way.patches and (self._version.number + matrix) % self._period == 0
+        dense = any(8 * span.size > DENSE_BITS * spec.rows * spec.columns for span in way.patches)
+        writes = whole or in_turn or len(way.patches) >= self._period or dense
         with self._using(way):
-            data = self._pieces.map(source, check=False)
-            shape = (spec.rows, spec.columns)
+            data = self._pieces.map(way.names[0], check=False)
             grid = decode_grid(data, *shape, matrix) if whole else parse_plain_grid(data, *shape)
-            for name in patches:
-                earlier, grid = grid, apply_patch(grid, self._pieces.read(name, check=False), matrix)
+            for span in way.patches:
+                data = self._pieces.read(name_of(span), check=False)
+                patched = follow_trace(grid, data) if span.kind == TRACE else follow_patch(grid, data, matrix)
+                if span.kind != TRACE and not writes:
+                    traces[span] = encode_trace(patched)
+                grid, moved = patched.grid, patched.moved if patched.grid.centred == grid.centred else None
             plain = plain_grid(grid)
             self._check(matrix, digest(*plain), result.grid_hash)
-        if whole or (patches and (len(patches) >= WRITE_EVERY or (self._version.number + matrix) % WRITE_EVERY == 0)):
+        for span, trace in traces.items():
+            self._pieces.write(name_of(trace_of(span)), [trace])
+        if writes:
             self._pieces.write(cells_name(matrix, result), plain)
-            self._pieces.discard(way.names)
-        return grid, earlier
+        self._pieces.discard(way.names if writes else map(name_of, traces))
+        return grid, moved
 
     def _check(self, matrix: int, found: str, wanted: str) -> None:
         if found != wanted:
