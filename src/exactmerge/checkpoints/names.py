@@ -64,7 +64,7 @@ class Names:
 
 def parameter_name(saved: str) -> str:
     """The model's own name for a parameter that PEFT has wrapped."""
-    return re.sub(r"\.(base_layer|original_module|modules_to_save\.[^.]+)(?=\.)", "", saved)
+    return re.sub(r"\.(base_layer|original_module|modules_to_save(\.default)?)(?=\.)", "", saved)
 
 
 def _parameter(spec: Matrix) -> str:

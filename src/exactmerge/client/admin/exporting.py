@@ -12,6 +12,7 @@ import numpy as np
 
 from exactmerge.arithmetic.rounding import in_range, merged
 from exactmerge.arithmetic.types import FLOATS, Head
+from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.writer import WIDER, CheckpointWriter, dtype_name, plan
 from exactmerge.client import files
@@ -91,7 +92,7 @@ class Export:
     def __init__(self, origin: Origin, first: Version, version: Version, dtype: str | None, adapter: bool) -> None:
         self._layout, self._dtype = origin.layout, dtype
         self._chunks = self._layout.fixed_chunks()
-        everything = tuple(range(len(self._layout.matrices)))
+        everything = tuple(select(self._layout, None))
         stamp = Stamp(origin.model_id, version.number, version.digest, self._layout.max_rank, everything)
         self._adapter = AdapterWriter(self._layout, stamp, Scaling()) if adapter else None
         matrices = zip(version.spans("head"), first.spans("base"), version.spans("residual"), strict=True)
@@ -119,16 +120,17 @@ class Export:
                 await download(transport, self._spans, receive, progress=progress, whole=True)
         writer.close(sync=False)
         if self._adapter:
-            await asyncio.to_thread(self._adapter.write, folder / ADAPTER, final / BASE)
+            # Servers such as vLLM refuse an adapter that names layers which their model lacks.
+            await asyncio.to_thread(self._adapter.write, folder / ADAPTER, final / BASE, aliases=False)
 
     def _write_matrix(self, writer: CheckpointWriter, matrix: int, pieces: dict[str, Buffer]) -> None:
         spec = self._layout.matrices[matrix]
         values, head = as_matrix(pieces["base"], spec), as_head(pieces["head"], self._layout, matrix)
-        if self._adapter:
-            self._adapter.add(matrix, head)
-            head = Head(np.zeros_like(head.b), head.a)
+        in_base = Head(np.zeros_like(head.b), head.a) if self._adapter and not spec.whole else head
         residual = np.frombuffer(pieces["residual"]).reshape(values.shape) if pieces["residual"] else None
         dtype = FLOATS[self._dtype or spec.dtype]
         with in_range(spec.module, dtype, WIDER):
-            values = merged(values, residual, head, dtype, matrix)
+            values = merged(values, residual, in_base, dtype, matrix)
         writer.write_matrix(matrix, values)
+        if self._adapter:
+            self._adapter.add(matrix, head, values)

@@ -38,19 +38,25 @@ class AdapterWriter:
         self._layout, self._stamp, self._rslora = layout, stamp, scaling.rslora
         self._alpha = starting.default_alpha(stamp.rank, scaling.rslora) if scaling.alpha is None else scaling.alpha
         self._factors: dict[int, tuple[Array, Array]] = {}
+        self._saved_whole = set(starting.saved_whole(layout))
+        self._whole: dict[int, Array] = {}
         self.size = 4 * stamp.rank * sum(layout.matrices[i].rows + layout.matrices[i].columns for i in stamp.matrices)
+        self.size += sum(layout.matrices[matrix].size for matrix in self._saved_whole)
 
-    def add(self, matrix: int, head: Head) -> None:
+    def add(self, matrix: int, head: Head, values: Array) -> None:
+        """`values` is the matrix as the base beside this adapter has it."""
+        if matrix in self._saved_whole:
+            self._whole[matrix] = values
         if self._stamp.trains(matrix):
             scale = starting.scale(self._stamp.rank, self._alpha, self._rslora)
             self._factors[matrix] = starting_factors(head, self._stamp.rank, scale, matrix)
 
-    def write(self, folder: Path, base: Path) -> None:
+    def write(self, folder: Path, base: Path, aliases: bool = True) -> None:
         folder.mkdir()
         config = starting.adapter_config(self._layout, self._stamp, self._alpha, self._rslora, str(base))
         (folder / starting.ADAPTER_CONFIG).write_text(json.dumps(config, indent=2) + "\n")
         with open(folder / starting.ADAPTER_WEIGHTS, "wb") as file:
-            file.writelines(starting.adapter_file(self._layout, dict(sorted(self._factors.items()))))
+            file.writelines(starting.adapter_file(self._layout, self._factors, self._whole, aliases))
 
 
 class Folding:
@@ -66,9 +72,10 @@ class Folding:
     def matrix(self, matrix: int, rebuilt: Rebuilt) -> None:
         head, dtype = rebuilt.head, FLOATS[self._layout.start_dtype(matrix)]
         start_rank, module = self._stamp.start_rank(self._layout, matrix), self._layout.matrices[matrix].module
-        self._writer.write_matrix(matrix, start(rebuilt.shared, head, start_rank, dtype, matrix, module))
+        values = start(rebuilt.shared, head, start_rank, dtype, matrix, module)
+        self._writer.write_matrix(matrix, values)
         if self._adapter:
-            self._adapter.add(matrix, head)
+            self._adapter.add(matrix, head, values)
 
     def fixed(self, chunk: int, read: Callable[[], Buffer]) -> None:
         self._writer.write_fixed(self._chunks[chunk], read())

@@ -1,0 +1,110 @@
+"""A round with plain PEFT and with a Learner, for each way in which transformers departs from a checkpoint's keys."""
+
+import pytest
+import torch
+import transformers
+from peft import PeftModel
+from safetensors.torch import load_file, save_file
+
+from exactmerge import Site
+from exactmerge.checkpoints.base import Checkpoint
+from tests.train.architectures import apart, nudge, outputs, tiny
+from tests.train.federation import Federation
+
+TOLERANCE = 1e-4
+ROPE = {"rope_parameters": {"rope_type": "default", "rope_theta": 1e4, "mrope_section": [2, 1, 1]}}
+QWEN35 = {"text_config": {"layer_types": ["linear_attention", "full_attention"]}}
+
+
+def as_medgemma(key):
+    return key.replace("vision_tower.", "vision_tower.vision_model.", "vision_model" not in key)
+
+
+def as_hub_bert(key):
+    return key.replace("LayerNorm.weight", "LayerNorm.gamma").replace("LayerNorm.bias", "LayerNorm.beta")
+
+
+def case(saved, config=None, *, loaded=None, keys=None, targets=None):
+    return pytest.param(saved, config or {}, loaded or saved, keys, targets, id="-".join(filter(None, [saved, loaded])))
+
+
+CASES = [
+    case("Qwen2ForCausalLM", {"tie_word_embeddings": True}),
+    case("GPTNeoXForCausalLM", targets=["all-linear", "embed_in", "lm_head"]),
+    case("GPT2LMHeadModel", keys=lambda key: key.removeprefix("transformer."), targets=["all-linear", "wpe"]),
+    case("FalconForCausalLM"),
+    case("Gemma2ForCausalLM", {"tie_word_embeddings": False}, targets=["q_proj", "embed_tokens"]),
+    case("OPTForCausalLM", targets=["all-linear", "embed_positions"]),
+    case("MambaForCausalLM", targets=["in_proj", "x_proj", "out_proj"]),
+    case("MixtralForCausalLM"),
+    case("Qwen2MoeForCausalLM"),
+    case("Gemma3ForConditionalGeneration", keys=as_medgemma),
+    case("LlavaForConditionalGeneration"),
+    case("Qwen2_5_VLForConditionalGeneration", {"text_config": ROPE}),
+    case("Qwen3_5ForConditionalGeneration", QWEN35),
+    case("Qwen3_5ForConditionalGeneration", QWEN35, loaded="AutoModelForCausalLM"),
+    case("Llama4ForConditionalGeneration", loaded="AutoModelForCausalLM"),
+    case("BertForPreTraining", loaded="BertForMaskedLM", keys=as_hub_bert),
+    case("BertForTokenClassification", targets=["query", "word_embeddings", "token_type_embeddings"]),
+    case("ModernBertForSequenceClassification"),
+    case("T5ForConditionalGeneration"),
+    case("WhisperForConditionalGeneration", {"max_source_positions": 10, "begin_suppress_tokens": None}),
+    case("ViTForImageClassification"),
+    case("Dinov2Model"),
+]
+
+
+def assert_same_weights(found, expected):
+    expected = expected.state_dict()
+    for name, values in found.state_dict().items():
+        torch.testing.assert_close(values, expected[name], rtol=0, atol=1e-6, msg=name)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(("saved", "config", "loaded", "keys", "targets"), CASES)
+def test_every_way_to_train_gets_the_merged_model(cluster, tmp_path_factory, saved, config, loaded, keys, targets):
+    def load(folder):
+        model, report = getattr(transformers, loaded).from_pretrained(folder, output_loading_info=True)
+        assert not report["missing_keys"]
+        return model
+
+    def pull(rank):
+        start = site.pull(rank=rank)
+        return PeftModel.from_pretrained(load(start.base), start.adapter, is_trainable=True)
+
+    folder = tmp_path_factory.mktemp("architecture")
+    tiny(saved, **config).save_pretrained(folder / "base")
+    if keys:
+        weights = folder / "base/model.safetensors"
+        save_file({keys(key): values.clone() for key, values in load_file(weights).items()}, weights, {"format": "pt"})
+    federation = Federation(cluster, folder, folder / "base", targets, max_rank=4)
+    site = Site(federation.url, federation.token("plain"), folder / "plain")
+    original, trained = outputs(load(folder / "base")), nudge(pull(4))
+    trained.save_pretrained(folder / "trained")
+    site.push(folder / "trained", examples=1)
+    federation.close()
+    exported = load(federation.admin.export(federation.model, folder / "export").folder)
+    expected = outputs(exported)
+    assert apart(original, expected) > 30 * TOLERANCE
+    # Outputs show a layer that PEFT runs in another way, and weights one that these inputs do not reach.
+    for model in (trained, pull(2)):
+        assert apart(outputs(model), expected) < TOLERANCE
+        assert_same_weights(model.merge_and_unload(), exported)
+    learner = federation.learner("learner", rank=2, **({} if loaded == saved else {"load": load}))
+    assert apart(outputs(learner.model), expected) < TOLERANCE
+
+
+@pytest.mark.parametrize(
+    ("saved", "target", "cause"),
+    [
+        ("OPTForCausalLM", "embed_positions", "not a linear layer or an embedding"),
+        ("Llama4ForCausalLM", "router", "not a linear layer"),
+        ("MixtralForCausalLM", "w1", "split, fused or reordered"),
+        ("MambaForCausalLM", "out_proj", "PEFT cannot adapt"),
+    ],
+)
+def test_a_layer_that_an_adapter_would_not_reach_is_skipped_with_the_cause(tmp_path, saved, target, cause):
+    tiny(saved).save_pretrained(tmp_path)
+    checkpoint = Checkpoint(tmp_path)
+    assert not any(matrix.module.endswith(target) for matrix in checkpoint.layout(["all-linear", target]).matrices)
+    assert cause in checkpoint.skipped([target])[0]

@@ -1,0 +1,149 @@
+"""Modules trained whole, and a task's head."""
+
+import shutil
+import subprocess
+import tarfile
+
+import numpy as np
+import pytest
+import torch
+import transformers
+from peft import LoraConfig, PeftModel, get_peft_model
+from safetensors.torch import load_file, save_file
+
+from exactmerge import Refused, Site
+from exactmerge.checkpoints.base import Checkpoint
+from exactmerge.checkpoints.whole import whole_factors
+from exactmerge.client.admin.audit import audit
+from exactmerge.formats.layout import Matrix
+from tests.train.architectures import apart, nudge, outputs, tiny
+from tests.train.federation import Federation
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+Classifier = transformers.AutoModelForSequenceClassification
+TASK = {"task": "text-classification", "labels": ["urgent", "routine", "unclear"]}
+
+
+@pytest.fixture
+def encoder(tmp_path):
+    tiny("DistilBertForMaskedLM").save_pretrained(tmp_path / "encoder")
+    return tmp_path / "encoder"
+
+
+def weights(base, adapter=None):
+    model = Classifier.from_pretrained(base, dtype=torch.float64)
+    return (PeftModel.from_pretrained(model, adapter).merge_and_unload() if adapter else model).state_dict()
+
+
+def train(work, out, fresh=False):
+    base = Classifier.from_pretrained(work / "base")
+    if fresh:
+        model = get_peft_model(base, LoraConfig(task_type="SEQ_CLS", r=2, target_modules=["q_lin"], bias="lora_only"))
+    else:
+        model = PeftModel.from_pretrained(base, work / "adapter", is_trainable=True)
+    nudge(model, 3e-3).save_pretrained(out)
+    return out
+
+
+def curl(federation, site, path, *arguments):
+    url, token = f"{federation.url}/v1/models/{federation.model}/{path}", federation.token(site)
+    subprocess.run(
+        ["curl", "-sS", "--fail-with-body", "-H", f"Authorization: Bearer {token}", url, *arguments], check=True
+    )
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_heads_and_biases_are_averaged_exactly_on_every_route(cluster, tmp_path, dtype):
+    tiny("DistilBertForMaskedLM").to(dtype).save_pretrained(tmp_path / "encoder")
+    federation = Federation(cluster, tmp_path, tmp_path / "encoder", max_rank=4, extras=["bias"], **TASK)
+    admin, model, examples = federation.admin, federation.model, {"plain": 5, "fresh": 3, "curl": 2}
+    sites = {name: Site(federation.url, federation.token(name), tmp_path / name) for name in ("plain", "fresh")}
+    exact = {key: value.clone() for key, value in weights(admin.export(model, tmp_path / "out").folder).items()}
+    moved = dict.fromkeys(exact, 0.0)
+    for version in range(3):
+        sites["plain"].pull(rank=4), sites["fresh"].pull(rank=0)
+        curl(federation, "curl", f"versions/{version}/pull.tar?rank=2", "-o", tmp_path / "pull.tar")
+        with tarfile.open(tmp_path / "pull.tar") as archive:
+            archive.extractall(tmp_path / "curl", filter="data")
+        mean = dict.fromkeys(exact, 0.0)
+        for name, count in examples.items():
+            work, out = tmp_path / name, tmp_path / f"{name}-{version}"
+            before = weights(work / "base", None if name == "fresh" else work / "adapter")
+            assert all((before[key] - exact[key]).norm() <= torch.finfo(dtype).eps * exact[key].norm() for key in exact)
+            after = weights(work / "base", train(work, out, fresh=name == "fresh"))
+            mean = {key: mean[key] + count / 10 * (after[key] - before[key]) for key in mean}
+            if name in sites:
+                sites[name].push(out, examples=count)
+            else:
+                form = ["-F", f"config=@{out}/adapter_config.json", "-F", f"weights=@{out}/adapter_model.safetensors"]
+                curl(federation, name, f"adapters?examples={count}", *form)
+        federation.close()
+        merged = weights(admin.export(model, tmp_path / "out", dtype="float64").folder)
+        for key in exact:
+            exact[key], moved[key] = exact[key] + mean[key], moved[key] + mean[key].norm()
+            assert (merged[key] - exact[key]).norm() <= 1e-6 * moved[key], key
+    assert all(moved[key] for key in exact if key.endswith("bias") or "classifier" in key)
+    assert not audit(admin, model).problems
+    assert {site.rank for site in admin.round_report(model, round=3).sites} == {2, 4}
+    expected = outputs(Classifier.from_pretrained(tmp_path / "out"))
+    out = admin.export(model, tmp_path / "pair", dtype="float32", adapter=True).folder
+    assert (
+        apart(outputs(PeftModel.from_pretrained(Classifier.from_pretrained(out / "base"), out / "adapter")), expected)
+        < 1e-5
+    )
+
+
+def test_a_tasks_head_is_seeded_and_loads_with_its_labels(cluster, tmp_path, encoder):
+    federation = Federation(cluster, tmp_path, encoder, **TASK)
+    out = federation.admin.export(federation.model, tmp_path / "out").folder
+    model, report = Classifier.from_pretrained(out, output_loading_info=True)
+    assert not any(report.values())
+    assert list(model.config.id2label.values()) == TASK["labels"]
+    assert np.array_equal(Checkpoint(encoder, **TASK).tensor("classifier.weight"), model.classifier.weight.detach())
+    nudge(model).save_pretrained(tmp_path / "trained")
+    kept, redrawn = (Checkpoint(tmp_path / "trained", TASK["task"], labels) for labels in (None, 5))
+    assert np.array_equal(kept.tensor("classifier.weight"), model.classifier.weight.detach())
+    assert redrawn.tensor("classifier.weight").shape == (5, 32)
+    assert kept.layout(None).extras == redrawn.layout(None).extras == ("pre_classifier", "classifier")
+
+
+@pytest.mark.parametrize(
+    ("head", "extras", "cause"),
+    [
+        ({}, ["classifier"], "matches no module.*--task"),
+        ({}, ["vocab_projector"], "tied"),
+        ({"task": "text-classification"}, [], "--labels"),
+        ({"task": "triage", "labels": 2}, [], "choose from text-classification"),
+        ({"task": "image-classification", "labels": 2}, [], "no image-classification class"),
+        ({"task": "token-classification", "labels": ["O", "O"]}, [], "listed twice"),
+        ({"labels": 2}, [], "--task"),
+    ],
+)
+def test_extras_that_cannot_work_are_refused_at_creation(encoder, head, extras, cause):
+    with pytest.raises(Refused, match=cause):
+        Checkpoint(encoder, **head).layout(None, extras=extras)
+
+
+def test_a_whole_tensor_that_is_not_the_pulled_one_trained_is_refused(cluster, tmp_path, encoder):
+    federation = Federation(cluster, tmp_path, encoder, **TASK)
+    site = Site(federation.url, federation.token("a"), tmp_path / "a")
+    site.pull(rank=4)
+    trained = train(tmp_path / "a", tmp_path / "trained")
+    tensors = load_file(trained / "adapter_model.safetensors")
+    for cause, (name, values) in {
+        "initialised anew": ("pre_classifier.weight", 0.02 * torch.randn(32, 32)),
+        "resized vocabulary or head": ("classifier.weight", torch.ones(5, 32)),
+        "NaN": ("classifier.bias", torch.full((3,), torch.nan)),
+        "too large": ("classifier.bias", torch.full((3,), 100.0)),
+        "not among the model's extras": ("distilbert.embeddings.LayerNorm.weight", torch.rand(32)),
+    }.items():
+        out = shutil.copytree(trained, tmp_path / "changed", dirs_exist_ok=True)
+        save_file(tensors | {f"base_model.model.{name}": values}, out / "adapter_model.safetensors")
+        with pytest.raises(Refused, match=cause):
+            site.push(out, examples=1)
+
+
+def test_a_change_keeps_digits_that_float32_lacks():
+    start, trained = np.float32([1e-4, 1, 2, 3]) / 3, np.float32([1, 1, 2, 3]) / 3
+    factors = whole_factors(Matrix("w", "w", "whole", "F32", 2, 2), trained, start)
+    assert np.array_equal((factors.b.astype(float) @ factors.a).ravel(), trained.astype(float) - start)
