@@ -1,76 +1,176 @@
+"""The dashboard in a real browser."""
+
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from exactmerge import Refused
+from exactmerge.formats.documents import encode
+from exactmerge.formats.review import METRICS_HEADER
 from tests.client.federation import Federation
+from tests.ops.tools import fresh_factors, layout_of, packed_upload, request
 
-MARKUP = "<img src=x onerror=alert(1)>"
+MARKUP, WIDE, ARABIC = "<img src=x onerror=alert(1)>", "W" * 64, 'عيادة "الأمل" \'); 7'
+ODD = {MARKUP: (1, 4.35), WIDE: (9, 0.45), ARABIC: (5, 2.1)}  # times the usual update, and the loss
+ROUNDS = 6
 
 expect.set_options(timeout=60_000)
 
 
 @pytest.fixture
 def page():
+    """Fails if a script does, or if the page asks any other host for anything."""
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        yield browser.new_page(viewport={"width": 1400, "height": 1000})
+        page, asked, errors = browser.new_page(viewport={"width": 1400, "height": 1000}), [], []
+        page.on("request", lambda request: asked.append(request.url))
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("console", lambda line: errors.append(line.text) if "Content Security" in line.text else None)
+        yield page
+        assert page.locator("img").count() == 0
+        assert errors == [] and all(url.startswith(asked[0]) and "em" not in url.partition("?")[2] for url in asked)
         browser.close()
 
 
 def sign_in(page, token):
-    page.get_by_label("Admin token").fill(token)
+    page.get_by_label("Token").fill(token)
     page.get_by_role("button", name="Sign in").click()
 
 
-def test_an_operator_follows_a_round(start_cluster, tmp_path, page):
+def decide(page, label, verb):
+    page.get_by_role("button", name=label, exact=True).first.click()
+    page.get_by_role("dialog").get_by_role("button", name=verb, exact=True).click()
+
+
+def picture(page, name):
+    if folder := os.environ.get("DASHBOARD_SCREENSHOTS"):
+        page.screenshot(path=f"{folder}/{name}.png", full_page=True)
+
+
+def upload_all(federation, names, loss, odd):
+    layout, seed = layout_of(federation), federation.admin.latest(federation.model).version
+
+    def upload(number):
+        random, name = np.random.default_rng([seed, number]), names[number]
+        times, own_loss = odd.get(name, (random.lognormal(0, 0.15), loss * random.lognormal(0, 0.07)))
+        records = fresh_factors(layout, [seed, number], rank=(2, 4, 8)[number % 3])
+        records = [type(record)(record.b, record.a, times, 0) for record in records]
+        path, body = packed_upload(federation, name, records)
+        metrics = {"loss": own_loss, "eval_loss": loss * 1.15 * random.lognormal(0, 0.05)}
+        metrics |= {"constructor": 1, "__proto__": -1e30, "base_bits": 4} if name in odd else {}
+        url, headers = federation.urls[number % len(federation.urls)], {METRICS_HEADER: encode(metrics)}
+        assert request(url, "PUT", path, federation.tokens[name], body, headers).status == 200
+
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(upload, range(len(names))))
+
+
+def test_a_lead_finds_the_bad_sites_among_2000_and_keeps_them_out(start_cluster, tmp_path, page):
     cluster = start_cluster(nodes=4)
-    federation = Federation(cluster, tmp_path, round_every="20m", max_examples=1000)
+    federation = Federation(cluster, tmp_path, width=32, max_rank=8, round_every="20m")
     admin, model = federation.admin, federation.model
-    admin.add_sites(model, [f"clinic-{number}" for number in range(1997)])
-    federation.advance(3)
-    for name in ("other", "Zürich"):
-        site = federation.site(name)
-        site.push(federation.train(site.pull(rank=4)), examples=900)
-    site = federation.site(MARKUP, urls=federation.urls[2])
+    names = [*(f"clinic-{number}" for number in range(1996)), *ODD]
+    federation.tokens = admin.add_sites(model, {**dict.fromkeys(names), "Zürich": 1000})
+    for round in range(ROUNDS):
+        upload_all(federation, names[:12], 0.42 + 1.9 * 0.05 ** (round / (ROUNDS - 1) * 1.5), {})
+        federation.close()
+        federation.site("clinic-0").pull(rank=4)
+    admin.set_policy(model, hold=True)
+    upload_all(federation, names, 0.42, ODD)
+    late = federation.site("Zürich")
     with pytest.raises(Refused):
-        site.push(federation.train(site.pull(rank=4)), examples=5000)
+        late.push(federation.train(late.pull(rank=4)), examples=5000)
 
-    asked, errors = [], []
-    page.on("request", lambda request: asked.append(request.url))
-    page.on("pageerror", lambda error: errors.append(error))
-    page.on("console", lambda line: errors.append(line.text) if "Content Security" in line.text else None)
+    number = ROUNDS + 1
     assert "default-src 'none'" in page.goto(cluster.url).headers["content-security-policy"]
-    for token in ("wrong", federation.tokens["other"]):
-        sign_in(page, token)
-        expect(page.get_by_role("alert")).to_contain_text("not the admin's token")
-        page.wait_for_function("() => !sessionStorage.token")
-        assert model not in page.content()
-
     sign_in(page, cluster.admin_token)
-    expect(page.locator("#round")).to_have_text("Round 4 is open")
-    expect(page.locator("#figures dd")).to_contain_text(["2", "1,998", " min", "3"])
-    expect(page.locator("#refusals td")).to_contain_text([MARKUP, "claims 5000 examples"])
+    expect(page.locator("#round")).to_have_text(f"Round {number} is open")
+    expect(page.locator("#figures dd")).to_contain_text(["1,999", "1", "0", str(ROUNDS), " min"])
+    expect(page.locator("#flagged bdi")).to_have_text(sorted(ODD))
+    expect(page.locator("#plot-loss circle")).to_have_count(2 * number)
+    expect(page.locator("#plot-sites circle")).to_have_count(1999)
+    expect(page.locator("#refusals td")).to_contain_text(["Zürich", "claims 5000 examples"])
     expect(page.locator("#nodes .up")).to_have_count(4)
     expect(page.locator("#matrices .collecting")).to_have_count(4)
-    for plot, dots in (("error", 3), ("download", 3), ("turnaround", 6)):
-        expect(page.locator(f"#plot-{plot} circle")).to_have_count(dots)
-    expect(page.locator("#site-count")).to_have_text("first 200 of 2,000")
-    page.screenshot(path=os.environ.get("DASHBOARD_SCREENSHOT", tmp_path / "dashboard.png"), full_page=True)
-    page.get_by_label("Find a site").fill("clinic-1996")
-    expect(page.locator("#sites td")).to_contain_text(["clinic-1996", "missing"])
-    page.get_by_label("Find a site").clear()
-    page.get_by_label("Which sites").select_option("uploaded")
-    expect(page.locator("#sites td:first-child")).to_have_text(["Zürich", "other"])
+    expect(page.locator("#plot-download circle")).to_have_count(ROUNDS)
+    expect(page.locator("#site-count")).to_have_text("first 200 of 2,000 sites")
+    page.get_by_label("Which metric").select_option("__proto__")
+    expect(page.locator("#means dd")).to_have_text("-1.0e+30")
+    page.get_by_label("Which metric").select_option("all losses")
+    page.get_by_role("button", name="Update norm").click()
+    expect(page.locator("#sites bdi").first).to_have_text(WIDE)
+    page.get_by_role("button", name="State").click()
+    page.get_by_label("Which sites").select_option("missing")
+    expect(page.locator("#sites bdi")).to_have_text(["Zürich"])
+    page.get_by_label("Which sites").select_option("")
 
-    admin.drain("node3")
-    federation.close()
-    expect(page.locator("#round")).to_have_text("Round 5 is open")
-    expect(page.locator("#nodes .drained")).to_have_count(1)
-    assert page.locator("img").count() == 0
+    page.get_by_role("button", name="Close the round").click()
+    page.get_by_role("button", name="Cancel").click()
+    assert admin.latest(model).open
+    decide(page, "Close the round", "Close")
+    expect(page.locator("#round")).to_contain_text("held for your approval")
+    picture(page, "held")
+    for width in (390, 800, 1400):
+        page.set_viewport_size({"width": width, "height": 1000})
+        page.wait_for_function("() => document.documentElement.scrollWidth <= innerWidth")
+        picture(page, f"width-{width}")
+
+    # Another admin acts while the question is on the screen.
+    page.get_by_role("button", name=f"Approve version {number}").click()
+    expect(page.get_by_role("dialog")).to_contain_text("3 flagged sites")
+    admin.exclude(model, [WIDE])
+    page.get_by_role("dialog").get_by_role("button", name="Approve").click()
+    expect(page.get_by_role("dialog")).to_contain_text("Nothing was changed")
+    picture(page, "overtaken")
+    page.get_by_role("button", name="Cancel").click()
+    decide(page, "Exclude all 2", "Exclude")
+    expect(page.locator("#figures dd").nth(2)).to_have_text("3")
+    decide(page, f"Approve version {number}", "Approve")
+    expect(page.locator("#round")).to_have_text(f"Round {number + 1} is open")
+    assert {row.site for row in admin.round_report(model, number).sites if row.excluded} == set(ODD)
+    assert admin.model_status(model).versions[-1].sites == 1996
+
+    decide(page, f"Roll back to version {ROUNDS}", "Roll back")
+    expect(page.locator("#versions")).to_contain_text(f"{number + 1}, restores {ROUNDS}")
+    page.get_by_label("Which round").select_option(str(number))
+    expect(page.locator("#flagged li > span")).to_have_text(["excluded"] * 3)
     page.get_by_role("button", name="Sign out").click()
+    expect(page.get_by_label("Token")).to_be_visible()
     assert [text for text in (model, "Zürich", "node3") if text in page.content()] == []
-    assert all(url.startswith(cluster.url) and cluster.admin_token not in url for url in asked)
-    assert errors == []
+
+
+def test_a_blocked_round_offers_its_way_out_and_a_site_sees_only_itself(cluster, tmp_path, page):
+    federation = Federation(cluster, tmp_path, settings={"note": MARKUP}, upload_tolerance=0.1)
+    federation.advance()
+    for name, examples in (("neighbour", 10), (MARKUP, 900)):
+        site = federation.site(name)
+        site.push(federation.train(site.pull(rank=4)), examples)
+    with pytest.raises(Refused):
+        site.push(federation.train(site.pull(rank=4)), 7)
+    federation.admin.cap_site(federation.model, MARKUP, 100)
+
+    page.goto(cluster.url)
+    sign_in(page, "wrong")
+    expect(page.get_by_role("alert")).to_contain_text("That token is wrong")
+    assert federation.model not in page.content()
+    sign_in(page, cluster.admin_token)
+    expect(page.get_by_role("button", name="Close the round")).to_be_disabled()
+    expect(page.locator("#versions tbody tr").first).to_contain_text("%")
+    expect(page.locator("#plot-rounding circle")).to_have_count(1)
+    picture(page, "blocked")
+    decide(page, "Exclude it", "Exclude")
+    expect(page.get_by_role("button", name="Close the round")).to_be_enabled()
+    decide(page, "Discard the round", "Discard")
+    expect(page.locator("#round")).to_have_text("Round 3 is open")
+    page.get_by_role("button", name="Sign out").click()
+
+    sign_in(page, federation.tokens[MARKUP])
+    expect(page.locator("#own-upload")).to_contain_text("round 2, of 900 examples, was set aside")
+    expect(page.locator("#own-refusals")).to_contain_text("already has a different upload")
+    expect(page.locator("#own-settings td")).to_have_text(["note", MARKUP])
+    assert "neighbour" not in page.content()
+    picture(page, "site")

@@ -10,16 +10,18 @@ from aiohttp import web
 from msgspec import Struct
 
 from exactmerge.errors import Refused
-from exactmerge.formats.api import SiteStatus
-from exactmerge.formats.review import Refusal
-from exactmerge.rounds import history, placement, refusals, rules, status
+from exactmerge.formats.api import ModelStatus, SiteStatus
+from exactmerge.formats.review import Refusal, RoundReport
+from exactmerge.rounds import history, placement, refusals, report, rules, status
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
 from exactmerge.server.gateway import timings
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
+from exactmerge.server.gateway.models import status_of
 from exactmerge.server.gateway.services import Services
 
-ASSETS = {"index.html": "text/html", "page.css": "text/css", "page.js": "text/javascript", "plot.js": "text/javascript"}
+SCRIPTS = ("page", "api", "dom", "plot", "learning", "running", "actions", "own")
+ASSETS = {"index.html": "text/html", "page.css": "text/css", **{f"{name}.js": "text/javascript" for name in SCRIPTS}}
 HEADERS = {
     "Content-Security-Policy": "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
     "img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'",
@@ -52,7 +54,12 @@ class RoundFigures(Struct, frozen=True):
 
 
 class Overview(Struct, frozen=True):
+    """All as of one revision of the ledger, which a change that is decided on it names."""
+
     time: float
+    revision: int
+    model: ModelStatus
+    current: RoundReport
     sites: list[SiteStatus]
     matrices: list[MatrixProgress]
     refusals: list[Refusal]  # newest first
@@ -72,7 +79,7 @@ def _asset(name: str) -> web.Response:
 
 @routes.add("GET", "/", Access.ANYONE, answer="text/html")
 async def page(call: Call) -> web.Response:
-    """The dashboard. It shows data only once it is given the admin's token."""
+    """The dashboard. It shows data only once it is given the admin's token or a site's."""
     return _asset("index.html")
 
 
@@ -109,13 +116,17 @@ def _progress(view: View, model: Model, number: int, module: str) -> MatrixProgr
 
 @routes.add("GET", MODEL + "/overview", Access.ADMIN, answer=Overview, current=False)
 async def overview(call: Call) -> Overview:
-    """Who has uploaded, what was refused lately, each matrix's progress, and figures by round."""
+    """The round under way, who has uploaded, what was refused lately, each matrix's progress, and figures by round."""
     services = call.services
     await services.mirror.check(lambda view: view.model(call.path("model")))
     layout = await services.catalog.layout(call.model)
+    described = await status_of(services, call.model.name)
     view, model = services.view, call.model
     return Overview(
         time=time.time(),
+        revision=view.revision,
+        model=described,
+        current=report.under_way(model),
         sites=status.site_statuses(model),
         matrices=[_progress(view, model, number, spec.module) for number, spec in enumerate(layout.matrices)],
         refusals=refusals.newest(model)[:REFUSALS],

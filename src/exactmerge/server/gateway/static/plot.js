@@ -1,6 +1,8 @@
-// A small line chart by round, from zero, as SVG.
+// Charts as SVG, drawn at the size of their place on the page.
 
-const WIDTH = 400, HEIGHT = 170, LEFT = 62, RIGHT = 14, TOP = 10, BOTTOM = 24;
+import { $, fill, short } from "./dom.js";
+
+const LEFT = 56, RIGHT = 14, TOP = 10, BOTTOM = 22, MOST_DOTS = 80;
 
 function shape(tag, attributes, ...children) {
   const node = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -9,39 +11,97 @@ function shape(tag, attributes, ...children) {
   return node;
 }
 
-function roundedUp(value) {
-  const power = 10 ** Math.floor(Math.log10(value));
-  return power * [1, 2, 4, 6, 8, 10].find((step) => step * power >= value * (1 - 1e-9));
+const text = (x, y, anchor, words) => shape("text", { x, y, "text-anchor": anchor }, words);
+const extent = (values) => values.reduce(([low, high], value) => [Math.min(low, value), Math.max(high, value)], [Infinity, -Infinity]);
+
+function roundStep(rough) {
+  const power = 10 ** Math.floor(Math.log10(rough));
+  return power * [1, 2, 5, 10].find((step) => step * power >= rough * (1 - 1e-9));
 }
 
-// `series` maps a label to the field of each round that it shows. A field may be null.
-export function plot(rounds, series, format) {
-  const fields = Object.values(series);
-  const values = rounds.flatMap((round) => fields.map((field) => round[field])).filter((value) => value !== null);
-  const svg = shape("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img" });
-  if (!values.length) {
-    svg.append(shape("text", { x: WIDTH / 2, y: HEIGHT / 2, "text-anchor": "middle" }, "Nothing measured yet"));
-    return svg;
+// An axis has ticks, and places a value between 0 and 1.
+function linear(values, most) {
+  let [low, high] = extent(values);
+  if (high - low <= 1e-6 * Math.abs(high)) [low, high] = [low - Math.abs(low) / 10, high + (Math.abs(high) / 10 || 1)];
+  const step = roundStep((high - low) / most), first = Math.floor(low / step), last = Math.ceil(high / step);
+  const ticks = Array.from({ length: last - first + 1 }, (_, index) => (first + index) * step);
+  return { ticks, place: (value) => (value / step - first) / (last - first) };
+}
+
+function logarithmic(values, most) {
+  const [low, high] = extent(values.map(Math.log10)).map((end, side) => end + (side ? 0.15 : -0.15));
+  const ticks = [], steps = high - low > 2 ? [1] : high - low > 0.7 ? [1, 2, 5] : [1, 1.5, 2, 3, 4, 5, 7];
+  for (let power = Math.floor(low); power <= high; power += Math.ceil((high - low) / most)) {
+    ticks.push(...steps.map((step) => step * 10 ** power));
   }
-  const first = rounds[0].version, last = rounds.at(-1).version, top = roundedUp(Math.max(...values) || 1);
-  const x = (version) => LEFT + (WIDTH - LEFT - RIGHT) * (last > first ? (version - first) / (last - first) : 0.5);
-  const y = (value) => HEIGHT - BOTTOM - ((HEIGHT - TOP - BOTTOM) * value) / top;
-  for (const value of [0, top / 2, top]) {
-    svg.append(shape("line", { x1: LEFT, x2: WIDTH - RIGHT, y1: y(value), y2: y(value) }));
-    svg.append(shape("text", { x: LEFT - 8, y: y(value) + 4, "text-anchor": "end" }, value ? format(value) : "0"));
+  const place = (value) => (Math.log10(value) - low) / (high - low);
+  return { ticks: ticks.filter((tick) => place(tick) >= 0 && place(tick) <= 1), place };
+}
+
+function byRound(rounds, most) {
+  const [first, last] = extent(rounds), step = Math.max(1, roundStep((last - first || 1) / most)), ticks = [];
+  for (let round = Math.ceil(first / step) * step; round <= last; round += step) ticks.push(round);
+  return { ticks, place: (round) => (last > first ? 0.02 + (0.96 * (round - first)) / (last - first) : 0.5) };
+}
+
+function canvas(id, label) {
+  const { clientWidth: width, clientHeight: height } = $(id);
+  return { width, height, svg: shape("svg", { width, height, role: "img", "aria-label": label }) };
+}
+
+function blank(id, words) {
+  const { width, height, svg } = canvas(id, words);
+  svg.append(text(width / 2, height / 2, "middle", words));
+  svg.classList.add("blank");
+  fill(id, svg);
+}
+
+function grid({ width, height, svg }, across, up, formats, bottom = BOTTOM) {
+  const x = (value) => (LEFT + (width - LEFT - RIGHT) * across.place(value)).toFixed(1);
+  const y = (value) => (height - bottom - (height - TOP - bottom) * up.place(value)).toFixed(1);
+  for (const value of up.ticks) {
+    svg.append(shape("line", { x1: LEFT, x2: width - RIGHT, y1: y(value), y2: y(value) }));
+    svg.append(text(LEFT - 8, Number(y(value)) + 4, "end", value ? formats.y(value) : "0"));
   }
-  for (let version = first; version <= last; version += Math.ceil((last - first + 1) / 8)) {
-    svg.append(shape("text", { x: x(version), y: HEIGHT - 6, "text-anchor": "middle" }, version));
+  svg.append(...across.ticks.map((value) => text(x(value), height - bottom + 16, "middle", formats.x(value))));
+  return { x, y };
+}
+
+// Each series has a label and points. A point has a round and a value, and is `pending` until its round is published.
+export function lines(id, series, format, { fromZero = true, empty = "Nothing measured yet" } = {}) {
+  const all = series.flatMap(({ points }) => points);
+  if (!all.length) return blank(id, empty);
+  const frame = canvas(id, `${series.map(({ label }) => label).join(" and ")} by round`);
+  const across = byRound(all.map(({ round }) => round), frame.width / 60);
+  const values = [...all.map(({ value }) => value), ...(fromZero ? [0] : [])], [low, high] = extent(values);
+  const up = (low > 0 && high > 30 * low ? logarithmic : linear)(values, frame.height / 50); // One spike must not flatten the rest.
+  const { x, y } = grid(frame, across, up, { x: String, y: format });
+  frame.svg.append(text(LEFT - 14, frame.height - BOTTOM + 16, "end", "round"));
+  const path = (points) => points.map(({ round, value }) => `${x(round)},${y(value)}`).join(" ");
+  for (const [index, { label, points }] of [...series.entries()].reverse()) {
+    const group = shape("g", { class: `series-${index}` }, shape("polyline", { points: path(points.filter(({ pending }) => !pending)) }));
+    if (points.at(-1)?.pending) group.append(shape("polyline", { class: "pending", points: path(points.slice(-2)) }));
+    for (const { round, value, pending } of points.slice(points.length > MOST_DOTS ? -2 : 0)) {
+      const title = shape("title", {}, `Round ${round}${pending ? ", not published" : ""}: ${label} ${format(value)}`);
+      group.append(shape("circle", { cx: x(round), cy: y(value), r: pending ? 4 : 2.5, class: pending ? "pending" : "" }, title));
+    }
+    frame.svg.append(group);
   }
-  svg.append(shape("text", { x: LEFT - 16, y: HEIGHT - 6, "text-anchor": "end" }, "round"));
-  for (const [index, [label, field]] of [...Object.entries(series).entries()].reverse()) {
-    const known = rounds.filter((round) => round[field] !== null);
-    const line = shape("polyline", { points: known.map((round) => `${x(round.version)},${y(round[field])}`).join(" ") });
-    const dots = known.map((round) => {
-      const title = shape("title", {}, `Round ${round.version}: ${label} ${format(round[field])}`);
-      return shape("circle", { cx: x(round.version), cy: y(round[field]), r: known.length > 60 ? 1.5 : 3 }, title);
-    });
-    svg.append(shape("g", { class: `series-${index}` }, line, ...dots));
+  fill(id, frame.svg);
+}
+
+// One dot for each site, on logarithmic axes. Later dots lie on top.
+export function scatter(id, dots, labels) {
+  const shown = dots.filter(({ x, y }) => x > 0 && y > 0);
+  if (!shown.length) return blank(id, "No uploads yet");
+  const frame = canvas(id, `${labels.y} against ${labels.x} for each site`);
+  const [across, up] = [logarithmic(shown.map(({ x }) => x), 6), logarithmic(shown.map(({ y }) => y), 6)];
+  const { x, y } = grid(frame, across, up, { x: short, y: short }, BOTTOM + 16);
+  frame.svg.append(text((LEFT + frame.width - RIGHT) / 2, frame.height - 4, "middle", labels.x));
+  for (const dot of shown) {
+    const title = shape("title", {}, `${dot.site}: ${labels.x} ${short(dot.x)}, ${labels.y} ${short(dot.y)}`);
+    const r = dot.state === "uploaded" && shown.length > MOST_DOTS ? 2 : 4.5;
+    frame.svg.append(shape("circle", { cx: x(dot.x), cy: y(dot.y), r, class: dot.state, "data-find": dot.site }, title));
   }
-  return svg;
+  fill(id, frame.svg);
 }

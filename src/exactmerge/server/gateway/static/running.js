@@ -1,0 +1,75 @@
+// The admin's view of the round under way, the versions and the machines.
+
+import { $, badge, button, clock, count, duration, element, figure, fill, named, percent, sentence, short, size, span, table } from "./dom.js";
+import { excluding } from "./learning.js";
+import { lines } from "./plot.js";
+
+const STATES = { open: "is open", merging: "is being merged", blocked: "cannot be published as it stands", held: "is merged, and held for your approval" };
+
+export function showRound({ model, overview, current }) {
+  fill("round", `Round ${model.round} ${STATES[current.state] ?? "is published"}`);
+  // An open round that is merely short of uploads needs no decision.
+  const obstacles = model.obstacles.filter(({ code }) => !(model.open && code === "too_few_sites"));
+  $("waiting").hidden = obstacles.length > 0 || Boolean(model.held);
+  fill("waiting", `It waits for ${model.waiting_for}.`);
+  fill("obstacles", ...obstacles.map(({ message, sites }) =>
+    element("li", {}, sentence(message), sites.length ? excluding(sites.length > 1 ? "Exclude them" : "Exclude it", sites) : "")));
+
+  const uploads = model.accepted - model.excluded.length, stuck = model.obstacles.length > 0;
+  const main = (label, action) => button(label, { action }, { className: "primary", disabled: stuck });
+  fill("round-actions", uploads || !model.open ? button("Discard the round", { action: "discard" }) : "",
+    model.open ? main("Close the round", "close") : model.held ? main(`Approve version ${model.round}`, "approve") : "");
+
+  const missing = overview.sites.filter((site) => !site.revoked && site.receipt?.round !== model.round).length;
+  const left = Math.round(model.deadline - overview.time);
+  const figures = { Uploaded: count(model.accepted), Missing: count(missing), Excluded: count(model.excluded.length), "Newest version": model.version };
+  if (model.deadline !== null) figures.Deadline = `${clock(model.deadline)}, ${left > 0 ? `in ${duration(left)}` : "passed"}`;
+  if (model.held) figures["Held manifest"] = model.held.manifest.slice(0, 12);
+  fill("figures", ...Object.entries(figures).map(([label, value]) => figure(label, value)));
+  Object.assign($("uploaded"), { max: model.accepted + missing || 1, value: model.accepted });
+
+  const merged = overview.matrices.filter((matrix) => matrix.state === "merged").length;
+  fill("merge-count", `${merged} of ${overview.matrices.length} merged.${model.open ? " Results come once the round closes." : ""}`);
+  fill("matrices", ...overview.matrices.map(({ module, state, by }) =>
+    element("span", { className: state, title: `${module}: ${state}${by ? ` by ${by}` : ""}` })));
+  table("refusals", ["Time", "Site", "Cause"], overview.refusals.map((item) => [clock(item.time), named(item.site), span("prose", item.message)]));
+}
+
+export function showVersions({ model, overview }) {
+  const row = (item) => {
+    const { version } = item, held = item === model.held;
+    const notes = [item.pinned && "pinned", item.restores !== null && `restores ${item.restores}`].filter(Boolean);
+    const back = button("Roll back to it", { action: "rollback", version }, { ariaLabel: `Roll back to version ${version}` });
+    return [
+      element("span", {}, version, span("quiet", notes.map((note) => `, ${note}`).join(""))),
+      held ? span("merging", "held") : clock(item.published_at),
+      count(item.sites),
+      item.rounding_error ? percent(item.rounding_error) : "exact",
+      size(item.download_bytes),
+      version < model.version ? back : "",
+    ];
+  };
+  const versions = [...model.versions, ...(model.held ? [model.held] : [])].reverse();
+  table("versions", ["Version", "Published", "Sites", "Rounding", "Download", ""], versions.map(row), [2, 3, 4, 5]);
+
+  const series = (label, field) => ({
+    label,
+    points: overview.history.map((round) => ({ round: round.version, value: round[field] })).filter(({ value }) => value !== null),
+  });
+  lines("plot-turnaround", [series("p99", "turnaround_p99_s"), series("p50", "turnaround_p50_s")], duration);
+  lines("plot-download", [series("head and patch", "download_bytes")], size);
+  const rounded = overview.history.some((round) => round.rounding_error);
+  const empty = "Every upload was exact";
+  lines("plot-rounding", rounded ? [series("error, relative to the mean update", "rounding_error")] : [], percent, { empty });
+  lines("plot-error", [series("error, relative to the mean update", "error")], short);
+}
+
+export function showNodes(cluster) {
+  const shortOf = `${count(cluster.blobs_short_of_copies)} short of ${cluster.copies} copies`;
+  fill("copies", `${count(cluster.blobs)} blobs, ${shortOf}, ${count(cluster.blobs_unreachable)} unreachable.`);
+  table("nodes", ["Node", "Zone", "State", "Copies", "Stored", "Free", "Memory"], cluster.nodes.map((node) => {
+    const { usage } = node;
+    const sizes = usage ? [usage.disk_bytes, usage.disk_free_bytes, usage.memory_bytes].map(size) : ["-", "-", "-"];
+    return [node.name, node.zone, badge(node.state), count(node.blobs), ...sizes];
+  }), [3, 4, 5, 6]);
+}
