@@ -1,5 +1,6 @@
 """Modules trained whole, and a task's head."""
 
+import argparse
 import shutil
 import subprocess
 import tarfile
@@ -11,11 +12,14 @@ import transformers
 from peft import LoraConfig, PeftModel, get_peft_model
 from safetensors.torch import load_file, save_file
 
-from exactmerge import Refused, Site
+from exactmerge import Admin, Refused, Site
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.checkpoints.whole import whole_factors
 from exactmerge.client.admin.audit import audit
+from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.formats.layout import Matrix
+from examples import classifiers
+from examples.clinic_notes import CLINICS
 from tests.train.architectures import apart, nudge, outputs, tiny
 from tests.train.federation import Federation
 
@@ -107,6 +111,29 @@ def test_a_tasks_head_is_seeded_and_loads_with_its_labels(cluster, tmp_path, enc
     assert kept.layout(None).extras == redrawn.layout(None).extras == ("pre_classifier", "classifier")
 
 
+def test_a_task_keeps_the_layers_that_its_head_shares_with_the_old_one(tmp_path):
+    (model := tiny("ModernBertForMaskedLM")).save_pretrained(tmp_path)
+    checkpoint = Checkpoint(tmp_path, **TASK)
+    assert checkpoint.layout(None).extras == ("head", "classifier")
+    assert np.array_equal(checkpoint.tensor("head.dense.weight"), model.head.dense.weight.detach())
+
+
+def test_a_restored_model_goes_on_with_its_head(cluster, start_cluster, tmp_path, encoder):
+    federation = Federation(cluster, tmp_path, encoder, site_dtype="bfloat16", **TASK)
+    site = Site(federation.url, federation.token("a"), tmp_path / "a")
+    site.pull(rank=4)
+    site.push(train(tmp_path / "a", tmp_path / "trained"), examples=1)
+    back_up(federation.admin, tmp_path / "backup")
+    other = start_cluster(nodes=1)
+    restore(restored := Admin(other.url, other.admin_token), tmp_path / "backup")
+    heads = []
+    for number, admin in enumerate((federation.admin, restored)):
+        admin.close_round(federation.model, wait=True)
+        heads.append(weights(admin.export(federation.model, tmp_path / f"out{number}").folder)["classifier.bias"])
+    assert torch.equal(*heads)
+    assert apart(heads[0], weights(tmp_path / "a/base", tmp_path / "trained")["classifier.bias"]) < 1e-6
+
+
 @pytest.mark.parametrize(
     ("head", "extras", "cause"),
     [
@@ -147,3 +174,14 @@ def test_a_change_keeps_digits_that_float32_lacks():
     start, trained = np.float32([1e-4, 1, 2, 3]) / 3, np.float32([1, 1, 2, 3]) / 3
     factors = whole_factors(Matrix("w", "w", "whole", "F32", 2, 2), trained, start)
     assert np.array_equal((factors.b.astype(float) @ factors.a).ravel(), trained.astype(float) - start)
+
+
+@pytest.mark.parametrize("task", classifiers.LOADERS)
+def test_the_example_trains_a_head_with_plain_peft_and_a_learner(cluster, tmp_path, tiny_model, encoder, task):
+    tokenizer = transformers.AutoTokenizer.from_pretrained(tiny_model(), pad_token="<end>")
+    tiny("DistilBertForMaskedLM", vocab_size=len(tokenizer)).save_pretrained(encoder)
+    tokenizer.save_pretrained(encoder)
+    args = argparse.Namespace(base=encoder, task=task, way="both", rounds=2, steps=4, rate=5e-4)
+    for row in classifiers.federate(cluster, tmp_path, args, CLINICS[::7]):
+        assert row["error"] <= 1e-6
+        assert row["sites_saw"] == pytest.approx([row["accuracy"]] * 2, abs=0.01)

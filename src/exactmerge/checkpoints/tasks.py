@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import torch
+from transformers import PreTrainedModel
 
 from exactmerge.arithmetic.types import FLOATS, Array
 from exactmerge.checkpoints.skeleton import Skeleton, auto_classes, quietly, read_config
@@ -53,9 +54,15 @@ def for_task(folder: Path, model_type: str, tensors: Sequence[Tensor], task: str
             changes = {"architectures": names[:1], "id2label": by_number, "label2id": numbers, "problem_type": None}
             config.update(changes)
         found = Skeleton(names[0], config, tensors)
-        body = f"{found.model.base_model_prefix}."
-        used = {key for key, name in (found.names | found.converted).items() if has_head or name.startswith(body)}
-        kept = [tensor for tensor in tensors if tensor.key in used]
+        body = tuple(f"{name}." for name, part in found.model.named_children() if isinstance(part, PreTrainedModel))
+        if not body:
+            raise Refused(f"{names[0]} has no body apart from its head; make the model with transformers and save it")
+        loaded = found.names | found.converted
+        kept = [tensor for tensor in tensors if tensor.key in loaded]
+        if not has_head:  # An older head's last layer answers another question, even where its shape fits.
+            head = [tensor for tensor in kept if not loaded[tensor.key].startswith(body)]
+            old = {each.key for each in head if each.key in found.misshapen or each.shape[:1] == (config.num_labels,)}
+            kept = [tensor for tensor in kept if tensor.key not in old]
         missing = Skeleton(names[0], config, kept).missing
         if lost := [name for name in missing if name.startswith(body) and ".pooler." not in name]:
             raise Refused(f"the checkpoint lacks more of {names[0]} than its head, such as {lost[0]}")
