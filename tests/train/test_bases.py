@@ -4,10 +4,11 @@ import functools
 
 import pytest
 import torch
+import transformers
 from transformers import AutoModelForCausalLM, BitsAndBytesConfig
 
 from exactmerge import Refused
-from tests.train.federation import Federation, gap, train
+from tests.train.federation import TOKENS, Federation, gap, train
 
 QUANTIZED = {
     4: BitsAndBytesConfig(load_in_4bit=True, bnb_4bit_quant_type="nf4", bnb_4bit_use_double_quant=True),
@@ -37,3 +38,34 @@ def test_a_quantized_site_holds_each_version_as_if_it_were_loaded_anew(kind, bit
     assert gap(small.model, merged) < gap(AutoModelForCausalLM.from_pretrained(tiny_model(kind)), merged)
     with pytest.raises(Refused, match="export"):
         small.model.merge_and_unload()
+
+
+@pytest.mark.parametrize(
+    ("task", "extras", "labels"),
+    [
+        ("ForSequenceClassification", ["pre_classifier", "classifier"], torch.tensor([1])),
+        ("ForTokenClassification", ["classifier", "bias"], TOKENS % 2),
+    ],
+)
+def test_heads_and_biases_go_through_the_rounds(task, extras, labels, cluster, tmp_path):
+    kind = getattr(transformers, f"DistilBert{task}")
+    config = transformers.DistilBertConfig(vocab_size=50, dim=32, hidden_dim=48, n_layers=1, n_heads=2)
+    kind(config).save_pretrained(tmp_path / "base")
+    federation = Federation(cluster, tmp_path, tmp_path / "base", extras=extras)
+    learner = federation.learner("site", rank=8)
+    for round in learner.rounds(3):
+        assert isinstance(round.model.get_base_model(), kind)
+        before = round.model.classifier.weight.clone()
+        round.model(input_ids=TOKENS, labels=labels).loss.backward()
+        torch.optim.Adam(round.model.parameters(), 1e-2).step()
+        assert not torch.equal(round.model.classifier.weight, before)
+        round.push(5)
+        federation.close()
+        federation.admin.export(federation.model, tmp_path / "merged")
+        merged = kind.from_pretrained(tmp_path / "merged")
+        assert gap(round.model, merged) < 1e-5
+        learner.rank = 2
+        if round.number == 2:
+            round.model.merge_and_unload()
+        learner.load_newest()
+        assert gap(learner.model, merged) < 1e-5

@@ -1,5 +1,6 @@
 import threading
 import time
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -9,7 +10,7 @@ from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
 from exactmerge import Refused
 from exactmerge.deploy.local import down
 from exactmerge.train import steps
-from examples.clinic_notes import CLINICS, held_out_notes
+from examples.clinic_notes import CLINICS, held_out_notes, training_notes
 from tests.train.federation import TOKENS, Federation, gap, train
 
 
@@ -166,3 +167,19 @@ def test_a_learner_sends_its_trainers_loss_and_the_versions_held_out_loss(federa
         federation.close()
         sent = federation.admin.round_report(federation.model, round=round.number).sites[0].metrics
         assert sent == pytest.approx({"loss": loss, "eval_loss": held_out, "accuracy": 0.5}, rel=1e-4)
+
+
+@pytest.mark.parametrize("kind", ["llama", "gpt2"])
+def test_a_small_change_is_put_in_entry_by_entry_and_gives_the_same_weights(kind, cluster, tiny_model, tmp_path):
+    federation = Federation(cluster, tmp_path, tiny_model(kind, "bfloat16"), max_rank=2)
+    follower, other = federation.learner("follower", rank=2), federation.learner("other", rank=2, fresh=True)
+    follower.live.set_entries = mock.Mock(wraps=follower.live.set_entries)
+    for round in other.rounds(5):
+        pieces = steps.tokenize(training_notes(CLINICS[round.number])[:8], other.tokenizer, 64)
+        steps.train(round.model, [pieces], 1, 1e-4)
+        round.push(5)
+        federation.close()
+        follower.load_newest()
+    assert follower.live.set_entries.call_count >= len(follower.live.names)
+    restarted = federation.learner("restarted", rank=2).model.state_dict()
+    assert all(torch.equal(tensor, restarted[name]) for name, tensor in follower.model.state_dict().items())

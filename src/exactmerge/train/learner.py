@@ -14,9 +14,10 @@ import torch
 from msgspec.structs import replace
 from transformers import AutoProcessor, AutoTokenizer
 
-from exactmerge.arithmetic.types import Array, Head
+from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.client.site.changes import Change
 from exactmerge.client.site.folding import Scaling
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import SPARE_S
@@ -189,24 +190,39 @@ class Learner:
         return self._stamp
 
     def _fetch(self, shape: Stamp, spoiled: Collection[int], apply: Callable[[Update], None]) -> Stamp:
-        version = self.site.fetch()
-        if version.origin.model_id != shape.model_id:
-            raise Refused("the cluster's model was replaced by another of the same name; start again", "wrong_start")
-        changed = {*version.changed_since(self._loaded), *spoiled}
-        self._loaded = None  # An interrupted load is redone in full.
-        for matrix in self.live.names:
-            if self._layout.matrices[matrix].whole:
-                update = Update(matrix, None, version.folded(matrix, shape), None)
-            else:
-                update = Update(matrix, None, version.base(matrix) if matrix in changed else None, version.head(matrix))
+        """Each matrix goes into the model as it arrives, and only its changed entries where that can be done."""
+        live, layout = self.live, self._layout
+
+        def hand_on(update: Update) -> None:
             self.group.tell(update)
             apply(update)
+
+        def take(matrix: int, change: Change, head: Head) -> None:
+            if matrix not in live.names or layout.matrices[matrix].whole:
+                return
+            if not (change.changed or matrix in spoiled):
+                return hand_on(Update(matrix, None, None, head))
+            in_place = matrix not in spoiled and live.takes_entries(matrix, FLOATS[layout.start_dtype(matrix)])
+            entries = change.sparse() if in_place else None
+            hand_on(Update(matrix, *entries, head) if entries else Update(matrix, None, change.whole(), head))
+
+        since, self._loaded = self._loaded, None  # An interrupted load is redone in full.
+        version = self.site.fetch(since=since, each=take)
+        self._check_model(version.origin.model_id)
+        for matrix in live.names:
+            if layout.matrices[matrix].whole:
+                hand_on(Update(matrix, None, version.folded(matrix, shape), None))
         self._loaded = version
         return dataclasses.replace(shape, version=version.version, manifest=version.published.digest)
+
+    def _check_model(self, model_id: str) -> None:
+        if model_id != self._stamp.model_id:
+            raise Refused("the cluster's model was replaced by another of the same name; start again", "wrong_start")
 
     def _next_open(self, last_round: int, until: int | None) -> Latest | None:
         while True:
             latest = patiently(self.site.latest)
+            self._check_model(latest.model_id)
             # The cluster knows what this site has pushed, so a restart needs no record of its own.
             last_round = max(last_round, _pushed(latest), latest.version if latest.open else latest.version + 1)
             if until is not None and last_round >= until:
