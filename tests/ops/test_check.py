@@ -5,7 +5,9 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
 
+from exactmerge.client.http.trial import try_upload
 from exactmerge.client.site.check import check
+from exactmerge.client.site.timing import upload_bytes
 from exactmerge.deploy.ports import take_ports
 from tests.client.federation import WEIGHTS, Federation
 
@@ -21,11 +23,24 @@ def test_a_sound_site_passes_and_uploads_nothing(start_cluster, tmp_path, comman
     for workspace in ("a", "never-pulled"):
         report = command(cluster, "check", trained, "--from", tmp_path / workspace, "--json", "--token", token)
         assert [(item["check"], item["state"]) for item in report["findings"]] == [
-            (name, "ok") for name in ("link", "certificate", "token", "download", "upload", "disk", "adapter")
+            (name, "ok") for name in ("link", "certificate", "token", "download", "upload", "time", "disk", "adapter")
         ]
     assert federation.admin.model_status(federation.model).accepted == 0
     assert "--ca" in failures(cluster.url, token)["certificate"]
     assert "admin's token" in command(cluster, "check", code=1)
+
+
+def test_it_says_how_much_of_a_round_a_link_and_a_rank_leave(federation, tmp_path, monkeypatch):
+    layout = federation.site("a").fetch().layout
+    federation.admin.set_policy(federation.model, round_every_s=1200)
+
+    async def slowly(*arguments):  # A push takes 90 s for each rank.
+        return (await try_upload(*arguments))[0], upload_bytes(layout, 1, range(len(layout.matrices)), 0) / 90
+
+    monkeypatch.setattr("exactmerge.client.site.check.try_upload", slowly)
+    for rank, state, words in [(1, "ok", "leaves 17m"), (8, "warning", "rank 5 would"), (16, "failed", "nothing")]:
+        found = {item.check: item for item in check(federation.urls, federation.tokens["a"], None, tmp_path, rank=rank)}
+        assert (found["time"].state, words in found["time"].message) == (state, True), found["time"]
 
 
 def test_it_names_the_address_that_is_down_and_goes_on(federation, tmp_path):

@@ -8,7 +8,7 @@ from transformers import Trainer, TrainerCallback, TrainingArguments
 from exactmerge import Site
 from exactmerge.bench.links import SiteLink
 from exactmerge.bench.pacing import pacing
-from exactmerge.client.site.timing import Pushes, TimedPush
+from exactmerge.client.site.timing import Pushes, TimedPush, upload_bytes
 from exactmerge.train import Learner
 from exactmerge.train.deadline import Uplink
 from tests.train.federation import TOKENS, Federation, train
@@ -21,6 +21,7 @@ def test_the_slowest_recent_push_sets_the_estimate_but_an_outage_does_not():
     assert pushes.push_s(1000) == 22
     pushes = pushes.plus(TimedPush(500, 5)).plus(TimedPush(1000, 10))
     assert pushes.push_s(2000) == 24
+    assert pushes.plus(TimedPush(1000, 90), late=True).push_s(1000) == 90
 
 
 class SlowSteps(TrainerCallback):
@@ -42,8 +43,7 @@ def test_a_trainer_on_a_slow_link_makes_the_deadline_with_the_weight_of_its_work
         assert round.push(len(data)).examples == 2 * steps < len(data)
         latest = site.latest()
         assert latest.deadline > latest.now
-    values = sum(parameter.numel() for parameter in learner.live.trained())
-    assert Uplink(site).push_s(values) > 2 * values / 50_000  # A restarted site still knows its link.
+    assert Uplink(site).push_s(1e6) > 0.7 * 1e6 / 50_000  # A restarted site still knows its link.
 
 
 def test_training_stops_when_the_round_has_ended_without_the_site(federation):
@@ -70,6 +70,6 @@ def test_a_site_that_is_too_late_waits_for_the_next_round_unless_this_one_needs_
     federation.admin.set_policy(federation.model, round_every_s=1000)
     latest = late.site.latest()
     round_s = 1000 - (latest.deadline - latest.now) + 3
-    late.uplink.note(sum(parameter.numel() for parameter in late.live.trained()), round_s - 0.01)
+    late.uplink.note(upload_bytes(late.site.fetch().layout, 16, late.live.names, 0), round_s - 0.01)
     federation.admin.set_policy(federation.model, round_every_s=round_s)
     assert next(late.rounds()).number == (1 if needed else 2)

@@ -29,6 +29,7 @@ def register(commands: Commands) -> None:
     add("--dtype", choices=("float32", "bfloat16"), help="default: float32 on a CPU, otherwise bfloat16")
     add("--quantize", choices=("4bit", "8bit"), help="hold the base in fewer bits, with bitsandbytes")
     add("--gradient-checkpointing", action="store_true", help="recompute activations, to save memory")
+    add("--exact", action="store_true", help="never round an upload, whatever the model's upload tolerance")
     add("--seed", type=int, default=0, help="for the order of the records (default: 0)")
     add = parser.add_argument_group("settings", "Each follows the admin's, unless it is given here.").add_argument
     add("--rank", type=count, help="the adapter's rank (default: 16)")

@@ -10,7 +10,7 @@ from exactmerge.client.files import write_whole
 from exactmerge.client.http.trial import TRIAL_BYTES, try_upload
 from exactmerge.client.http.versions import wait_for_version
 from exactmerge.client.site.site import Site
-from exactmerge.client.site.timing import FIRST_BYTES_PER_VALUE, Pushes, TimedPush, first_push_s, reserve_s
+from exactmerge.client.site.timing import SLOWER, Pushes, TimedPush, reserve_s
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.documents import decode, encode
@@ -33,16 +33,16 @@ class Uplink:
         except (FileNotFoundError, Refused):
             return Pushes()
 
-    def push_s(self, values: int) -> float:
+    def push_s(self, size: float) -> float:
         if self._pushes.timed:
-            return self._pushes.push_s(values)
+            return self._pushes.push_s(size)
         if self._tried_bytes_per_s is None:
-            size = min(TRIAL_BYTES, math.ceil(values * FIRST_BYTES_PER_VALUE))
-            _, self._tried_bytes_per_s = self._site.run(try_upload(self._site.transport, self._site.model, size=size))
-        return first_push_s(values, self._tried_bytes_per_s)
+            trial = try_upload(self._site.transport, self._site.model, size=min(TRIAL_BYTES, math.ceil(size)))
+            _, self._tried_bytes_per_s = self._site.run(trial)
+        return SLOWER * size / self._tried_bytes_per_s  # Neither the size nor the time for coding is known yet.
 
-    def note(self, values: int, seconds: float) -> None:
-        self._pushes = self._pushes.plus(TimedPush(values, seconds))
+    def note(self, size: float, seconds: float, late: bool = False) -> None:
+        self._pushes = self._pushes.plus(TimedPush(size, seconds), late)
         write_whole(self._path, [encode(self._pushes)], durable=False)
 
 

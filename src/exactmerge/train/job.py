@@ -42,6 +42,7 @@ class Job:
             targets=self._settings.targets,
             load=language_loader(options.device, options.dtype, options.quantize),
             send_losses=options.epsilon is None,
+            exact=options.exact,
         )
         self._group = self._learner.group
         if not self._group.leads:

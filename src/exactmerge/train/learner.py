@@ -20,7 +20,7 @@ from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.site.changes import Change
 from exactmerge.client.site.folding import Scaling
 from exactmerge.client.site.site import Site
-from exactmerge.client.site.timing import SPARE_S
+from exactmerge.client.site.timing import SPARE_S, upload_bytes
 from exactmerge.client.site.unfolded import Unfolded, target_list
 from exactmerge.client.units import time_text, whole_number
 from exactmerge.errors import Refused, Unavailable
@@ -55,7 +55,8 @@ class Learner:
 
     `rank`, `alpha`, `rslora`, `targets`, `dropout` and `fresh` may be changed between rounds. With `fresh`, the whole
     merged model is frozen and each round trains a new adapter. `load` makes the model from a folder, if the default
-    `from_pretrained` will not do. `held_out` is a file of records, or a function from the model to its loss.
+    `from_pretrained` will not do. `held_out` is a file of records, or a function from the model to its loss. With
+    `exact`, uploads are never rounded, whatever the model's `upload_tolerance`.
     """
 
     def __init__(
@@ -71,10 +72,11 @@ class Learner:
         load: Load | None = None,
         held_out: str | Path | Callable[[Any], float] | None = None,
         send_losses: bool = True,
+        exact: bool = False,
     ) -> None:
         self.site, self.group, self.uplink = site, Group(), Uplink(site)
         self.rank, self.alpha, self.rslora, self.targets = rank, alpha, rslora, targets
-        self.dropout, self.fresh, self.send_losses = dropout, fresh, send_losses
+        self.dropout, self.fresh, self.send_losses, self.exact = dropout, fresh, send_losses, exact
         self._files = site.workspace.folder / MODEL_FILES
         self._loaded: Unfolded | None = None  # in the first process
         self._loads, self._ready = 0, False
@@ -148,7 +150,7 @@ class Learner:
                 passed_over = True
                 self.group.lead("rounds", functools.partial(self._let_pass, latest))
                 continue
-            round = Round(self, stamp, deadline, latest.settings)
+            round = Round(self, stamp, deadline, latest.settings, self._upload_bytes(latest))
             if not round.seconds_left and self.group.leads:
                 log.warning(
                     "round %d leaves no time to train, since a push takes about %s. If that keeps happening, "
@@ -237,8 +239,12 @@ class Learner:
         if latest.deadline is None:
             return latest, 0.0
         answered_at = time.monotonic()
-        push_s = self.uplink.push_s(sum(parameter.numel() for parameter in self.live.trained()))
+        push_s = self.uplink.push_s(self._upload_bytes(latest))
         return replace(latest, now=latest.now + time.monotonic() - answered_at), push_s
+
+    def _upload_bytes(self, latest: Latest) -> float:
+        tolerance = 0.0 if self.exact else latest.upload_tolerance
+        return upload_bytes(self._layout, self.rank, self._stamp.matrices, tolerance)
 
     def _let_pass(self, latest: Latest) -> None:
         log.info("round %d ends before a push could arrive; waiting for the next", latest.version + 1)

@@ -35,6 +35,7 @@ class Options:
     dtype: str | None
     quantize: str | None
     gradient_checkpointing: bool
+    exact: bool
     seed: int
     epsilon: float | None
     delta: float | None

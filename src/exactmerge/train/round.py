@@ -37,7 +37,9 @@ CUT_SHORT = 1.5  # A push that the close cut off would have taken longer than it
 class Round:
     """Train `model`, then call `push`. With several processes, each makes every call."""
 
-    def __init__(self, learner: "Learner", stamp: Stamp, deadline: Deadline, settings: Mapping[str, Any]) -> None:
+    def __init__(
+        self, learner: "Learner", stamp: Stamp, deadline: Deadline, settings: Mapping[str, Any], size: float
+    ) -> None:
         self.number = stamp.version + 1
         self.model = learner.live.model
         self.settings = dict(settings)
@@ -45,7 +47,7 @@ class Round:
         self.receipt: Receipt | None = None
         self.counted = False  # whether the round has an upload from this site
         self.share = 1.0  # of its examples that the site got through, where the deadline stopped it
-        self._learner, self._stamp, self._deadline = learner, stamp, deadline
+        self._learner, self._stamp, self._deadline, self._size = learner, stamp, deadline, size
         self._losses = LossMeter(self.model)
         self._untrained = frozen.fingerprint(learner.live.trained())
         self._sent: str | None = None
@@ -72,7 +74,7 @@ class Round:
 
         return InTime(self)
 
-    def push(self, examples: int, metrics: Mapping[str, float] | None = None, *, exact: bool = False) -> Receipt | None:
+    def push(self, examples: int, metrics: Mapping[str, float] | None = None) -> Receipt | None:
         """Upload the adapter with this weight. Returns None if the round went on without it."""
         began_at, learner = time.monotonic(), self._learner
         if self._over:
@@ -96,7 +98,7 @@ class Round:
         own = self._own_metrics()
         sent = {name: value for name, value in own.items() if math.isfinite(value)} | dict(metrics or {})
         try:
-            self.receipt = learner.group.lead("push", lambda: self._send(weight, sent, exact, began_at))
+            self.receipt = learner.group.lead("push", lambda: self._send(weight, sent, began_at))
         except ExactMergeError as error:
             if error.code not in MISSED or self._sent:
                 raise
@@ -127,22 +129,22 @@ class Round:
         own = own | self.metrics if learner.send_losses and not private else {}
         return own | ({BASE_BITS: learner.live.base_bits} if learner.live.base_bits else {})
 
-    def _send(self, weight: int, metrics: Mapping[str, float], exact: bool, began_at: float) -> Receipt:
+    def _send(self, weight: int, metrics: Mapping[str, float], began_at: float) -> Receipt:
         learner, tries = self._learner, 0
-        records, values = learner.live.records(self._stamp), sum(each.numel() for each in learner.live.trained())
+        records = learner.live.records(self._stamp)
 
         def send() -> Receipt:
             nonlocal tries
             tries += 1
-            return learner.site.push_factors(records, weight, self._stamp, metrics=metrics)
+            return learner.site.push_factors(records, weight, self._stamp, metrics=metrics, exact=learner.exact)
 
         try:
             receipt = patiently(send)
         except Refused as refusal:
             took_s = time.monotonic() - began_at
             if refusal.code == "round_closed" and tries == 1 and took_s > self._deadline.push_s > 0:
-                learner.uplink.note(values, CUT_SHORT * took_s)
+                learner.uplink.note(self._size, CUT_SHORT * took_s, late=True)
             raise
         if tries == 1:  # Otherwise it has timed an outage.
-            learner.uplink.note(values, time.monotonic() - began_at)
+            learner.uplink.note(self._size, time.monotonic() - began_at)
         return receipt

@@ -23,11 +23,13 @@ from exactmerge.client.http.links import proxy_for
 from exactmerge.client.http.trial import TRIAL_BYTES, certificate_of, try_upload
 from exactmerge.client.http.versions import Version, get_latest, get_origin, get_version
 from exactmerge.client.site.pieces import Pieces
+from exactmerge.client.site.timing import download_bytes, reserve_s, upload_bytes
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
-from exactmerge.client.units import size_text, time_text
+from exactmerge.client.units import size_text, time_text, whole_number
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Identity, Latest
+from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Origin
 from exactmerge.formats.upload import largest_upload
 from exactmerge.limits import MIB
@@ -38,7 +40,7 @@ PATIENCE_S = 3.0
 
 
 class Finding(Struct, frozen=True):
-    check: Literal["link", "certificate", "token", "download", "upload", "disk", "adapter"]
+    check: Literal["link", "certificate", "token", "download", "upload", "time", "disk", "adapter"]
     state: Literal["ok", "warning", "failed"]
     message: str
 
@@ -79,9 +81,10 @@ def _connect(url: str, token: str, ca: str | None) -> tuple[list[Finding], Ident
     return [link, _certificate(url, ca), *filter(None, [refusal])], me
 
 
-def _download(client: Client, version: Version) -> Finding:
+def _download(client: Client, version: Version) -> tuple[Finding, float]:
+    """Also gives the bytes a second."""
     sample, size = [], 0
-    for span in version.spans("head"):
+    for span in (*version.spans("head"), *version.spans("base")):
         if size < SAMPLE_BYTES:
             sample.append(span)
             size += span.size
@@ -92,19 +95,41 @@ def _download(client: Client, version: Version) -> Finding:
     if size >= SAMPLE_BYTES:  # Less would time the round trips and not the link.
         base_s = sum(result.base.size for result in version.manifest.matrices) * seconds / size
         text += f" at {8e-6 * size / seconds:.0f} Mbit/s, so a first pull takes about {time_text(base_s)}"
-    return Finding("download", "ok", text)
+    return Finding("download", "ok", text), size / seconds
 
 
-def _upload(client: Client, origin: Origin) -> tuple[Finding, float]:
-    """Also gives the model's max_update, or else the most that it can be."""
+def _upload(client: Client, origin: Origin) -> tuple[Finding, float, float]:
+    """Also gives the bytes a second, and the model's max_update or else the most that it can be."""
     largest = largest_upload(origin.layout)
     try:
         trial, bytes_per_s = client.run(try_upload(client.transport, origin.model, largest))
     except ExactMergeError as error:
-        return Finding("upload", "failed", str(error)), 1e9
+        return Finding("upload", "failed", str(error)), 0.0, 1e9
     text = f"a trial of {size_text(TRIAL_BYTES)} arrived whole at {8e-6 * bytes_per_s:.0f} Mbit/s"
     text += f", so a push takes at most about {time_text(largest / bytes_per_s)}"
-    return Finding("upload", "ok", text), trial.max_update
+    return Finding("upload", "ok", text), bytes_per_s, trial.max_update
+
+
+def _time(layout: Layout, version: Version, now: Latest, rank: int, down_bytes_s: float, up_bytes_s: float) -> Finding:
+    if rank > layout.max_rank:
+        return Finding("time", "failed", f"rank {rank} is above this model's largest rank, {layout.max_rank}")
+    size = sum(span.size for span in version.update_spans()) if version.number else download_bytes(layout)
+    pull_s, round_s = size / down_bytes_s, now.round_s
+
+    def push_s(rank: int) -> float:
+        return upload_bytes(layout, rank, range(len(layout.matrices)), now.upload_tolerance) / up_bytes_s
+
+    text = f"at rank {rank} a round's pull takes about {time_text(pull_s)} and its push {time_text(push_s(rank))}"
+    if round_s is None:
+        return Finding("time", "ok", f"{text}; rounds have no deadline")
+    left_s = {each: round_s - pull_s - reserve_s(push_s(each), round_s) for each in range(1, rank + 1)}
+    left = time_text(left_s[rank]) if left_s[rank] > 0 else "nothing"
+    text += f", which leaves {left} of a round of {time_text(round_s)} for training"
+    if left_s[rank] >= round_s / 2:
+        return Finding("time", "ok", text)
+    roomy = max((each for each, seconds in left_s.items() if seconds >= round_s / 2), default=None)
+    advice = f"rank {roomy} would leave half" if roomy else "ask the admin for longer rounds"
+    return Finding("time", "warning" if left_s[rank] > 0 else "failed", f"{text}; {advice}")
 
 
 def _disk(folder: Path, origin: Origin) -> Finding:
@@ -176,9 +201,17 @@ def _adapter(
 
 
 def check(
-    urls: Urls, token: str, ca: str | None = None, workspace: str | Path = "work", adapter: str | Path | None = None
+    urls: Urls,
+    token: str,
+    ca: str | None = None,
+    workspace: str | Path = "work",
+    adapter: str | Path | None = None,
+    rank: int | None = None,
 ) -> Iterator[Finding]:
-    """Each address is tried on its own. A check is left out if one that it rests on fails."""
+    """Each address is tried on its own. A check is left out if one that it rests on fails.
+
+    `rank` is by default that of the last pull, or else the admin's setting.
+    """
     working: dict[str, Identity] = {}
     for url in parse_urls(urls):
         findings, me = _connect(url, token, ca)
@@ -197,12 +230,18 @@ def check(
             latest = client.run(get_latest(client.transport, me.model))
             version = client.run(get_version(client.transport, me.model, latest.version, latest.manifest))
             origin = client.run(get_origin(client.transport, version.manifest))
-            yield _download(client, version)
+            finding, down_bytes_s = _download(client, version)
+            yield finding
         except ExactMergeError as error:
             yield Finding("download", "failed", str(error))
             return
-        finding, max_update = _upload(client, origin)
+        finding, up_bytes_s, max_update = _upload(client, origin)
         yield finding
+        if up_bytes_s:
+            pulled, setting = Workspace(folder).stamp(), latest.settings.get("rank")
+            usual = setting if isinstance(setting, int) and setting > 0 else min(16, origin.layout.max_rank)
+            rank = whole_number(rank or (pulled and pulled.rank) or usual, "the rank", 1)
+            yield _time(origin.layout, version, latest, rank, down_bytes_s, up_bytes_s)
         yield _disk(folder, origin)
         if adapter is not None:
             try:
