@@ -99,9 +99,7 @@ def main(folder, layers=32, width=4096, rounds=2):
             if number < rounds:
                 admin.close_round("m", wait=True)
                 size = admin.model_status("m").versions[-1].download_bytes
-                say(
-                    f"published; a site downloads {size / 1e6:.0f} MB; {shutil.disk_usage(folder).used / 1e9:.0f} GB on disk"
-                )
+                say(f"published {size / 1e6:.0f} MB; {shutil.disk_usage(folder).used / 1e9:.0f} GB on disk")
     finally:
         down(folder / "cluster")
 
