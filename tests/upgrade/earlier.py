@@ -1,0 +1,90 @@
+"""Run under an earlier release: leaves a stopped cluster, its backup and some sites' folders, in mid-round.
+
+    python -m tests.upgrade.earlier FOLDER LEDGER
+
+In round 4 of each model, sites `a` and `b` have pushed, `c` has trained, and `d` is still at version 1. The round of
+the model `open` is open. That of `merged` is closed and has all its results, but its manifest was never stored.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+from safetensors.numpy import load_file, save_file
+
+import exactmerge
+from exactmerge import Admin, Site
+from exactmerge.deploy.local import down, up
+from tests.client.federation import WEIGHTS, make_base
+
+RANKS = {"a": 4, "b": 16, "c": 8, "d": 2}
+EXAMPLES = {"a": 10, "b": 20, "c": 30, "d": 40}
+# Nodes load this as they start.
+STALL = """
+import pathlib
+from exactmerge import failpoints
+from exactmerge.errors import Unavailable
+
+def stall(step):
+    folder = pathlib.Path(__file__).parent
+    if step == "before_manifest" and (folder / "stall").exists():
+        (folder / "stalled").touch()
+        raise Unavailable("stalled by the test")
+
+failpoints.hooks.append(stall)
+"""
+
+
+def train(start, out, seed):
+    shutil.rmtree(out, ignore_errors=True)
+    shutil.copytree(start.adapter, out)
+    random = np.random.default_rng(seed)
+    factors = load_file(out / WEIGHTS)
+    save_file({key: (x + random.normal(0, 2e-3, x.shape)).astype("f4") for key, x in factors.items()}, out / WEIGHTS)
+    return out
+
+
+def fill(admin, url, model, folder):
+    admin.create_model(model, base=make_base(folder / "base", layers=1), max_rank=16)
+    tokens = {name: admin.add_site(model, name) for name in RANKS}
+    (folder / "tokens.json").write_text(json.dumps(tokens))
+    sites = {name: Site(url, token, folder / name) for name, token in tokens.items()}
+    for version in range(4):
+        admin.export(model, folder / f"version-{version}", dtype="float64")
+        for number, (name, site) in enumerate(sites.items()):
+            if name != "d" or version < 2:
+                trained = train(site.pull(rank=RANKS[name]), folder / f"{name}-trained", (version, number))
+                if name != "c" or version < 3:
+                    site.push(trained, EXAMPLES[name])
+        if version < 3:
+            admin.close_round(model, wait=True, timeout=120)
+
+
+def main(folder, ledger):
+    hook = folder / "hook"
+    hook.mkdir()
+    (hook / "sitecustomize.py").write_text(STALL)
+    os.environ["PYTHONPATH"] += f"{os.pathsep}{hook}"
+    try:
+        cluster = up(folder / "cluster", nodes=3, ledger=ledger)
+        admin = Admin(cluster.url, cluster.admin_token)
+        for model in ("open", "merged"):
+            fill(admin, cluster.url, model, folder / model)
+        (hook / "stall").touch()
+        admin.close_round("merged", wait=False)
+        while not (hook / "stalled").exists():
+            time.sleep(0.05)
+        options = ["--url", cluster.url, "--token", cluster.admin_token, "--out", folder / "backup"]
+        subprocess.run([sys.executable, "-m", "exactmerge", "backup", *options], check=True)
+    finally:
+        down(folder / "cluster")
+
+
+if __name__ == "__main__":
+    assert exactmerge.__file__.startswith(os.environ["PYTHONPATH"])
+    main(Path(sys.argv[1]), sys.argv[2])
