@@ -59,7 +59,7 @@ class Grid:
 
 
 class Shared(NamedTuple):
-    """A matrix of a version without its head: the original weights and a grid, or else dense weights alone."""
+    """A matrix of a version without its head: dense weights, nearly always the original ones, and a grid."""
 
     base: Array
     grid: Grid | None = None

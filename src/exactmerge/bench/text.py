@@ -68,8 +68,9 @@ def _costs(one: RoundFigures) -> Iterator[tuple[str, str]]:
     )
     yield (
         "a version",
-        f"head {size(sizes['head'])}, patch {size(sizes['patch'])} ({one.patch_bits_a_weight:.2f} bits a weight), "
-        f"dense base {size(sizes['base'])}",
+        f"head's patch {size(sizes['head_patch'])}, patch {size(sizes['patch'])} "
+        f"({one.patch_bits_a_weight:.2f} bits a weight), "
+        f"whole head {size(sizes['head'])}, whole grid {size(sizes['grid'])}, dense base {size(sizes['base'])}",
     )
     if nodes := one.nodes:
         received = statistics.mean(node.received_bytes for node in nodes)

@@ -61,8 +61,8 @@ def sum_bytes(matrix: Matrix) -> int:
 
 
 def finishing_bytes(matrix: Matrix) -> int:
-    """The old residual, the new one packed, three bases and the patch."""
-    return 12 * matrix.rows * matrix.columns + 4 * matrix.size
+    """The old residual, the original, two grids, and either the list of moves or the new residual packed."""
+    return 12 * matrix.rows * matrix.columns + 5 * matrix.size
 
 
 def least_memory(matrix: Matrix) -> int:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from exactmerge.arithmetic.accumulate import Mean
 from exactmerge.arithmetic.bounds import norm
-from exactmerge.arithmetic.grid import Grid, share, typical_step
+from exactmerge.arithmetic.grid import Grid, Shared, share, typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head, norm_bound, residual_step
 from exactmerge.arithmetic.rounding import dense_base
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head, raw_bytes
@@ -68,6 +68,15 @@ def first_version(original: Array, rank: int, matrix: int) -> Made:
     return _pack({"head": encode_head(head), "base": raw_bytes(original)}, head)
 
 
+def _shared(head: Head, residual: Float64Matrix, last: Grid | None, held: Held, matrix: int) -> Shared:
+    """A residual of more steps than a cell can count goes into a base of its own, and the grid holds the remainder."""
+    if grid := share(held.original, residual, head, last, held.dtype, matrix):
+        return Shared(held.original, grid)
+    base = dense_base(held.original, residual, matrix)
+    remainder = residual + held.original - base
+    return Shared(base, share(base, remainder, head, None, held.dtype, matrix) if np.isfinite(base).all() else None)
+
+
 def _made(head: Head, residual: Float64Matrix | None, last: Grid | None, held: Held, matrix: int) -> Made:
     """`last` is the grid whose steps and history this one should go on from."""
     stored: dict[Kind, Buffer] = {"head": encode_head(head)}
@@ -75,11 +84,11 @@ def _made(head: Head, residual: Float64Matrix | None, last: Grid | None, held: H
         stored["head_patch"] = patch
     facts: dict[str, Any] = {"base": held.original_piece}
     if residual is not None:
-        grid = share(held.original, residual, head, last, held.dtype, matrix)
-        if grid is None:
-            stored["base"] = raw_bytes(dense_base(held.original, residual, matrix))
+        base, grid = _shared(head, residual, last if held.base_piece == held.original_piece else None, held, matrix)
+        if base is not held.original:
+            stored["base"] = raw_bytes(base)
             del facts["base"]
-        else:
+        if grid:
             stored["grid"], facts["grid_hash"] = encode_grid(grid, matrix), digest(*plain_grid(grid))
             if held.grid and last is held.grid and grid.steps is last.steps:
                 stored["patch"] = encode_patch(last, grid, matrix)
