@@ -1,11 +1,12 @@
 import numpy as np
 import pytest
 
+from exactmerge.arithmetic import movement
 from exactmerge.arithmetic.movement import update_norm
 from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
 
 RANDOM = np.random.default_rng(0)
-HEAD = Head(RANDOM.normal(0, 1, (70, 8)).astype(BFLOAT16), RANDOM.normal(0, 0.15, (8, 50)).astype(BFLOAT16))
+HEAD = Head(RANDOM.normal(0, 1, (70, 24)).astype(BFLOAT16), RANDOM.normal(0, 0.04, (24, 531)).astype(BFLOAT16))
 
 
 def by_definition(factors):
@@ -14,14 +15,15 @@ def by_definition(factors):
 
 
 def trained(rank, start_rank, step):
-    b, a, shared = np.zeros((70, rank)), RANDOM.normal(0, 0.15, (rank, 50)), min(rank, start_rank)
+    b, a, shared = np.zeros((70, rank)), RANDOM.normal(0, 0.04, (rank, 531)), min(rank, start_rank)
     b[:, :shared], a[:shared] = HEAD.b[:, :shared].astype(np.float64) / 3, HEAD.a[:shared]
     return b + RANDOM.normal(0, step, b.shape), a + RANDOM.normal(0, step, a.shape)
 
 
 @pytest.mark.parametrize("dtype", [np.float32, np.float16, BFLOAT16])
-@pytest.mark.parametrize(("rank", "start_rank"), [(4, 4), (4, 0), (12, 8), (2, 6)])
-def test_the_norm_is_that_of_the_update(rank, start_rank, dtype):
+@pytest.mark.parametrize(("rank", "start_rank"), [(4, 4), (4, 0), (37, 24), (2, 7)])
+def test_the_norm_is_that_of_the_update(rank, start_rank, dtype, instruction_set, monkeypatch):
+    monkeypatch.setattr(movement, "precise_norm", None)  # Ordinary training never needs it.
     b, a = trained(rank, start_rank, 1e-3)
     factors = Factors(b.astype(dtype), a.astype(dtype), 3.0, start_rank)
     assert update_norm(factors, HEAD) == pytest.approx(by_definition(factors), rel=1e-5)

@@ -100,6 +100,32 @@ static PyObject *squares(PyObject *self, PyObject *args) {
     return PyFloat_FromDouble(sum);
 }
 
+static PyObject *update_square(PyObject *self, PyObject *args) {
+    Py_buffer buffers[4], *b = buffers, *a = buffers + 1, *head_b = buffers + 2, *head_a = buffers + 3;
+    Movement job;
+    int kind;
+    if (!PyArg_ParseTuple(args, "y*y*y*y*innnnnd", b, a, head_b, head_a, &kind, &job.rows, &job.columns, &job.rank,
+                          &job.start_rank, &job.head_rank, &job.scale))
+        return NULL;
+    if (!(within(job.rows, 1, LONGEST_SIDE) && within(job.columns, 1, LONGEST_SIDE) && kind != F64 &&
+          within(job.rank, 1, LARGEST_RANK) && within(job.head_rank, 0, LARGEST_RANK) &&
+          within(job.start_rank, 0, job.head_rank) && holds(b, job.rows * job.rank, kind) &&
+          holds(a, job.rank * job.columns, kind) && holds(head_b, job.rows * job.head_rank, BF16) &&
+          holds(head_a, job.head_rank * job.columns, BF16)))
+        return finish(buffers, 4, 0);
+    job.b = b->buf, job.a = a->buf, job.head_b = head_b->buf, job.head_a = head_a->buf, job.kind = kind;
+    const Size width = padded(job.rank + job.start_rank, PANEL_COLUMNS);
+    float *scratch = aligned_alloc(64, (2 * width + GRAM_COLUMNS + 16) * width * sizeof(float));
+    double square = 0, apart = 0;
+    PyThreadState *thread = 8 * (a->len + b->len) > SHORT_PASS_BYTES ? PyEval_SaveThread() : NULL;
+    if (scratch) square = kernels->update_square(&job, scratch, &apart);
+    if (thread) PyEval_RestoreThread(thread);
+    release(buffers, 4);
+    if (!scratch) return PyErr_NoMemory();
+    free(scratch);
+    return Py_BuildValue("dd", square, apart);
+}
+
 static PyObject *narrow(PyObject *self, PyObject *args) {
     Py_buffer buffers[3], *values = buffers, *change = buffers + 1, *out = buffers + 2;
     int kind, out_kind, clipped = 0;
@@ -304,6 +330,7 @@ static PyObject *use(PyObject *self, PyObject *args) {
 
 static PyMethodDef methods[] = {
     {"squares", squares, METH_VARARGS, NULL},
+    {"update_square", update_square, METH_VARARGS, NULL},
     {"narrow", narrow, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
     {"fold_at", fold_at, METH_VARARGS, NULL},

@@ -43,3 +43,17 @@ def instruction_sets() -> list[str]:
 
 def use(name: str, /) -> None:
     """Switch instruction sets, to compare them."""
+
+def update_square(
+    b: Array,
+    a: Array,
+    head_b: Array,
+    head_a: Array,
+    kind: int,
+    rows: int,
+    columns: int,
+    rank: int,
+    start_rank: int,
+    head_rank: int,
+    scale: float,
+) -> tuple[float, float]: ...

@@ -26,6 +26,9 @@ enum {
     RUN = 512,
     /* Rows by which prefetching runs ahead. */
     AHEAD = 4 * PANEL_ROWS,
+    /* Of the factors, taken at a time for their Gram matrices. */
+    GRAM_ROWS = 64,
+    GRAM_COLUMNS = 512,
 };
 
 /* The least value that is more than a unit in the last place above a kind's largest. */
@@ -55,6 +58,14 @@ typedef struct {
     double *images;       /* (row panels, PROBES, PANEL_ROWS): the sum of the products, times the probes */
     double *scratch;      /* zeroed: 2 * padded columns + rank * (1 + PROBES + PANEL_ROWS) */
 } Site;
+
+/* One site's factors and the head that they started from, which is bfloat16. All may be unaligned. */
+typedef struct {
+    const char *b, *a, *head_b, *head_a;
+    Kind kind;
+    Size rows, columns, rank, start_rank, head_rank;
+    double scale;
+} Movement;
 
 typedef struct {
     const char *values;
@@ -92,6 +103,7 @@ typedef struct {
 typedef struct {
     const char *name;
     double (*squares)(const char *values, Kind kind, Size count);
+    double (*update_square)(const Movement *job, float *scratch, double *apart);
     int (*narrow)(const Narrowing *job, const char *change, Size first, Size count);
     void (*stack)(const Panels *panels, const Site *site);
     void (*multiply)(const Panels *panels, Size depth, Size first_row, Size last_row, double *total, int keep);

@@ -93,13 +93,14 @@ TARGET static int OWN(narrow)(const Narrowing *job, const char *change, Size fir
     return OWN(narrow_run)(job, change, first, count);
 }
 
+#include "grams.h"
 #include "products.h"
 #include "stacking.h"
 
 #include "grids.h"
 
 static const Kernels OWN(kernels) = {
-    QUOTE(SET),       OWN(squares), OWN(narrow), OWN(stack), OWN(multiply),
+    QUOTE(SET),       OWN(squares), OWN(update_square), OWN(narrow), OWN(stack), OWN(multiply),
     OWN(add_product), OWN(fold),    OWN(fold_at), OWN(survey), OWN(place),
 };
 

@@ -4,7 +4,9 @@ import math
 
 import numpy as np
 
+from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.differences import differences
+from exactmerge.arithmetic.panels import KINDS
 from exactmerge.arithmetic.types import Factors, Head
 
 # Of the terms' squares. Below it, so much cancels that float32 would leave the norm under four digits.
@@ -19,22 +21,12 @@ def precise_norm(factors: Factors, head: Head) -> float:
     return math.sqrt(max(float(np.vdot(left.T @ left, right @ right.T)), 0.0))
 
 
-@np.errstate(all="ignore")  # Whatever float32 cannot hold is redone.
 def update_norm(factors: Factors, head: Head) -> float:
-    """The Frobenius norm of a site's update.
+    """The Frobenius norm of a site's update. Every upload pays for this, so it is first tried in float32.
 
-    With H the head,  s B A - HB HA = [s B - HB | -HB] [A ; HA - A],  whose norm follows from two small Gram matrices.
+    With H the head,  s B A - HB HA = [s B - HB | HB] [A ; A - HA],  whose norm follows from two small Gram matrices.
     """
-    rank, start = factors.rank, factors.start_rank
-    shared = min(rank, start)
-    left = np.empty((rank + start, len(factors.b)), np.float32)
-    right = np.empty((rank + start, factors.a.shape[1]), np.float32)
-    left[:rank], left[rank:] = factors.b.T, head.b[:, :start].T
-    left[:rank] *= factors.scale
-    left[:shared] -= left[rank : rank + shared]
-    right[:rank], right[rank:] = factors.a, head.a[:start]
-    right[rank : rank + shared] -= right[:shared]
-    terms = (left @ left.T).astype(np.float64) * (right @ right.T)
-    signs = np.repeat([1.0, -1.0], [rank, start])
-    square = float(signs @ terms @ signs)
-    return math.sqrt(square) if LEAST_LEFT * terms.trace() < square < math.inf else precise_norm(factors, head)
+    shapes = (len(factors.b), factors.a.shape[1], factors.rank, factors.start_rank, head.rank)
+    arrays = (factors.b, factors.a, head.b, head.a)
+    square, apart = _kernels.update_square(*arrays, KINDS[factors.a.dtype], *shapes, factors.scale)
+    return math.sqrt(square) if LEAST_LEFT * apart < square < math.inf else precise_norm(factors, head)

@@ -1,0 +1,85 @@
+/* The norm of a site's update from two small Gram matrices, in float32. See movement.py. Part of loops.h. */
+
+TARGET INLINE void OWN(as_floats)(const char *restrict values, Kind kind, Size count, float *restrict out) {
+    if (kind == BF16) {
+        for (Size i = 0; i < count; i++) out[i] = from_bfloat16(((const AnyU16 *)values)[i]);
+    } else if (kind == F16) {
+        for (Size i = 0; i < count; i++) out[i] = from_float16(((const AnyU16 *)values)[i]);
+    } else {
+        for (Size i = 0; i < count; i++) out[i] = float_of(((const AnyU32 *)values)[i]);
+    }
+}
+
+/* Adds the outer products of `count` rows of [s B - HB | HB] to the upper triangle of `gram`. */
+TARGET static void OWN(add_left_gram)(const Movement *job, Size first, Size count, float *block, float *gram) {
+    const Size rank = job->rank, used = rank + job->start_rank, width = padded(used, PANEL_COLUMNS);
+    const Size shared = least(rank, job->start_rank);
+    const float scale = (float)job->scale;
+    for (Size i = 0; i < count; i++) {
+        float *restrict row = block + i * width, *restrict head = row + rank;
+        OWN(as_floats)(job->b + (first + i) * rank * ITEM_BYTES[job->kind], job->kind, rank, row);
+        OWN(as_floats)(job->head_b + (first + i) * job->head_rank * ITEM_BYTES[BF16], BF16, job->start_rank, head);
+        for (Size j = 0; j < shared; j++) row[j] = scale * row[j] - head[j];
+        for (Size j = shared; j < rank; j++) row[j] *= scale;
+    }
+    for (Size j = 0; j < used; j += TILE_ROWS)
+        for (Size k = j - j % (4 * LANES); k < used; k += 4 * LANES) {
+            Floats sums[TILE_ROWS][2] = {0};
+            for (const float *row = block; row < block + count * width; row += width)
+                for (int t = 0; t < TILE_ROWS; t++)
+                    for (int part = 0; part < 2; part++)
+                        sums[t][part] = FMA(row[j + t] - (Floats){0}, ((Floats *)(row + k))[part], sums[t][part]);
+            for (int t = 0; t < TILE_ROWS; t++)
+                for (int part = 0; part < 2; part++) ((Floats *)(gram + (j + t) * width + k))[part] += sums[t][part];
+        }
+}
+
+/* Adds the dot products of the rows of [A ; A - HA], over `count` columns, to the upper triangle of `gram`. */
+TARGET static void OWN(add_right_gram)(const Movement *job, Size first, Size count, float *block, float *gram) {
+    const Size rank = job->rank, used = rank + job->start_rank, width = padded(used, PANEL_COLUMNS);
+    const Size length = padded(count, 2 * LANES), stride = GRAM_COLUMNS + 16;
+    for (Size j = 0; j < used; j++) {
+        float *restrict row = block + j * stride;
+        if (j < rank) {
+            OWN(as_floats)(job->a + (j * job->columns + first) * ITEM_BYTES[job->kind], job->kind, count, row);
+        } else {
+            const float *restrict trained = block + (j - rank) * stride;
+            OWN(as_floats)(job->head_a + ((j - rank) * job->columns + first) * ITEM_BYTES[BF16], BF16, count, row);
+            for (Size i = 0; i < count; i++) row[i] = (j - rank < rank ? trained[i] : 0) - row[i];
+        }
+        for (Size i = count; i < length; i++) row[i] = 0;
+    }
+    for (Size j = used; j < padded(used, 4); j++) memset(block + j * stride, 0, length * sizeof(float));
+    for (Size j = 0; j < used; j += 4)
+        for (Size k = j; k < used; k += TILE_ROWS / 2) {
+            Floats sums[4][TILE_ROWS / 2] = {0};
+            for (Size i = 0; i < length; i += 2 * LANES)
+                for (int t = 0; t < 4; t++)
+                    for (int u = 0; u < TILE_ROWS / 2; u++)
+                        sums[t][u] = FMA(AT(Floats, block + (j + t) * stride + i),
+                                         AT(Floats, block + (k + u) * stride + i), sums[t][u]);
+            for (int t = 0; t < 4; t++)
+                for (int u = 0; u < TILE_ROWS / 2; u++) {
+                    union { Floats whole; HalfFloats halves[2]; } sum = {sums[t][u]};
+                    gram[(j + t) * width + k + u] += (float)OWN(sum_of)(WIDEN(sum.halves[0] + sum.halves[1]));
+                }
+        }
+}
+
+/* Returns the squared norm, and in `apart` the sum of its components' own squares. */
+TARGET static double OWN(update_square)(const Movement *job, float *scratch, double *apart) {
+    const Size used = job->rank + job->start_rank, width = padded(used, PANEL_COLUMNS);
+    float *left = scratch, *right = left + width * width, *block = right + width * width;
+    memset(scratch, 0, (2 * width + GRAM_ROWS) * width * sizeof(float));
+    for (Size row = 0; row < job->rows; row += GRAM_ROWS)
+        OWN(add_left_gram)(job, row, least(GRAM_ROWS, job->rows - row), block, left);
+    for (Size column = 0; column < job->columns; column += GRAM_COLUMNS)
+        OWN(add_right_gram)(job, column, least(GRAM_COLUMNS, job->columns - column), block, right);
+    double across = 0;
+    *apart = 0;
+    for (Size j = 0; j < used; j++) {
+        *apart += (double)left[j * width + j] * right[j * width + j];
+        for (Size k = j + 1; k < used; k++) across += (double)left[j * width + k] * right[j * width + k];
+    }
+    return *apart + 2 * across;
+}
