@@ -2,7 +2,8 @@
 
     python journal/code/upload_samples.py OUT RATE STEPS ROUNDS notes|prose
 
-Writes OUT/ROUND.pickle, which holds the round's heads and each site's factors.
+Writes OUT/ROUND.pickle, which holds the round's heads, each site's factors, and those of two sites that made the
+mistake of training a fresh adapter. Those two are not merged.
 """
 
 import pickle
@@ -16,8 +17,9 @@ import torch
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from exactmerge.arithmetic.accumulate import Accumulator
-from exactmerge.arithmetic.head import advance, first_head, starting_factors
-from exactmerge.arithmetic.types import Factors
+from exactmerge.arithmetic.grid import typical_step
+from exactmerge.arithmetic.head import Scale, advance, first_head, starting_factors
+from exactmerge.arithmetic.types import BFLOAT16, Factors
 from examples.clinic_notes import CLINICS, training_notes
 
 NAME, TOKENS, BATCH, SAMPLES = "HuggingFaceTB/SmolLM2-135M-Instruct", 32, 4, 64
@@ -42,12 +44,15 @@ residuals = [np.zeros_like(weight) for weight in originals]
 
 for round in range(1, rounds + 1):
     sites, sums = [], [Accumulator(head, round) for head in heads]
-    for clinic, (ids, hidden) in zip(CLINICS, data, strict=True):
+    for number in (*range(8), 0, 4):
+        clinic, (ids, hidden), fresh = CLINICS[number], data[number], len(sites) >= 8
         rank = clinic.rank
         for linear, original, residual, head in zip(linears, originals, residuals, heads, strict=True):
             tail = head.b[:, rank:].astype(np.float32) @ head.a[rank:].astype(np.float32)
             linear.weight.copy_(torch.from_numpy(original + residual + tail))
             linear.b, linear.a = (torch.tensor(x, requires_grad=True) for x in starting_factors(head, rank, 2.0, 0))
+            if fresh:
+                torch.nn.init.zeros_(linear.b), torch.nn.init.kaiming_uniform_(linear.a, a=5**0.5)
         optimizer = torch.optim.AdamW([x for linear in linears for x in (linear.b, linear.a)], rate, weight_decay=0)
         for _ in range(steps):
             batch = random.sample(range(SAMPLES), BATCH)
@@ -56,10 +61,11 @@ for round in range(1, rounds + 1):
             optimizer.step()
             optimizer.zero_grad()
         sites.append([Factors(linear.b.detach().numpy(), linear.a.detach().numpy(), 2.0, rank) for linear in linears])
-        for total, factors in zip(sums, sites[-1], strict=True):
+        for total, factors in zip(sums, sites[-1], strict=True) if not fresh else ():
             total.add(factors, clinic.records)
-    (out / f"{round}.pickle").write_bytes(pickle.dumps((heads, sites)))
+    (out / f"{round}.pickle").write_bytes(pickle.dumps((heads, sites[:8], sites[8:])))
     print(round, float(loss.detach()), flush=True)
     for matrix, total in enumerate(sums):
-        update = total.mean(sum(clinic.records for clinic in CLINICS)).update
-        heads[matrix], residuals[matrix] = advance(heads[matrix], residuals[matrix], update, round)
+        mean, original = total.mean(sum(clinic.records for clinic in CLINICS)), originals[matrix]
+        scale = Scale(mean.norm, typical_step(np.linalg.norm(original), original.size, BFLOAT16))
+        heads[matrix], residuals[matrix] = advance(heads[matrix], residuals[matrix], mean.update, round, scale=scale)

@@ -22,7 +22,7 @@ QUICK_COMPONENTS = 4
 CORNER = 8  # rows of B and columns of A, which nearly always show that training has moved them
 # On a scale from -1, for the claimed start, to 1 for an older one.
 RESUMED_LEANING = 1 / 3
-SAMPLED_VALUES = 1 << 17
+SAMPLED_VALUES, SAMPLED_COLUMNS = 1 << 14, 1024
 
 
 def _unit(rows: Array) -> Array:
@@ -50,7 +50,8 @@ def _holds_half(factors: Factors, b: Array, a: Array) -> bool:
 def has_lost_its_start(factors: Factors, head: Head) -> bool:
     shared = min(factors.rank, factors.start_rank)
     quick = min(shared, QUICK_COMPONENTS)
-    if _are_kept(factors.a[:quick], head.a[:quick]).all():
+    moved = np.subtract(factors.a[:quick], head.a[:quick], dtype=np.float32)
+    if np.vdot(moved, moved) <= quick * NEAR**2:  # as after nearly all training
         return False
     kept = _are_kept(factors.a[:shared], head.a[:shared])[factors.a[:shared].any(axis=1)]
     if kept.any() and 2 * kept.sum() >= len(kept):
@@ -62,8 +63,10 @@ def repeats_the_tail(factors: Factors, head: Head) -> bool:
     """Whether the adapter holds components of the head that its base is said to hold already."""
     first = slice(factors.start_rank, min(factors.rank, head.rank, factors.start_rank + QUICK_COMPONENTS))
     b, a = head.b[:, first], head.a[first]
+    if not len(a):
+        return False
     moved = factors.a[first].astype(np.float64) - a.astype(np.float64)
-    if not len(a) or _dots(moved, moved).max() > NEAR**2 or not b.any():
+    if _dots(moved, moved).max() > NEAR**2 or not b.any():
         return False
     return np.abs(_dots(_unit(factors.b[:, first].T), _unit(b.T))).min() >= 0.5 and _holds_half(factors, b, a)
 
@@ -151,15 +154,15 @@ class Ancestry:
         """Whether to `compare` this record too. A whole adapter is resumed or not, so a few records tell."""
         if not factors.start_rank or self._sampled >= SAMPLED_VALUES:
             return False
-        self._sampled += factors.a[: factors.start_rank].size
+        self._sampled += factors.a[: factors.start_rank, :SAMPLED_COLUMNS].size
         return True
 
     def compare(self, factors: Factors, head: Head, older: Mapping[int, Head]) -> None:
         """`older` holds the same matrix's head in some earlier versions."""
-        shared = min(factors.rank, factors.start_rank)
+        sample = np.s_[: min(factors.rank, factors.start_rank), :SAMPLED_COLUMNS]
         for version, old in older.items():
             comparison = self._comparisons.setdefault(version, _Comparison())
-            comparison.add(factors.a[:shared], head.a[:shared], old.a[:shared])
+            comparison.add(factors.a[sample], head.a[sample], old.a[sample])
 
     def finish(self) -> None:
         for version, comparison in self._comparisons.items():
