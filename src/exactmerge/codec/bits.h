@@ -17,8 +17,9 @@
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 #define CLAMP(value, low, high) MIN(MAX(value, low), high)
 
-/* Compiles a function once for each vector width. It holds integer arithmetic only, so all give the same bytes. */
+/* Compiles a function once for each vector width. No sum is reordered or fused, so all give the same bytes. */
 #if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12 && !defined(PORTABLE)
+#define WIDE_CLONES
 #define WIDE static __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
 #else
 #define WIDE static

@@ -23,7 +23,6 @@ typedef uint32_t AnyU32 __attribute__((aligned(1), may_alias));
 typedef uint16_t FourU16 __attribute__((vector_size(8), aligned(1), may_alias));
 typedef uint32_t FourU32 __attribute__((vector_size(16), aligned(1), may_alias));
 typedef uint32_t FloatBits __attribute__((may_alias));
-typedef float Floats __attribute__((vector_size(64), aligned(4), may_alias));
 
 INLINE float as_float(uint32_t bits) {
     float value;
@@ -124,7 +123,28 @@ WIDE void store_tiles(const Components *to, size_t first, uint32_t *restrict til
 
 #define GRAM_STRIDE (GRAM_RUN + 16) /* Rows a power of two apart would share their cache sets. */
 
-INLINE float lane_sum(const Floats *lanes) {
+#define WIDTH 4
+#define OWN(name) name##_4
+#include "products.h"
+#define WIDTH 8
+#define OWN(name) name##_8
+#include "products.h"
+#define WIDTH 16
+#define OWN(name) name##_16
+#include "products.h"
+
+#ifdef WIDE_CLONES
+#define BY_WIDTH(name, ...)                                          \
+    (__builtin_cpu_supports("x86-64-v4")   ? name##_16(__VA_ARGS__) \
+     : __builtin_cpu_supports("x86-64-v3") ? name##_8(__VA_ARGS__)  \
+                                           : name##_4(__VA_ARGS__))
+#elif defined(__AVX2__)
+#define BY_WIDTH(name, ...) name##_8(__VA_ARGS__)
+#else
+#define BY_WIDTH(name, ...) name##_4(__VA_ARGS__)
+#endif
+
+INLINE float lane_sum(const float *lanes) {
     typedef float Four __attribute__((vector_size(16), aligned(4), may_alias));
     const Four *parts = (const Four *)lanes;
     Four sum = (parts[0] + parts[2]) + (parts[1] + parts[3]);
@@ -135,21 +155,11 @@ INLINE float lane_sum(const Floats *lanes) {
 INLINE void add_dots(const float *left, const float *right, size_t rank, size_t run, double *gram) {
     for (size_t i = 0; i < rank; i += 4)
         for (size_t j = 0; j < (left == right ? i + 1 : rank); j += 4) {
-            Floats sums[16] = {0};
-            for (size_t at = 0; at < run; at += 16)
-#pragma GCC unroll 16
-                for (int pair = 0; pair < 16; pair++)
-                    sums[pair] += *(const Floats *)(left + (i + pair / 4) * GRAM_STRIDE + at) *
-                                  *(const Floats *)(right + (j + pair % 4) * GRAM_STRIDE + at);
-            float dots[16];
-#pragma GCC unroll 16
-            for (int pair = 0; pair < 16; pair++) {
-                Floats sum = sums[pair];
-                dots[pair] = lane_sum(&sum);
-            }
+            float lanes[4][4][16] __attribute__((aligned(64)));
+            BY_WIDTH(block_of_dots, left + i * GRAM_STRIDE, right + j * GRAM_STRIDE, run, lanes);
             for (size_t row = i; row < MIN(i + 4, rank); row++)
                 for (size_t column = j; column < MIN(j + 4, rank); column++)
-                    gram[row * rank + column] += dots[(row - i) * 4 + column - j];
+                    gram[row * rank + column] += lane_sum(lanes[row - i][column - j]);
         }
 }
 

@@ -34,15 +34,8 @@ INLINE void predict(const Change *change, size_t component, size_t first, Tile *
     tile->component = component, tile->first = first, tile->count = tile_count(&change->start, first);
     tile->row = &change->plan.rows[component], tile->start = change->starts + component * TILE;
     const float *weights = change->plan.weights + component * change->plan.rank;
-    const Floats *surprises = (const Floats *)change->surprises;
-    /* Two sets of sums, so that each addition need not wait for the last. A row's weights end with zeros. */
-    Floats sums[2 * TILE / 16] = {0};
-    for (uint32_t from = 0; from < tile->row->reach; from += 2, surprises += 2 * TILE / 16)
-#pragma GCC unroll 8
-        for (int part = 0; part < 2 * TILE / 16; part++) sums[part] += weights[from + part / (TILE / 16)] * surprises[part];
-    float change_of[TILE];
-#pragma GCC unroll 4
-    for (int part = 0; part < TILE / 16; part++) ((Floats *)change_of)[part] = sums[part] + sums[part + TILE / 16];
+    float change_of[TILE] __attribute__((aligned(64)));
+    BY_WIDTH(weigh_tiles, weights, change->surprises, tile->row->reach, change_of); /* Past the reach, weights are 0. */
     EACH(i) {
         uint32_t guess = as_bits(as_float(tile->start[i]) + change_of[i]);
         tile->guess[i] = choose((guess & INT32_MAX) < 254u << 23, guess, 0); /* A NaN's bits vary by processor. */
