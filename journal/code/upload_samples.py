@@ -1,9 +1,9 @@
 """Real uploads to study: eight sites train SmolLM2-135M's last four layers, merged by the product's own arithmetic.
 
-    python journal/code/upload_samples.py OUT RATE STEPS ROUNDS notes|prose
+    python journal/code/upload_samples.py OUT RATE STEPS ROUNDS notes|prose|code
 
 Writes OUT/ROUND.pickle, which holds the round's heads, each site's factors, and those of two sites that made the
-mistake of training a fresh adapter. Those two are not merged.
+mistake of training a fresh adapter. Those two are not merged. With `code`, no site sees a text twice.
 """
 
 import pickle
@@ -29,12 +29,20 @@ torch.manual_seed(0)
 model = AutoModelForCausalLM.from_pretrained(NAME, dtype=torch.bfloat16).requires_grad_(False)
 tokenizer, layers = AutoTokenizer.from_pretrained(NAME), model.model.layers
 prose = " ".join("".join(topics.values()).split())
-data = []
-for number, clinic in enumerate(CLINICS):
-    own = " ".join(training_notes(clinic)) if text == "notes" else prose[number * 30000 :]
+source = " ".join("".join(path.read_text() for path in sorted(Path(random.__file__).parent.glob("*.py"))).split())
+every_layer, last_layers = layers, layers[-4:]
+
+
+def samples(number, round):
+    own = " ".join(training_notes(CLINICS[number])) if text == "notes" else prose[number * 30000 :]
+    own = source[number * 400000 + round * 20000 :] if text == "code" else own
     ids = torch.tensor(tokenizer(own[:20000]).input_ids[: SAMPLES * TOKENS]).view(SAMPLES, TOKENS)
-    data.append((ids, model.model(ids, output_hidden_states=True).hidden_states[-5]))
-model.model.layers = layers[-4:]
+    model.model.layers = every_layer
+    return ids, model.model(ids, output_hidden_states=True).hidden_states[-5]
+
+
+data = [[samples(number, round) for round in range(rounds if text == "code" else 1)] for number in range(8)]
+model.model.layers = last_layers
 linears = [module for module in model.model.layers.modules() if isinstance(module, torch.nn.Linear)]
 for linear in linears:
     linear.register_forward_hook(lambda m, x, y: y + (2 * (x[0].float() @ m.a.T) @ m.b.T).to(y.dtype))
@@ -45,7 +53,7 @@ residuals = [np.zeros_like(weight) for weight in originals]
 for round in range(1, rounds + 1):
     sites, sums = [], [Accumulator(head, round) for head in heads]
     for number in (*range(8), 0, 4):
-        clinic, (ids, hidden), fresh = CLINICS[number], data[number], len(sites) >= 8
+        clinic, (ids, hidden), fresh = CLINICS[number], data[number][(round - 1) % len(data[0])], len(sites) >= 8
         rank = clinic.rank
         for linear, original, residual, head in zip(linears, originals, residuals, heads, strict=True):
             tail = head.b[:, rank:].astype(np.float32) @ head.a[rank:].astype(np.float32)

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from exactmerge.arithmetic.types import BFLOAT16, Array, Factors, Head
-from exactmerge.codec.upload import code_record
+from exactmerge.codec.upload import code_record, decoded
 from exactmerge.formats.layout import File, Layout, Matrix, Tensor
 from exactmerge.formats.upload import Cover, record_digest
 
@@ -141,8 +141,8 @@ class Training:
         if not self.tolerance:
             return factors
         cover = Cover(site_name(site), self.round - 1, "", 1, stamped=True)
-        _, rounded = code_record(factors, head, self.tolerance, cover, record_digest(factors))
-        return rounded.sent if rounded else factors
+        record, _ = code_record(factors, head, self.tolerance, cover, record_digest(factors))
+        return decoded(record, self.workload.layout, 0, head)
 
 
 def blank_uploads(workload: Workload, sites: range) -> dict[int, list[Factors]]:

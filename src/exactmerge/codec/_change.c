@@ -83,10 +83,10 @@ static PyObject *py_noises(PyObject *module, PyObject *args) {
     return went_well(fits, outcome) ? Py_NewRef(Py_None) : NULL;
 }
 
-static PyObject *encode(Change *change, bool fits, const double *gram, const double *waters) {
+static PyObject *encode(Change *change, bool fits, const double *gram, const double *waters, double *misses) {
     Encoded out = {0};
     Outcome outcome = DONE;
-    if (fits) COMPUTE(outcome = encode_change(change, gram, waters, &out));
+    if (fits) COMPUTE(outcome = encode_change(change, gram, waters, misses, &out));
     PyObject *result = went_well(fits, outcome) ? PyBytes_FromStringAndSize(NULL, stream_size(&out)) : NULL;
     if (result) copy_stream((uint8_t *)PyBytes_AsString(result), &out);
     free(out.memory);
@@ -100,23 +100,22 @@ static PyObject *py_encode_exact(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, READ READ "y*I", INTO(new), INTO(old), &gram, &change.fraction_bits)) return NULL;
     bool fits = take_pair(&change.values, &new, &change.start, &old) && change.fraction_bits <= 23 &&
                 holds_doubles(&gram, new.used * new.used);
-    PyObject *result = encode(&change, fits, gram.buf, NULL);
+    PyObject *result = encode(&change, fits, gram.buf, NULL, NULL);
     PyBuffer_Release(&new.buffer), PyBuffer_Release(&old.buffer), PyBuffer_Release(&gram);
     return result;
 }
 
 static PyObject *py_encode_rounded(PyObject *module, PyObject *args) {
-    Given new, old, out;
-    Py_buffer gram, waters;
+    Given new, old;
+    Py_buffer gram, waters, misses;
     Change change = {0};
-    if (!PyArg_ParseTuple(args, READ READ "y*y*I" WRITE, INTO(new), INTO(old), &gram, &waters, &change.seed, INTO(out)))
+    if (!PyArg_ParseTuple(args, READ READ "y*y*Iw*", INTO(new), INTO(old), &gram, &waters, &change.seed, &misses))
         return NULL;
-    bool fits = take_pair(&change.values, &new, &change.start, &old) && take(&change.out, &out) && out.kind == F32 &&
-                out.used == new.used && out.length == new.length && holds_doubles(&gram, new.used * new.used) &&
-                holds_doubles(&waters, new.used);
-    PyObject *result = encode(&change, fits, gram.buf, waters.buf);
-    PyBuffer_Release(&new.buffer), PyBuffer_Release(&old.buffer), PyBuffer_Release(&out.buffer);
-    PyBuffer_Release(&gram), PyBuffer_Release(&waters);
+    bool fits = take_pair(&change.values, &new, &change.start, &old) && holds_doubles(&gram, new.used * new.used) &&
+                holds_doubles(&waters, new.used) && holds_doubles(&misses, 2 * new.used * new.used);
+    PyObject *result = encode(&change, fits, gram.buf, waters.buf, misses.buf);
+    PyBuffer_Release(&new.buffer), PyBuffer_Release(&old.buffer);
+    PyBuffer_Release(&gram), PyBuffer_Release(&waters), PyBuffer_Release(&misses);
     return result;
 }
 
@@ -126,7 +125,7 @@ static PyObject *py_decode(PyObject *module, PyObject *args) {
     int rounded;
     Change change = {0};
     if (!PyArg_ParseTuple(args, "y*p" READ WRITE, &stream, &rounded, INTO(old), INTO(out))) return NULL;
-    bool fits = take_pair(&change.out, &out, &change.start, &old);
+    bool fits = take_pair(&change.values, &out, &change.start, &old);
     Outcome outcome = DAMAGED;
     if (fits) COMPUTE(outcome = decode_change(&change, rounded, stream.buf, stream.len));
     PyBuffer_Release(&stream), PyBuffer_Release(&old.buffer), PyBuffer_Release(&out.buffer);

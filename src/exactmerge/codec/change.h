@@ -30,23 +30,29 @@ INLINE void begin_tile(const Change *change, size_t component, size_t first, Til
     for (size_t i = tile->count; i < TILE; i++) tile->tables[i] = change->tables[PADDING];
 }
 
-/* Counts every value's context and symbol, keeps the two as its entry, and writes the raw bits. */
-WIDE void split_all(Change *change, uint16_t *restrict entries, uint32_t *restrict counts, Writer *raw) {
-    const size_t rank = change->plan.rank;
+/* Counts every value's context and symbol, keeps the two as its entry, and writes the raw bits.
+   A rounded code also adds up its misses: how what the decoder gets differs from the values. */
+WIDE void split_all(Change *change, uint16_t *restrict entries, uint32_t *restrict counts, Writer *raw, Grams *misses) {
+    const size_t rank = change->plan.rank, stride = misses ? GRAM_STRIDE : TILE;
     for (size_t first = 0; first < change->plan.length; first += TILE) {
+        FloatBits *restrict exact = misses ? misses->start + misses->run : change->tiles;
         load_tiles(&change->start, first, rank, change->starts, TILE);
-        load_tiles(&change->values, first, rank, change->tiles, TILE);
-        for (size_t j = 0; j < rank; j++, entries += TILE) {
+        load_tiles(&change->values, first, rank, exact, stride);
+        for (size_t j = 0; j < rank; j++, entries += TILE, exact += stride) {
             Tile tile;
             begin_tile(change, j, first, &tile);
-            memcpy(tile.value, change->tiles + j * TILE, sizeof tile.value);
-            change->plan.rounds ? split_rounded(change, &tile, raw) : split_exact(change, &tile, raw);
+            memcpy(tile.value, exact, sizeof tile.value);
+            misses ? split_rounded(change, &tile, raw) : split_exact(change, &tile, raw);
             finish_tile(change, &tile);
+            if (misses) {
+                FloatBits *restrict miss = misses->change + j * GRAM_STRIDE + misses->run;
+                EACH(i) miss[i] = as_bits(as_float(tile.value[i]) - as_float(exact[i]));
+            }
             EACH(i) entries[i] = tile.tables[i] + tile.symbols[i];
 #pragma GCC unroll 8
             EACH(i) counts[entries[i]]++;
         }
-        if (change->out.data) store_tiles(&change->out, first, change->tiles);
+        if (misses) add_tiles(misses, first + TILE >= change->plan.length);
     }
 }
 
@@ -65,8 +71,9 @@ WIDE bool join_all(Change *change, Lanes *lanes, const uint8_t *end, const uint3
             if (lanes->words > end) return false;
             change->plan.rounds ? join_rounded(change, &tile, raw) : join_exact(change, &tile, raw);
             finish_tile(change, &tile);
+            memcpy(change->tiles + j * TILE, tile.value, sizeof tile.value);
         }
-        store_tiles(&change->out, first, change->tiles);
+        store_tiles(&change->values, first, change->tiles);
     }
     return lanes->words == end;
 }
@@ -88,7 +95,7 @@ static uint32_t end_change(Change *change) {
     return sum;
 }
 
-static Outcome put_change(Change *change, Encoded *out) {
+static Outcome put_change(Change *change, Encoded *out, Grams *misses) {
     const Plan *plan = &change->plan;
     /* Room for the worst case. Pages that are never written cost nothing. */
     const size_t values = tiles_of(plan) * TILE, count_bytes = CONTEXTS * SYMBOLS * sizeof(uint32_t);
@@ -100,7 +107,7 @@ static Outcome put_change(Change *change, Encoded *out) {
     Writer fields = {.next = field_start}, raw = {.next = raw_start};
 
     for (uint32_t context = 0; context < CONTEXTS; context++) change->tables[context] = context * SYMBOLS;
-    split_all(change, entries, counts, &raw);
+    split_all(change, entries, counts, &raw, misses);
     Table tables[CONTEXTS];
     const uint32_t fitted = fit_tables(tables, counts, CONTEXTS, &(int64_t){0});
     uint32_t *codings = counts;
@@ -125,11 +132,14 @@ static Outcome put_change(Change *change, Encoded *out) {
     return DONE;
 }
 
-/* `waters` is null for a lossless code. */
-static Outcome encode_change(Change *change, const double *gram, const double *waters, Encoded *out) {
-    Outcome outcome = begin_change(change, change->values.rank, waters) ? DONE : NO_MEMORY;
+/* `waters` and `misses` are null for a lossless code. `misses` takes two Gram matrices. */
+static Outcome encode_change(Change *change, const double *gram, const double *waters, double *misses, Encoded *out) {
+    const size_t rank = change->values.rank;
+    Grams grams = {0};
+    Outcome outcome = begin_change(change, rank, waters) && (!waters || begin_grams(&grams, rank, 2, misses)) ? DONE : NO_MEMORY;
     if (outcome == DONE) outcome = make_plan(&change->plan, gram, waters, NULL);
-    if (outcome == DONE) outcome = put_change(change, out);
+    if (outcome == DONE) outcome = put_change(change, out, waters ? &grams : NULL);
+    free(grams.change);
     out->sum = end_change(change);
     out->parts[3].data = &out->sum, out->parts[3].size = sizeof out->sum;
     return outcome;
@@ -173,7 +183,7 @@ static Outcome decode_change(Change *change, bool rounded, const uint8_t *data, 
     if (size < sizeof(uint32_t)) return DAMAGED;
     size -= sizeof(uint32_t);
     uint32_t *slots = malloc(CONTEXTS * SLOTS * sizeof *slots);
-    Outcome outcome = !(slots && begin_change(change, change->out.rank, rounded)) ? NO_MEMORY
+    Outcome outcome = !(slots && begin_change(change, change->values.rank, rounded)) ? NO_MEMORY
                       : get_change(change, data, size, slots)                     ? DONE
                                                                                   : DAMAGED;
     free(slots);

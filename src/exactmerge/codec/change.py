@@ -76,7 +76,6 @@ def decode(streams: tuple[Buffer, Buffer], rounded: bool, head: Head, into: Fact
 @dataclass(frozen=True, slots=True)
 class Rounded:
     streams: list[bytes]
-    sent: Factors  # what they decode to
     error: float  # the norm of the difference between the sent update and the exact one
     update: float  # the norm of the exact update
 
@@ -122,7 +121,7 @@ def _waters(b: Array, a: Array, rows: int, columns: int, budget: float) -> tuple
 
 @np.errstate(all="ignore")
 def encode_rounded(factors: Factors, head: Head, tolerance: float, seed: bytes) -> Rounded | None:
-    """Factors whose update is unbiased, and within `tolerance` of the exact one relative to its norm.
+    """The streams of float32 factors whose update is unbiased, and within `tolerance` of the exact one relative to its norm.
 
     None where that cannot be made sure of. `seed` has 8 bytes.
     """
@@ -131,22 +130,20 @@ def encode_rounded(factors: Factors, head: Head, tolerance: float, seed: bytes) 
     update = _squared_distance(*grams)
     if not (update > 0 and max(gram.max() for gram in grams) < 1e36) or factors.rank < factors.start_rank:
         return None
-    b, a = np.empty(factors.b.shape, np.float32), np.empty(factors.a.shape, np.float32)
-    outs, seeds = _sides(b, a, factors.rank), (int.from_bytes(seed[:4]), int.from_bytes(seed[4:]))
-    exact_grams = [side[0] + side[1] + side[1].T + side[2] for side in grams]
+    seeds = int.from_bytes(seed[:4]), int.from_bytes(seed[4:])
+    misses = np.empty((2, *grams[0].shape))  # Gram matrices as before, with the exact factors as the start
+    misses[:, 2] = [side[0] + side[1] + side[1].T + side[2] for side in grams]
     allowed = 0.999 * tolerance * tolerance * update
-    budget = allowed / (1 + 3 / math.sqrt(b.size + a.size))  # The error scatters about its expectation.
+    budget = allowed / (1 + 3 / math.sqrt(factors.b.size + factors.a.size))  # The error scatters about its expectation.
     for _ in range(ATTEMPTS):
-        waters = _waters(grams[0], grams[1], len(b), factors.a.shape[1], budget)
+        waters = _waters(grams[0], grams[1], len(factors.b), factors.a.shape[1], budget)
         streams = [
-            _change.encode_rounded(values[at], starts[at], grams[at][0], waters[at], seeds[at], outs[at])
+            _change.encode_rounded(values[at], starts[at], grams[at][0], waters[at], seeds[at], misses[at, :2])
             for at in (0, 1)
         ]
-        misses = (np.stack([*_grams(outs[at], values[at], 2)[0], exact_grams[at]]) for at in (0, 1))
         error = _squared_distance(*misses)
         if error <= allowed:
-            sent, scale = Factors(b, a, factors.scale, factors.start_rank), abs(factors.scale)
-            return Rounded(streams, sent, scale * math.sqrt(error), scale * math.sqrt(update))
+            return Rounded(streams, abs(factors.scale) * math.sqrt(error), abs(factors.scale) * math.sqrt(update))
         if math.isnan(error):
             break
         budget *= 0.97 * allowed / error

@@ -83,6 +83,7 @@ INLINE void move_codes(const Components *factor, size_t first, uint32_t *restric
     if (count == TILE && along > 1) {
         for (size_t i = 0; i < TILE; i += 4)
             for (j = 0; j + 4 <= rank; j += 4) {
+                __builtin_prefetch(data + ((i + TILE + j / 4 % 4) * along + j) * item);
                 FourU32 block[4];
                 uint8_t *at = data + (i * along + j) * item;
                 for (int row = 0; row < 4; row++)
@@ -163,31 +164,51 @@ INLINE void add_dots(const float *left, const float *right, size_t rank, size_t 
         }
 }
 
-/* With S the start and D = values - S: the first `count` of D D', D S' and S S'. Also all the values' bits, or-ed. */
-WIDE Outcome fill_grams(const Components *values, const Components *start, size_t count, double *grams, uint32_t *any) {
-    const size_t rank = values->rank, rows = (rank + 3) / 4 * 4, square = rank * rank;
-    float *change = aligned_alloc(64, 2 * rows * GRAM_STRIDE * sizeof *change), *begun = change + rows * GRAM_STRIDE;
-    if (!change) return NO_MEMORY;
-    memset(change + rank * GRAM_STRIDE, 0, (rows - rank) * GRAM_STRIDE * sizeof *change);
-    memset(begun + rank * GRAM_STRIDE, 0, (rows - rank) * GRAM_STRIDE * sizeof *begun);
-    memset(grams, 0, count * square * sizeof *grams);
-    uint32_t seen[TILE] = {0};
-    for (size_t first = 0; first < values->length; first += GRAM_RUN) {
-        size_t run = 0;
-        for (; run < GRAM_RUN && first + run < values->length; run += TILE) {
-            FloatBits *new = (FloatBits *)change + run, *old = (FloatBits *)begun + run;
-            load_tiles(values, first + run, rank, new, GRAM_STRIDE), load_tiles(start, first + run, rank, old, GRAM_STRIDE);
-            for (size_t j = 0; j < rank; j++, new += GRAM_STRIDE, old += GRAM_STRIDE)
-                EACH(i) seen[i] |= new[i], new[i] = as_bits(as_float(new[i]) - as_float(old[i]));
-        }
-        for (size_t gram = 0; gram < count; gram++)
-            add_dots(gram < 2 ? change : begun, gram < 1 ? change : begun, rank, run, grams + gram * square);
-    }
-    for (size_t gram = 0; gram < count; gram += 2)
+/* With S some tiles and D their change: the first `count` of D D', D S' and S S', summed a run of tiles at a time. */
+typedef struct {
+    size_t rank, count, run;
+    double *sums;
+    FloatBits *change, *start; /* (rank, GRAM_STRIDE), with rows of zeros up to a multiple of 4 */
+} Grams;
+
+static bool begin_grams(Grams *grams, size_t rank, size_t count, double *sums) {
+    const size_t rows = (rank + 3) / 4 * 4, row_bytes = GRAM_STRIDE * sizeof(float);
+    *grams = (Grams){rank, count, 0, memset(sums, 0, count * rank * rank * sizeof *sums)};
+    if (!(grams->change = aligned_alloc(64, 2 * rows * row_bytes))) return false;
+    grams->start = grams->change + rows * GRAM_STRIDE;
+    memset(grams->change + rank * GRAM_STRIDE, 0, (rows - rank) * row_bytes);
+    memset(grams->start + rank * GRAM_STRIDE, 0, (rows - rank) * row_bytes);
+    return true;
+}
+
+/* The caller has filled in a tile of each component at `run`. */
+WIDE void add_tiles(Grams *grams, bool last) {
+    const size_t rank = grams->rank, square = rank * rank;
+    const float *change = (float *)grams->change, *start = (float *)grams->start;
+    if ((grams->run += TILE) < GRAM_RUN && !last) return;
+    for (size_t gram = 0; gram < grams->count; gram++)
+        add_dots(gram < 2 ? change : start, gram < 1 ? change : start, rank, grams->run, grams->sums + gram * square);
+    grams->run = 0;
+    for (double *sums = grams->sums; last && sums < grams->sums + grams->count * square; sums += 2 * square)
         for (size_t i = 0; i < rank; i++)
-            for (size_t j = 0; j < i; j++) grams[gram * square + j * rank + i] = grams[gram * square + i * rank + j];
+            for (size_t j = 0; j < i; j++) sums[j * rank + i] = sums[i * rank + j];
+}
+
+/* Also gives all the values' bits, or-ed. */
+WIDE Outcome fill_grams(const Components *values, const Components *start, size_t count, double *sums, uint32_t *any) {
+    const size_t rank = values->rank;
+    Grams grams;
+    if (!begin_grams(&grams, rank, count, sums)) return NO_MEMORY;
+    uint32_t seen[TILE] = {0};
+    for (size_t first = 0; first < values->length; first += TILE) {
+        FloatBits *restrict new = grams.change + grams.run, *restrict old = grams.start + grams.run;
+        load_tiles(values, first, rank, new, GRAM_STRIDE), load_tiles(start, first, rank, old, GRAM_STRIDE);
+        for (size_t j = 0; j < rank; j++, new += GRAM_STRIDE, old += GRAM_STRIDE)
+            EACH(i) seen[i] |= new[i], new[i] = as_bits(as_float(new[i]) - as_float(old[i]));
+        add_tiles(&grams, first + TILE >= values->length);
+    }
     *any = 0;
-    for (int i = 0; i < TILE; i++) *any |= seen[i];
-    free(change);
+    EACH(i) *any |= seen[i];
+    free(grams.change);
     return DONE;
 }

@@ -12,13 +12,12 @@ enum { SAME, ZERO, ESCAPE, FIRST_OFFSET }; /* As the start; +0; 32 raw bits; the
 
 typedef struct {
     Plan plan;
-    Components values, start;
-    Components out;         /* What the decoder gets. An encoder that has no use for it leaves its data null. */
+    Components values, start; /* The decoder writes the values. */
     uint32_t fraction_bits; /* That any of the values uses, in a lossless code. */
     uint32_t seed;          /* Of the dither. */
     float *surprises;       /* (rank, TILE) */
     uint32_t *starts;       /* likewise */
-    uint32_t *tiles;        /* likewise: the values, and then what the decoder gets */
+    uint32_t *tiles;        /* likewise: the decoder's values */
     uint32_t sums[TILE];    /* Of all that the decoder gets, as a check that it had the same start. */
     uint32_t tables[CONTEXTS]; /* Where each context's counts or slots begin. */
 } Change;
@@ -47,7 +46,6 @@ INLINE void finish_tile(Change *restrict change, Tile *restrict tile) {
     float *restrict surprises = change->surprises + tile->component * TILE;
     EACH(i) surprises[i] = as_float(tile->value[i]) - as_float(tile->guess[i]);
     EACH(i) change->sums[i] += tile->value[i];
-    memcpy(change->tiles + tile->component * TILE, tile->value, sizeof tile->value);
 }
 
 /* Two values at a time, which is what a word holds. */

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
+from exactmerge.arithmetic.types import BFLOAT16, FLOATS, Factors, Head
 from exactmerge.codec import change
 from exactmerge.errors import Refused
 from exactmerge.formats import upload
@@ -79,7 +79,7 @@ def code_record(
         exact = change.encode_exact(factors, head)
     exact_bytes = _size(exact) if exact else plain_bytes
     if rounded and _size(rounded.streams) < min(exact_bytes, plain_bytes - upload.ALIGNMENT):
-        return record(rounded.streams, rounded.sent.a.dtype, True), rounded
+        return record(rounded.streams, FLOATS["F32"], True), rounded
     if exact and exact_bytes < plain_bytes - upload.ALIGNMENT:
         return record(exact, factors.a.dtype, False), None
     return factors, None
