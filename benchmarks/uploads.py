@@ -49,7 +49,9 @@ def main():
     head = Head(random.normal(0, 1e-2, (WIDTH, 64)).astype(BFLOAT16), first_head(WIDTH, WIDTH, 64, 0).a)
     print("rank dtype    tolerance  bits  wall s  Gbit/s  CPU ns a value: code, decode (best of 3)")
     for rank in args.ranks:
-        for dtype, tolerance in [(np.float32, one) for one in args.tolerances] + [(BFLOAT16, 0.0)] * (0 in args.tolerances):
+        for dtype, tolerance in [(np.float32, one) for one in args.tolerances] + [(BFLOAT16, 0.0)] * (
+            0 in args.tolerances
+        ):
             some = [trained(head, rank, random, dtype) for _ in range(8)]
             records = [
                 Factors(one.b.copy(), one.a.copy(), 2.0, rank) for one in (some * args.matrices)[: args.matrices]
