@@ -121,7 +121,7 @@ def _waters(b: Array, a: Array, rows: int, columns: int, budget: float) -> tuple
 
 @np.errstate(all="ignore")
 def encode_rounded(factors: Factors, head: Head, tolerance: float, seed: bytes) -> Rounded | None:
-    """The streams of float32 factors whose update is unbiased, and within `tolerance` of the exact one relative to its norm.
+    """Streams whose update is unbiased, and within `tolerance` of the exact one relative to its norm.
 
     None where that cannot be made sure of. `seed` has 8 bytes.
     """
