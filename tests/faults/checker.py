@@ -5,21 +5,16 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import accumulate
-from typing import NamedTuple
 
 import numpy as np
 
-from tests.faults.record import Record, Weights
+from tests.faults import admin_checker
+from tests.faults.record import Record, Violation, Weights
 
 TOLERANCE = 1e-6
 BFLOAT16_FRACTION_BITS = 7
 # A lost or doubled delta must move the weights by this many tolerances, or the run could not have noticed.
 VISIBLE = 10
-
-
-class Violation(NamedTuple):
-    rule: str
-    detail: str
 
 
 @dataclass(frozen=True)
@@ -53,6 +48,7 @@ def check(record: Record, least: Traffic) -> list[Violation]:
         *_starts(record, exact),
         *_outages(record),
         *_deadlines(record),
+        *admin_checker.check(record),
         *_traffic(record, least),
     ]
 
@@ -61,6 +57,9 @@ def exact_versions(record: Record) -> list[Exact]:
     uploads = {(upload.site, upload.examples): upload for upload in record.uploads}
     versions = [Exact(record.base, dict.fromkeys(record.base, 0.0), np.inf)]
     for version in record.versions[1:]:
+        if (restored := version.manifest.restores) is not None:
+            versions.append(Exact(versions[restored].weights, versions[restored].tolerance, np.inf))
+            continue
         counted = [uploads[key] for entry in version.counted if (key := (entry.site, entry.examples)) in uploads]
         total = sum(upload.examples for upload in counted)
         weights, tolerance, moved = {}, {}, np.zeros(len(counted))
@@ -128,7 +127,7 @@ def _exactly_once(record: Record) -> Iterator[Violation]:
                 yield Violation("wrong round", f"{receipt}, made for {attempted[key].round}, counts in {number}")
         for receipt in version.dropped:
             dropped[receipt.site, receipt.examples] = receipt
-            if (receipt.site, number) not in record.drops:
+            if not admin_checker.may_be_set_aside(record, receipt.site, number):
                 yield Violation("acknowledged but lost", f"{receipt} was dropped, and not by the admin")
     for push in record.pushes:
         key = (push.site, push.examples)
@@ -148,8 +147,6 @@ def _chain(record: Record) -> Iterator[Violation]:
             yield Violation("two histories", f"version {number} does not follow from version {number - 1}")
         if (manifest.sites, manifest.examples) != (len(version.counted), sum(r.examples for r in version.counted)):
             yield Violation("wrong manifest", f"the totals of version {number} are not those of its receipts")
-        if number and len(version.counted) + len(version.dropped) < record.min_sites:
-            yield Violation("too few sites", f"version {number} has {len(version.counted)}")
         parent = version.digest
     for seen in (*record.newest, *record.downloads):
         if seen.version < len(record.versions) and seen.manifest not in (None, record.versions[seen.version].digest):

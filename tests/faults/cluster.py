@@ -16,7 +16,7 @@ from pathlib import Path
 import psutil
 
 from exactmerge.deploy.local_plan import member_text, node_text, revise
-from exactmerge.errors import Damaged
+from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.pack import Header
 from exactmerge.server.ledger.etcd_wire import ROOT as LEDGER_ROOT
 from tests.faults.network import Endpoint
@@ -46,11 +46,17 @@ def fetch(url: str, body: dict | None = None) -> bytes | None:
 
 def is_whole(blob: Path) -> bool:
     try:
-        data = blob.read_bytes()
-        header = Header.parse(data, blob.name.rpartition(".")[2])
+        return is_whole_pack(blob.read_bytes(), blob.name)
+    except FileNotFoundError:
+        return False
+
+
+def is_whole_pack(data: bytes, name: str) -> bool:
+    try:
+        header = Header.parse(data, name.rpartition(".")[2])
         for part in range(len(header.sizes)):
             header.check(part, data[header.offsets[part] : header.offsets[part + 1]])
-    except (FileNotFoundError, Damaged):
+    except (Damaged, Refused):
         return False
     return len(data) == header.total_size
 

@@ -1,10 +1,11 @@
 """What clients sent and got back during a run. Times are seconds on the recording process's monotonic clock."""
 
+import math
 import pickle
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
 
@@ -45,6 +46,8 @@ class Push:
     end: float
     outcome: Outcome
     receipt: Receipt | None = None
+    start: float = 0.0
+    code: str = ""  # of the error
 
 
 @dataclass(frozen=True)
@@ -88,7 +91,65 @@ class Version:
     counted: tuple[Receipt, ...]
     dropped: tuple[Receipt, ...]
     weights: Weights  # the float64 export
-    shared: frozenset[str]  # the hash of each matrix's shared base, as the published files give it
+    shared: frozenset[str] = frozenset()  # the hash of each matrix's shared base, as the published files give it
+
+
+@dataclass(frozen=True)
+class Change:
+    """An admin's try at giving a subject, such as ("cap", site), a value. It is written down before it is sent."""
+
+    subject: tuple
+    value: object
+    start: float
+    end: float = math.inf
+    outcome: Outcome = "unknown"
+
+
+@dataclass(frozen=True)
+class Reading:
+    """The cluster's answer showed that a subject had this value, or with `holds` false that it had another."""
+
+    subject: tuple
+    value: object
+    start: float
+    end: float
+    holds: bool = True
+
+
+@dataclass(frozen=True)
+class Saved:
+    """One model, as a backup's folder or a cluster has it."""
+
+    name: str
+    version: int
+    manifest: str
+    uploads: frozenset[tuple[str, str]]  # the sites and uploads that count in the next round, and are there whole
+    set_aside: frozenset[str] = frozenset()
+    lost: frozenset[str] = frozenset()
+
+
+@dataclass(frozen=True)
+class Backup:
+    """A folder after a try at backing up into it, whether that was done or not."""
+
+    folder: str
+    start: float
+    outcome: Outcome
+    models: dict[str, Saved]  # by id
+
+
+@dataclass(frozen=True)
+class Restore:
+    saved: Saved
+    found: Saved | None  # on the cluster, once the restore had said that it was done
+
+
+@dataclass(frozen=True)
+class Pulled:
+    folder: str
+    model_id: str
+    version: int
+    manifest: str
 
 
 @dataclass(frozen=True)
@@ -107,6 +168,11 @@ class Healed:
     deadline: float
 
 
+class Violation(NamedTuple):
+    rule: str
+    detail: str
+
+
 @dataclass
 class Record:
     """Clients append from many threads. Each list is in the order of its appends."""
@@ -122,7 +188,12 @@ class Record:
     versions: list[Version] = field(default_factory=list)  # from version 0, with no gap
     outages: list[Outage] = field(default_factory=list)
     healed: list[Healed] = field(default_factory=list)
-    drops: list[tuple[str, int]] = field(default_factory=list)  # (site, round) that the admin set aside
+    drops: list[tuple[str, int]] = field(default_factory=list)  # (site, round) that the admin set aside as lost
+    changes: list[Change] = field(default_factory=list)
+    readings: list[Reading] = field(default_factory=list)
+    backups: list[Backup] = field(default_factory=list)
+    restores: list[Restore] = field(default_factory=list)
+    pulled: list[Pulled] = field(default_factory=list)  # of models that are restored
 
     def complain(self, subject: str, detail: str) -> None:
         """Write down something wrong that the harness saw on the servers, where no client could."""

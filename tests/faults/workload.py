@@ -10,7 +10,7 @@ import traceback
 import urllib.error
 import urllib.request
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import accumulate, pairwise
 from pathlib import Path
 
@@ -21,10 +21,10 @@ from exactmerge import Admin, Refused, Site, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.formats.pack import digest
-from tests.faults import model
-from tests.faults.cluster import wait_until
+from tests.faults import model, stewards
+from tests.faults.archivist import Archivist
 from tests.faults.model import Adapter
-from tests.faults.record import Call, Download, Healed, Newest, Push, Record, Start, Upload, Version
+from tests.faults.record import Call, Change, Download, Healed, Newest, Push, Reading, Record, Start, Upload, Version
 
 DEADLINE_S = 90.0  # for a whole new round, once nothing is failing
 PATIENCE_S = 3.0  # short, so that many calls end as unknown
@@ -40,7 +40,9 @@ SETTINGS = [
     {"rank": model.MAX_RANK, "alpha": 2 * model.MAX_RANK},
 ]
 # The refusals that a well-behaved client can earn. Any other would make a real site give up.
-FAIR_REFUSALS = {"push": {"round_closed", "duplicate"}, "close": {"too_few_sites"}}
+FAIR_REFUSALS = {"push": {"round_closed", "duplicate"}, "close": {"too_few_sites", "exposed_update"}}
+ADMINS = (*stewards.ROLES, "archivist")
+NEWS_S = 0.5  # the longest that a thread which has missed a wake-up sleeps on
 
 
 @dataclass(frozen=True)
@@ -62,9 +64,14 @@ class Shape:
     resend: bool = False  # Sites that send lost uploads again would hide that any were lost.
     last_round: int | None = None
     policy: dict = field(default_factory=dict)
+    admins: tuple[str, ...] = ()  # those of ADMINS that make changes meanwhile
+    pause_s: float = 0.3  # the longest between a reader's requests
+    readers: int | None = None  # by default one for each node
 
 
 class Workload:
+    """The simulator replaces `event`, `thread` and `fetch`."""
+
     def __init__(self, target: Target, folder: Path, shape: Shape) -> None:
         self.target, self.folder, self.shape = target, folder, shape
         numbers = np.random.default_rng(shape.seed)
@@ -74,7 +81,12 @@ class Workload:
         self.newest = 0
         self.closing = True  # whether the admin closes rounds
         self.training = True  # whether sites begin new uploads
-        self.stopped = threading.Event()
+        self.steering = True  # whether admins begin new changes
+        self.stopped, self._news = self.event(), self.event()
+        self.tokens: dict[str, str] = {}
+        self.fair = {action: set(codes) for action, codes in FAIR_REFUSALS.items()}
+        for action, codes in stewards.FAIR_REFUSALS.items() if shape.admins else ():
+            self.fair.setdefault(action, set()).update(codes)
         self._tls = ssl.create_default_context(cafile=target.ca) if target.ca else None
         self._threads: list[threading.Thread] = []
 
@@ -83,24 +95,63 @@ class Workload:
         shape, admin = self.shape, self.admin(DEADLINE_S)
         policy = {"min_sites": MIN_SITES, "keep_versions": LEAD + 4, "max_update": 1.0} | shape.policy
         admin.create_model(shape.model, base=self.folder / "base", max_rank=model.MAX_RANK, **policy)
-        return admin.add_sites(shape.model, [f"site{n}" for n in range(shape.sites)])
+        self.tokens = admin.add_sites(shape.model, [f"site{n}" for n in range(shape.sites)])
+        return dict(self.tokens)
 
     def __enter__(self) -> "Workload":
         tokens = self.create()
         workers = [Trainer(self, site, token) for site, token in tokens.items()]
         workers.append(Trainer(self, "site0", tokens["site0"], 1))  # One site runs twice, and races with itself.
-        self._spawn("exporter", self._export, self.admin())
-        self._spawn("closer", self._close, self.admin(), self.rng_for("closer"))
+        self.spawn("exporter", self._export, self.admin())
+        self.spawn("closer", self._close, stewards.Steward(self, "closer"))
         for worker in workers:
-            self._spawn(worker.name, worker.turn)
-        for number, url in enumerate(self.target.urls):
-            self._spawn(f"reader{number}", self._read, f"reader{number}", url, self.rng_for(f"reader{number}"))
+            self.spawn(worker.name, worker.turn)
+        for number, url in enumerate(self.target.urls[: self.shape.readers]):
+            self.spawn(f"reader{number}", self._read, f"reader{number}", url, self.rng_for(f"reader{number}"))
+        for role in self.shape.admins:
+            self.spawn(role, (Archivist(self) if role == "archivist" else stewards.ROLES[role](self, role)).turn)
         return self
 
     def __exit__(self, *_: object) -> None:
         self.stopped.set()
+        self.tell()
         for thread in self._threads:
             thread.join(DEADLINE_S)
+
+    def event(self) -> threading.Event:
+        return threading.Event()
+
+    def thread(self, name: str, work: Callable[[], object]) -> threading.Thread:
+        thread = threading.Thread(target=work, name=name, daemon=True)
+        thread.start()
+        return thread
+
+    def fetch(self, url: str, token: str) -> tuple[int, bytes]:
+        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+        try:
+            try:
+                with urllib.request.urlopen(request, timeout=PATIENCE_S, context=self._tls) as response:
+                    return response.status, response.read()
+            except urllib.error.HTTPError as error:
+                return error.code, error.read()
+        except (OSError, http.client.HTTPException) as error:
+            raise Unavailable(f"{url}: {error!r}") from None
+
+    def add_trainer(self, site: str) -> None:
+        self.spawn(site, Trainer(self, site, self.tokens[site]).turn)
+
+    def tell(self) -> None:
+        news, self._news = self._news, self.event()
+        news.set()
+
+    def until(self, condition: Callable[[], object], seconds: float) -> bool:
+        """For conditions on versions, receipts and exports."""
+        deadline = time.monotonic() + seconds
+        while (news := self._news) and not condition():
+            if self.stopped.is_set() or (left_s := deadline - time.monotonic()) <= 0:
+                return False
+            news.wait(min(left_s, NEWS_S))
+        return True
 
     def admin(self, patience_s: float = PATIENCE_S) -> Admin:
         return Admin(self.target.urls, self.target.token, ca=self.target.ca, patience_s=patience_s)
@@ -119,14 +170,18 @@ class Workload:
         """Nothing is failing now. Wait for a round that begins from here on, and let the checker judge the wait."""
         now, wanted = time.monotonic(), self.newest + 2
         self.record.healed.append(Healed(now, now + deadline_s))
-        return wait_until(lambda: self.newest >= wanted, deadline_s)
+        steering, self.steering = self.steering, False  # A rollback would pass for a round.
+        came = self.until(lambda: self.newest >= wanted, deadline_s)
+        self.steering = steering
+        return came
 
-    def finish(self, deadline_s: float = DEADLINE_S) -> Record:
+    def finish(self, deadline_s: float = DEADLINE_S, rounds: int = 3) -> Record:
         """Let every upload's round publish, and read each version."""
+        self.steering = False
         if self.last_round == float("inf"):
-            self.last_round = self.newest + 3
+            self.last_round = self.newest + rounds
             self.expect_round(deadline_s)
-        wait_until(lambda: self.exported >= self.last_round, deadline_s)
+        self.until(lambda: self.exported >= self.last_round, deadline_s)
         self.__exit__()
         return self.record
 
@@ -137,35 +192,43 @@ class Workload:
             result, outcome = function(*args, **options), "done"
         except Refused as error:
             outcome, detail = "refused", f"{error.code}: {error}"
-            unexpected = error.code not in FAIR_REFUSALS.get(action, ())
+            unexpected = error.code not in self.fair.get(action, ())
         except Unavailable as error:
             outcome, detail = "unknown", f"{error.code}: {error}"
         except Exception as error:
             outcome, detail = "unknown", traceback.format_exc(-4)
-            unexpected = getattr(error, "code", None) != "forgotten"  # The round is too old for anyone to tell.
+            if (code := getattr(error, "code", None)) in ("forgotten", *self.fair.get(action, ())):
+                detail = f"{code}: {error}"  # The first is for a round that is too old for anyone to tell.
+            else:
+                unexpected = True
         call = Call(client, action, start, time.monotonic(), outcome, detail, unexpected)
         self.record.calls.append(call)
         if outcome != "done":
             self.stopped.wait(0.1)
         return call, result
 
+    def change(self, client: str, subject: tuple, value: object, function: Callable, *args, **options):
+        """Like `call`, for an admin's try at giving the subject that value."""
+        changes, change = self.record.changes, Change(subject, value, time.monotonic())
+        changes.append(change)
+        call, result = self.call(client, subject[0], function, *args, **options)
+        changes[changes.index(change)] = replace(change, end=call.end, outcome=call.outcome)
+        return call, result
+
     def saw(self, call: Call, version: int, manifest: str | None) -> None:
         self.record.newest.append(Newest(call.client, call.start, call.end, version, manifest))
-        self.newest = max(self.newest, version)
+        if version > self.newest:
+            self.newest = version
+            self.tell()
 
     def get(self, url: str, path: str) -> bytes:
         """One try at one node, as curl would make it."""
-        headers = {"Authorization": f"Bearer {self.target.token}"}
-        request = urllib.request.Request(f"{url}/v1/models/{self.shape.model}/{path}", headers=headers)
-        try:
-            with urllib.request.urlopen(request, timeout=PATIENCE_S, context=self._tls) as response:
-                return response.read()
-        except urllib.error.HTTPError as error:
-            if error.code not in (404, 503):  # A version may be gone by the time that a slow reader asks for it.
-                raise RuntimeError(f"{path}: {error.code} {error.read()!r}") from None
-            raise Unavailable(f"{path}: {error.code}") from None
-        except (OSError, http.client.HTTPException) as error:
-            raise Unavailable(f"{path}: {error!r}") from None
+        status, body = self.fetch(f"{url}/v1/models/{self.shape.model}/{path}", self.target.token)
+        if status in (404, 503):  # A version may be gone by the time that a slow reader asks for it.
+            raise Unavailable(f"{path}: {status}")
+        if status != 200:
+            raise RuntimeError(f"{path}: {status} {body!r}")
+        return body
 
     def export_next(self, admin: Admin) -> bool:
         """One try at adding the next version to the record."""
@@ -185,35 +248,33 @@ class Workload:
 
         if version := self.call("exporter", "export", read)[1]:
             self.record.versions.append(version)
+            self.tell()
         return version is not None
 
-    def _spawn(self, name: str, turn: Callable, *args) -> None:
+    def spawn(self, name: str, turn: Callable, *args) -> None:
         def loop() -> None:
             while not self.stopped.is_set():
                 turn(*args)
 
-        self._threads.append(threading.Thread(target=self.call, args=(name, "run", loop), name=name, daemon=True))
-        self._threads[-1].start()
+        self._threads.append(self.thread(name, lambda: self.call(name, "run", loop)))
 
-    def _close(self, admin: Admin, rng: random.Random) -> None:
+    def _close(self, steward: stewards.Steward) -> None:
         """Closes while other sites are still uploading."""
-        round, enough = self.newest + 1, rng.randint(MIN_SITES, self.shape.sites - 1)
-        wait_until(lambda: len(self.acknowledged(round)) >= enough or self.newest >= round, 1.0, 0.01)
+        round, enough = self.newest + 1, steward.rng.randint(MIN_SITES, self.shape.sites - 1)
+        self.until(lambda: len(self.acknowledged(round)) >= enough or self.newest >= round, 1.0)
         if not self.closing or round > self.last_round:
             self.stopped.wait(0.05)
             return
-        call, closed = self.call("closer", "close", admin.close_round, self.shape.model, round=round, wait=False)
+        call, closed = self.call("closer", "close", steward.admin.close_round, self.shape.model, round=round)
         if closed and closed.published:
             # It shows that this version exists, and not that it is the newest.
             self.saw(Call("closer", "close", 0.0, call.end, "done"), round, None)
-        elif closed:
-            wait_until(lambda: self.newest >= round, 1.0, 0.01)
+        elif call.outcome != "unknown" and not (closed and self.until(lambda: self.newest >= round, 1.0)):
+            steward.clear_the_way(round)
 
     def _export(self, admin: Admin) -> None:
-        if self.exported < self.newest:
+        if self.until(lambda: self.exported < self.newest, DEADLINE_S):
             self.export_next(admin)
-        else:
-            self.stopped.wait(0.01)
 
     def _read(self, name: str, url: str, rng: random.Random) -> None:
         """Asks one node only, and never tells it what it has seen, so no client logic covers for the node."""
@@ -232,7 +293,7 @@ class Workload:
             version = max(0, latest.version - rng.choice([0, 0, 1, 2]))
             if found := self.call(name, "download", download, version, rng.choice(KINDS))[1]:
                 self.record.downloads.append(found)
-        self.stopped.wait(rng.uniform(0.05, 0.3))
+        self.stopped.wait(rng.uniform(0.05, self.shape.pause_s))
 
 
 class Trainer:
@@ -261,10 +322,10 @@ class Trainer:
         start = self.start
         load.stopped.wait(rng.uniform(0, load.shape.think_s))
         if start.version >= load.last_round or start.version > load.exported + LEAD or not load.training:
-            load.stopped.wait(0.1)
+            load.stopped.wait(load.shape.pause_s / 3)
         elif rng.random() < 0.1:
             wanted = start.version + rng.randint(1, 8)  # It comes back to a chain of patches, or to none.
-            wait_until(lambda: load.newest >= wanted or load.stopped.is_set(), 3.0)
+            load.until(lambda: load.newest >= wanted, 3.0)
         else:
             self.train()
             self.deliver()
@@ -272,14 +333,22 @@ class Trainer:
     def churn(self) -> None:
         if self.rng.random() < 0.2:
             self.settings = self.rng.choice(SETTINGS)
-        if self.rng.random() < 0.15:
+        if self.rng.random() < 0.15 or self.token != self.load.tokens[self.site]:
+            self.token = self.load.tokens[self.site]
             self.client.close()
             if self.rng.random() < 0.2:
                 shutil.rmtree(self.folder, ignore_errors=True)
             self.client = self.connect()
 
+    def call(self, action: str, function: Callable, *args, **options):
+        call, result = self.load.call(self.name, action, function, *args, **options)
+        if call.detail.startswith("unauthorized:"):
+            self.load.record.readings.append(Reading(("token", self.site), self.token, call.start, call.end, False))
+            self.load.stopped.wait(1.0)
+        return call, result
+
     def pull(self) -> bool:
-        call, start = self.load.call(self.name, "pull", self.client.pull, **self.settings)
+        call, start = self.call("pull", self.client.pull, **self.settings)
         if not start:
             return False
         self.start = start
@@ -306,8 +375,12 @@ class Trainer:
         record.uploads.append(Upload(self.site, self.examples, round, time.monotonic(), trained.minus(adapter)))
 
     def push(self) -> Call:
-        call, receipt = self.load.call(self.name, "push", self.client.push, self.folder / "trained", self.examples)
-        self.load.record.pushes.append(Push(self.site, self.examples, call.end, call.outcome, receipt))
+        call, receipt = self.call("push", self.client.push, self.folder / "trained", self.examples)
+        code = call.detail.partition(":")[0]
+        self.load.record.pushes.append(
+            Push(self.site, self.examples, call.end, call.outcome, receipt, call.start, code)
+        )
+        self.load.tell()
         return call
 
     def deliver(self) -> None:
@@ -316,11 +389,11 @@ class Trainer:
             if load.stopped.is_set() or self.rng.random() < 0.15:
                 return
         if outcome == "refused":
-            wait_until(lambda: load.newest >= round, 1.0, 0.02)
+            load.until(lambda: load.newest >= round, 1.0)
             return
         while load.newest < round and not load.stopped.is_set():
             if load.shape.resend:
-                load.call(self.name, "wait", self.client.wait, after=round - 1, timeout=1.0)
-            load.stopped.wait(0.02)
+                self.call("wait", self.client.wait, after=round - 1, timeout=1.0)
+            load.until(lambda: load.newest >= round, 0.02 if load.shape.resend else DEADLINE_S)
         if self.rng.random() < 0.2:
-            self.push()  # After the close, the same upload is owed the same receipt.
+            self.push()  # After the close, the same upload is owed the same receipt, unless it was set aside.

@@ -3,10 +3,12 @@
 import argparse
 import ast
 import sys
+from collections import Counter
 from contextlib import suppress
 
 from tests.simulation import scenarios
-from tests.simulation.runner import simulate
+from tests.simulation.runner import Run, simulate, simulate_each
+from tests.simulation.seeds import combined
 
 
 def literal(text: str) -> object:
@@ -23,6 +25,19 @@ def time(args: argparse.Namespace) -> bool:
     return True
 
 
+def seeds(args: argparse.Namespace) -> bool:
+    """Run seeds of combined faults, and print those that break a promise."""
+    runs = (Run(combined, (args.bug,), seed) for seed in range(args.first, args.first + args.count))
+    failed, counts = [], Counter()
+    for outcome in simulate_each(runs, args.processes):
+        counts += outcome.counts
+        failed += [outcome.seed] * bool(outcome.violations)
+        for violation in outcome.violations[:3]:
+            print(f"seed {outcome.seed}: {violation.rule}: {violation.detail}", flush=True)
+    print(dict(sorted(counts.items())), f"{len(failed)} of {args.count} seeds failed: {failed[:100]}", sep="\n")
+    return not failed
+
+
 def main() -> int:
     parser = argparse.ArgumentParser("python -m tests.simulation", description=__doc__)
     commands = parser.add_subparsers(required=True)
@@ -34,6 +49,7 @@ def main() -> int:
         command.set_defaults(run=run)
         return command
 
+    add(seeds, first=0, count=100, processes=4).add_argument("--bug", help="a function of tests/faults/patches.py")
     timed = add(time, seed=0, scale=1024)
     timed.add_argument("scenario")
     timed.add_argument("options", nargs="*")

@@ -1,0 +1,305 @@
+"""The simulated faults. Each is a generator: up to its `yield` it injects, and after that it heals.
+
+They stay within what the promises assume. Any number of processes and links may fail at once, and all machines may
+lose power, but only one node's disk loses synced data until the cluster has repaired it.
+"""
+
+import random
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
+
+from tests.faults.cluster import is_whole_pack
+from tests.faults.launcher import STEPS
+from tests.faults.record import Outage, Record
+from tests.simulation.cluster import DATA, Cluster, Server
+from tests.simulation.network import Socket
+from tests.simulation.world import Machine
+
+Fault = Iterator[str | None]  # yields what it did, or None if it found nothing to act on
+BLOBS = DATA / "blobs"
+
+
+def names(things: list) -> str:
+    return " ".join(thing.name for thing in things)
+
+
+class Nemesis:
+    def __init__(self, cluster: Cluster, record: Record, rng: random.Random) -> None:
+        self.cluster, self.record, self.rng = cluster, record, rng
+        self.nodes, self.network, self.ledger = cluster.nodes, cluster.network, cluster.ledger
+        self.harmed: Server | None = None
+        self._harmed_blobs: set[str] = set()
+        self._held_down: Counter[Server] = Counter()
+        self._earlier: dict[Server, dict] = {}
+
+    # Steps that the faults share.
+
+    def some(self, things: list) -> list:
+        """At least one, and not all."""
+        return self.rng.sample(things, self.rng.randint(1, len(things) - 1))
+
+    def harm(self) -> Server:
+        self.harmed = self.harmed or self.rng.choice(self.nodes)
+        self._harmed_blobs.update(self.harmed.disk.folders.get(BLOBS, ()))
+        return self.harmed
+
+    def repaired(self) -> bool:
+        """Judged from the disks. A blob that has no copy was collected, or else the checker will miss its content."""
+
+        def copies(blob: str) -> int:
+            files = (node.disk.folders.get(BLOBS, {}).get(blob) for node in self.nodes)
+            return sum(is_whole_pack(bytes(file.data), blob) for file in files if file)
+
+        self._harmed_blobs = {blob for blob in self._harmed_blobs if 0 < copies(blob) < 3}
+        if not self._harmed_blobs:
+            self.harmed = None
+        return self.harmed is None
+
+    def unrepaired(self) -> list[str]:
+        return sorted(self._harmed_blobs)
+
+    def remember_disks(self) -> None:
+        self._earlier = {node: node.disk.copy() for node in self.nodes}
+
+    def revive(self) -> None:
+        for node in self.nodes:
+            node.traps.clear()
+            node.resume()
+            if not node.running:
+                node.start()
+
+    @contextmanager
+    def down(self, nodes: list[Server], loses_power: bool) -> Iterator[None]:
+        for node in nodes:
+            node.kill(loses_power)
+        self._held_down.update(nodes)
+        yield
+        self._held_down.subtract(nodes)
+        for node in nodes:
+            if not self._held_down[node]:
+                node.start()
+
+    @contextmanager
+    def outage(self) -> Iterator[None]:
+        start = time.monotonic()
+        yield
+        self.record.outages.append(Outage(start, time.monotonic()))
+
+    def cut(self, left: list[Machine], right: list[Machine], both_ways: bool = True) -> Fault:
+        pairs = [(one, other) for one in left for other in right]
+        pairs += [(other, one) for one, other in pairs] if both_ways else []
+        self.network.cuts.update(pairs)
+        yield f"{names(left)} | {names(right)}"
+        self.network.cuts.subtract(pairs)
+
+    def _break(self, chance: float, matches: Callable[[Socket], bool]) -> Fault:
+        rng = random.Random(self.rng.random())
+        self.network.breakers.append(breaks := lambda socket: matches(socket) and rng.random() < chance)
+        yield ""
+        self.network.breakers.remove(breaks)
+
+    def _trap(self, steps: list[str], spring: Callable[[Server], None]) -> Fault:
+        nodes, step = self.some(self.nodes), self.rng.choice(steps)
+        for node in nodes:
+            node.traps[step] = partial(spring, node)
+        yield f"{step} on {names(nodes)}"
+        for node in nodes:
+            node.traps.pop(step, None)
+            node.resume()
+
+    # Processes and machines.
+
+    def _stop(self, nodes: list[Server], loses_power: bool) -> Fault:
+        with self.down(nodes, loses_power):
+            yield names(nodes)
+
+    def kill_node(self) -> Fault:
+        return self._stop([self.rng.choice(self.nodes)], loses_power=False)
+
+    def cut_power(self) -> Fault:
+        return self._stop(self.some(self.nodes), loses_power=True)
+
+    def cut_all_power(self) -> Fault:
+        with self.down(self.nodes, loses_power=True):
+            yield from self.lose_ledger_quorum()
+
+    def crash_at_step(self) -> Fault:
+        return self._trap(STEPS, partial(Server.kill, loses_power=self.rng.random() < 0.5))
+
+    def cut_all_power_at_step(self) -> Fault:
+        def spring(_: Server) -> None:
+            for node in self.nodes:
+                node.kill(loses_power=True)
+
+        return self._trap([step for step in STEPS if step.startswith("after")], spring)
+
+    def freeze_at_step(self) -> Fault:
+        steps = self.rng.choice([STEPS, ["after_blob_sync", "before_accept"], ["before_"]])
+        return self._trap(steps, partial(Server.pause, whole_machine=True))
+
+    def _pause(self, node: Server, whole_machine: bool) -> Fault:
+        node.pause(whole_machine)
+        yield node.name
+        node.resume()
+
+    def pause_node(self) -> Fault:
+        return self._pause(self.rng.choice(self.nodes), whole_machine=False)
+
+    def freeze_node(self) -> Fault:
+        """Requests reach its sockets for a while. After that nothing does, not even their callers' hang-ups."""
+        node = self.rng.choice(self.nodes)
+        node.pause()
+        process = node.process
+        self.cluster.after(self.rng.uniform(0, 2), lambda: process and process.is_frozen and node.pause(True))
+        yield node.name
+        node.resume()
+
+    def slow_node(self) -> Fault:
+        node, part = self.rng.choice(self.nodes), self.rng.choice(["link", "cores", "disk"])
+        node.slow_down(**{part: 0.02 if part == "cores" else 1e-4})
+        yield f"the {part} of {node.name}"
+        node.slow_down()
+
+    def lose_storage_quorum(self) -> Fault:
+        with self.down(nodes := self.rng.sample(self.nodes, len(self.nodes) - 1), loses_power=False), self.outage():
+            yield names(nodes)
+
+    def skew_clock(self) -> Fault:
+        for node in (nodes := self.some(self.nodes)):
+            node.machine.skew_s = self.rng.choice([-1, 1]) * self.rng.choice([3, 3600, 400 * 86400])
+        yield names(nodes)
+        for node in nodes:
+            node.machine.skew_s = 0.0
+
+    # The ledger.
+
+    def lose_ledger_quorum(self) -> Fault:
+        self.ledger.lose_quorum()
+        with self.outage():
+            yield ""
+        self.ledger.regain_quorum()
+
+    def lose_ledger_replies(self) -> Fault:
+        self.ledger.lost_replies = 0.15
+        yield ""
+        self.ledger.lost_replies = 0.0
+
+    def lag_watches(self) -> Fault:
+        for node in (nodes := self.some(self.nodes)):
+            self.ledger.lag_s[node.machine] = self.rng.choice([0.05, 0.5, 2.0, 6.0])
+        yield names(nodes)
+        for node in nodes:
+            self.ledger.lag_s.pop(node.machine, None)
+
+    def compact_under_watch(self) -> Fault:
+        yield from self.cut([self.rng.choice(self.nodes).machine], [self.ledger.machine])
+        self.ledger.compact(self.ledger.revision)
+
+    # Links.
+
+    def _partition(self, both_ways: bool) -> Fault:
+        machines = [node.machine for node in self.nodes]
+        others = self.rng.choice([[], [self.ledger.machine], [self.ledger.machine], self.some(self.cluster.clients)])
+        left = self.some(machines + others)
+        return self.cut(left, [machine for machine in machines + others if machine not in left], both_ways)
+
+    def partition(self) -> Fault:
+        return self._partition(both_ways=True)
+
+    def partition_one_way(self) -> Fault:
+        return self._partition(both_ways=False)
+
+    def lose_replies_to_sites(self) -> Fault:
+        clients = self.cluster.clients
+        return self._break(0.25, lambda socket: not socket.is_caller and socket.peer.machine in clients)
+
+    def lose_replies_to_nodes(self) -> Fault:
+        clients = self.cluster.clients
+        return self._break(0.1, lambda socket: not socket.is_caller and socket.peer.machine not in clients)
+
+    def cut_uploads(self) -> Fault:
+        return self._break(0.15, lambda socket: socket.machine in self.cluster.clients)
+
+    # Disks.
+
+    def _replace_disk(self, node: Server, copy: dict) -> Fault:
+        with self.down([node], loses_power=False):
+            node.disk.replace(copy)
+            yield node.name
+
+    def empty_node_disk(self) -> Fault:
+        return self._replace_disk(self.harm(), {})
+
+    def roll_back_node_disk(self) -> Fault:
+        node = self.harm()
+        return self._replace_disk(node, self._earlier.get(node, {}))
+
+    def empty_running_disk(self) -> Fault:
+        (node := self.harm()).disk.replace({})
+        yield node.name
+
+    def flip_bits(self) -> Fault:
+        node = self.harm()
+        files = [file for file in node.disk.folders.get(BLOBS, {}).values() if self.rng.random() < 0.5]
+        for file in files:
+            file.data[self.rng.randrange(len(file.data))] ^= 1 << self.rng.randrange(8)
+        yield f"{len(files)} blobs of {node.name}" if files else None
+
+    def _fill(self, nodes: list[Server]) -> Fault:
+        for node in nodes:
+            node.disk.is_full = True
+        yield names(nodes)
+        for node in nodes:
+            node.disk.is_full = False
+
+    def fill_disk(self) -> Fault:
+        return self._fill(self.some(self.nodes))
+
+    def tolerable(self) -> dict[str, Callable[[], Fault]]:
+        """Faults that rounds must go on under, however long they last."""
+        node, *peers = self.rng.sample(self.nodes, len(self.nodes))
+        here, others = [node.machine], [peer.machine for peer in peers]
+        return {
+            "a node dead": lambda: self._stop([node], loses_power=True),
+            "a node paused": lambda: self._pause(node, whole_machine=False),
+            "a node cut off from the ledger": lambda: self.cut(here, [self.ledger.machine]),
+            "a node cut off from its peers": lambda: self.cut(here, others),
+            "a node that its peers do not hear": lambda: self.cut(here, others, both_ways=False),
+            "a node with a full disk": lambda: self._fill([node]),
+            "a slow node": self.slow_node,
+        }
+
+
+FAULTS = {
+    fault.__name__: contextmanager(fault)
+    for fault in (
+        Nemesis.kill_node,
+        Nemesis.cut_power,
+        Nemesis.cut_all_power,
+        Nemesis.crash_at_step,
+        Nemesis.cut_all_power_at_step,
+        Nemesis.freeze_at_step,
+        Nemesis.pause_node,
+        Nemesis.freeze_node,
+        Nemesis.slow_node,
+        Nemesis.lose_storage_quorum,
+        Nemesis.skew_clock,
+        Nemesis.lose_ledger_quorum,
+        Nemesis.lose_ledger_replies,
+        Nemesis.lag_watches,
+        Nemesis.compact_under_watch,
+        Nemesis.partition,
+        Nemesis.partition_one_way,
+        Nemesis.lose_replies_to_sites,
+        Nemesis.lose_replies_to_nodes,
+        Nemesis.cut_uploads,
+        Nemesis.empty_node_disk,
+        Nemesis.roll_back_node_disk,
+        Nemesis.empty_running_disk,
+        Nemesis.flip_bits,
+        Nemesis.fill_disk,
+    )
+}

@@ -1,0 +1,140 @@
+"""One seed: the fault harness's clients and checker, around simulated nodes and faults."""
+
+import asyncio
+import os
+import random
+import time
+from collections import Counter
+from collections.abc import Callable
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+import aiohttp
+from blake3 import blake3
+
+from exactmerge import Unavailable
+from tests.faults import checker, patches
+from tests.faults.cluster import wait_until
+from tests.faults.record import Violation
+from tests.faults.workload import ADMINS, DEADLINE_S, PATIENCE_S, Shape, Target, Workload
+from tests.simulation.cluster import Cluster
+from tests.simulation.nemesis import FAULTS, Nemesis
+from tests.simulation.network import Connector
+from tests.simulation.world import Event, Hardware, Thread
+
+SITE = Hardware(up=2e6, down=10e6, latency_s=0.01, callback_s=0.0)
+LEAST = checker.Traffic(versions=3, acknowledged=4, starts=4, downloads=1)
+PAST_THE_LEASE_S = 5.0
+
+
+@dataclass(frozen=True)
+class Outcome:
+    seed: int
+    violations: list[Violation]
+    history: str  # a hash of every call and every write to the ledger, with their times
+    counts: Counter[str]
+
+
+class SimulatedWorkload(Workload):
+    def __init__(self, cluster: Cluster, shape: Shape) -> None:
+        self._cluster, self._sessions = cluster, {}
+        super().__init__(Target(cluster.urls, cluster.token), cluster.folder, shape)
+
+    def event(self) -> Event:
+        return Event(self._cluster.world)
+
+    def thread(self, name: str, work: Callable[[], object]) -> Thread:
+        return self._cluster.client(name, SITE).start(work)
+
+    def fetch(self, url: str, token: str) -> tuple[int, bytes]:
+        async def get() -> tuple[int, bytes]:
+            if (loop := asyncio.get_running_loop()) not in self._sessions:
+                self._sessions[loop] = aiohttp.ClientSession(connector=Connector(self._cluster.network))
+            request = self._sessions[loop].get(url, headers={"Authorization": f"Bearer {token}"})
+            async with asyncio.timeout(PATIENCE_S), request as response:
+                return response.status, await response.read()
+
+        try:
+            return self._cluster.world.wait_for(get())
+        except (aiohttp.ClientError, OSError) as error:
+            raise Unavailable(f"{url}: {type(error).__name__}") from None
+
+
+def say(text: str) -> None:
+    if os.environ.get("SIMULATION_LOG"):
+        print(f"{time.monotonic():.3f} nemesis: {text}", flush=True)
+
+
+def draw_shape(rng: random.Random, seed: int) -> Shape:
+    """Each seed has only some of the admins, since one that is left out cannot hide what another would show."""
+    return Shape(
+        seed,
+        sites=rng.choice([3, 4]),
+        layers=1,
+        width=24,
+        long_side=rng.choice([32, 32, 600]),
+        think_s=rng.choice([1.0, 3.0]),
+        resend=rng.random() < 0.3,
+        policy=rng.choice([{}, {"close_at": 3}, {"round_every_s": 4.0}]),
+        admins=tuple(rng.sample(ADMINS, rng.choice([0, 1, 2, 2, 3]))),
+        pause_s=2.0,
+        readers=2,
+    )
+
+
+def combined(cluster: Cluster, bug: str | None = None) -> Outcome:
+    """One or two episodes of up to four faults at once, and sometimes one that lasts. Then rounds must go on."""
+    rng, injected = cluster.world.random_for("schedule"), Counter()
+    if bug:
+        getattr(patches, bug)()
+    cluster.add_nodes(rng.choice([3, 3, 4, 5]), Hardware(sync_s=rng.choice([0.002, 0.03])))
+    say(str(shape := draw_shape(rng, cluster.world.seed)))
+    with SimulatedWorkload(cluster, shape) as load:
+        nemesis = Nemesis(cluster, load.record, rng)
+        load.until(lambda: load.newest, rng.uniform(0, 4))
+        nemesis.remember_disks()
+        if rng.random() < 0.15:
+            kind, fault = rng.choice(list(nemesis.tolerable().items()))
+            with contextmanager(fault)() as detail:
+                say(f"{kind}: {detail}")
+                load.expect_round()
+            injected[kind] += 1
+        for _ in range(rng.choice([1, 2])):
+            time.sleep(rng.uniform(0, 3))
+            injected.update(episode(nemesis, rng.sample(list(FAULTS), rng.randint(1, 4)), rng))
+        time.sleep(rng.uniform(0, 2))
+        load.finish(rounds=2)
+    if not wait_until(nemesis.repaired, DEADLINE_S, 1.0):
+        load.record.complain("repair", f"not done in time: {nemesis.unrepaired()[:5]}")
+    return judge(cluster, load, injected)
+
+
+def episode(nemesis: Nemesis, kinds: list[str], rng: random.Random) -> list[str]:
+    active, acted = [], []
+    for kind in kinds:
+        time.sleep(rng.uniform(0, 0.8))
+        active.append(fault := FAULTS[kind](nemesis))
+        say(f"{kind} {(detail := fault.__enter__())}")
+        acted += [kind] * (detail is not None)
+    time.sleep(rng.choice([rng.uniform(0.2, 3), rng.uniform(PAST_THE_LEASE_S, 9)]))
+    for fault in rng.sample(active, len(active)):
+        fault.__exit__(None, None, None)
+        time.sleep(rng.uniform(0, 0.5))
+    nemesis.revive()
+    say("healed")
+    return acted
+
+
+def judge(cluster: Cluster, load: Workload, injected: Counter[str], least: checker.Traffic = LEAST) -> Outcome:
+    record = load.record
+    for line in cluster.world.errors:
+        record.complain("log", line)
+    for call in record.calls:
+        say(f"{call.start:.3f} to {call.end:.3f} {call.client} {call.action} {call.outcome} {call.detail}")
+    calls = [(call.client, call.action, call.start, call.end, call.outcome) for call in record.calls]
+    counts = injected + Counter(vars(checker.traffic(record)))
+    counts.update(f"{change.subject[0]} {change.outcome}" for change in record.changes)
+    counts.update(f"push {push.code or 'done'}" for push in record.pushes)
+    counts.update(backups=len(record.backups), restores=len(record.restores), seconds=round(time.monotonic() - 1000))
+    history = blake3(repr((calls, cluster.ledger.history)).encode()).hexdigest()[:16]
+    return Outcome(cluster.world.seed, checker.check(record, least), history, counts)
