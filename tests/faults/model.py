@@ -25,7 +25,7 @@ PREFIX = "base_model.model."
 
 
 def write_base(folder: Path, rng: np.random.Generator, layers: int, width: int, long_side: int) -> Weights:
-    """Four matrices a layer: square, tall, wide, and one narrower than the largest rank."""
+    """Four matrices a layer: square, tall, wide, and one narrower than the largest rank. With no layers, two alike."""
     shapes = {
         "self_attn.q_proj": (width, width),
         "self_attn.v_proj": (MAX_RANK - 4, long_side),
@@ -33,6 +33,7 @@ def write_base(folder: Path, rng: np.random.Generator, layers: int, width: int, 
         "mlp.down_proj": (width, width + 8),
     }
     matrices = {f"model.layers.{layer}.{name}": shape for layer in range(layers) for name, shape in shapes.items()}
+    matrices = matrices or {f"model.{name}": (width + 8, long_side) for name in ("q_proj", "up_proj")}
     fixed = {"model.embed_tokens": (24, width), "model.norm": (width,), "lm_head": (24, width)}
     tensors = {
         module: (WEIGHT_RMS * rng.standard_normal(shape)).astype(ml_dtypes.bfloat16)

@@ -6,7 +6,8 @@ import time
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused
-from exactmerge.rounds import placement, rules
+from exactmerge.rounds import intents, placement, refusals, rules
+from exactmerge.rounds.ledger import Is
 from exactmerge.rounds.view import Model
 from exactmerge.server.gateway import downloads
 from exactmerge.server.merger import job
@@ -54,7 +55,7 @@ def publish_early() -> None:
 
     def impatient(view, model, count):
         results = complete_results(view, model, count - 1 if model.round.number else count)
-        return [*results, results[-4]] if results and model.round.number else results
+        return [*results, results[len(results) // 2]] if results and model.round.number else results
 
     rules.complete_results = impatient
 
@@ -81,6 +82,23 @@ def stale_newest_version() -> None:
         return replace(latest(**fields), version=answers[1].version, manifest=answers[1].manifest)
 
     downloads.Latest = remembered
+
+
+def forget_refusals() -> None:
+    """An attempt that a frozen node still holds is accepted after its site was told that the upload is refused."""
+    refusals.check_not_refused = lambda *_: None
+
+
+def replay_late_changes() -> None:
+    """An admin's request takes effect whenever a node gets to it."""
+    intents._nothing_since = lambda view, intent: Is("nothing", 0)
+    intents.once = intents.in_time
+
+
+def publish_held_versions() -> None:
+    """The hold is ignored after an exclusion."""
+    is_to_hold = rules._is_to_hold
+    rules._is_to_hold = lambda model: is_to_hold(model) and not model.round.dropped
 
 
 def one_merger() -> None:

@@ -86,10 +86,14 @@ class Steward:
 
 
 class Capper(Steward):
-    """Caps a site below, among or above its claims for a moment."""
+    """Caps a site below, among or above its claims for a moment. It prefers one that is waiting for an answer."""
 
     def act(self) -> None:
-        site, cap = f"site{self.rng.randrange(self.load.shape.sites)}", self.rng.choice([1, 1, 50_000, 10**6])
+        record, sites = self.load.record, [f"site{n}" for n in range(self.load.shape.sites)]
+        answered = {(push.site, push.examples) for push in record.pushes[-20:] if push.outcome != "unknown"}
+        waiting = [upload.site for upload in record.uploads[-4:] if (upload.site, upload.examples) not in answered]
+        site = self.rng.choice([site for site in waiting if site in sites] or sites)
+        cap = self.rng.choice([1, 1, 50_000, 10**6])
         self.change(("cap", site), cap, self.admin.cap_site, site, cap)
         self.pause(5.0)
         self.insist(("cap", site), None, self.admin.cap_site, site, None)

@@ -57,7 +57,7 @@ class Shape:
     seed: int = 0
     model: str = "notes"
     sites: int = 7
-    layers: int = 2
+    layers: int = 2  # see `model.write_base`
     width: int = 48
     long_side: int = 64  # of the narrow matrix; at 40,000, uploads and results take several steps to write and copy
     think_s: float = 0.2  # the longest that a site trains
@@ -263,7 +263,7 @@ class Workload:
         round, enough = self.newest + 1, steward.rng.randint(MIN_SITES, self.shape.sites - 1)
         self.until(lambda: len(self.acknowledged(round)) >= enough or self.newest >= round, 1.0)
         if not self.closing or round > self.last_round:
-            self.stopped.wait(0.05)
+            self.stopped.wait(self.shape.pause_s / 6)
             return
         call, closed = self.call("closer", "close", steward.admin.close_round, self.shape.model, round=round)
         if closed and closed.published:
@@ -305,10 +305,14 @@ class Trainer:
         self.folder = load.folder / self.name
         self.rng = load.rng_for(self.name)
         self.numbers = np.random.default_rng(self.rng.getrandbits(64))
-        self.settings = self.rng.choice(SETTINGS)
+        self.settings = self.draw_settings()
         self.examples = 0
         self.claimed = {0}
         self.client = self.connect()
+
+    def draw_settings(self) -> dict:
+        settings = self.rng.choice(SETTINGS)
+        return settings | {"targets": ["q_proj"]} if "targets" in settings and not self.load.shape.layers else settings
 
     def connect(self, urls: list[str] | None = None) -> Site:
         target = self.load.target
@@ -332,7 +336,7 @@ class Trainer:
 
     def churn(self) -> None:
         if self.rng.random() < 0.2:
-            self.settings = self.rng.choice(SETTINGS)
+            self.settings = self.draw_settings()
         if self.rng.random() < 0.15 or self.token != self.load.tokens[self.site]:
             self.token = self.load.tokens[self.site]
             self.client.close()

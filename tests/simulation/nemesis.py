@@ -233,6 +233,12 @@ class Nemesis:
     def empty_node_disk(self) -> Fault:
         return self._replace_disk(self.harm(), {})
 
+    def lose_disk_at_step(self) -> Fault:
+        node, step = self.harm(), self.rng.choice(["after_reply", "after_accept", "after_record", "after_publish"])
+        node.traps[step] = lambda: (self.harm(), node.kill(loses_power=True), node.disk.replace({}))
+        yield f"{step} on {node.name}"
+        node.traps.pop(step, None)
+
     def roll_back_node_disk(self) -> Fault:
         node = self.harm()
         return self._replace_disk(node, self._earlier.get(node, {}))
@@ -297,6 +303,7 @@ FAULTS = {
         Nemesis.lose_replies_to_nodes,
         Nemesis.cut_uploads,
         Nemesis.empty_node_disk,
+        Nemesis.lose_disk_at_step,
         Nemesis.roll_back_node_disk,
         Nemesis.empty_running_disk,
         Nemesis.flip_bits,

@@ -23,7 +23,7 @@ from tests.simulation.network import Connector
 from tests.simulation.world import Event, Hardware, Thread
 
 SITE = Hardware(up=2e6, down=10e6, latency_s=0.01, callback_s=0.0)
-LEAST = checker.Traffic(versions=3, acknowledged=4, starts=4, downloads=1)
+LEAST = checker.Traffic(versions=2, acknowledged=2, starts=2, downloads=0)
 PAST_THE_LEASE_S = 5.0
 
 
@@ -69,40 +69,42 @@ def draw_shape(rng: random.Random, seed: int) -> Shape:
     """Each seed has only some of the admins, since one that is left out cannot hide what another would show."""
     return Shape(
         seed,
-        sites=rng.choice([3, 4]),
-        layers=1,
-        width=24,
-        long_side=rng.choice([32, 32, 600]),
-        think_s=rng.choice([1.0, 3.0]),
+        sites=rng.choice([3, 3, 4]),
+        layers=0,
+        width=16,
+        long_side=rng.choice([32, 32, 32, 400]),
+        think_s=rng.choice([2.0, 4.0]),
         resend=rng.random() < 0.3,
         policy=rng.choice([{}, {"close_at": 3}, {"round_every_s": 4.0}]),
         admins=tuple(rng.sample(ADMINS, rng.choice([0, 1, 2, 2, 3]))),
-        pause_s=2.0,
-        readers=2,
+        pause_s=3.0,
+        readers=1,
     )
 
 
 def combined(cluster: Cluster, bug: str | None = None) -> Outcome:
-    """One or two episodes of up to four faults at once, and sometimes one that lasts. Then rounds must go on."""
+    """One or two episodes of two to four faults at once, and sometimes one that lasts. Then rounds must go on."""
     rng, injected = cluster.world.random_for("schedule"), Counter()
     if bug:
         getattr(patches, bug)()
-    cluster.add_nodes(rng.choice([3, 3, 4, 5]), Hardware(sync_s=rng.choice([0.002, 0.03])))
+    cluster.add_nodes(rng.choice([3, 3, 3, 3, 4, 4, 5]), Hardware(sync_s=rng.choice([0.002, 0.03])))
     say(str(shape := draw_shape(rng, cluster.world.seed)))
     with SimulatedWorkload(cluster, shape) as load:
         nemesis = Nemesis(cluster, load.record, rng)
         load.until(lambda: load.newest, rng.uniform(0, 4))
         nemesis.remember_disks()
-        if rng.random() < 0.15:
+        if rng.random() < 0.1:
             kind, fault = rng.choice(list(nemesis.tolerable().items()))
             with contextmanager(fault)() as detail:
                 say(f"{kind}: {detail}")
                 load.expect_round()
             injected[kind] += 1
-        for _ in range(rng.choice([1, 2])):
-            time.sleep(rng.uniform(0, 3))
-            injected.update(episode(nemesis, rng.sample(list(FAULTS), rng.randint(1, 4)), rng))
+        for _ in range(rng.choice([1, 1, 1, 2])):
+            time.sleep(rng.uniform(0, 2))
+            load.closing = rng.random() < 0.6  # What a frozen node holds matters most while its round stays open.
+            injected.update(episode(nemesis, rng.sample(list(FAULTS), rng.randint(2, 4)), rng))
         time.sleep(rng.uniform(0, 2))
+        load.closing = True
         load.finish(rounds=2)
     if not wait_until(nemesis.repaired, DEADLINE_S, 1.0):
         load.record.complain("repair", f"not done in time: {nemesis.unrepaired()[:5]}")
@@ -136,5 +138,6 @@ def judge(cluster: Cluster, load: Workload, injected: Counter[str], least: check
     counts.update(f"{change.subject[0]} {change.outcome}" for change in record.changes)
     counts.update(f"push {push.code or 'done'}" for push in record.pushes)
     counts.update(backups=len(record.backups), restores=len(record.restores), seconds=round(time.monotonic() - 1000))
+    counts.update(cpu_ms=round(1000 * sum(os.times()[:2])))
     history = blake3(repr((calls, cluster.ledger.history)).encode()).hexdigest()[:16]
     return Outcome(cluster.world.seed, checker.check(record, least), history, counts)

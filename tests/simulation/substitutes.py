@@ -9,6 +9,7 @@ import random
 import socket
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import aiohttp
 from aiohttp.http_writer import StreamWriter
@@ -47,6 +48,7 @@ def substitute(world: World, network: Network) -> None:
     blocking.run = world.wait_for
     blocking.Client.run = staticmethod(world.wait_for)
     files.syncing = lambda _: contextlib.nullcontext()  # A site's own disk is real, and never loses power.
+    ThreadPoolExecutor.map = staticmethod(map)
     os.fsync = lambda _: None
 
     _charge_for_arithmetic(world)
