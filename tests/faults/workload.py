@@ -66,6 +66,7 @@ class Shape:
     policy: dict = field(default_factory=dict)
     admins: tuple[str, ...] = ()  # those of ADMINS that make changes meanwhile
     pause_s: float = 0.3  # the longest between a reader's requests
+    has_twin: bool = True  # One site runs twice, and races with itself.
     readers: int | None = None  # by default one for each node
 
 
@@ -101,7 +102,8 @@ class Workload:
     def __enter__(self) -> "Workload":
         tokens = self.create()
         workers = [Trainer(self, site, token) for site, token in tokens.items()]
-        workers.append(Trainer(self, "site0", tokens["site0"], 1))  # One site runs twice, and races with itself.
+        if self.shape.has_twin:
+            workers.append(Trainer(self, "site0", tokens["site0"], 1))
         self.spawn("exporter", self._export, self.admin())
         self.spawn("closer", self._close, stewards.Steward(self, "closer"))
         for worker in workers:
@@ -326,7 +328,7 @@ class Trainer:
         start = self.start
         load.stopped.wait(rng.uniform(0, load.shape.think_s))
         if start.version >= load.last_round or start.version > load.exported + LEAD or not load.training:
-            load.stopped.wait(load.shape.pause_s / 3)
+            load.stopped.wait(load.shape.pause_s * (1 if start.version >= load.last_round else 1 / 3))
         elif rng.random() < 0.1:
             wanted = start.version + rng.randint(1, 8)  # It comes back to a chain of patches, or to none.
             load.until(lambda: load.newest >= wanted, 3.0)

@@ -10,5 +10,5 @@ PACKAGES = ("flow", "server", "client.http", "client.site", "client.admin")
 for module in pkgutil.walk_packages(exactmerge.__path__, "exactmerge."):
     if module.name.removeprefix("exactmerge.").startswith(PACKAGES):
         importlib.import_module(module.name)
-for name in ("scenarios", "seeds"):
-    importlib.import_module(f"tests.simulation.{name}")
+for name in ("numpy.ma", "tests.simulation.scenarios", "tests.simulation.seeds"):
+    importlib.import_module(name)

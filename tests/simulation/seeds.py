@@ -76,8 +76,9 @@ def draw_shape(rng: random.Random, seed: int) -> Shape:
         think_s=rng.choice([2.0, 4.0]),
         resend=rng.random() < 0.3,
         policy=rng.choice([{}, {"close_at": 3}, {"round_every_s": 4.0}]),
-        admins=tuple(rng.sample(ADMINS, rng.choice([0, 1, 2, 2, 3]))),
+        admins=tuple(rng.sample(ADMINS, rng.choice([0, 1, 1, 2, 2, 3]))),
         pause_s=3.0,
+        has_twin=rng.random() < 0.35,
         readers=1,
     )
 

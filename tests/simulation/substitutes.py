@@ -16,7 +16,7 @@ from aiohttp.http_writer import StreamWriter
 
 from exactmerge import limits
 from exactmerge.arithmetic.accumulate import Accumulator
-from exactmerge.client import files
+from exactmerge.client import blas, files
 from exactmerge.client.http import blocking, download
 from exactmerge.server.merger import results
 from tests.simulation.network import Connector, Network
@@ -49,6 +49,7 @@ def substitute(world: World, network: Network) -> None:
     blocking.Client.run = staticmethod(world.wait_for)
     files.syncing = lambda _: contextlib.nullcontext()  # A site's own disk is real, and never loses power.
     ThreadPoolExecutor.map = staticmethod(map)
+    blas.threadpool_limits = lambda *_: contextlib.nullcontext()  # It has one thread already.
     os.fsync = lambda _: None
 
     _charge_for_arithmetic(world)

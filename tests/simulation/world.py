@@ -150,7 +150,7 @@ class Process(asyncio.BaseEventLoop):
 
     def call_at(self, when, callback, *args, context=None) -> asyncio.TimerHandle:
         handle = asyncio.TimerHandle(when, callback, args, self, context)
-        self.world.at(max(when, self.world.now + TICK_S), self._queue, handle)
+        self.world.at(max(when, self.world.now + TICK_S), self._ring, handle)
         return handle
 
     def tell(self, callback: Callable, *args: object) -> None:
@@ -185,6 +185,14 @@ class Process(asyncio.BaseEventLoop):
             if not self._is_due:
                 self._is_due = True
                 self.world.at(max(self._free_at, self.world.now), self._turn)
+
+    def _ring(self, timer: asyncio.TimerHandle) -> None:
+        if self._is_due or self._free_at > self.world.now:
+            self._queue(timer)
+        elif not timer.cancelled():
+            self._callbacks.append(timer)
+            self._is_due = True
+            self._turn()
 
     def _turn(self) -> None:
         world, callbacks, ran = self.world, self._callbacks, 0
