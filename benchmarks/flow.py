@@ -1,0 +1,107 @@
+"""Two loads that try a node's pacing, on a local cluster.
+
+    python benchmarks/flow.py senders [--sites 90] [--after-rush]   slow sites that all use one node
+    python benchmarks/flow.py matrices 400 4000                     a round of a model with many tiny matrices
+"""
+
+import argparse
+import asyncio
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import psutil
+from safetensors.numpy import save_file
+
+from exactmerge import Admin
+from exactmerge.arithmetic.types import Factors
+from exactmerge.bench.links import SiteLink
+from exactmerge.bench.pacing import pacing
+from exactmerge.client.http.transport import Transport
+from exactmerge.client.http.uploading import send_upload
+from exactmerge.deploy.local import LocalCluster, down, up
+from exactmerge.formats.upload import Cover, upload_buffers
+
+CLINIC = SiteLink(100, 20, 0.05)
+random = np.random.default_rng()
+
+
+@contextmanager
+def model(matrices: int, width: int, nodes: int, tls: bool) -> Iterator[tuple[LocalCluster, Admin]]:
+    with tempfile.TemporaryDirectory() as name:
+        folder, base = Path(name) / "cluster", Path(name) / "base"
+        base.mkdir()
+        weights = random.normal(0, 0.02, (matrices, width, width)).astype(np.float16)
+        save_file({f"layers.{n}.q_proj.weight": weights[n] for n in range(matrices)}, base / "model.safetensors")
+        try:
+            cluster = up(folder, nodes=nodes, ledger="etcd", tls=tls)
+            with Admin(cluster.url, cluster.admin_token, ca=cluster.ca) as admin:
+                admin.create_model("m", base=base, min_sites=1, keep_uploads=0)
+                while admin.status().blobs_short_of_copies:
+                    time.sleep(0.5)
+                yield cluster, admin
+        finally:
+            down(folder)
+
+
+def cpu_s(cluster: LocalCluster) -> float:
+    return sum(sum(psutil.Process(node.pid).cpu_times()[:2]) for node in cluster.nodes)
+
+
+async def upload_all(
+    cluster: LocalCluster, admin: Admin, tokens: dict[str, str], shape: tuple[int, int, int], link: SiteLink | None
+) -> tuple[float, int]:
+    """Through the first node. Returns the seconds until the last receipt, and an upload's size."""
+    (matrices, width, rank), latest = shape, await asyncio.to_thread(admin.latest, "m")
+    b, a = random.normal(0, 1e-3, (2, matrices, width, rank)).astype(np.float32)
+    records = [Factors(b[n], np.ascontiguousarray(a[n].T), 1.0, 0) for n in range(matrices)]
+    packs = {site: upload_buffers(Cover(site, latest.version, latest.manifest, 10, True), records) for site in tokens}
+
+    async def send(site: str) -> None:
+        async with Transport(cluster.nodes[0].url, tokens[site], cluster.ca) as transport:
+            transport.nodes.asking = False  # as behind a proxy, where it learns of no other node
+            transport.traces += [pacing(link)] if link else []
+            await send_upload(transport, "m", latest.version + 1, packs[site][0].name, packs[site][1])
+
+    started = time.monotonic()
+    await asyncio.gather(*map(send, tokens))
+    return time.monotonic() - started, next(iter(packs.values()))[0].total_size
+
+
+def senders(args: argparse.Namespace) -> None:
+    shape = (args.matrices, 1024, 64)
+    with model(*shape[:2], args.nodes, tls=True) as (cluster, admin):
+        tokens = admin.add_sites("m", [f"site{n}" for n in range(args.sites)])
+        for link in [None] * args.after_rush + [CLINIC] * args.rounds:
+            seconds, size = asyncio.run(upload_all(cluster, admin, tokens, shape, link))
+            against = f"{seconds / link.upload_s(size):.2f} times what the links need" if link else "a rush"
+            print(f"{args.sites} uploads of {size / 1e6:.0f} MB in {seconds:.1f} s: {against}", flush=True)
+            admin.close_round("m", wait=True)
+
+
+def matrices(args: argparse.Namespace) -> None:
+    for count in args.counts:
+        with model(count, 16, 3, tls=False) as (cluster, admin):
+            tokens, before, started = admin.add_sites("m", ["site"]), cpu_s(cluster), time.monotonic()
+            asyncio.run(upload_all(cluster, admin, tokens, (count, 16, 4), None))
+            admin.close_round("m", wait=True)
+            seconds, used = time.monotonic() - started, cpu_s(cluster) - before
+            print(f"{count} matrices: {seconds:.2f} s from upload to publish, {used:.1f} CPU s in nodes", flush=True)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    loads = parser.add_subparsers(required=True)
+    slow = loads.add_parser("senders")
+    slow.set_defaults(run=senders)
+    for option, default in (("--sites", 90), ("--nodes", 3), ("--matrices", 96), ("--rounds", 2)):
+        slow.add_argument(option, type=int, default=default)
+    slow.add_argument("--after-rush", action="store_true", help="begin with a round that narrows the node's window")
+    many = loads.add_parser("matrices")
+    many.set_defaults(run=matrices)
+    many.add_argument("counts", type=int, nargs="+")
+    arguments = parser.parse_args()
+    arguments.run(arguments)

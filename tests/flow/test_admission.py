@@ -1,0 +1,95 @@
+"""The admission window against a node that shares its link evenly, with each stream held to its site's own rate."""
+
+from dataclasses import dataclass, field
+from random import Random
+
+import pytest
+
+from exactmerge.flow.admission import IntakeSample, Window
+from exactmerge.flow.constants import TICK_S
+from exactmerge.limits import MIB
+
+BUFFER, STEPS = 2 * MIB + 65536, 25
+CLINIC, NEAR = 2.4e6, 1e9
+
+
+@dataclass
+class Burst:
+    seconds: float = 0.0
+    longest_wait_s: float = 0.0
+    streams: list = field(default_factory=list)  # at each step while some waited
+
+
+def play(window, uploads, link=500e6, noise=0.0, weight=1.0):
+    """`uploads` holds each one's size and its site's rate. Copies and slices take twice what uploads do."""
+    waiting, active, burst, random, step_s = sorted(uploads), [], Burst(), Random(0), TICK_S / STEPS
+    while waiting or active:
+        held = moved = 0
+        share = link / 3 * random.uniform(1 - noise, 1 + noise)
+        for _ in range(STEPS):
+            while waiting and (not active or (len(active) + 1) * BUFFER <= window.size):
+                active.append([*waiting.pop(), burst.seconds + 0.2])  # A connection takes a moment to get going.
+                burst.longest_wait_s = burst.seconds
+            left, sending = share, sorted((one for one in active if one[2] <= burst.seconds), key=lambda one: one[1])
+            for number, one in enumerate(sending):
+                rate = min(one[1], left / (len(sending) - number))
+                one[0], left, moved = one[0] - rate * step_s, left - rate, moved + rate * step_s
+            held += len(active) * BUFFER / STEPS
+            burst.streams += [len(active)] if waiting else []
+            burst.seconds += step_s if active else 0
+            active = [one for one in active if one[0] > 0]
+        window.observe(IntakeSample(held, bool(waiting), moved / TICK_S, 3 * moved / TICK_S), weight)
+    window.settle(weight)
+    return burst
+
+
+def rush(count=31):
+    return [(29e6 * 2 ** (number % 5), NEAR) for number in range(count)]
+
+
+@pytest.fixture
+def narrowed():
+    window = Window(450 * MIB)
+    for _ in range(3):
+        play(window, rush())
+    return window
+
+
+@pytest.mark.parametrize("sites", [31, 125])
+def test_clinics_never_wait_in_any_round(sites):
+    window = Window(450 * MIB)
+    for count in (2, sites, 2, sites):
+        assert play(window, [(size / 10, CLINIC) for size, _ in rush(count)]).longest_wait_s == 0
+
+
+@pytest.mark.parametrize("noise", [0, 0.1])
+def test_ninety_slow_senders_soon_get_in_even_after_a_rush_and_at_once_the_next_time(narrowed, noise):
+    slow = [(50e6, CLINIC)] * 90
+    first, second = (play(narrowed, slow, link=1e9, noise=noise) for _ in range(2))
+    assert first.seconds < 1.2 * 50e6 / CLINIC and second.longest_wait_s == 0
+
+
+@pytest.mark.parametrize("link", [500e6, 250e6])
+def test_a_rush_is_taken_a_few_at_a_time_and_still_fills_the_link(narrowed, link):
+    uploads = rush(124)
+    burst = play(narrowed, uploads, link, noise=0.1)
+    assert max(burst.streams) <= 26 and sum(burst.streams) / len(burst.streams) < 14
+    assert burst.seconds < 1.1 * sum(size for size, _ in uploads) / (link / 3)
+    assert narrowed.capacity == pytest.approx(link, rel=0.1)
+
+
+def test_slow_sites_that_are_left_when_the_quick_have_gone_do_not_keep_the_rest_out(narrowed):
+    burst = play(narrowed, [(400e6, NEAR)] * 12 + [(60e6, 0.6e6)] * 80)
+    assert burst.longest_wait_s < 12 * 400e6 / (500e6 / 3) + 5
+
+
+def test_senders_that_send_nothing_do_not_keep_others_out(narrowed):
+    for _ in range(5):
+        narrowed.observe(IntakeSample(narrowed.size, True, 0, 0), 1.0)
+    assert narrowed.size >= 100 * BUFFER
+
+
+def test_a_node_that_is_not_saturated_claims_no_capacity():
+    window = Window(450 * MIB)
+    play(window, [(50e6, CLINIC)] * 31)
+    assert window.capacity is None
