@@ -1,7 +1,7 @@
 """Two loads that try a node's pacing, on a local cluster.
 
-    python benchmarks/flow.py senders [--sites 90] [--after-rush]   slow sites that all use one node
-    python benchmarks/flow.py matrices 400 4000                     a round of a model with many tiny matrices
+python benchmarks/flow.py senders [--sites 90] [--after-rush]   slow sites that all use one node
+python benchmarks/flow.py matrices 400 4000                     a round of a model with many tiny matrices
 """
 
 import argparse

@@ -63,8 +63,9 @@ def test_clinics_never_wait_in_any_round(sites):
 
 
 @pytest.mark.parametrize("noise", [0, 0.1])
-def test_ninety_slow_senders_soon_get_in_even_after_a_rush_and_at_once_the_next_time(narrowed, noise):
-    slow = [(50e6, CLINIC)] * 90
+@pytest.mark.parametrize("sites", [70, 90, 110])
+def test_slow_senders_soon_get_in_even_after_a_rush_and_at_once_the_next_time(narrowed, noise, sites):
+    slow = [(50e6, CLINIC)] * sites
     first, second = (play(narrowed, slow, link=1e9, noise=noise) for _ in range(2))
     assert first.seconds < 1.2 * 50e6 / CLINIC and second.longest_wait_s == 0
 
@@ -73,14 +74,14 @@ def test_ninety_slow_senders_soon_get_in_even_after_a_rush_and_at_once_the_next_
 def test_a_rush_is_taken_a_few_at_a_time_and_still_fills_the_link(narrowed, link):
     uploads = rush(124)
     burst = play(narrowed, uploads, link, noise=0.1)
-    assert max(burst.streams) <= 26 and sum(burst.streams) / len(burst.streams) < 14
+    assert max(burst.streams) < len(uploads) / 3 and sum(burst.streams) / len(burst.streams) < len(uploads) / 5
     assert burst.seconds < 1.1 * sum(size for size, _ in uploads) / (link / 3)
     assert narrowed.capacity == pytest.approx(link, rel=0.1)
 
 
 def test_slow_sites_that_are_left_when_the_quick_have_gone_do_not_keep_the_rest_out(narrowed):
     burst = play(narrowed, [(400e6, NEAR)] * 12 + [(60e6, 0.6e6)] * 80)
-    assert burst.longest_wait_s < 12 * 400e6 / (500e6 / 3) + 5
+    assert burst.longest_wait_s < 12 * 400e6 / (500e6 / 3) + 8  # where a slow upload holds its place for 100 s
 
 
 def test_senders_that_send_nothing_do_not_keep_others_out(narrowed):

@@ -29,19 +29,25 @@ class IntakeSample(NamedTuple):
     uploads: float  # from sites
     intake: float  # from sites and peers, since all share the link
 
+    @property
+    def speed(self) -> float:
+        """Of the streams, for each byte of the window."""
+        return self.uploads / max(1.0, self.held)
+
 
 class Window:
     def __init__(self, memory_bytes: int) -> None:
         self.size = self._most = memory_bytes  # Too few streams cost a clinic far more than too many cost a rush.
         self._trying: IntakeSample | None = None  # the tick before the window was doubled
+        self._is_climbing = False  # whether the last try gained
         self._plateau = 0.0  # the intake that more uploads did not raise
-        self._ticks_since_try = 0
+        self._ticks_since_try = self._ticks_off_plateau = 0
         self._saturated: deque[float] = deque(maxlen=SAMPLES)
         self._best_uploads = self._best_speed = self._most_held = 0.0
 
     @property
     def is_growing(self) -> bool:
-        return self._trying is not None
+        return self._trying is not None or self._ticks_off_plateau > 0
 
     @property
     def capacity(self) -> float | None:
@@ -50,20 +56,26 @@ class Window:
 
     def observe(self, sample: IntakeSample, weight: float) -> None:
         self._best_uploads, self._most_held = max(self._best_uploads, sample.uploads), max(self._most_held, sample.held)
-        self._best_speed = max(self._best_speed, sample.uploads / max(1.0, sample.held))
+        self._best_speed = max(self._best_speed, sample.speed)
         if BACK_OFF * sample.intake > (self.capacity or sample.intake):
             self._saturated.clear()  # The node has become quicker.
         before, self._trying = self._trying, None
         self._ticks_since_try += 1
+        self._ticks_off_plateau = 0 if self._is_on_plateau(sample) else self._ticks_off_plateau + 1
         if not sample.has_queue:
             return
-        if before and not self._has_gained(before, sample):
+        self._is_climbing = self._has_gained(before, sample) if before else self._is_climbing
+        if before and not self._is_climbing:
             self._plateau = max(before.intake, sample.intake)
+            self._ticks_off_plateau = 0
             self._resize(BACK_OFF * before.held, weight)
         elif self._is_worth_trying(sample):
-            self._trying, self._ticks_since_try = sample, 0
+            # On the plateau, a gain must be over its best, or every dip would pass for one.
+            baseline = max(sample.intake, self._plateau) if self._is_on_plateau(sample) else sample.intake
+            self._trying, self._ticks_since_try = sample._replace(intake=baseline), 0
             self._resize(2 * sample.held, weight)
             return
+        self._plateau = max(self._plateau, sample.intake)
         self._saturated.append(sample.intake)
 
     def _has_gained(self, before: IntakeSample, after: IntakeSample) -> bool:
@@ -73,15 +85,22 @@ class Window:
             added > 1 - BACK_OFF and after.intake - before.intake > LEAST_GAIN * added * before.uploads
         )
 
+    def _is_on_plateau(self, sample: IntakeSample) -> bool:
+        return BACK_OFF * self._plateau < sample.intake < self._plateau / BACK_OFF
+
     def _is_worth_trying(self, sample: IntakeSample) -> bool:
-        is_on_plateau = BACK_OFF * self._plateau < sample.intake < self._plateau / BACK_OFF
-        return not is_on_plateau or (self._ticks_since_try >= RETRY_TICKS and sample.held <= self.size)
+        if self._is_climbing and sample.speed > BACK_OFF * self._best_speed:
+            return True  # The plateau was learnt from other sites, or on another day.
+        # One low tick says little: uploads that began together end together, and the next take a moment to start.
+        has_drained = BACK_OFF * sample.held < self.size
+        return self._ticks_off_plateau >= 2 or (self._ticks_since_try >= RETRY_TICKS and has_drained)
 
     def settle(self, weight: float) -> None:
         """A burst has ended. The next begins with twice what it took to reach the best intake at the best speed."""
         if self._most_held >= LEAST_WINDOW_BYTES and self._best_speed:
             self._resize(min(self.size, 2 * self._best_uploads / self._best_speed), weight)
-        self._trying, self._best_speed, self._most_held = None, 0.0, 0.0
+        self._trying, self._is_climbing, self._best_speed, self._most_held = None, False, 0.0, 0.0
+        self._ticks_since_try = self._ticks_off_plateau = 0
 
     def _resize(self, size: float, weight: float) -> None:
         self.size = int(min(self._most, max(size, weight * LEAST_WINDOW_BYTES)))

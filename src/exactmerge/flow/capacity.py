@@ -45,6 +45,7 @@ class Load(Struct, frozen=True):
     link: Channel
     disk: Channel
     backlog_bytes: float  # still to take in: the rest of what is arriving, and slices of accepted uploads
+    core_flops: float | None = None  # just now
 
 
 def least_loaded(loads: Mapping[str, Load], weight_of: Mapping[str, float], size: int) -> str | None:
@@ -64,6 +65,10 @@ def _lags(own: Channel, others: Sequence[Channel]) -> bool:
 
 
 def is_slow(own: Load, others: Collection[Load]) -> bool:
+    speeds = [other.core_flops for other in others if other.core_flops]
+    # Cores that are so many times slower both wait and fall short by that much.
+    if own.core_flops and len(speeds) >= 2 and (statistics.median(speeds) / own.core_flops) ** 2 > SLOW_TIMES:
+        return True
     return _lags(own.link, [other.link for other in others]) or _lags(own.disk, [other.disk for other in others])
 
 

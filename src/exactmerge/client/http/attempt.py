@@ -155,7 +155,7 @@ class Attempt:
                 if heard_at == self._heard_at:
                     break
                 continue
-            await asyncio.sleep(self._quiet_s)
+            await asyncio.sleep(self._quiet_s - (silent_s if silent_s <= 0.9 * self._quiet_s else 0))
         self.abandon()
 
     async def _lives(self) -> bool:

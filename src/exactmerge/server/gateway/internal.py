@@ -154,5 +154,5 @@ async def usage(call: Call) -> Usage:
 
 @routes.add("GET", "/peer/load", Access.PEER)
 async def load(call: Call) -> web.Response:
-    """How this node's link and disk are doing, with spaces after it so that the caller can time its own link."""
-    return web.Response(body=encode(call.services.store.health.load()) + b" " * call.query(PaddingQuery).padding)
+    """How this node's link and disk are doing, with zeros after it so that the caller can time its own link."""
+    return web.Response(body=encode(call.services.store.health.load()) + bytes(call.query(PaddingQuery).padding))

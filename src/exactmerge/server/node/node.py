@@ -81,7 +81,7 @@ class Node:
         store.meters.tick()
         if store.health.is_working():  # Idle cores are quicker than busy ones, and it is the busy that count.
             flops = await store.disk.threads.run(self._host.core_flops)
-            store.health.learn_flops(flops * self._tools.threads.count)
+            store.health.learn_flops(flops, self._tools.threads.count)
 
     async def run(self, stop: "asyncio.Future[Any]", stop_listening: Callable[[], object]) -> None:
         """Until `stop` is done. Raises Refused if the node may not go on."""

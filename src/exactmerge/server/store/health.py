@@ -43,10 +43,10 @@ class Health:
     def learn_intake(self, bytes_per_s: float | None) -> None:
         self._capacity, self._intake_until = replace(self._capacity, intake=bytes_per_s), host.now() + MEMORY_S
 
-    def learn_flops(self, flops: float) -> None:
-        self._flops.append(flops)
+    def learn_flops(self, core_flops: float, cores: int) -> None:
+        self._flops.append(core_flops)
         if len(self._flops) >= SAMPLES // 8:
-            self._capacity = replace(self._capacity, flops=statistics.median(self._flops))
+            self._capacity = replace(self._capacity, flops=cores * statistics.median(self._flops))
 
     def is_failing(self) -> bool:
         """This node's own verdict, which it tells the ledger."""
@@ -82,7 +82,8 @@ class Health:
         # Socket buffers take bytes faster than the link does, so only what was received shows its peak.
         link = Channel(max(received.per_s, sent.per_s), received.peak, self._probe_s)
         disk = Channel(written.rate.per_s, written.rate.peak, written.delays.median_s(host.now()))
-        return Load(link, disk, self._disk.awaited_bytes + self.merge_backlog())
+        core_flops = self._flops[-1] if self._flops else None
+        return Load(link, disk, self._disk.awaited_bytes + self.merge_backlog(), core_flops)
 
     async def compare(self) -> None:
         """With a few peers. Only the node itself can do this: a site cannot tell it from its own slow link."""

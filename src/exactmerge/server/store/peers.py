@@ -97,11 +97,13 @@ class Peers:
     async def poll(self, nodes: Collection[str], padding: int = 0) -> Poll:
         """The load of a few of these nodes. The last to answer is left out, since it may never."""
         asked, began = host.random().sample(sorted(nodes), min(PEERS_ASKED, len(nodes))), host.now()
-        poll = Poll(len(asked), {}, [])
+        poll, timeout = Poll(len(asked), {}, []), aiohttp.ClientTimeout(total=ASK_S)
 
         async def ask(node: str) -> None:
             with suppress(ExactMergeError):
-                poll.loads[node] = await self.ask(node, "GET", f"load?padding={padding}", Load)
+                async with self.call(node, "GET", f"load?padding={padding}", timeout=timeout) as response:
+                    text, _, _ = (await response.read()).partition(b"\0")
+                poll.loads[node] = decode(text, Load, f"the load of node {node}")
                 poll.delays_s.append(host.now() - began)
 
         tasks = [spawn(ask(node)) for node in asked]  # Cancelling the last would cost its connection.
