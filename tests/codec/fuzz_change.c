@@ -14,12 +14,13 @@ static Outcome decode(Components start, Components out, bool rounded, const uint
 }
 
 int LLVMFuzzerInitialize(int *count, char ***arguments) {
-    fill_log_table(), choose_lanes();
+    fill_log_table();
     return 0;
 }
 
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     if (size < 12) return 0;
+    choose_lanes(data[10] / 4 % 3 * 8);
     const bool rounds = data[0] & 1, by_columns = data[0] & 2;
     const Kind kind = (data[0] >> 2) % 3, sent_kind = rounds ? F32 : kind;
     const size_t rank = 1 + data[1] % 12, length = 1 + data[2], count = rank * length, rest = size - 11;
@@ -50,10 +51,12 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
         const size_t bytes = stream_size(&encoded);
         uint8_t *stream = malloc(bytes);
         copy_stream(stream, &encoded);
+        choose_lanes(data[10] / 12 % 3 * 8);
         if (decode(start, out, rounds, stream, bytes) != DONE) abort();
         /* For a rounded code, the check in the stream has shown that the decoder got what the encoder meant. */
         if (!rounds && memcmp(out.data, values.data, count * (kind == F32 ? 4 : 2))) abort();
-        for (size_t i = 0; i <= data[10] % 4; i++) stream[(*(const AnyU16 *)(data + 8) + i) % bytes] ^= data[11 + i % rest];
+        for (size_t i = 0; i <= data[10] % 4; i++)
+            stream[(*(const AnyU16 *)(data + 8) + i) % bytes] ^= data[11 + i % rest];
         decode(start, out, rounds, stream, bytes);
         free(stream), free(encoded.memory);
     }

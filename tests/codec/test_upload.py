@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
+from exactmerge.codec import _change
 from exactmerge.codec.upload import Draft, read_record
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import decode
@@ -137,8 +138,14 @@ def test_an_adapter_is_known_by_its_exact_factors():
 
 
 @pytest.mark.parametrize(("tolerance", "expected"), [(0.0, "9d32a3785ae21fef"), (0.1, "137bf76ffc1d8cd1")])
-def test_the_bytes_are_the_same_on_every_machine(tolerance, expected):
-    assert digest(send(*case(640, 513, 64, 64, shared=3.0), tolerance)[1])[:16] == expected
+@pytest.mark.parametrize("lanes", [1, 8, 16])
+def test_the_bytes_are_the_same_on_every_machine(tolerance, expected, lanes, request):
+    request.addfinalizer(lambda: _change.use_lanes(16))
+    _change.use_lanes(lanes)
+    factors, head = case(640, 513, 64, 64, shared=3.0)
+    record = send(factors, head, tolerance)[1]
+    assert digest(record)[:16] == expected
+    assert read_record(record, layout_of(factors), 0, head).rank == 64
 
 
 def test_a_thread_that_flushes_subnormals_makes_the_same_bytes():

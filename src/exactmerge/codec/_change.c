@@ -40,13 +40,13 @@ static bool holds_doubles(const Py_buffer *buffer, size_t count) {
 }
 
 /* A trainer's thread may flush subnormals to zero, which would change the predictions. */
-#define COMPUTE(statement)                                       \
-    do {                                                         \
-        PyThreadState *thread = PyEval_SaveThread();             \
-        fenv_t environment;                                      \
-        fegetenv(&environment), fesetenv(FE_DFL_ENV);            \
-        statement;                                               \
-        fesetenv(&environment), PyEval_RestoreThread(thread);    \
+#define COMPUTE(statement)                                    \
+    do {                                                      \
+        PyThreadState *thread = PyEval_SaveThread();          \
+        fenv_t environment;                                   \
+        fegetenv(&environment), fesetenv(FE_DFL_ENV);         \
+        statement;                                            \
+        fesetenv(&environment), PyEval_RestoreThread(thread); \
     } while (0)
 
 static bool went_well(bool fits, Outcome outcome) {
@@ -99,7 +99,7 @@ static PyObject *py_encode_exact(PyObject *module, PyObject *args) {
     Change change = {0};
     if (!PyArg_ParseTuple(args, READ READ "y*I", INTO(new), INTO(old), &gram, &change.fraction_bits)) return NULL;
     bool fits = take_pair(&change.values, &new, &change.start, &old) && change.fraction_bits <= 23 &&
-                holds_doubles(&gram, new.used * new.used);
+                holds_doubles(&gram, new.used *new.used);
     PyObject *result = encode(&change, fits, gram.buf, NULL, NULL);
     PyBuffer_Release(&new.buffer), PyBuffer_Release(&old.buffer), PyBuffer_Release(&gram);
     return result;
@@ -111,8 +111,8 @@ static PyObject *py_encode_rounded(PyObject *module, PyObject *args) {
     Change change = {0};
     if (!PyArg_ParseTuple(args, READ READ "y*y*Iw*", INTO(new), INTO(old), &gram, &waters, &change.seed, &misses))
         return NULL;
-    bool fits = take_pair(&change.values, &new, &change.start, &old) && holds_doubles(&gram, new.used * new.used) &&
-                holds_doubles(&waters, new.used) && holds_doubles(&misses, 2 * new.used * new.used);
+    bool fits = take_pair(&change.values, &new, &change.start, &old) && holds_doubles(&gram, new.used *new.used) &&
+                holds_doubles(&waters, new.used) && holds_doubles(&misses, 2 * new.used *new.used);
     PyObject *result = encode(&change, fits, gram.buf, waters.buf, misses.buf);
     PyBuffer_Release(&new.buffer), PyBuffer_Release(&old.buffer);
     PyBuffer_Release(&gram), PyBuffer_Release(&waters), PyBuffer_Release(&misses);
@@ -132,7 +132,15 @@ static PyObject *py_decode(PyObject *module, PyObject *args) {
     return went_well(fits, outcome) ? PyBool_FromLong(outcome == DONE) : NULL;
 }
 
+static PyObject *py_use_lanes(PyObject *module, PyObject *args) {
+    int most;
+    if (!PyArg_ParseTuple(args, "i", &most)) return NULL;
+    choose_lanes(most);
+    Py_RETURN_NONE;
+}
+
 static PyMethodDef methods[] = {
+    {"use_lanes", py_use_lanes, METH_VARARGS, NULL},
     {"grams", py_grams, METH_VARARGS, NULL},
     {"noises", py_noises, METH_VARARGS, NULL},
     {"encode_exact", py_encode_exact, METH_VARARGS, NULL},
@@ -144,7 +152,7 @@ static PyMethodDef methods[] = {
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_change", .m_size = -1, .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__change(void) {
-    fill_log_table(), choose_lanes();
+    fill_log_table(), choose_lanes(16);
     PyObject *module = PyModule_Create(&definition);
     if (module && PyModule_AddIntMacro(module, MOST_VALUES) < 0) Py_CLEAR(module);
     return module;

@@ -136,7 +136,8 @@ static Outcome put_change(Change *change, Encoded *out, Grams *misses) {
 static Outcome encode_change(Change *change, const double *gram, const double *waters, double *misses, Encoded *out) {
     const size_t rank = change->values.rank;
     Grams grams = {0};
-    Outcome outcome = begin_change(change, rank, waters) && (!waters || begin_grams(&grams, rank, 2, misses)) ? DONE : NO_MEMORY;
+    Outcome outcome =
+        begin_change(change, rank, waters) && (!waters || begin_grams(&grams, rank, 2, misses)) ? DONE : NO_MEMORY;
     if (outcome == DONE) outcome = make_plan(&change->plan, gram, waters, NULL);
     if (outcome == DONE) outcome = put_change(change, out, waters ? &grams : NULL);
     free(grams.change);
@@ -184,8 +185,8 @@ static Outcome decode_change(Change *change, bool rounded, const uint8_t *data, 
     size -= sizeof(uint32_t);
     uint32_t *slots = malloc(CONTEXTS * SLOTS * sizeof *slots);
     Outcome outcome = !(slots && begin_change(change, change->values.rank, rounded)) ? NO_MEMORY
-                      : get_change(change, data, size, slots)                     ? DONE
-                                                                                  : DAMAGED;
+                      : get_change(change, data, size, slots)                        ? DONE
+                                                                                     : DAMAGED;
     free(slots);
     return end_change(change) != *(const AnyU32 *)(data + size) && outcome == DONE ? DAMAGED : outcome;
 }

@@ -66,19 +66,26 @@ INLINE void transpose(FourU32 *rows) {
     rows[3] = __builtin_shufflevector(odd, later_odd, 2, 3, 6, 7);
 }
 
-/* Moves codes between a factor and tiles that are `stride` apart. `wide` and `stores` are constants where it is used. */
-INLINE void move_codes(const Components *factor, size_t first, uint32_t *restrict tiles, size_t stride, bool wide, bool stores) {
+/* Moves codes between a factor and tiles that are `stride` apart. `wide` and `stores` are constants where it is used.
+ */
+INLINE void move_codes(const Components *factor, size_t first, uint32_t *restrict tiles, size_t stride, bool wide,
+                       bool stores) {
     const size_t rank = factor->rank, across = factor->across, along = factor->along, count = tile_count(factor, first);
     const size_t item = wide ? 4 : 2;
     uint8_t *restrict data = factor->data + first * along * item;
     size_t j = 0;
-#define MOVE(tile, at)                                                                                   \
-    if (stores) wide ? (((AnyU32 *)data)[at] = tile) : (((AnyU16 *)data)[at] = (uint16_t)tile); \
-    else tile = wide ? ((AnyU32 *)data)[at] : ((AnyU16 *)data)[at]
+#define MOVE(tile, at)                                                                  \
+    if (stores)                                                                         \
+        wide ? (((AnyU32 *)data)[at] = tile) : (((AnyU16 *)data)[at] = (uint16_t)tile); \
+    else                                                                                \
+        tile = wide ? ((AnyU32 *)data)[at] : ((AnyU16 *)data)[at]
     for (; count == TILE && along == 1 && j < rank; j++) {
         /* The processor cannot follow so many rows by itself. */
-        for (size_t byte = 0; byte < TILE * item; byte += 64) __builtin_prefetch(data + (j * across + TILE) * item + byte);
-        EACH(i) { MOVE(tiles[j * stride + i], j * across + i); }
+        for (size_t byte = 0; byte < TILE * item; byte += 64)
+            __builtin_prefetch(data + (j * across + TILE) * item + byte);
+        EACH(i) {
+            MOVE(tiles[j * stride + i], j * across + i);
+        }
     }
     if (count == TILE && along > 1) {
         for (size_t i = 0; i < TILE; i += 4)
@@ -92,32 +99,44 @@ INLINE void move_codes(const Components *factor, size_t first, uint32_t *restric
                                         : __builtin_convertvector(*(FourU16 *)(at + row * along * item), FourU32);
                 transpose(block);
                 for (int row = 0; row < 4; row++)
-                    if (!stores) *(FourU32 *)(tiles + (j + row) * stride + i) = block[row];
-                    else if (wide) *(FourU32 *)(at + row * along * item) = block[row];
-                    else *(FourU16 *)(at + row * along * item) = __builtin_convertvector(block[row], FourU16);
+                    if (!stores)
+                        *(FourU32 *)(tiles + (j + row) * stride + i) = block[row];
+                    else if (wide)
+                        *(FourU32 *)(at + row * along * item) = block[row];
+                    else
+                        *(FourU16 *)(at + row * along * item) = __builtin_convertvector(block[row], FourU16);
             }
     }
     for (; j < rank; j++)
-        for (size_t i = 0; i < count; i++) { MOVE(tiles[j * stride + i], j * across + i * along); }
+        for (size_t i = 0; i < count; i++) {
+            MOVE(tiles[j * stride + i], j * across + i * along);
+        }
 }
 
 /* A tile of each of `rank` components, as the bits of float32s, with zeros past the end. */
 WIDE void load_tiles(const Components *from, size_t first, size_t rank, uint32_t *restrict tiles, size_t stride) {
-    for (size_t j = tile_count(from, first) < TILE ? 0 : from->rank; j < rank; j++) EACH(i) tiles[j * stride + i] = 0;
-    from->kind == F32 ? move_codes(from, first, tiles, stride, true, false) : move_codes(from, first, tiles, stride, false, false);
+    for (size_t j = tile_count(from, first) < TILE ? 0 : from->rank; j < rank; j++)
+        EACH(i) tiles[j * stride + i] = 0;
+    from->kind == F32 ? move_codes(from, first, tiles, stride, true, false)
+                      : move_codes(from, first, tiles, stride, false, false);
     const float divisor = from->divisor;
     for (uint32_t *tile = tiles; tile < tiles + from->rank * stride; tile += stride) {
-        if (from->kind == BF16) EACH(i) tile[i] <<= 16;
-        if (from->kind == F16) EACH(i) tile[i] = widened_half(tile[i]);
-        if (divisor != 1) EACH(i) tile[i] = as_bits(as_float(tile[i]) / divisor);
+        if (from->kind == BF16)
+            EACH(i) tile[i] <<= 16;
+        if (from->kind == F16)
+            EACH(i) tile[i] = widened_half(tile[i]);
+        if (divisor != 1)
+            EACH(i) tile[i] = as_bits(as_float(tile[i]) / divisor);
     }
 }
 
 /* Overwrites the tiles, which lie end to end. */
 WIDE void store_tiles(const Components *to, size_t first, uint32_t *restrict tiles) {
     for (uint32_t *tile = tiles; tile < tiles + to->rank * TILE; tile += TILE) {
-        if (to->kind == BF16) EACH(i) tile[i] >>= 16;
-        if (to->kind == F16) EACH(i) tile[i] = narrowed_half(tile[i]);
+        if (to->kind == BF16)
+            EACH(i) tile[i] >>= 16;
+        if (to->kind == F16)
+            EACH(i) tile[i] = narrowed_half(tile[i]);
     }
     to->kind == F32 ? move_codes(to, first, tiles, TILE, true, true) : move_codes(to, first, tiles, TILE, false, true);
 }
@@ -135,7 +154,7 @@ WIDE void store_tiles(const Components *to, size_t first, uint32_t *restrict til
 #include "products.h"
 
 #ifdef WIDE_CLONES
-#define BY_WIDTH(name, ...)                                          \
+#define BY_WIDTH(name, ...)                                         \
     (__builtin_cpu_supports("x86-64-v4")   ? name##_16(__VA_ARGS__) \
      : __builtin_cpu_supports("x86-64-v3") ? name##_8(__VA_ARGS__)  \
                                            : name##_4(__VA_ARGS__))
@@ -152,7 +171,8 @@ INLINE float lane_sum(const float *lanes) {
     return (sum[0] + sum[2]) + (sum[1] + sum[3]);
 }
 
-/* gram[i][j] += left[i] . right[j], in blocks of 4 x 4. If the two are the same, blocks over the diagonal are skipped. */
+/* gram[i][j] += left[i] . right[j], in blocks of 4 x 4. If the two are the same, blocks over the diagonal are skipped.
+ */
 INLINE void add_dots(const float *left, const float *right, size_t rank, size_t run, double *gram) {
     for (size_t i = 0; i < rank; i += 4)
         for (size_t j = 0; j < (left == right ? i + 1 : rank); j += 4) {

@@ -1,7 +1,7 @@
 /* rANS in 16 or 32 lanes of 32 bits, which take turns along a tile and share one stream of 16-bit words.
 
    It is coarser than rans.h, whose symbols can be far rarer, so that a symbol takes one lookup and a vector unit can
-   do 16 at once. Both forms below give the same bytes. */
+   do 16 at once. All the forms below give the same bytes. */
 #pragma once
 
 #define PRECISION 12
@@ -66,13 +66,13 @@ static void pop_portably(Lanes *lanes, const uint32_t *slots, const uint32_t *ta
 static void (*push_tile)(Lanes *, const uint32_t *, const uint16_t *) = push_portably;
 static void (*pop_tile)(Lanes *, const uint32_t *, const uint32_t *, uint32_t *) = pop_portably;
 
-#if defined(__x86_64__) && !defined(PORTABLE)
+#ifdef __x86_64__
 #include <immintrin.h>
 
 #define AVX512 __attribute__((target("avx512f,avx512bw,avx512vl,popcnt")))
 #define ALL _mm512_set1_epi32
 
-AVX512 static void push_by_vectors(Lanes *lanes, const uint32_t *codings, const uint16_t *entries) {
+AVX512 static void push_by_16(Lanes *lanes, const uint32_t *codings, const uint16_t *entries) {
     uint8_t *words = lanes->words;
     for (size_t i = TILE, last = lanes->count - 1; i;) {
         i -= 16;
@@ -82,12 +82,14 @@ AVX512 static void push_by_vectors(Lanes *lanes, const uint32_t *codings, const 
         const __mmask16 full = _mm512_cmpge_epu32_mask(_mm512_srli_epi32(state, 32 - PRECISION), frequency);
         const int count = __builtin_popcount(full);
         words -= 2 * count;
-        _mm256_mask_storeu_epi16(words, (1u << count) - 1, _mm512_cvtepi32_epi16(_mm512_maskz_compress_epi32(full, state)));
+        _mm256_mask_storeu_epi16(words, (1u << count) - 1,
+                                 _mm512_cvtepi32_epi16(_mm512_maskz_compress_epi32(full, state)));
         state = _mm512_mask_srli_epi32(state, full, state, 16);
         /* The quotient is under 2^20, so float32 gets it to within a half: the nearest integer is right or one over. */
         const __m512 inverse = _mm512_div_ps(_mm512_set1_ps(1), _mm512_cvtepi32_ps(frequency));
         __m512i quotient = _mm512_cvtps_epi32(_mm512_mul_ps(_mm512_cvtepu32_ps(state), inverse));
-        const __mmask16 over = _mm512_cmplt_epi32_mask(_mm512_sub_epi32(state, _mm512_mullo_epi32(quotient, frequency)), ALL(0));
+        const __mmask16 over =
+            _mm512_cmplt_epi32_mask(_mm512_sub_epi32(state, _mm512_mullo_epi32(quotient, frequency)), ALL(0));
         quotient = _mm512_mask_sub_epi32(quotient, over, quotient, ALL(1));
         const __m512i gain = _mm512_mullo_epi32(quotient, _mm512_sub_epi32(ALL(SLOTS), frequency));
         state = _mm512_add_epi32(_mm512_add_epi32(state, _mm512_srli_epi32(coding, 16)), gain);
@@ -96,11 +98,12 @@ AVX512 static void push_by_vectors(Lanes *lanes, const uint32_t *codings, const 
     lanes->words = words;
 }
 
-AVX512 static void pop_by_vectors(Lanes *lanes, const uint32_t *slots, const uint32_t *tables, uint32_t *symbols) {
+AVX512 static void pop_by_16(Lanes *lanes, const uint32_t *slots, const uint32_t *tables, uint32_t *symbols) {
     uint8_t *words = lanes->words;
     for (size_t i = 0, last = lanes->count - 1; i < TILE; i += 16) {
         __m512i state = _mm512_loadu_si512(lanes->states + (i & last));
-        const __m512i slot = _mm512_i32gather_epi32(_mm512_loadu_si512(tables + i) | (state & ALL(SLOTS - 1)), slots, 4);
+        const __m512i slot =
+            _mm512_i32gather_epi32(_mm512_loadu_si512(tables + i) | (state & ALL(SLOTS - 1)), slots, 4);
         const __m512i frequency = _mm512_add_epi32(_mm512_srli_epi32(slot, 8) & ALL(SLOTS - 1), ALL(1));
         state = _mm512_mullo_epi32(_mm512_srli_epi32(state, PRECISION), frequency);
         state = _mm512_add_epi32(state, _mm512_srli_epi32(slot, 20));
@@ -114,10 +117,72 @@ AVX512 static void pop_by_vectors(Lanes *lanes, const uint32_t *slots, const uin
     lanes->words = words;
 }
 
-static void choose_lanes(void) {
-    if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl"))
-        push_tile = push_by_vectors, pop_tile = pop_by_vectors;
+#define AVX2 __attribute__((target("avx2,popcnt")))
+#define EIGHT _mm256_set1_epi32
+
+/* By a mask of lanes: the word that each takes in turn, and the lanes whose words end a run of eight. */
+static uint8_t takers[256][8], givers[256][8];
+
+AVX2 INLINE __m256i permuted(__m256i values, const uint8_t *order) {
+    return _mm256_permutevar8x32_epi32(values, _mm256_cvtepu8_epi32(_mm_loadl_epi64((const __m128i *)order)));
+}
+
+AVX2 static void push_by_8(Lanes *lanes, const uint32_t *codings, const uint16_t *entries) {
+    uint8_t *words = lanes->words;
+    for (size_t i = TILE, last = lanes->count - 1; i;) {
+        i -= 8;
+        const __m256i entry = _mm256_cvtepu16_epi32(_mm_loadu_si128((const __m128i *)(entries + i)));
+        const __m256i coding = _mm256_i32gather_epi32((const int *)codings, entry, 4),
+                      frequency = coding & EIGHT(0xFFFF);
+        __m256i *stored = (__m256i *)(lanes->states + (i & last)), state = _mm256_loadu_si256(stored);
+        const __m256i full = ~_mm256_cmpgt_epi32(frequency, _mm256_srli_epi32(state, 32 - PRECISION));
+        const int mask = _mm256_movemask_ps((__m256)full);
+        const __m256i given = permuted(state & EIGHT(0xFFFF), givers[mask]);
+        _mm_storeu_si128((__m128i *)words - 1,
+                         _mm_packus_epi32(_mm256_castsi256_si128(given), _mm256_extracti128_si256(given, 1)));
+        words -= 2 * __builtin_popcount(mask);
+        state = _mm256_srlv_epi32(state, full & EIGHT(16));
+        const __m256 near =
+            _mm256_cvtepi32_ps(_mm256_srli_epi32(state, 16)) * 65536 + _mm256_cvtepi32_ps(state & EIGHT(0xFFFF));
+        __m256i quotient = _mm256_cvtps_epi32(near / _mm256_cvtepi32_ps(frequency));
+        quotient = _mm256_add_epi32(
+            quotient, _mm256_srai_epi32(_mm256_sub_epi32(state, _mm256_mullo_epi32(quotient, frequency)), 31));
+        const __m256i gain = _mm256_mullo_epi32(quotient, _mm256_sub_epi32(EIGHT(SLOTS), frequency));
+        _mm256_storeu_si256(stored, _mm256_add_epi32(_mm256_add_epi32(state, _mm256_srli_epi32(coding, 16)), gain));
+    }
+    lanes->words = words;
+}
+
+AVX2 static void pop_by_8(Lanes *lanes, const uint32_t *slots, const uint32_t *tables, uint32_t *symbols) {
+    uint8_t *words = lanes->words;
+    for (size_t i = 0, last = lanes->count - 1; i < TILE; i += 8) {
+        __m256i *stored = (__m256i *)(lanes->states + (i & last)), state = _mm256_loadu_si256(stored);
+        const __m256i at = _mm256_loadu_si256((const __m256i *)(tables + i)) | (state & EIGHT(SLOTS - 1));
+        const __m256i slot = _mm256_i32gather_epi32((const int *)slots, at, 4);
+        const __m256i frequency = _mm256_add_epi32(_mm256_srli_epi32(slot, 8) & EIGHT(SLOTS - 1), EIGHT(1));
+        state = _mm256_mullo_epi32(_mm256_srli_epi32(state, PRECISION), frequency);
+        state = _mm256_add_epi32(state, _mm256_srli_epi32(slot, 20));
+        const __m256i low = _mm256_cmpeq_epi32(_mm256_srli_epi32(state, 16), EIGHT(0));
+        const int mask = _mm256_movemask_ps((__m256)low);
+        const __m256i next = permuted(_mm256_cvtepu16_epi32(_mm_loadu_si128((const __m128i *)words)), takers[mask]);
+        _mm256_storeu_si256(stored, _mm256_sllv_epi32(state, low & EIGHT(16)) | (next & low));
+        words += 2 * __builtin_popcount(mask);
+        _mm256_storeu_si256((__m256i *)(symbols + i), slot & EIGHT(255));
+    }
+    lanes->words = words;
+}
+
+/* The widest form that the processor has, up to `most` lanes at once. */
+static void choose_lanes(int most) {
+    for (int mask = 0; mask < 256; mask++)
+        for (int lane = 0, taken = 0; lane < 8; lane++)
+            if (mask >> lane & 1)
+                givers[mask][8 - __builtin_popcount(mask) + taken] = lane, takers[mask][lane] = taken++;
+    push_tile = push_portably, pop_tile = pop_portably;
+    if (most >= 8 && __builtin_cpu_supports("avx2")) push_tile = push_by_8, pop_tile = pop_by_8;
+    if (most >= 16 && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl"))
+        push_tile = push_by_16, pop_tile = pop_by_16;
 }
 #else
-static void choose_lanes(void) {}
+static void choose_lanes(int most) {}
 #endif

@@ -74,7 +74,8 @@ static double choose_step(Row *row, bool rounds, double variance, double water) 
 INLINE int code_bits(int32_t code, uint32_t order) { return number_bits(zigzag(code) >> order) + order; }
 
 /* Rounds a row's weights from the last to the first, each making up for those after it. `target` is the part of the
-   row's change that earlier rows can explain, and becomes what they leave. Rows of `surprises` are in the same basis. */
+   row's change that earlier rows can explain, and becomes what they leave. Rows of `surprises` are in the same basis.
+ */
 static void choose_weights(Plan *plan, size_t j, const double *surprises, double *target, double variance) {
     const size_t rank = plan->rank;
     Row *row = &plan->rows[j];

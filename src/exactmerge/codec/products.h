@@ -17,7 +17,8 @@ INLINE void OWN(block_of_dots)(const float *left, const float *right, size_t run
                     sums[pair] += AT(left + pair / RIGHTS * GRAM_STRIDE + at) *
                                   AT(right + (first + pair % RIGHTS) * GRAM_STRIDE + at);
 #pragma GCC unroll 16
-            for (int pair = 0; pair < 4 * RIGHTS; pair++) AT(&lanes[pair / RIGHTS][first + pair % RIGHTS][lane]) = sums[pair];
+            for (int pair = 0; pair < 4 * RIGHTS; pair++)
+                AT(&lanes[pair / RIGHTS][first + pair % RIGHTS][lane]) = sums[pair];
         }
 }
 

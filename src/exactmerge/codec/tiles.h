@@ -8,17 +8,17 @@ enum { SAME, ZERO, ESCAPE, FIRST_OFFSET }; /* As the start; +0; 32 raw bits; the
 #define OFFSETS (SYMBOLS - FIRST_OFFSET)
 #define PADDING (2 * CLASSES) /* The context past a component's end. */
 #define CONTEXTS (PADDING + 1)
-#define MOST_DROP 24          /* Octaves by which a value can lie under its step. */
+#define MOST_DROP 24 /* Octaves by which a value can lie under its step. */
 
 typedef struct {
     Plan plan;
-    Components values, start; /* The decoder writes the values. */
-    uint32_t fraction_bits; /* That any of the values uses, in a lossless code. */
-    uint32_t seed;          /* Of the dither. */
-    float *surprises;       /* (rank, TILE) */
-    uint32_t *starts;       /* likewise */
-    uint32_t *tiles;        /* likewise: the decoder's values */
-    uint32_t sums[TILE];    /* Of all that the decoder gets, as a check that it had the same start. */
+    Components values, start;  /* The decoder writes the values. */
+    uint32_t fraction_bits;    /* That any of the values uses, in a lossless code. */
+    uint32_t seed;             /* Of the dither. */
+    float *surprises;          /* (rank, TILE) */
+    uint32_t *starts;          /* likewise */
+    uint32_t *tiles;           /* likewise: the decoder's values */
+    uint32_t sums[TILE];       /* Of all that the decoder gets, as a check that it had the same start. */
     uint32_t tables[CONTEXTS]; /* Where each context's counts or slots begin. */
 } Change;
 
@@ -54,7 +54,8 @@ INLINE void put_raw(Writer *writer, const Tile *tile) {
     EACH(i) any |= tile->widths[i];
     Writer local = *writer;
     for (int i = 0; any && i < TILE; i += 2)
-        put_bits(&local, tile->raw[i] | (uint64_t)tile->raw[i + 1] << tile->widths[i], tile->widths[i] + tile->widths[i + 1]);
+        put_bits(&local, tile->raw[i] | (uint64_t)tile->raw[i + 1] << tile->widths[i],
+                 tile->widths[i] + tile->widths[i + 1]);
     *writer = local;
 }
 
@@ -78,7 +79,8 @@ INLINE uint64_t mask_of(const uint8_t *flags) {
     return mask;
 }
 
-#define EACH_FLAGGED(i, flags) for (uint64_t mask = mask_of(flags), i; mask && (i = __builtin_ctzll(mask), 1); mask &= mask - 1)
+#define EACH_FLAGGED(i, flags) \
+    for (uint64_t mask = mask_of(flags), i; mask && (i = __builtin_ctzll(mask), 1); mask &= mask - 1)
 
 /* Lossless. The line is cut into cells of one step, a power of two, or of one value where values are further apart.
    Every cell but the two at zero lies within an octave, so raw bits pick a value in it with nothing wasted. */
@@ -104,7 +106,8 @@ INLINE void classify_exact(const Change *change, Tile *restrict tile) {
     /* Each octave by which a start's cell is wider than a step takes an octave off its level. */
     for (int32_t octaves = 1; widest < 127 && octaves <= 4; octaves++) {
         const uint32_t table = change->tables[MAX(level - 4 * octaves, 0)];
-        EACH(i) tile->tables[i] = choose((int32_t)(tile->start[i] >> 23 & 255) >= widest + octaves, table, tile->tables[i]);
+        EACH(i)
+            tile->tables[i] = choose((int32_t)(tile->start[i] >> 23 & 255) >= widest + octaves, table, tile->tables[i]);
     }
 }
 
@@ -114,7 +117,8 @@ INLINE void split_exact(const Change *change, Tile *restrict tile, Writer *raw) 
     EACH(i) {
         const uint32_t value = tile->value[i];
         const int32_t above = (int32_t)(value >> 23 & 255) - (int32_t)step;
-        const uint32_t offset = zigzag(cell_of(value, step, fraction_bits) - guessed_cell(tile->guess[i], step, fraction_bits));
+        const uint32_t offset =
+            zigzag(cell_of(value, step, fraction_bits) - guessed_cell(tile->guess[i], step, fraction_bits));
         const uint32_t width = fraction_bits - CLAMP(above, 0, (int32_t)fraction_bits);
         uint32_t symbol = choose((offset < OFFSETS) & (above >= -MOST_DROP), offset + FIRST_OFFSET, ESCAPE);
         symbol = choose(!value, ZERO, symbol);
@@ -139,7 +143,8 @@ INLINE void join_exact(const Change *change, Tile *restrict tile, Reader *raw) {
     uint8_t flags[TILE];
     EACH(i) {
         const uint32_t symbol = tile->symbols[i];
-        const uint32_t signed_cell = guessed_cell(tile->guess[i], step, fraction_bits) + unzigzag(symbol - FIRST_OFFSET);
+        const uint32_t signed_cell =
+            guessed_cell(tile->guess[i], step, fraction_bits) + unzigzag(symbol - FIRST_OFFSET);
         const uint32_t cell = signed_cell ^ (uint32_t)((int32_t)signed_cell >> 31);
         const uint32_t in_steps = choose(cell, as_bits((float)(int32_t)cell), 127u << 23);
         const uint32_t fine = (cell << (23 - fraction_bits)) + ((step + fraction_bits - 1) << 23);
@@ -176,7 +181,8 @@ INLINE uint32_t rounded_value(uint32_t guess, int32_t steps, uint32_t dither, fl
 }
 
 INLINE void classify_rounded(const Change *change, Tile *restrict tile) {
-    const uint32_t level = tile->row->level - 4 * low_bits(tile->row), key = tile_key(change, tile), first = tile->first;
+    const uint32_t level = tile->row->level - 4 * low_bits(tile->row), key = tile_key(change, tile),
+                   first = tile->first;
     /* From 3 steps on, the shift tells under 0.01 bits. */
     const uint32_t near = change->tables[level], far = change->tables[level + (level < 22) * CLASSES];
     EACH(i) tile->tables[i] = choose((tile->dither[i] = dither_at(key, first + i)) >> 30 & 1, far, near);
@@ -209,10 +215,13 @@ INLINE void join_rounded(const Change *change, Tile *restrict tile, Reader *raw)
     const float step = step_of(tile->row), centring = tile->row->level >= CENTRED_LEVEL;
     const uint32_t low = low_bits(tile->row);
     uint8_t flags[TILE];
-    EACH(i) tile->widths[i] = choose(tile->symbols[i] >= FIRST_OFFSET, low, 0), tile->raw[i] = 0, flags[i] = tile->symbols[i] == ESCAPE;
+    EACH(i)
+        tile->widths[i] = choose(tile->symbols[i] >= FIRST_OFFSET, low, 0), tile->raw[i] = 0,
+        flags[i] = tile->symbols[i] == ESCAPE;
     if (low) get_raw(raw, tile);
     EACH(i) {
-        const int32_t steps = (int32_t)((uint32_t)unzigzag((uint32_t)tile->symbols[i] - FIRST_OFFSET) << low | tile->raw[i]);
+        const int32_t steps =
+            (int32_t)((uint32_t)unzigzag((uint32_t)tile->symbols[i] - FIRST_OFFSET) << low | tile->raw[i]);
         tile->value[i] = rounded_value(tile->guess[i], steps, tile->dither[i], step, centring);
     }
     EACH_FLAGGED(i, flags) tile->value[i] = get_bits(raw, 32);
