@@ -10,7 +10,7 @@ from exactmerge.formats.documents import Document
 from exactmerge.formats.layout import Layout
 
 # Measured by benchmarks/codec.py where a round leaves a residual of 1e-5 on weights of 0.02.
-PATCH_BITS = {"BF16": 0.15, "F16": 0.9, "F32": 13.0}  # a weight
+PATCH_BITS = {"BF16": 0.15, "F16": 0.82, "F32": 13.0}  # a weight
 HEAD_BITS = 3.5  # a value
 UPLOAD_BITS, ROUNDED_UPLOAD_BITS = 24.0, 3.0  # a value of float32 factors; rounded at a tolerance of 0.1
 KEPT = 5
