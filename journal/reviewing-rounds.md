@@ -18,6 +18,14 @@ And a site with bad labels could only be answered by discarding the whole round.
 | Where metrics travel | A header | In the cover, a repeat with another loss would be another upload. In the URL, proxies would log them. |
 | What is flagged | The norm, and also any loss | Adam's steps are about as long whatever the labels, so the norm alone misses the case that prompted this. |
 
+## On real training
+
+Six sites of ranks 4, 8 and 16 ran `exactmerge train` on SmolLM2-135M for ten rounds, with the rate and steps from `settings`. In
+the last, under `hold`, half of one site's words were replaced at random. Its update's norm was 3.06, where the other site of its
+rank had 3.73, so no test on norms would have found it. Its loss was 6.38 against a median of 3.81, and that flagged it: at 1.68
+times, a threshold of 2 would have missed it too. After the steps in the manual, the audit's own float64 mean of the other five
+differed from the version by at most 1.3e-7 of the update.
+
 ## The cost of the norms
 
 Every upload is measured as it arrives, so that the report is there for any kept round without anyone having asked in time. CPU

@@ -15,8 +15,8 @@ MODULE = "layers.3.q_proj"
 
 
 def check(factors, head, largest_update):
-    if not check_factors(factors, MODULE, largest_update, norm_bound(head)):
-        check_update(factors, head, MODULE, largest_update)
+    check_factors(factors, MODULE, largest_update, norm_bound(head))
+    check_update(factors, head, MODULE, largest_update)
 
 
 @pytest.mark.parametrize("dtype", [*twin.DTYPES, np.float64], ids=str)
@@ -80,9 +80,3 @@ def test_the_limit_falls_exactly_at_the_norm_of_the_update(seed):
     check(factors, head, 1.0001 * actual)
     with pytest.raises(Refused, match=f"{MODULE}: .*max_update"):
         check(factors, head, 0.9999 * actual)
-
-
-def test_an_ordinary_upload_is_settled_without_the_head():
-    rng = np.random.default_rng(3)
-    head = random_head(rng, (100, 100))
-    assert check_factors(trained(rng, head, 64), MODULE, 20.0, norm_bound(head))

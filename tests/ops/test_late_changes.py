@@ -7,8 +7,9 @@ import time
 
 from exactmerge import Admin
 from exactmerge.formats.api import REQUEST_HEADER
+from exactmerge.formats.documents import encode
 from tests.client.federation import Federation
-from tests.ops.tools import connect, request
+from tests.ops.tools import connect, layout_of, request
 
 
 def asker(federation):
@@ -65,3 +66,19 @@ def test_a_paused_node_does_not_revoke_a_token_that_was_issued_while_it_slept(st
     until_s = time.monotonic() + 3
     while time.monotonic() < until_s:
         assert request(cluster.nodes[0].url, "GET", f"/v1/models/{model}/latest", token).status == 200
+
+
+def test_a_request_from_before_a_model_was_made_again_changes_nothing(federation):
+    admin, model, cluster, ask = federation.admin, federation.model, federation.cluster, asker(federation)
+    revision = request(cluster.url, "GET", "/v1/me", cluster.admin_token).json["revision"]
+    creation = encode({"name": model, "layout": layout_of(federation)})
+    admin.delete_model(model, admin.model_status(model).id)
+    admin.create_model(model, federation.base)
+    for path, body in (("sites", {"sites": [{"name": "old"}]}), ("rounds/1/rollback", {"version": 0})):
+        assert ask("POST", f"{path}?revision={revision}", "late", body).json["code"] == "conflict"
+    assert admin.sites(model) == [] and admin.latest(model).open
+    admin.delete_model(model, admin.model_status(model).id)
+    assert (
+        request(cluster.url, "POST", f"/v1/models?revision={revision}", cluster.admin_token, creation).json["code"]
+        == "stale"
+    )

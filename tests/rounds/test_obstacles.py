@@ -55,15 +55,18 @@ def test_an_enrolment_stops_a_close_that_it_precedes_and_not_a_publish_that_it_f
     toy.finish()
 
 
-def test_the_minimum_holds_for_each_matrix_that_the_round_changes():
+def test_the_minimum_holds_for_each_matrix_that_the_round_changes(monkeypatch):
     toy = Toy(sites="abcdef", min_sites=None)
     for site, changes in (("a", FIRST), ("b", FIRST), ("c", NEITHER)):
         assert toy.commit(toy.accepting(site, site, changes=changes))
     assert found(toy) == [("exposed_update", "a", "b")]
     assert toy.commit(toy.accepting("d", "d", changes=FIRST))
     assert found(toy) == []
+    close_of_a_small_round = toy.closing()
+    monkeypatch.setattr(rules, "FEW_UPLOADS", 1)
     close = toy.closing()
     assert toy.commit(toy.accepting("e", "e", changes=BOTH))
+    assert not toy.commit(close_of_a_small_round)
     assert toy.commit(close)  # It was decided without that upload, so the publish must be the one to notice.
     assert found(toy) == [("exposed_update", "e")]
     with pytest.raises(Unavailable):

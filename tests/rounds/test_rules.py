@@ -3,7 +3,7 @@
 import pytest
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds import admin, backup, retention
+from exactmerge.rounds import admin, backup, retention, rules
 from exactmerge.rounds.witness import Witness
 from tests.rounds.toy import Toy
 
@@ -23,7 +23,8 @@ def test_an_accept_decided_before_the_close_cannot_land_after_it(toy):
     assert toy.accepting("x", "one") is None
 
 
-def test_an_accept_that_lands_before_a_stale_close_counts(toy):
+def test_an_accept_that_lands_before_a_stale_close_counts(toy, monkeypatch):
+    monkeypatch.setattr(rules, "FEW_UPLOADS", 1)
     assert toy.commit(toy.accepting("x", "one"))
     close = toy.closing()
     assert toy.commit(toy.accepting("y", "two"))

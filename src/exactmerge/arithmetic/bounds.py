@@ -6,7 +6,7 @@ import numpy as np
 
 from exactmerge import limits
 from exactmerge.arithmetic import _kernels
-from exactmerge.arithmetic.movement import precise_norm
+from exactmerge.arithmetic.movement import update_norm
 from exactmerge.arithmetic.panels import KINDS
 from exactmerge.arithmetic.types import Array, Factors, Head
 from exactmerge.errors import Refused
@@ -19,11 +19,8 @@ def norm(matrix: Array) -> float:
     return math.sqrt(_kernels.squares(matrix.ravel("K"), KINDS[matrix.dtype], matrix.size))
 
 
-def check_factors(factors: Factors, module: str, largest_update: float, head_norm: float) -> bool:
-    """Refuse factors that cannot be merged.
-
-    True if the update is surely small enough, False if `check_update` must say. `head_norm` is the head's `norm_bound`.
-    """
+def check_factors(factors: Factors, module: str, largest_update: float, head_norm: float) -> None:
+    """Refuse factors that cannot be merged. `head_norm` is the head's `norm_bound`."""
     product = abs(factors.scale)
     for name, factor in (("lora_A", factors.a), ("lora_B", factors.b)):
         size = norm(factor)
@@ -49,18 +46,14 @@ def check_factors(factors: Factors, module: str, largest_update: float, head_nor
             f"model's max_update allows an update of {largest_update:.3g}; any cancellation between them would "
             f"cost too many digits. If training diverged, {_ADVICE}"
         )
-    if start <= largest_update < product + start:
-        # The true norm of b @ a is often many times smaller, and still costs less than reading the head.
-        b, a = factors.b.astype(np.float64), factors.a.astype(np.float64)
-        product = abs(factors.scale) * math.sqrt(max(float(np.vdot(b.T @ b, a @ a.T)), 0.0))
-    return product + start <= largest_update
 
 
-def check_update(factors: Factors, head: Head, module: str, largest_update: float) -> None:
-    """Refuse an update whose norm is over `largest_update`. The factors have passed `check_factors`."""
-    size = precise_norm(factors, head)
+def check_update(factors: Factors, head: Head, module: str, largest_update: float) -> float:
+    """The update's norm, or a refusal if it is over `largest_update`. The factors have passed `check_factors`."""
+    size = update_norm(factors, head)
     if not size <= largest_update:
         raise Refused(
             f"{module}: the update is too large. Its norm is {size:.3g}, and the model's max_update allows "
             f"{largest_update:.3g}. Ask the admin to raise max_update, or {_ADVICE}"
         )
+    return size

@@ -31,6 +31,7 @@ from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transac
 from exactmerge.rounds.view import Model, View
 
 RECENT_ADAPTERS = 8
+FEW_UPLOADS = 100
 
 
 @dataclass(frozen=True)
@@ -174,9 +175,9 @@ def check_round(model: Model, number: int) -> None:
 
 
 def close(view: View, name: str, number: int, now: float) -> Transaction | None:
-    """Uploads accepted after this view and before the write also count: the set is whatever precedes it.
-
-    A guard on them could keep a round open for as long as uploads keep coming. The publish checks the final set.
+    """One more upload can be an obstacle, which is easier to clear while the round is open. So a small round closes on
+    just the uploads that were judged. In a rush that write might never land, so a large round takes whatever precedes
+    the write, and relies on the publish to judge it again.
     """
     model = view.model(name)
     check_round(model, number)
@@ -184,7 +185,8 @@ def close(view: View, name: str, number: int, now: float) -> Transaction | None:
         return None
     obstacles.check(model)
     closed = replace(model.round, open=False, closed_at=now, min_sites=obstacles.min_sites(model))
-    return Transaction(_same_rules(view, name), (Put(f"model/{name}", encode(closed)),))
+    judged = (NotWritten(f"entry/{name}/", view.revision),) if len(model.accepted) < FEW_UPLOADS else ()
+    return Transaction((*_same_rules(view, name), *judged), (Put(f"model/{name}", encode(closed)),))
 
 
 def has_result(view: View, model: Model, number: int) -> bool:

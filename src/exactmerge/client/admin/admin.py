@@ -14,6 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from exactmerge import limits
+from exactmerge.client.admin.changing import change
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import route
 from exactmerge.client.http.versions import POLL_S, get_latest, get_origin, get_version
@@ -27,7 +28,6 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 EXPLAIN_EVERY_S = 30.0
-RACES = 100  # with other changes to the same thing, that one change may lose before it gives up
 CHECK_S = 3600.0  # for which a node may be silent while every copy of a version is read
 
 
@@ -113,15 +113,7 @@ class Admin(Client):
         self._change(method, path, object, body)
 
     def _change(self, method: str, path: str, kind: type[T], body: object = None, hold_s: float = 0.0) -> T:
-        """Tied to the ledger as it is now, so that an attempt left at a frozen node cannot undo a later change."""
-        for _ in range(RACES):
-            revision = self._get(route("me"), api.Identity).revision
-            try:
-                return self._ask(method, f"{path}{'&' if '?' in path else '?'}revision={revision}", kind, body, hold_s)
-            except Refused as refusal:
-                if refusal.code != "stale":
-                    raise
-        raise Unavailable("other changes to the same thing kept coming first; try again", "busy")
+        return self.run(change(self.transport, method, path, kind, body, hold_s))
 
     def _warn_of(self, model: str, *codes: str) -> list[str]:
         """Says what a change has put in the round's way. Returns the sites that are named."""

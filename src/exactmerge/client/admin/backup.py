@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from exactmerge import limits
 from exactmerge.client import files
 from exactmerge.client.admin.admin import Admin
+from exactmerge.client.admin.changing import change
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.body import Body
 from exactmerge.client.http.download import Progress, together
@@ -275,7 +276,7 @@ def restore(admin: Admin, source: str | Path, models: Sequence[str] = ()) -> Sum
         _check_blobs(folder, lacking)
 
     def begin(model: SavedModel) -> list[SavedBlob]:
-        return admin.run(transport.ask("POST", route("restore", "models"), list[SavedBlob], model))
+        return admin.run(change(transport, "POST", route("restore", "models"), list[SavedBlob], model))
 
     if lacking:
         begin(lacking[0])  # Nodes may refuse the models' format, so that comes before anything that would stay.

@@ -8,6 +8,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from exactmerge.checkpoints.base import INDEX, PICKLED, PICKLES, TRAVELS, Checkpoint
+from exactmerge.client.admin.changing import change
 from exactmerge.client.admin.exporting import dtype_code
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.download import Progress, together
@@ -81,7 +82,7 @@ async def create_model(
     transport: Transport, name: str, checkpoint: Checkpoint, layout: Layout, policy: Policy, progress: Progress | None
 ) -> ModelStatus:
     request = NewModel(name=name, layout=layout, policy=policy, id=secrets.token_hex(8))
-    draft = await transport.ask("POST", route("models"), Draft, request)
+    draft = await change(transport, "POST", route("models"), Draft, request)
     if draft.chunks != layout.chunks():
         raise ExactMergeError("the cluster cuts checkpoints differently; install the release that it runs")
     waiting = batches(draft.chunks, draft.together)

@@ -184,8 +184,8 @@ def _adapter(
             if factors:
                 module, head = layout.matrices[matrix].module, pulled.head(matrix)
                 largest = max_update * origin.update_scale(matrix)
-                if not check_factors(factors, module, largest, version.manifest.matrices[matrix].head_norm):
-                    check_update(factors, head, module, largest)
+                check_factors(factors, module, largest, version.manifest.matrices[matrix].head_norm)
+                check_update(factors, head, module, largest)
                 ancestry.add(factors, head, module, layout.matrices[matrix].whole)
                 if ancestry.takes_as_sample(factors):
                     ancestry.compare(factors, head, {number: old.head(matrix) for number, old in older.items()})

@@ -14,6 +14,7 @@ from exactmerge.rounds import backup
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
 from exactmerge.rounds.facts import Placed
 from exactmerge.server.gateway.call import BYTES, Access, Call, Routes
+from exactmerge.server.gateway.changing import NAMES, ChangeQuery, about, change
 from exactmerge.server.gateway.internal import KindQuery, blob_in_path
 from exactmerge.server.store import intake
 from exactmerge.server.store.intake import Source
@@ -59,12 +60,12 @@ async def _facts(call: Call, kind: type[T]) -> T:
     return decode(await Source(call.body()).read(call.length(FACTS_BYTES)), kind, "the backup")
 
 
-@routes.add("POST", RESTORE, Access.ADMIN, body=SavedModel, answer=list[SavedBlob])
+@routes.add("POST", RESTORE, Access.ADMIN, query=ChangeQuery, body=SavedModel, answer=list[SavedBlob])
 async def begin_restore(call: Call) -> list[SavedBlob]:
     """Begin or resume the restore of one model. Answers with the blobs that are still to be sent."""
     saved = await _facts(call, SavedModel)
     saved.check()
-    await call.services.mirror.transact(partial(backup.begin, saved=saved))
+    await change(call, about(NAMES, saved.name), partial(backup.begin, saved=saved), saved.round.model_id)
     return backup.missing(call.services.view, saved)
 
 

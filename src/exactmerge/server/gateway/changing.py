@@ -15,6 +15,7 @@ from exactmerge.rounds.view import View
 from exactmerge.server.gateway.call import Call, Number
 
 ROUND, POLICY, SITES = "round/", "policy/", "site/"
+NAMES = "name/"  # of models, which a creation or a restore takes
 
 
 class ChangeQuery(Struct):
@@ -22,7 +23,7 @@ class ChangeQuery(Struct):
 
 
 def about(kind: str, name: object) -> str:
-    """The subject for one site, pin or node. It is kept after they are gone, so it does not name them."""
+    """The subject for one site, pin, node or name. It is kept after they are gone, so it does not name them."""
     return f"{kind}{digest(ascii(name).encode())[:16]}/"
 
 

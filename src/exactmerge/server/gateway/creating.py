@@ -24,6 +24,7 @@ from exactmerge.rounds import admin, placement, rules
 from exactmerge.rounds.facts import Placed, Recorded
 from exactmerge.rounds.view import Model
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Routes
+from exactmerge.server.gateway.changing import NAMES, ChangeQuery, about, change
 from exactmerge.server.gateway.models import status_of
 from exactmerge.server.merger import results
 from exactmerge.server.merger.publishing import publish
@@ -47,7 +48,7 @@ class ChunkQuery(DraftQuery):
     count: Annotated[int, Meta(ge=1, le=admin.CHUNKS_AT_ONCE)] = 1
 
 
-@routes.add("POST", "/v1/models", Access.ADMIN, body=NewModel, answer=Draft)
+@routes.add("POST", "/v1/models", Access.ADMIN, query=ChangeQuery, body=NewModel, answer=Draft)
 async def create_model(call: Call) -> Draft:
     """Begin a model. Then PUT each chunk that the answer lists, and POST to `ready`."""
     new, mirror = await call.json(NewModel), call.services.mirror
@@ -59,8 +60,11 @@ async def create_model(call: Call) -> Draft:
         admin.check_not_deleted(mirror.view, new.name, model_id)
         placement.check_memory(mirror.view, new.layout)
         placed = await call.services.store.writer.put(model_id, 0, [encode(new.layout)])
-        await mirror.transact(
-            lambda view: admin.create_model(view, new.name, new.layout, new.policy, placed, time.time())
+        await change(
+            call,
+            about(NAMES, new.name),
+            lambda view: admin.create_model(view, new.name, new.layout, new.policy, placed, time.time()),
+            model_id,
         )
     return Draft(model_id, new.layout.chunks(), admin.CHUNKS_AT_ONCE)
 

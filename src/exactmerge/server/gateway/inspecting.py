@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from exactmerge.arithmetic.ancestry import Ancestry, has_moved
 from exactmerge.arithmetic.bounds import check_factors, check_update
-from exactmerge.arithmetic.movement import update_norm
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.codec.upload import decoded
 from exactmerge.errors import ExactMergeError, Refused
@@ -49,13 +48,13 @@ class Inspection:
         spec = self._origin.layout.matrices[matrix]
         module = spec.module
         largest_update = self._offer.max_update * self._origin.update_scale(matrix)
-        if not check_factors(factors, module, largest_update, self._start.matrices[matrix].head_norm):
-            check_update(factors, head, module, largest_update)
+        check_factors(factors, module, largest_update, self._start.matrices[matrix].head_norm)
+        norm = check_update(factors, head, module, largest_update)
         self._ancestry.add(factors, head, module, spec.whole)
         self._rank = max(self._rank, 0 if spec.whole else factors.rank)
         if has_moved(factors, head):
             self._changes[matrix] = True
-            self._square += update_norm(factors, head) ** 2
+            self._square += norm**2
         if self._older and self._ancestry.takes_as_sample(factors):
             self._to_compare.append((matrix, factors, head))
 
