@@ -2,7 +2,6 @@
 
 import logging
 import re
-import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 
@@ -14,6 +13,7 @@ from exactmerge.formats.api import NODES_HEADER, Problem
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.rounds import placement
+from exactmerge.server import host
 from exactmerge.server.gateway import (
     access,
     archive,
@@ -162,7 +162,7 @@ def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitabl
             return _failure(call, route, error)
 
     async def handle(request: web.Request) -> web.StreamResponse:
-        call, began = Call(request, services), time.monotonic()
+        call, began = Call(request, services), host.now()
         try:
             await access.admit(call, route)
             call.revision = services.view.revision
@@ -170,7 +170,7 @@ def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitabl
             response = await (answer(call) if wait_s is None else proxied.answer_within(call, answer(call), wait_s))
         except Exception as error:
             response = _failure(call, route, error)
-        services.timings.answered(route.method, route.path, response.status, time.monotonic() - began)
+        services.timings.answered(route.method, route.path, response.status, host.now() - began)
         if not request.content.is_eof() and not response.prepared:
             response.force_close()  # The rest of the body may never come, so no further request can follow it.
         return response

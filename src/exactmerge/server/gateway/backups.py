@@ -1,6 +1,5 @@
 """The routes that `exactmerge backup` and `exactmerge restore` use."""
 
-import time
 from functools import partial
 from typing import TypeVar
 
@@ -13,6 +12,7 @@ from exactmerge.formats.documents import decode
 from exactmerge.rounds import backup
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
 from exactmerge.rounds.facts import Placed
+from exactmerge.server import host
 from exactmerge.server.gateway.call import BYTES, Access, Call, Routes
 from exactmerge.server.gateway.changing import NAMES, ChangeQuery, about, change
 from exactmerge.server.gateway.internal import KindQuery, blob_in_path
@@ -30,7 +30,7 @@ routes = Routes()
 @routes.add("GET", "/v1/backup", Access.ADMIN, answer=Backup)
 async def snapshot(call: Call) -> Backup:
     """Every model's facts as of one revision of the ledger, and the blobs that they need."""
-    return backup.snapshot(call.services.view, time.time())
+    return backup.snapshot(call.services.view, host.wall())
 
 
 @routes.add("GET", "/v1/backup/blobs/{blob}", Access.ADMIN, answer=BYTES, current=False)
@@ -92,7 +92,7 @@ async def finish_restore(call: Call) -> None:
     for facts in backup.fact_batches(saved):
         if backup.add_facts(mirror.view, facts, saved):
             await mirror.transact(partial(backup.add_facts, facts=facts, saved=saved))
-    await mirror.transact(lambda view: backup.finish(view, saved, time.time()))
+    await mirror.transact(lambda view: backup.finish(view, saved, host.wall()))
 
 
 @routes.add("POST", "/v1/restore/log", Access.ADMIN, body=list[Action])

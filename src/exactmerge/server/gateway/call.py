@@ -1,7 +1,6 @@
 """One request, as a handler sees it, and the description of a route."""
 
 import asyncio
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from enum import Enum
@@ -19,6 +18,7 @@ from exactmerge.formats.pack import Buffer
 from exactmerge.formats.staging import STAGED_HEADER, Staged
 from exactmerge.rounds.facts import Life
 from exactmerge.rounds.view import Model
+from exactmerge.server import host
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.store import intake
 from exactmerge.server.store.meter import Meter
@@ -54,7 +54,7 @@ class Call:
     def __init__(self, request: web.Request, services: Services) -> None:
         self.request, self.services = request, services
         self.token = request.headers.get("Authorization", "").partition(" ")[2].strip()
-        self.began = time.time()
+        self.began = host.wall()
         self.site: str | None = None  # once its token is checked; None for the admin
         self.life: Life | None = None  # of the model that the token is for, or that the call first saw
         self.revision = 0  # of the ledger, once the caller is admitted

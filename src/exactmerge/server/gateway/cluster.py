@@ -1,12 +1,12 @@
 """Routes about the cluster as a whole."""
 
-import time
 from contextlib import suppress
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Action, ClusterStatus, Identity, Usage
 from exactmerge.formats.names import named_in
 from exactmerge.rounds import admin, status
+from exactmerge.server import host
 from exactmerge.server.gateway.call import Access, Call, Routes
 from exactmerge.server.gateway.changing import ChangeQuery, about, change
 from exactmerge.server.gateway.models import status_of
@@ -36,7 +36,7 @@ async def ready(call: Call) -> str:
 async def me(call: Call) -> Identity:
     """Whom the token stands for."""
     name = named_in(call.token) if call.site else None
-    return Identity("site", *name, time.time()) if name else Identity("admin", None, None, time.time(), call.revision)
+    return Identity("site", *name, host.wall()) if name else Identity("admin", None, None, host.wall(), call.revision)
 
 
 @routes.add("GET", "/v1/status", Access.ADMIN, answer=ClusterStatus, current=False)
@@ -70,7 +70,7 @@ async def drain(call: Call) -> None:
     await change(
         call,
         about("node/", call.path("node")),
-        lambda view: admin.set_drain(view, call.path("node"), draining, time.time()),
+        lambda view: admin.set_drain(view, call.path("node"), draining, host.wall()),
     )
 
 
@@ -78,5 +78,5 @@ async def drain(call: Call) -> None:
 async def forget_node(call: Call) -> None:
     """Remove a node that is down or drained."""
     await change(
-        call, about("node/", call.path("node")), lambda view: admin.forget_node(view, call.path("node"), time.time())
+        call, about("node/", call.path("node")), lambda view: admin.forget_node(view, call.path("node"), host.wall())
     )

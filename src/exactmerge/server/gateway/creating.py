@@ -1,8 +1,6 @@
 """Creating a model: declare its layout, send its chunks, publish version 0."""
 
 import math
-import secrets
-import time
 from itertools import accumulate
 from typing import Annotated
 
@@ -23,6 +21,7 @@ from exactmerge.formats.pack import Buffer, Header, digest
 from exactmerge.rounds import admin, placement, rules
 from exactmerge.rounds.facts import Placed, Recorded
 from exactmerge.rounds.view import Model
+from exactmerge.server import host
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Routes
 from exactmerge.server.gateway.changing import NAMES, ChangeQuery, about, change
 from exactmerge.server.gateway.models import status_of
@@ -55,7 +54,7 @@ async def create_model(call: Call) -> Draft:
     check_name(new.name, "model")
     new.layout.check()
     admin.check_policy(new.policy)
-    model_id = new.id or secrets.token_hex(8)
+    model_id = new.id or host.token(8)
     if not admin.is_created(mirror.view, new.name, model_id):
         admin.check_not_deleted(mirror.view, new.name, model_id)
         placement.check_memory(mirror.view, new.layout)
@@ -63,7 +62,7 @@ async def create_model(call: Call) -> Draft:
         await change(
             call,
             about(NAMES, new.name),
-            lambda view: admin.create_model(view, new.name, new.layout, new.policy, placed, time.time()),
+            lambda view: admin.create_model(view, new.name, new.layout, new.policy, placed, host.wall()),
             model_id,
         )
     return Draft(model_id, new.layout.chunks(), admin.CHUNKS_AT_ONCE)

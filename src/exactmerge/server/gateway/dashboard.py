@@ -1,7 +1,6 @@
 """The dashboard: a static page with no data in it, the figures that it asks for, and the keeping of their history."""
 
 import asyncio
-import time
 from functools import cache, partial
 from importlib.resources import files
 from typing import Literal
@@ -15,6 +14,7 @@ from exactmerge.formats.review import Refusal, RoundReport
 from exactmerge.rounds import history, placement, refusals, report, rules, status
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
+from exactmerge.server import host
 from exactmerge.server.gateway import timings
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.models import status_of
@@ -123,7 +123,7 @@ async def overview(call: Call) -> Overview:
     described = await status_of(services, call.model.name)
     view, model = services.view, call.model
     return Overview(
-        time=time.time(),
+        time=host.wall(),
         revision=view.revision,
         model=described,
         current=report.under_way(model),

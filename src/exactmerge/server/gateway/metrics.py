@@ -1,6 +1,5 @@
 """Prometheus metrics. Each node reports its own, from memory, so a scrape works without a quorum."""
 
-import time
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
@@ -12,6 +11,7 @@ from prometheus_client.registry import Collector
 
 from exactmerge.rounds import report, rules, status
 from exactmerge.rounds.view import Model, View
+from exactmerge.server import host
 from exactmerge.server.gateway import access
 from exactmerge.server.gateway.call import Access, Call, Routes
 from exactmerge.server.gateway.dashboard import round_figures
@@ -81,8 +81,8 @@ def _of_model(view: View, model: Model) -> dict[str, float]:
     values: dict[str, float] = {
         "version": model.version,
         "round_open": current.open,
-        "round_state_seconds": time.time() - (current.opened_at if current.open else current.closed_at),
-        "round_stalled": status.told_to_sites(model, time.time())[1],
+        "round_state_seconds": host.wall() - (current.opened_at if current.open else current.closed_at),
+        "round_stalled": status.told_to_sites(model, host.wall())[1],
         "sites_flagged": sum(row.flagged and not row.excluded for row in report.under_way(model).sites),
         "sites": sum(site.token_hash is not None for site in model.sites.values()),
         "uploads_accepted": len(model.accepted),

@@ -1,6 +1,5 @@
 """The admin's routes for one model: its policy, sites, rounds and versions."""
 
-import time
 from contextlib import suppress
 from functools import partial
 from typing import Any, Literal
@@ -16,6 +15,7 @@ from exactmerge.rounds import admin, placement, status
 from exactmerge.rounds.facts import BlobId, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
+from exactmerge.server import host
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.changing import POLICY, SITES, ChangeQuery, about, change
 from exactmerge.server.gateway.services import Services
@@ -38,7 +38,7 @@ async def status_of(services: Services, name: str) -> api.ModelStatus:
         layout = await services.catalog.layout(services.view.model(name, unfinished=True))
     view = services.view
     modules = [spec.module for spec in layout.matrices] if layout else []
-    found = status.model_status(view, view.model(name, unfinished=True), modules, time.time())
+    found = status.model_status(view, view.model(name, unfinished=True), modules, host.wall())
     if layout and view.live and view.live <= placement.too_small(view, layout):
         return replace(found, waiting_for=f"more memory: {placement.lack_of_memory(view, layout, min(view.live))}")
     return found
@@ -57,7 +57,7 @@ async def delete_model(call: Call) -> None:
     `id` is the one in the model's status. So a repeat is safe, even once another model has the name.
     """
     name, model_id = call.path("model"), call.query(DeleteQuery).id
-    await call.services.mirror.transact(lambda view: admin.delete_model(view, name, model_id, time.time()), "delete")
+    await call.services.mirror.transact(lambda view: admin.delete_model(view, name, model_id, host.wall()), "delete")
 
 
 @routes.add("PATCH", MODEL + "/policy", Access.ADMIN, query=ChangeQuery, body=api.Policy, answer=api.Policy)
@@ -69,7 +69,7 @@ async def set_policy(call: Call) -> api.Policy:
     except msgspec.ValidationError as error:
         raise Refused(f"the policy is not valid: {str(error)[:300]}") from error
     changes = {field: getattr(checked, field) for field in given}
-    await change(call, POLICY, lambda view: admin.set_policy(view, call.path("model"), changes, time.time()), changes)
+    await change(call, POLICY, lambda view: admin.set_policy(view, call.path("model"), changes, host.wall()), changes)
     return call.model.policy
 
 
@@ -93,7 +93,7 @@ async def add_sites(call: Call) -> list[api.Enrolled]:
         enrolled.append(api.Enrolled(site, token))
 
     def enrol(batch: dict[str, Enrolment], view: View) -> Transaction | None:
-        return admin.add_sites(view, call.model.name, batch, time.time())
+        return admin.add_sites(view, call.model.name, batch, host.wall())
 
     fresh = admin.new_sites(call.model, sites)
     for start in range(0, len(fresh), SITES_AT_ONCE):
@@ -115,7 +115,7 @@ async def rotate_token(call: Call) -> api.Enrolled:
     """Replace a site's token. This also lets a revoked site back in."""
     name, site = call.model.name, check_site_name(call.path("site"))
     token, hashed = _token(name, site, (await call.json(api.NewToken)).token_hash)
-    await change(call, about(SITES, site), lambda view: admin.set_token(view, name, site, hashed, time.time()), hashed)
+    await change(call, about(SITES, site), lambda view: admin.set_token(view, name, site, hashed, host.wall()), hashed)
     return api.Enrolled(site, token)
 
 
@@ -123,14 +123,14 @@ async def rotate_token(call: Call) -> api.Enrolled:
 async def revoke_token(call: Call) -> None:
     """Shut a site out. An upload that is already accepted still counts."""
     name, site = call.model.name, check_site_name(call.path("site"))
-    await change(call, about(SITES, site), lambda view: admin.set_token(view, name, site, None, time.time()))
+    await change(call, about(SITES, site), lambda view: admin.set_token(view, name, site, None, host.wall()))
 
 
 @routes.add("PUT", MODEL + "/sites/{site}/cap", Access.ADMIN, query=ChangeQuery, body=api.SiteCap)
 async def cap_site(call: Call) -> None:
     """Set the most examples that one site may claim, in place of the model's `max_examples`."""
     name, site, cap = call.model.name, check_site_name(call.path("site")), (await call.json(api.SiteCap)).max_examples
-    await change(call, about(SITES, site), lambda view: admin.set_cap(view, name, site, cap, time.time()), cap)
+    await change(call, about(SITES, site), lambda view: admin.set_cap(view, name, site, cap, host.wall()), cap)
 
 
 @routes.add("PUT", MODEL + "/versions/{version}/pin", Access.ADMIN, query=ChangeQuery)
@@ -138,7 +138,7 @@ async def cap_site(call: Call) -> None:
 async def pin(call: Call) -> None:
     """PUT keeps a version for ever; DELETE lets it expire."""
     name, number, pinned = call.model.name, call.number("version"), call.request.method == "PUT"
-    await change(call, about("pin/", number), lambda view: admin.set_pin(view, name, number, pinned, time.time()))
+    await change(call, about("pin/", number), lambda view: admin.set_pin(view, name, number, pinned, host.wall()))
 
 
 @routes.add("POST", MODEL + "/versions/{version}/check", Access.ADMIN, answer=list[api.CopyCheck])

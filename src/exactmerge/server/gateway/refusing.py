@@ -2,10 +2,10 @@
 
 import functools
 import logging
-import time
 
 from exactmerge.errors import Refused
 from exactmerge.rounds import refusals
+from exactmerge.server import host
 from exactmerge.server.gateway.call import Call, Handler
 
 log = logging.getLogger(__name__)
@@ -28,7 +28,7 @@ async def _record(call: Call, site: str, error: Refused) -> Refused:
     number, upload = call.upload or (None, None)
     error = Refused(str(error).replace(call.token, "TOKEN"), error.code)  # It may quote a URL that holds the token.
     await call.services.mirror.transact(
-        lambda view: refusals.refuse(view, call.model, site, number, upload, error, time.time()), "refuse"
+        lambda view: refusals.refuse(view, call.model, site, number, upload, error, host.wall()), "refuse"
     )
     log.info("refused an upload of site %r: %s", site, error)
     if error.code != "refused_before":

@@ -1,7 +1,5 @@
 """The routes by which an admin looks into a round, ends it, or keeps uploads out of it."""
 
-import time
-
 from aiohttp import web
 from msgspec import Struct
 
@@ -13,6 +11,7 @@ from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, metric
 from exactmerge.rounds import admin, refusals, report, rules
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
+from exactmerge.server import host
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes, Wait
 from exactmerge.server.gateway.changing import ROUND, ChangeQuery, change
 
@@ -55,7 +54,7 @@ async def close_round(call: Call) -> api.Closed:
     name, number, wait_s = call.model.name, call.number("round"), call.query(WaitQuery).wait
 
     def decide(view: View) -> Transaction | None:
-        now = time.time()
+        now = host.wall()
         return admin.logged(rules.close(view, name, number, now), now, "close", f"{name}: round {number}")
 
     await change(call, ROUND, decide, step="close")
@@ -70,14 +69,14 @@ async def _sites(call: Call) -> list[str]:
 async def drop_uploads(call: Call) -> None:
     """Let a closed round go on without accepted uploads of which no copy can be reached."""
     name, number, sites = call.model.name, call.number("round"), await _sites(call)
-    await change(call, ROUND, lambda view: admin.drop(view, name, number, sites, time.time()), sites)
+    await change(call, ROUND, lambda view: admin.drop(view, name, number, sites, host.wall()), sites)
 
 
 @routes.add("POST", A_ROUND + "/exclude", Access.ADMIN, query=ChangeQuery, body=api.Drop)
 async def exclude_uploads(call: Call) -> None:
     """Set these sites' uploads aside for good, at any time before the publish. The round is merged without them."""
     name, number, sites = call.model.name, call.number("round"), await _sites(call)
-    await change(call, ROUND, lambda view: admin.exclude(view, name, number, sites, time.time()), sites, "exclude")
+    await change(call, ROUND, lambda view: admin.exclude(view, name, number, sites, host.wall()), sites, "exclude")
 
 
 @routes.add("POST", A_ROUND + "/approve", Access.ADMIN, query=ChangeQuery, body=api.Approval, answer=api.Closed)
@@ -85,7 +84,7 @@ async def approve_version(call: Call) -> api.Closed:
     """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is being merged."""
     name, number, manifest = call.model.name, call.number("round"), (await call.json(api.Approval)).manifest
     await change(
-        call, ROUND, lambda view: admin.approve(view, name, number, manifest, time.time()), manifest, "approve"
+        call, ROUND, lambda view: admin.approve(view, name, number, manifest, host.wall()), manifest, "approve"
     )
     return await _closed(call, number, 0)
 
@@ -97,7 +96,7 @@ async def rollback(call: Call) -> api.Closed:
     asked = await call.json(api.Rollback)
 
     def decide(view: View) -> Transaction | None:
-        return admin.rollback(view, name, number, asked.version, asked.discard_uploads, time.time())
+        return admin.rollback(view, name, number, asked.version, asked.discard_uploads, host.wall())
 
     await change(call, ROUND, decide, asked)
     return await _closed(call, number, wait_s)

@@ -1,10 +1,9 @@
 """What a node notes, in memory, about the requests that it serves."""
 
-import time
-
 from prometheus_client import CollectorRegistry, Counter, Histogram, disable_created_metrics
 
 from exactmerge.rounds.history import Steps
+from exactmerge.server import host
 
 ROUNDS = 4  # of each model, after which a site that has still not fetched a version is no longer waited for
 BUCKETS_S = (0.005, 0.025, 0.1, 0.5, 2.5, 10, 60, 300)
@@ -29,7 +28,7 @@ class Timings:
 
     def note(self, model: str, number: int, step: str, site: str, at: float | None = None) -> None:
         rounds = self._rounds.setdefault(model, {})
-        rounds.setdefault(number, {}).setdefault(step, {}).setdefault(site, at or time.time())
+        rounds.setdefault(number, {}).setdefault(step, {}).setdefault(site, at or host.wall())
         if len(rounds) > ROUNDS:
             del rounds[min(rounds)]
 
