@@ -1,0 +1,51 @@
+# Judging an upload's start by its factors
+
+## The problem
+
+The merge subtracts the start that an upload claims, and the stamp shows only where the config came from. A fresh adapter made from
+the pulled config erased 93% of the round before, one whose factors PEFT had not loaded erased all of it, and a resumed checkpoint
+had its old update counted again. Each was accepted.
+
+## What is compared
+
+Every gateway holds the head anyway, so the check is there and covers every route. `arithmetic/ancestry.py` has it.
+
+- **Lost start.** Training adds to a row of A and leaves what was there. Unrelated rows of length n have a cosine of about
+  1/sqrt(n); call that one deviation. A matrix has kept its start if half of its nonzero rows are 4 deviations or more from chance,
+  or if its product still holds half of the start's, which covers components that were mixed anew. One lost matrix refuses the upload.
+- **Older start.** Rows are compared with the claimed head, the one before, and the one that the site last started from. The leaning
+  is -1 for the claimed one and 1 for the older, and above 1/3 is refused.
+- **No movement.** The factors equal the start, cast through any of the three dtypes.
+
+## Margins
+
+From `code/upload_figures.py`, over all sites, matrices and rounds of the runs in [upload-coding.md](upload-coding.md). The fresh
+adapters were really trained. A resumed one is last round's factors plus this round's change.
+
+| Run | Deviations, right start (needs 4) | Fresh adapter | Its matrices caught | Leaning, right start (under 0.33) | Resumed |
+|---|---|---|---|---|---|
+| slow, 2e-4 | 24 to 39 | 0.2 to 3.0 | 96% or more | -1.01 to -1.00 | 0.93 to 1.00 |
+| notes, 3e-4 | 24 to 39 | 0.2 to 2.5 | all | -1.11 to -1.00 | 0.73 to 1.00 |
+| code, 3e-4 | 24 to 39 | 0.1 to 2.2 | all | -1.01 to -1.00 | 0.97 to 1.00 |
+| prose, 3e-3 | 23 to 37 | 0.2 to 8.5 | 75% or more | -1.07 to -0.96 | 0.65 to 1.00 |
+HARDROW
+
+No right start was refused. The deviations are about one over the RMS move of an entry of A, whatever the width, so the limit is a
+move of 0.25. At a scale of 2 and weights of 0.02, the default `max_update` refuses far less than that.
+
+## What lost
+
+- **The product alone.** A site may rightly undo the last round, and a fresh adapter relearns part of what its base lacks.
+- **B, for the resumed checkpoint.** Right starts scored -1.2 to 0.0 and resumed ones -0.5 to 1.0, which overlap: a site's own update
+  is near the mean that moved the head. A works because each round's SVD turns and rounds its rows in a way that no training does.
+  If the head is ever held still from round to round, measure this again.
+- **A mark in the pull,** such as signs that depend on the version. It would be certain, but would spoil an optimizer's kept state and
+  every program that builds its start from the head.
+- **Module names alone.** PEFT may load factors rightly under other names. Names decide only that a pulled layer is missing.
+- **Letting `--assume-start` override these checks.** The refusal for a missing stamp advises that option, and a user whose factors
+  failed to load believes that they did. So it vouches only for what the factors cannot show.
+
+## What is not seen
+
+A resumed checkpoint at rank 0, unless it is the same bytes or was saved before the pull. A resumed one whose version is no longer
+kept, or after training so hard that its rows are far from both heads. One fresh matrix among right ones is missed up to a quarter of the time at a rate of 3e-3.

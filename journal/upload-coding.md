@@ -1,0 +1,88 @@
+# Coding an upload against its start
+
+## The problem
+
+On a link of 20 Mbit/s a rank-64 site needs 188 s for its 117 M float32 values, and the slowest 5% of the sites are all of rank 64.
+So a tenth of a bit a value is 0.6 s of the turnaround, and a nanosecond of coding on four cores is 0.03 s. Bits came first.
+
+All figures are from real training (`code/upload_samples.py`): eight sites of ranks 4 to 64 on the last four layers of SmolLM2-135M,
+AdamW, batches of 128 tokens, merged by the product's own arithmetic. That is far less data than a real round has, and the matrices
+are 192 to 1,536 wide, so side information weighs several times more than at 4096.
+
+| Run | Text | Rate | Steps a round |
+|---|---|---|---|
+| notes | the made-up clinic notes, the same 2,048 tokens each round | 3e-4 | 10 |
+| prose | Python's reference, likewise | 3e-3 | 10 |
+| slow | the same | 2e-4 | 50 |
+| code | Python's library, new text each round | 3e-4 | 16 |
+
+## What each part gains
+
+Bits a value at rank 64 with one part taken out of the shipped coder. Every record's lead and tables are counted.
+
+| | notes, round 8 | prose, round 8 | code, round 3 |
+|---|---|---|---|
+| **Lossless float32** (32 before) | **23.42** | **24.89** | **23.63** |
+| No prediction from earlier components | 23.57 | 25.23 | 24.25 |
+| **Lossless bfloat16** (16 before) | **7.43** | **8.89** | **7.64** |
+| No prediction | 7.56 | 9.24 | 8.25 |
+| No context from the start's exponent | 7.46 | 8.89 | 7.68 |
+| **Tolerance 0.1** | **2.29** | **2.89** | **2.07** |
+| Each component rounded by the same share of its own change | 3.13 | 3.21 | 2.96 |
+| The dither not subtracted again | 2.68 | 3.37 | 2.42 |
+| No prediction | 2.37 | 3.20 | 2.31 |
+| The same noise for weak components as for strong | 2.31 | 2.89 | 2.14 |
+| No context from the dither | 2.32 | 2.90 | 2.11 |
+
+- **Round for the product.** Only `B A` reaches the model. Noise in a row of A costs as much as its column of B is long, and the
+  head's later columns are short, so their rows can be very coarse. This was the largest gain. A row's noise is capped at a fifth of
+  the row, so that it stays near its start for the merge's float32 path; the cap cost nothing in these runs.
+- **Subtract the dither.** Random rounding has twice the variance of a shifted grid, which is half a bit. Where a step is over 8 times
+  the spread, subtracting adds more noise than it removes, and is left out. Both ways are unbiased.
+- **Predict across components.** All components are moved by the same activations and gradients. The weights come from a Cholesky
+  factorisation of the change's Gram matrix, and are rounded in turn so that each makes up for the last.
+- **Cells of a power of two.** Every cell but the two at zero lies inside one octave, so its raw bits waste nothing. The octave in a
+  cell at zero is sent in unary, its ideal code. One design then serves every dtype: bfloat16 costs 16 bits less than float32, within 0.02.
+
+## What lost
+
+Entropy estimates, not built.
+
+| Idea | Bits gained | Why not |
+|---|---|---|
+| A scale for each position, from earlier components | -0.05 to 0.01 | Adam gives every entry the same step. I had expected the most from this. |
+| A scale for each component | -0.08 to 0.06 | Likewise. It ships only because a step is needed anyway. |
+| Predicting from the first 4, 8 or 16 components only | 0.3, 0.4, 0.6 of 0.8 (code, rank 64) | All 63 cost under a nanosecond more. |
+| Predicting from the head's own components too | up to 0.40 on B in notes and slow; -0.12 to 0.05 in code | It looked like the next large gain, but came from sites that saw the same text each round. |
+| The same from the part of the head that a site does not train | about 0 | |
+| A trellis or lattice quantiser | at most 0.25, in theory | Under 1.5 s of the round, for a search in every site's encoder. Not tried. |
+
+Prediction can lose. After only 10 steps of Adam many entries have moved by the full rate times the steps, and the change has two sharp
+peaks, which a prediction smears: rank 4 in notes takes 3.00 bits with it and 2.92 without. The choice goes by variance alone.
+
+## Speed
+
+CPU nanoseconds a value at rank 64, without hashing, best of 15 on a machine with more busy threads than cores. They vary by a third
+from run to run.
+
+| | Code | Decode | Code at 0.1 | Decode at 0.1 |
+|---|---|---|---|---|
+| On the heads' coder: scalar rANS, strided loads | 12.7 | 6.2 | 15.0 | 6.7 |
+| 32 lanes of rANS in AVX-512, and transposes by blocks | 7.1 | 4.5 | 12.2 | 3.0 |
+| That code built for AVX2 | 43 | 35 | 102 | 33 |
+| AVX2, with sums in vectors of its own width | 14.7 | 11.7 | 29 | 10.1 |
+| AVX2, with its own rANS and the error measured while coding | 11.4 | 7.1 | 21 | 5.4 |
+
+The vector rANS has 12-bit tables in place of 15, and cost under 0.01 bits. GCC keeps a 64-byte vector in memory when registers are
+narrower, which made AVX2 slower than SSE2; nothing showed that until it was built and timed.
+
+The roofline for rounding is its sums: 256 multiply-adds a value at rank 64, for the update's norm, the prediction and the measured
+error. They may not be fused, since a resend must have the same bytes on any processor, and they are about half of the time. An
+estimated error would save 96 of them, but then the tolerance would not be a bound. So at 0.1 four busy cores make 0.8 Gbit/s and not 1.
+
+## Other choices
+
+- The tolerance holds for each matrix. Sharing it out over a whole upload would save more, and could leave a small matrix as noise.
+- A site codes everything before it sends, since a pack's name is the hash of its parts. That is under half a second of 18 or 149.
+- A version is kept while uploads that are coded against it are. Its head shares a blob with its residual, so it cannot be kept alone.
+- The fuzzer found nothing in FUZZRUNS runs with the address and undefined-behaviour sanitizers.
