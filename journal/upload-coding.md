@@ -52,7 +52,7 @@ Entropy estimates, not built.
 |---|---|---|
 | A scale for each position, from earlier components | -0.05 to 0.01 | Adam gives every entry the same step. I had expected the most from this. |
 | A scale for each component | -0.08 to 0.06 | Likewise. It ships only because a step is needed anyway. |
-| Predicting from the first 4, 8 or 16 components only | 0.3, 0.4, 0.6 of 0.8 (code, rank 64) | All 63 cost under a nanosecond more. |
+| Predicting from the first 4, 8 or 16 components only | 0.3, 0.4, 0.6 of 0.8 (code, rank 64) | All 63 cost about a nanosecond. |
 | Predicting from the head's own components too | up to 0.40 on B in notes and slow; -0.12 to 0.05 in code | It looked like the next large gain, but came from sites that saw the same text each round. |
 | The same from the part of the head that a site does not train | about 0 | |
 | A trellis or lattice quantiser | at most 0.25, in theory | Under 1.5 s of the round, for a search in every site's encoder. Not tried. |
@@ -77,7 +77,7 @@ The vector rANS has 12-bit tables in place of 15, and cost under 0.01 bits. GCC 
 narrower, which made AVX2 slower than SSE2; nothing showed that until it was built and timed.
 
 The roofline for rounding is its sums: 256 multiply-adds a value at rank 64, for the update's norm, the prediction and the measured
-error. They may not be fused, since a resend must have the same bytes on any processor, and they are about half of the time. An
+error. They may not be fused, since a resend must have the same bytes on any processor, and they are about a third of the time. An
 estimated error would save 96 of them, but then the tolerance would not be a bound. So at 0.1 four busy cores make 0.8 Gbit/s and not 1.
 
 ## Other choices
