@@ -28,7 +28,7 @@ adapters were really trained. A resumed one is last round's factors plus this ro
 | notes, 3e-4 | 24 to 39 | 0.2 to 2.5 | all | -1.11 to -1.00 | 0.73 to 1.00 |
 | code, 3e-4 | 24 to 39 | 0.1 to 2.2 | all | -1.01 to -1.00 | 0.97 to 1.00 |
 | prose, 3e-3 | 23 to 37 | 0.2 to 8.5 | 75% or more | -1.07 to -0.96 | 0.65 to 1.00 |
-HARDROW
+| notes, 1e-2 for 100 steps, which diverged | 5.6 to 19 | 0.3 to 3.0 | all | no verdict | no verdict |
 
 No right start was refused. The deviations are about one over the RMS move of an entry of A, whatever the width, so the limit is a
 move of 0.25. At a scale of 2 and weights of 0.02, the default `max_update` refuses far less than that.

@@ -10,7 +10,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.documents import decode
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.formats.pack import digest
-from exactmerge.formats.upload import Cover, factors_digest, upload_buffers
+from exactmerge.formats.upload import Cover, factors_digest, parse_record, upload_buffers
 from tests.codec.test_damage import mutated
 
 COVER = Cover("clinic", 3, "ab" * 32, 10, True)
@@ -109,6 +109,15 @@ def test_the_stated_error_is_the_true_one_and_within_the_tolerance(shape, tolera
     assert error <= tolerance * np.linalg.norm(update(factors, head))
     assert cover.rounding_norm == pytest.approx(error, rel=1e-3)
     assert cover.rounding_error == pytest.approx(error / np.linalg.norm(update(factors, head)), rel=1e-2)
+
+
+def test_a_start_that_was_only_cast_or_moved_by_last_places_is_not_given_noise():
+    factors, head = case(step=0, scale=3.0, dtype=BFLOAT16)
+    assert_same(received(factors, head, 0.1)[1], factors)
+    factors, head = case(step=0)
+    factors.a[:] = np.nextafter(factors.a, np.float32(1))
+    cover, record = send(factors, head, 0.001)
+    assert parse_record(record, layout_of(factors), 0).rounded == (cover.rounding_error > 0)
 
 
 def test_an_update_that_cancels_is_sent_exactly():

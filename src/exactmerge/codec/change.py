@@ -142,9 +142,9 @@ def encode_rounded(factors: Factors, head: Head, tolerance: float, seed: bytes) 
             for at in (0, 1)
         ]
         error = _squared_distance(*misses)
+        if not error > 0:  # Too small to measure, or the change is finer than float32 can round.
+            break
         if error <= allowed:
             return Rounded(streams, abs(factors.scale) * math.sqrt(error), abs(factors.scale) * math.sqrt(update))
-        if math.isnan(error):
-            break
         budget *= 0.97 * allowed / error
     return None

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from exactmerge.arithmetic.ancestry import has_moved
 from exactmerge.arithmetic.types import BFLOAT16, FLOATS, Factors, Head
 from exactmerge.codec import change
 from exactmerge.errors import Refused
@@ -73,7 +74,8 @@ def code_record(
 
     # Sites' errors must be independent of each other and from round to round, and a resend must round the same way.
     seed = bytes.fromhex(digest(f"{cover.site} {cover.version} {exact_hash}".encode())[:16])
-    rounded = change.encode_rounded(factors, head, tolerance, seed) if tolerance else None
+    # Noise would make a start that was only cast look as if it had been trained.
+    rounded = change.encode_rounded(factors, head, tolerance, seed) if tolerance and has_moved(factors, head) else None
     plain_bytes, exact = factors.a.nbytes + factors.b.nbytes, None
     if not rounded or 8 * _size(rounded.streams) > MANY_BITS * (factors.a.size + factors.b.size):
         exact = change.encode_exact(factors, head)
