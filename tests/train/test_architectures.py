@@ -1,5 +1,8 @@
 """A round with plain PEFT and with a Learner, for each way in which transformers departs from a checkpoint's keys."""
 
+import subprocess
+import sys
+
 import pytest
 import torch
 import transformers
@@ -8,6 +11,7 @@ from safetensors.torch import load_file, save_file
 
 from exactmerge import Site
 from exactmerge.checkpoints.base import Checkpoint
+from examples.clinic_notes import CLINICS, training_notes
 from tests.train.architectures import apart, nudge, outputs, tiny
 from tests.train.federation import Federation
 
@@ -92,6 +96,25 @@ def test_every_way_to_train_gets_the_merged_model(cluster, tmp_path_factory, sav
         assert_same_weights(model.merge_and_unload(), exported)
     learner = federation.learner("learner", rank=2, **({} if loaded == saved else {"load": load}))
     assert apart(outputs(learner.model), expected) < TOLERANCE
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(
+    ("saved", "config"), [("Gemma3ForConditionalGeneration", {}), ("Qwen3_5ForConditionalGeneration", QWEN35)]
+)
+def test_the_train_command_teaches_text_to_a_model_that_also_sees(cluster, tmp_path_factory, tiny_model, saved, config):
+    folder, tokenizer = tmp_path_factory.mktemp("sees"), transformers.AutoTokenizer.from_pretrained(tiny_model())
+    model = tiny(saved, text_config=config.get("text_config", {}) | {"vocab_size": len(tokenizer)})
+    model.save_pretrained(folder / "base"), tokenizer.save_pretrained(folder / "base")
+    (folder / "notes.txt").write_text("\n".join(notes := training_notes(CLINICS[0])[:16]))
+    federation = Federation(cluster, folder, folder / "base", close_at=1)
+    site = ["--url", federation.url, "--token", federation.token("a"), "--dir", folder / "a"]
+    command = ["train", folder / "notes.txt", "--rounds", 2, "--steps", 4, "--learning-rate", 1e-3, *site]
+    subprocess.run([sys.executable, "-m", "exactmerge", *map(str, command)], check=True)
+    federation.admin.close_round(federation.model, round=2, wait=True)
+    merged = type(model).from_pretrained(federation.admin.export(federation.model, folder / "export").folder)
+    tokens = transformers.AutoTokenizer.from_pretrained(folder / "export")(notes[0], return_tensors="pt").input_ids
+    assert merged(input_ids=tokens, labels=tokens).loss < model(input_ids=tokens, labels=tokens).loss - 0.02
 
 
 @pytest.mark.parametrize(

@@ -20,6 +20,7 @@ from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.formats.layout import Matrix
 from examples import classifiers
 from examples.clinic_notes import CLINICS
+from examples.plain_peft import distance_in_ulps
 from tests.train.architectures import apart, nudge, outputs, tiny
 from tests.train.federation import Federation
 
@@ -63,7 +64,7 @@ def test_heads_and_biases_are_averaged_exactly_on_every_route(cluster, tmp_path,
     admin, model, examples = federation.admin, federation.model, {"plain": 5, "fresh": 3, "curl": 2}
     sites = {name: Site(federation.url, federation.token(name), tmp_path / name) for name in ("plain", "fresh")}
     exact = {key: value.clone() for key, value in weights(admin.export(model, tmp_path / "out").folder).items()}
-    moved = dict.fromkeys(exact, 0.0)
+    moved, merged = dict.fromkeys(exact, 0.0), dict(exact)
     for version in range(3):
         sites["plain"].pull(rank=4), sites["fresh"].pull(rank=0)
         curl(federation, "curl", f"versions/{version}/pull.tar?rank=2", "-o", tmp_path / "pull.tar")
@@ -73,7 +74,7 @@ def test_heads_and_biases_are_averaged_exactly_on_every_route(cluster, tmp_path,
         for name, count in examples.items():
             work, out = tmp_path / name, tmp_path / f"{name}-{version}"
             before = weights(work / "base", None if name == "fresh" else work / "adapter")
-            assert all((before[key] - exact[key]).norm() <= torch.finfo(dtype).eps * exact[key].norm() for key in exact)
+            assert distance_in_ulps(before, merged, dtype) <= 1
             after = weights(work / "base", train(work, out, fresh=name == "fresh"))
             mean = {key: mean[key] + count / 10 * (after[key] - before[key]) for key in mean}
             if name in sites:
@@ -119,7 +120,7 @@ def test_a_task_keeps_the_layers_that_its_head_shares_with_the_old_one(tmp_path)
 
 
 def test_a_restored_model_goes_on_with_its_head(cluster, start_cluster, tmp_path, encoder):
-    federation = Federation(cluster, tmp_path, encoder, site_dtype="bfloat16", **TASK)
+    federation = Federation(cluster, tmp_path, encoder, site_dtype="bfloat16", upload_tolerance=0.1, **TASK)
     site = Site(federation.url, federation.token("a"), tmp_path / "a")
     site.pull(rank=4)
     site.push(train(tmp_path / "a", tmp_path / "trained"), examples=1)
