@@ -78,11 +78,14 @@ class ExactMerge:
 
     def merge(self, uploads: Uploads) -> tuple[float, float]:
         """Returns the mean bytes that a site has uploaded, and that it downloads for the next round."""
+        sizes = []
         for holder, records in uploads.items():
-            self._sites[holder.name].push_factors(records, holder.records, self._stamps[holder])
+            site = self._sites[holder.name]
+            receipt = site.push_factors(records, holder.records, self._stamps[holder])
+            sizes.append(len(site.workspace.outbox.read(receipt.round, receipt.upload)))
         self._admin.close_round("code", wait=True)
         newest = max(self._admin.model_status("code").versions, key=lambda kept: kept.version)
-        return plain_bytes(uploads), newest.download_bytes
+        return float(np.mean(sizes)), newest.download_bytes
 
     def merged_model(self):
         self._learner.rank, self._learner.alpha, self._learner.fresh = TOP_RANK, None, False
