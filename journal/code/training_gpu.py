@@ -6,6 +6,7 @@
 """
 
 import functools
+import os
 import shutil
 import sys
 import time
@@ -31,18 +32,23 @@ def say(text):
     print(f"[{time.monotonic() - BEGAN:4.0f} s] {text}", flush=True)
 
 
+def written_bytes():
+    """Bytes that this process has dirtied in files, by writing or through a mapping."""
+    return psutil.Process().io_counters().write_bytes
+
+
 def batch(records=8):
     return [Piece(tokens, tokens, 0) for tokens in torch.randint(1000, (records, 512)).tolist()]
 
 
 def first_step(name, learner, arrivals):
     """From the publish. The link is as fast as the loopback unless the site's name says otherwise."""
-    began, written = time.monotonic(), psutil.Process().io_counters().write_chars
+    began, written = time.monotonic(), written_bytes()
     round = next(learner.rounds())
     if DEVICE == "cuda":
         torch.cuda.synchronize()
     ready = time.monotonic()
-    written = psutil.Process().io_counters().write_chars - written
+    written = written_bytes() - written
     text = f"{name}, round {round.number}: ready after {ready - began:.2f} s"
     last = max([at for at in arrivals if at > began] or [began])
     say(f"{text}, {ready - last:.2f} s after its last byte; wrote {written / 1e6:.0f} MB")
@@ -85,6 +91,9 @@ def main(folder, layers=32, width=4096, rounds=2):
                 site.transport.traces.append(pacing(SiteLink(100, 10_000, 0.04)))
             arrivals[name] = note_arrivals(site)
             say(f"{name}: loaded")
+        for thread in psutil.Process().threads():  # From here on, a site has 4 cores.
+            os.sched_setaffinity(thread.id, sorted(os.sched_getaffinity(0))[:4])
+        torch.set_num_threads(4)
         for number in range(rounds + 1):
             for name, learner in learners.items():
                 round = first_step(name, learner, arrivals[name])
@@ -93,9 +102,10 @@ def main(folder, layers=32, width=4096, rounds=2):
                     continue
                 began = time.monotonic()
                 loss = steps.train(round.model, iter(functools.partial(batch), None), 4, 1e-4)
-                trained = time.monotonic()
+                trained, written = time.monotonic(), written_bytes()
                 round.push(100)
-                say(f"{name}: loss {loss:.3f} in {trained - began:.1f} s, pushed in {time.monotonic() - trained:.1f} s")
+                pushed = f"push {time.monotonic() - trained:.1f} s, wrote {(written_bytes() - written) / 1e6:.0f} MB"
+                say(f"{name}: loss {loss:.3f} in {trained - began:.1f} s, {pushed}")
             if number < rounds:
                 admin.close_round("m", wait=True)
                 size = admin.model_status("m").versions[-1].download_bytes

@@ -2,7 +2,7 @@ import gzip
 import json
 
 import pytest
-from transformers import AutoTokenizer
+from transformers import AutoTokenizer, BertConfig, BertForMaskedLM
 
 from exactmerge import Admin, Refused
 from exactmerge.cli.main import run
@@ -186,3 +186,13 @@ def test_the_command_fails_if_no_round_counted(cluster, tiny_model, tmp_path, ca
     command = ["train", str(tmp_path / "notes.txt"), "--dir", str(tmp_path / "work"), "--rounds", "2"]
     assert run([*command, "--url", cluster.url, "--token", federation.token("late")]) == 3
     assert "none of its 2 rounds" in capsys.readouterr().err
+
+
+def test_the_command_refuses_a_model_that_sees_the_tokens_it_predicts(cluster, tmp_path, capsys):
+    config = BertConfig(vocab_size=50, hidden_size=16, intermediate_size=16, num_hidden_layers=1, num_attention_heads=2)
+    BertForMaskedLM(config).save_pretrained(tmp_path / "base")
+    federation = Federation(cluster, tmp_path, tmp_path / "base")
+    (tmp_path / "notes.txt").write_text("Triage: arrived by ambulance")
+    command = ["train", str(tmp_path / "notes.txt"), "--dir", str(tmp_path / "work"), "--rounds", "1"]
+    assert run([*command, "--url", cluster.url, "--token", federation.token("site")]) == 3
+    assert "needs a Learner" in capsys.readouterr().err

@@ -68,6 +68,7 @@ def run(args: argparse.Namespace) -> None:
         notes.setFormatter(logging.Formatter("exactmerge: %(message)s"))
         log.addHandler(notes)
         log.setLevel(logging.INFO)
+        log.propagate = False  # Opacus gives the root logger a handler, which would print each line again.
         try:
             log.info("read %d records from %s", len(records), args.file)
             import transformers
@@ -83,6 +84,7 @@ def run(args: argparse.Namespace) -> None:
             ) from error
         finally:
             log.removeHandler(notes)
+            log.propagate = True
 
 
 def _above(bound: int, kind: Callable[[str], float]) -> Callable[[str], float]:

@@ -1,5 +1,6 @@
 """The processes of one site under torchrun or accelerate. The first talks to the cluster, and tells the others."""
 
+import atexit
 import datetime
 import os
 import threading
@@ -23,6 +24,7 @@ class Group:
             if torch.cuda.is_available():
                 torch.cuda.set_device(int(os.environ.get("LOCAL_RANK", 0)) % torch.cuda.device_count())
             dist.init_process_group("cpu:gloo,cuda:nccl" if torch.cuda.is_available() else "gloo")
+            atexit.register(lambda: dist.is_initialized() and dist.destroy_process_group())
         self.position, self.size = (dist.get_rank(), dist.get_world_size()) if dist.is_initialized() else (0, 1)
         self.leads = self.position == 0
         self._channel = dist.new_group(backend="gloo", timeout=PATIENCE) if self.size > 1 else None

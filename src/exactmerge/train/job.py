@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import math
+import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
@@ -48,7 +49,8 @@ class Job:
         if not self._group.leads:
             logging.getLogger("exactmerge.train").setLevel(logging.ERROR)
         if options.gradient_checkpointing:
-            self._learner.live.model.gradient_checkpointing_enable({"use_reentrant": False})
+            with warnings.catch_warnings(action="ignore", category=FutureWarning):  # Its new name is not in 5.0.
+                self._learner.live.model.gradient_checkpointing_enable({"use_reentrant": False})
         self._follow(self._settings)
 
     def run(self, report: Callable[[dict[str, Any]], None]) -> None:

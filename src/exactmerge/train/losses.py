@@ -9,13 +9,12 @@ from exactmerge.train.tokens import IGNORED
 
 class LossMeter:
     def __init__(self, model: Any) -> None:
-        self._total: Any = 0.0  # These stay on the device, so that a step never waits for them.
-        self._count: Any = 0
+        self._batches: list[tuple[Any, Any]] = []  # Each one's sum and count stay on its device, so no step waits.
         self._causal = model.active_peft_config.task_type == "CAUSAL_LM"
         self.remove = model.register_forward_hook(self._note, with_kwargs=True).remove
 
     def sums(self) -> tuple[float, float]:
-        return float(self._total), float(self._count)
+        return sum(float(total) for total, _ in self._batches), sum(float(count) for _, count in self._batches)
 
     def _note(self, model: Any, _: Any, inputs: dict[str, Any], output: Any) -> None:
         loss, labels = getattr(output, "loss", None), inputs.get("labels")
@@ -26,5 +25,4 @@ class LossMeter:
             count = (labels[..., 1:] != IGNORED).sum().to(loss.device)
         # Where a Trainer adds up several batches for a step, it has the model divide by the tokens of them all.
         divisor = inputs.get("num_items_in_batch") if self._causal else None
-        self._total = self._total + loss.detach().float().sum() * (count if divisor is None else divisor)
-        self._count = self._count + count
+        self._batches.append((loss.detach().float() * (count if divisor is None else divisor), count))

@@ -108,6 +108,7 @@ class Round:
         else:
             self.counted = True
         self._sent = trained
+        self._losses.remove()
         return self.receipt
 
     def heed(self, latest: Latest) -> None:
