@@ -1,8 +1,8 @@
 """Times a real site: its first pull, then one new version at a time.
 
-    python -m benchmarks.pull --dir /scratch --matrices 224 --cores 4 --mbit 100 [--learner]
+    python -m benchmarks.pull --dir /scratch --matrices 224 --cores 4 --mbit 100
 
-The site is the `exactmerge pull` command. With --learner it is a process that keeps the weights in memory and updates
+The first site is the `exactmerge pull` command. The second is a process that keeps the weights in memory and updates
 them through `Site.fetch`, as a Learner does. The versions come from a plain server in this process, so that only the
 site needs disk: 3.5 times the model. Its matrices differ only in their dither, which a site cannot take advantage of.
 After the first pull, --mbit and --round-trip-ms make it pace and delay its answers. That shows gaps between requests,
@@ -79,7 +79,7 @@ def make_versions(args):
             last = grid
         return found
 
-    with ThreadPoolExecutor(args.cores) as pool:
+    with ThreadPoolExecutor() as pool:
         return list(zip(*pool.map(history, range(args.matrices)), strict=True))
 
 
@@ -154,34 +154,36 @@ def fetch(url, folder, args, state={}):  # noqa: B006
     return before, resource.getrusage(resource.RUSAGE_SELF)
 
 
-async def main(args):
-    cores = sorted(os.sched_getaffinity(0))[-args.cores :]
-    # Started before this process grows, since a child's peak memory includes that of its parent.
-    with (
-        multiprocessing.Pool(1, os.sched_setaffinity, (0, cores)) as site,
-        tempfile.TemporaryDirectory(dir=args.dir) as folder,
-    ):
-        server = Server(args)
-        runner = web.ServerRunner(web.Server(server.answer, access_log=None))
-        await runner.setup()
-        await web.TCPSite(runner, "127.0.0.1", 0).start()
-        url, lags = f"http://127.0.0.1:{runner.addresses[0][1]}", []
+async def follow(site, action, server, url, args):
+    lags = []
+    with tempfile.TemporaryDirectory(dir=args.dir) as folder:
         for server.version in range(args.repeats + 1):
             os.sync()
             began = time.monotonic()
-            before, after = await asyncio.to_thread(
-                site.apply, fetch if args.learner else pull, (url, Path(folder), args)
-            )
+            before, after = await asyncio.to_thread(site.apply, action, (url, Path(folder), args))
             lags.append(time.monotonic() - server.last_byte_at)
             print(
-                f"version {server.version}: {time.monotonic() - began:.2f} s, {lags[-1]:.2f} s after the last byte, "
+                f"{action.__name__} {server.version}: {time.monotonic() - began:.2f} s, "
+                f"{lags[-1]:.2f} s after the last byte, "
                 f"{after.ru_utime - before.ru_utime:.1f} s user, {after.ru_stime - before.ru_stime:.1f} s system, "
                 f"{after.ru_maxrss / 1024:.0f} MiB peak, "
                 f"{512e-6 * (after.ru_oublock - before.ru_oublock):.0f} MB written",
                 flush=True,
             )
-        await runner.cleanup()
     print(f"ready after the last byte: median {statistics.median(lags[1:]):.2f} s, worst {max(lags[1:]):.2f} s")
+
+
+async def main(args):
+    cores = sorted(os.sched_getaffinity(0))[-args.cores :]
+    # Started before this process grows, since a child's peak memory includes that of its parent.
+    with multiprocessing.Pool(1, os.sched_setaffinity, (0, cores)) as site:
+        server = Server(args)
+        runner = web.ServerRunner(web.Server(server.answer, access_log=None))
+        await runner.setup()
+        await web.TCPSite(runner, "127.0.0.1", 0).start()
+        for action in (pull, fetch):
+            await follow(site, action, server, f"http://127.0.0.1:{runner.addresses[0][1]}", args)
+        await runner.cleanup()
 
 
 if __name__ == "__main__":
@@ -193,7 +195,6 @@ if __name__ == "__main__":
     parser.add_argument("--rank", type=int, default=16)
     parser.add_argument("--cores", type=int, default=4)
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--learner", action="store_true")
     parser.add_argument("--mbit", type=float, default=math.inf)
     parser.add_argument("--round-trip-ms", type=float, default=0)
     asyncio.run(main(parser.parse_args()))

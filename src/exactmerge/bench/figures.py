@@ -76,6 +76,7 @@ class RoundFigures(Struct, frozen=True, kw_only=True):
     download_bytes: int
     result_bytes: dict[Kind, int]
     upload_bits_a_value: float
+    update_bytes: int  # that a site fetches if it holds the version before
     patch_bits_a_weight: float
     calls: dict[str, int]
     pulls: list[PullFigures]
@@ -202,6 +203,7 @@ def round_figures(
         upload_bytes=uploads,
         download_bytes=downloads,
         result_bytes=sizes,
+        update_bytes=sum(result.update_bytes for result in record.manifest.matrices),
         upload_bits_a_value=8 * uploads / (2 * workload.width * workload.matrices * int(workload.ranks.sum())),
         patch_bits_a_weight=8 * (sizes["patch"] or sizes["grid"]) / weights,
         calls=dict(Counter(call.outcome for run in sites for call in run.calls)),

@@ -68,8 +68,7 @@ def _costs(one: RoundFigures) -> Iterator[tuple[str, str]]:
     )
     yield (
         "a version",
-        f"head's patch {size(sizes['head_patch'])}, patch {size(sizes['patch'])} "
-        f"({one.patch_bits_a_weight:.2f} bits a weight), "
+        f"{size(one.update_bytes)} from the last, its grid at {one.patch_bits_a_weight:.2f} bits a weight; "
         f"whole head {size(sizes['head'])}, whole grid {size(sizes['grid'])}, dense base {size(sizes['base'])}",
     )
     if nodes := one.nodes:
