@@ -82,7 +82,8 @@ class _Run:
         self.end = spans[-1].offset + spans[-1].size
         self.position = self._shown = self._furthest = spans[0].offset
         self.size = self.end - self.position
-        self.pieces: list[list[Buffer]] = []
+        self.pieces: asyncio.Queue[list[Buffer]] = asyncio.Queue()
+        self._taken = 0
         self.attempt: Attempt | None = None
         self._keep, self._progress, self._whole = keep, progress, whole
         self._second_chances = SECOND_CHANCES
@@ -119,8 +120,8 @@ class _Run:
                     self._shown = self.position
 
     def _take(self, data: memoryview) -> None:
-        while len(self.pieces) < len(self.spans):
-            span = self.spans[len(self.pieces)]
+        while self._taken < len(self.spans):
+            span = self.spans[self._taken]
             missing = span.offset + span.size - self.position
             part, data = data[:missing], data[missing:]
             self._hasher.update(part)
@@ -140,7 +141,13 @@ class _Run:
                 if self._second_chances:
                     self._furthest, self._second_chances = span.offset, self._second_chances - 1
                 raise Damaged(f"piece {span.item} of file {span.kind} does not match its hash")
-            self.pieces.append(buffers)
+            self._taken += 1
+            self.pieces.put_nowait(buffers)
+
+    async def hand_on(self, receive: Receiver) -> None:
+        """Each piece as soon as it is whole. On a slow link, a request's last byte comes seconds after its first."""
+        for span in self.spans:
+            await receive(span, await self.pieces.get())
 
 
 class _Download:
@@ -160,6 +167,17 @@ class _Download:
         That evens out only this site's nodes. Leaving the slower of them for untried ones evens out the cluster.
         """
         clock = asyncio.get_running_loop().time
+
+        async def fetch(run: _Run) -> None:
+            nonlocal number
+            began_at = clock()
+            await self._transport.call(run.fetch, lane=number)
+            self._rates.append(run.size / max(clock() - began_at, 1e-3))
+            if len(self._rates) > 2 and self._rates[-1] < LAGGING * statistics.median(self._rates):
+                number = next(self._unused_lanes, number)
+            del self._active[run]
+            self._moved_on.set()
+
         while self._waiting:
             # Receivers may hold pieces until their fellows come, so running far ahead would cost memory.
             if self._active and self._handed_out - next(iter(self._active.values())) > WINDOW_BYTES:
@@ -168,18 +186,10 @@ class _Download:
                 await self._moved_on.wait()
                 self._idle_lanes -= 1
                 continue
-            run, began_at = self._waiting.popleft(), clock()
+            run = self._waiting.popleft()
             self._active[run] = self._handed_out
             self._handed_out += run.size
-            await self._transport.call(run.fetch, lane=number)
-            self._rates.append(run.size / max(clock() - began_at, 1e-3))
-            if len(self._rates) > 2 and self._rates[-1] < LAGGING * statistics.median(self._rates):
-                number = next(self._unused_lanes, number)
-            del self._active[run]
-            self._moved_on.set()
-            if self._receive:
-                for span in run.spans:
-                    await self._receive(span, run.pieces.pop(0))
+            await (together([fetch(run), run.hand_on(self._receive)]) if self._receive else fetch(run))
         self._idle_lanes += 1
 
     async def review(self) -> None:
