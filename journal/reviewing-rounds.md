@@ -42,6 +42,10 @@ From counting operations I had guessed 4% for numpy; conversions and transposes 
 moved cost another 16% until it stopped at the first rows that differ. On a clinic's link a record of rank 64 takes 0.8 s to arrive, so
 only the last record's 1.3 ms is on the way of a round.
 
+In a rush of 200 sites with 4 such matrices on three local nodes, eight rounds each way, turnaround p99 averaged 4.76 s with the
+norms and 4.73 s with them cut out, and the nodes' CPU time 17.1 s and 17.0 s. Single rounds ran from 3.8 to 5.6 s on a machine with a
+load above 50, so that cannot show a difference of 2%. By the table, the norms are 0.3 s of those 17, or 2%.
+
 Not built: measuring only when a report is asked for, which costs a round nothing but reads and decodes every upload again, and
 fails once they are deleted; and an estimate from random probes, about 1% of the merge, which is good to a few percent only.
 
