@@ -18,7 +18,7 @@ async def test_uploads_under_way_and_waiting_leave_a_slow_node_unless_it_is_need
     monkeypatch.setattr(admission, "TICK_S", 0.01)
     mirror, meters = SimpleNamespace(view=View(fit=frozenset(fit))), Meters()
     health = Health("a", mirror, None, None, meters)
-    gate = admission.Admission(1, mirror, meters, health)
+    gate = admission.Admission(1, mirror, meters, health, host.Threads(1, "check"))
 
     async def upload():
         async with gate.slot(100, 1):

@@ -28,6 +28,7 @@ class IntakeSample(NamedTuple):
     has_queue: bool
     uploads: float  # from sites
     intake: float  # from sites and peers, since all share the link
+    surplus: float = 0.0  # the share of the uploads that only wait for a core
 
     @property
     def speed(self) -> float:
@@ -62,6 +63,16 @@ class Window:
         before, self._trying = self._trying, None
         self._ticks_since_try += 1
         self._ticks_off_plateau = 0 if self._is_on_plateau(sample) else self._ticks_off_plateau + 1
+        if sample.surplus:  # This limit shows itself, so there is no need to try.
+            self._plateau, self._is_climbing, self._ticks_off_plateau, self._ticks_since_try = (
+                sample.intake,
+                False,
+                0,
+                0,
+            )
+            self._resize(min(self.size, (1 - sample.surplus) * sample.held), weight)
+            self._saturated.append(sample.intake)
+            return
         if not sample.has_queue:
             return
         self._is_climbing = self._has_gained(before, sample) if before else self._is_climbing

@@ -161,7 +161,7 @@ class Incoming:
         for parts in intake.runs_of_parts(header, 1):
             heads = {part: await inspection.head(part - 1) for part in parts if inspection and header.sizes[part]}
             chunks = await source.take(header.offsets[parts.stop] - header.offsets[parts.start])
-            await partial.append(functools.partial(prepare, parts, chunks, heads))
+            await partial.append(functools.partial(prepare, parts, chunks, heads), self.call.services.admission.compute)
             if inspection:
                 await inspection.compare()
             self.check_wanted()

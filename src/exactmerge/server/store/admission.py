@@ -1,22 +1,27 @@
 """Lets uploads in by the window of flow/admission.py. It paces them, and has no say in whether they are accepted."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
+from typing import TypeVar
 
 from exactmerge import limits
 from exactmerge.errors import Unavailable
 from exactmerge.flow.admission import IntakeSample, Window, redirect_after_s
 from exactmerge.flow.constants import TICK_S
 from exactmerge.server import host
+from exactmerge.server.host import Threads
 from exactmerge.server.store.health import Health
 from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.waiting import Budget, Signal
 
+T = TypeVar("T")
+
 
 class Admission:
-    def __init__(self, memory_bytes: int, mirror: Mirror, meters: Meters, health: Health) -> None:
+    def __init__(self, memory_bytes: int, mirror: Mirror, meters: Meters, health: Health, checkers: Threads) -> None:
+        self._checkers, self._computing, self._least_computing = checkers, 0, 0
         self._mirror, self._meters, self._health = mirror, meters, health
         self._window, self._budget = Window(memory_bytes), Budget(memory_bytes, "uploads")
         self._under_way: dict[asyncio.Timeout, None] = {}
@@ -40,6 +45,20 @@ class Admission:
             if eviction.expired():
                 raise self._health.degraded() from None
             raise
+
+    async def compute(self, work: Callable[[], T]) -> T:
+        """Checks take a thread a core, however many uploads are in. More would starve the loop, and cost the lease."""
+        self._computing += 1
+        try:
+            return await self._checkers.run(work)
+        finally:
+            self._computing -= 1
+            self._least_computing = min(self._least_computing, self._computing)
+
+    def _surplus(self) -> float:
+        """The share of the uploads that were waiting for a core all through the last tick."""
+        standing, self._least_computing = self._least_computing - self._checkers.count, self._computing
+        return max(0, standing) / max(1, len(self._under_way) - self._budget.waiting)
 
     async def _wait(self, stack: AsyncExitStack, size: int, buffer_bytes: int) -> None:
         """The largest go first. One that began last would keep the round open after the links had fallen idle."""
@@ -77,7 +96,9 @@ class Admission:
                 for eviction in [eviction for eviction in self._under_way if not eviction.expired()]:
                     eviction.reschedule(0)
                 continue
-            sample = IntakeSample(held / seconds, health.has_queue, uploads / seconds, intake / seconds)
+            sample = IntakeSample(
+                held / seconds, health.has_queue, uploads / seconds, intake / seconds, self._surplus()
+            )
             self._window.observe(sample, health.weight)
             self._budget.resize(self._window.size)
             if sample.has_queue or not self._window.capacity:

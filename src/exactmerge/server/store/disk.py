@@ -4,10 +4,10 @@ import asyncio
 import errno
 import fnmatch
 import functools
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from itertools import groupby
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from exactmerge import failpoints
 from exactmerge.errors import Damaged, Refused, Unavailable
@@ -22,6 +22,7 @@ from exactmerge.server.store.meter import Meter
 from exactmerge.server.store.waiting import Signal, spawn
 
 T = TypeVar("T")
+Runner = Callable[[Callable[[], Any]], Awaitable[Any]]  # runs work on some thread
 Span = tuple[int, int]  # offset and size
 
 STEP_BYTES = 2 * MIB
@@ -127,9 +128,10 @@ class Disk:
         pairs = zip(runs, _neighbours(parts), strict=True)
         return header, [part for data, run in pairs for part in header.split(data, run)]
 
-    async def run(self, work: Callable[[], T]) -> T:
+    async def run(self, work: Callable[[], T], on: Runner | None = None) -> T:
         try:
-            return await self.threads.run(work)
+            result: T = await (on or self.threads.run)(work)
+            return result
         except OSError as error:
             code = "disk_full" if error.errno in (errno.ENOSPC, errno.EDQUOT) else None
             raise Unavailable(f"a node's disk failed: {error.strerror}", code) from error
@@ -217,7 +219,7 @@ class Partial:
         self._disk, self._synced, self._grew = disk, 0, Signal()
         self._file: File | None = None
 
-    async def append(self, prepare: Callable[[], Sequence[Buffer]]) -> None:
+    async def append(self, prepare: Callable[[], Sequence[Buffer]], on: Runner | None = None) -> None:
         """Write what `prepare` returns. It runs on the same thread, while the bytes are in that core's cache."""
 
         def work() -> tuple[File, int]:
@@ -228,7 +230,7 @@ class Partial:
             file.append(buffers)
             return file, sum(map(len, buffers))
 
-        self._file, size = await self._disk.run(work)
+        self._file, size = await self._disk.run(work, on)
         self.written += size
         self._grew.fire()
         every_bytes = COLD_SYNC_BYTES if self._is_cold else SYNC_EVERY_BYTES
