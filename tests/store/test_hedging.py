@@ -78,7 +78,20 @@ async def test_quick_reads_at_the_end_of_a_round_do_not_double_the_next_rush(pee
         await asyncio.sleep(1)
 
     await asyncio.gather(*(peers.hedged("c", "read", lambda _: asyncio.sleep(0.5), instead) for _ in range(32)))
-    assert 2 <= len(twins) <= 6
+    assert len(twins) == 3
+
+
+async def test_an_overloaded_node_that_avoids_all_its_peers_gets_no_free_twins(peers):
+    twins = []
+
+    async def instead():
+        twins.append(None)
+        await asyncio.sleep(1)
+
+    for node in "bc":
+        peers.avoid(node)
+    await asyncio.gather(*(peers.hedged(node, "read", lambda _: asyncio.sleep(0.7), instead) for node in "bc" * 16))
+    assert len(twins) == 3
 
 
 async def test_a_copy_is_not_late_for_its_sites_sake_and_loses_its_twin_once_it_recovers(peers):

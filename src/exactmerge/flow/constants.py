@@ -33,7 +33,8 @@ REDIRECTS_PER_S = 10  # ...but no more than this, since each costs a handshake
 STEP_BYTES = 4 * MIB  # Transfers are timed in such steps. Small slices share a request up to this size too.
 HEDGE_S = 1.0  # The least wait for a step that is late. It covers a lost packet or two.
 HEDGE_TIMES = 4  # of the usual step with other nodes. Under load all are slow, and none is late.
-HEDGE_SHARE = 0.1  # of the transfers in flight, and two more, may have a twin. So hedging cannot feed an overload.
+HEDGE_SHARE = 0.02  # of a twin is earned by each transfer that ends by itself. So hedging cannot feed an overload.
+HEDGE_BURST = 3  # twins can be saved up; one that is won shows the node to avoid, so few are needed
 AVOID_S = 10.0  # for a peer that failed or lost to a twin; by then its lease or its own verdict has told
 OVERDUE_S = 6.0  # with no new result in a closed round, after which idle nodes repeat the work; twice a lease
 

@@ -5,7 +5,16 @@ from collections.abc import Collection
 from enum import Enum, auto
 
 from exactmerge import limits
-from exactmerge.flow.constants import HEDGE_S, HEDGE_SHARE, HEDGE_TIMES, OVERDUE_S, SAMPLES
+from exactmerge.flow.constants import (
+    AVOID_S,
+    HEDGE_BURST,
+    HEDGE_S,
+    HEDGE_SHARE,
+    HEDGE_TIMES,
+    MOST_DEGRADED,
+    OVERDUE_S,
+    SAMPLES,
+)
 
 
 class Verdict(Enum):
@@ -23,15 +32,33 @@ def patience_s(others_s: Collection[float]) -> float:
 
 def judge(step_s: float, silent_s: float, others_s: Collection[float], is_live: bool, is_degraded: bool) -> Verdict:
     """`step_s` is how long the peer has kept the transfer waiting, in this step or the last."""
+    # Under overload leases lapse while transfers go on, so a lapse only shortens the silence that is borne.
     if silent_s > (limits.IDLE_S / 2 if is_live else 2 * HEDGE_S):
         return Verdict.LOST
-    if is_degraded or not is_live:
+    if is_degraded:
         return Verdict.FAILING
     return Verdict.LATE if step_s > HEDGE_S and step_s > patience_s(others_s) else Verdict.ON_TIME
 
 
-def has_budget(hedges: int, transfers: int) -> bool:
-    return hedges < 2 + HEDGE_SHARE * transfers
+class HedgeBudget:
+    def __init__(self) -> None:
+        self._twins, self._at = float(HEDGE_BURST), 0.0
+
+    def earn(self) -> None:
+        self._twins = min(HEDGE_BURST, self._twins + HEDGE_SHARE)
+
+    def spend(self, now: float) -> bool:
+        """Time earns a little too, for a node that makes few transfers."""
+        self._twins, self._at = min(HEDGE_BURST, self._twins + (now - self._at) / AVOID_S), now
+        if self._twins < 1:
+            return False
+        self._twins -= 1
+        return True
+
+
+def is_singled_out(avoided: int, peers: int) -> bool:
+    """Whether being avoided says something of a peer. When many are, the fault is more likely this node's."""
+    return avoided <= max(1, MOST_DEGRADED / 2 * peers)
 
 
 class MergeWatch:

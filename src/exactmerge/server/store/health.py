@@ -94,7 +94,7 @@ class Health:
             return
         can_be_spared = capacity.can_spare_one(len(view.fit - {self._node}), len(view.live), view.copies)
         poll = await self._peers.poll(others, PROBE_BYTES if can_be_spared else 0)
-        self._unheard_ticks = self._unheard_ticks + 1 if 2 * len(poll.loads) < poll.asked else 0
+        self._unheard_ticks = self._unheard_ticks + 1 if poll.is_cut_off else 0
         self._probe_s = statistics.median(poll.delays_s) if poll.delays_s and can_be_spared else None
         own = self.load()
         is_slow = can_be_spared and self._node in view.fit and capacity.is_slow(own, poll.loads.values())

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter, deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
 from typing import Any, NamedTuple, TypeVar, get_args
 
@@ -37,7 +37,7 @@ class NoneLeft(Unavailable):
 
 
 class Poll(NamedTuple):
-    asked: int
+    is_cut_off: bool  # Most of those asked have answered nothing at all meanwhile. Busy nodes still answer something.
     loads: dict[str, Load]
     delays_s: list[float]
 
@@ -48,7 +48,8 @@ class Peers:
         self._avoid_until: dict[str, float] = {}
         self._busy: Counter[str] = Counter()
         self._steps: Steps = {kind: deque(maxlen=SAMPLES) for kind in get_args(StepKind)}
-        self._transfers = self._hedges = 0
+        self._budget = hedging.HedgeBudget()
+        self._heard_at: dict[str, float] = {}
         self._session = aiohttp.ClientSession(
             connector=connector,
             headers={"Authorization": f"Bearer {secret}"},
@@ -70,6 +71,7 @@ class Peers:
         try:
             url = URL(f"{member.url}/peer/{path}", encoded=True)
             async with self._session.request(method, url, **options) as response:
+                self._heard_at[node] = host.now()
                 if response.status >= 300:
                     try:
                         problem = decode(await response.read(), Problem, "its answer")
@@ -97,7 +99,7 @@ class Peers:
     async def poll(self, nodes: Collection[str], padding: int = 0) -> Poll:
         """The load of a few of these nodes. The last to answer is left out, since it may never."""
         asked, began = host.random().sample(sorted(nodes), min(PEERS_ASKED, len(nodes))), host.now()
-        poll, timeout = Poll(len(asked), {}, []), aiohttp.ClientTimeout(total=ASK_S)
+        poll, timeout = Poll(False, {}, []), aiohttp.ClientTimeout(total=ASK_S)
 
         async def ask(node: str) -> None:
             with suppress(ExactMergeError):
@@ -109,13 +111,18 @@ class Peers:
         tasks = [spawn(ask(node)) for node in asked]  # Cancelling the last would cost its connection.
         while len(poll.loads) < max(1, len(asked) - 1) and (waiting := [task for task in tasks if not task.done()]):
             await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
-        return Poll(len(asked), dict(poll.loads), list(poll.delays_s))
+        heard = sum(self._heard_at.get(node, 0) >= began for node in asked)
+        return Poll(2 * heard < len(asked), dict(poll.loads), list(poll.delays_s))
 
     def avoid(self, node: str) -> None:
         self._avoid_until[node] = host.now() + AVOID_S
 
+    def _avoided(self) -> list[str]:
+        now, live = host.now(), self._mirror.view.live
+        return [node for node, until in self._avoid_until.items() if until > now and node in live]
+
     def is_avoiding_any(self) -> bool:
-        return any(self._avoid_until.get(node, 0) > host.now() for node in self._mirror.view.live)
+        return bool(self._avoided())
 
     def healthiest(self, nodes: Collection[str]) -> list[str]:
         view, now = self._mirror.view, host.now()
@@ -151,9 +158,11 @@ class Peers:
 
         return await after(())
 
-    async def hedged(self, node: str, kind: StepKind, attempt: Attempt[T], instead: Callable[[], Awaitable[T]]) -> T:
+    async def hedged(
+        self, node: str, kind: StepKind, attempt: Attempt[T], instead: Callable[[], Coroutine[Any, Any, T]]
+    ) -> T:
         """Run `attempt` with this node. `instead` runs if that fails, or beside it while it is late."""
-        transfer, may_hedge = Transfer(node, kind, self._steps), True
+        transfer, may_hedge, recovered = Transfer(node, kind, self._steps), True, False
         first = spawn(self._counted(attempt, transfer))
         twin: asyncio.Task[T] | None = None
         failure = Unavailable(f"node {node} stopped answering")
@@ -176,11 +185,11 @@ class Peers:
                     self.avoid(node)
                     first.cancel()  # A slow node's link is needed for what only it can send.
                     break
-                if twin and verdict is Verdict.ON_TIME:
-                    twin.cancel()
-                    twin = None
-                elif may_hedge and not twin and self._deserves_twin(node, verdict):
-                    twin = self._start_twin(instead)
+                if twin and verdict is Verdict.ON_TIME and kind == "send":
+                    twin.cancel()  # Two copies would follow a slow site for minutes.
+                    twin, recovered = None, True
+                elif may_hedge and not twin and self._deserves_twin(node, verdict, recovered):
+                    twin = spawn(instead())
             try:
                 return await (twin or instead())
             except NoneLeft:
@@ -190,30 +199,19 @@ class Peers:
             if twin:
                 twin.cancel()
 
-    def _deserves_twin(self, node: str, verdict: Verdict) -> bool:
+    def _deserves_twin(self, node: str, verdict: Verdict, has_recovered: bool) -> bool:
         if verdict is not Verdict.LATE:
             return verdict is Verdict.FAILING
-        return self._avoid_until.get(node, 0) > host.now() or hedging.has_budget(self._hedges, self._transfers)
-
-    def _start_twin(self, instead: Callable[[], Awaitable[T]]) -> "asyncio.Task[T]":
-        async def run() -> T:
-            return await instead()
-
-        def end(_: object) -> None:
-            self._hedges -= 1
-
-        self._hedges += 1
-        twin = spawn(run())
-        twin.add_done_callback(end)
-        return twin
+        avoided = self._avoided()
+        is_known = node in avoided and hedging.is_singled_out(len(avoided), len(self._mirror.view.live))
+        return (is_known and not has_recovered) or self._budget.spend(host.now())
 
     async def _counted(self, attempt: Attempt[T], transfer: Transfer) -> T:
         self._busy[transfer.node] += 1
-        self._transfers += 1
         try:
             result = await attempt(transfer)
             transfer.end_step()  # A failure is no sample: it comes at once, and would make every other node seem slow.
+            self._budget.earn()
             return result
         finally:
             self._busy[transfer.node] -= 1
-            self._transfers -= 1

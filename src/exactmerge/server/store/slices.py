@@ -16,12 +16,13 @@ BATCH_BLOBS = 32
 Slices = list[list[memoryview]]
 
 
-def _batches(store: Store, sizes: Mapping[BlobId, float]) -> list[tuple[str | None, list[BlobId]]]:
+def _batches(store: Store, sizes: Mapping[BlobId, float], shun: str | None) -> list[tuple[str | None, list[BlobId]]]:
     """Who to ask for what. A holder that is asked anyway gets more to send, as long as its batch has room."""
     batches: list[tuple[str | None, list[BlobId]]] = []
     room: dict[str | None, tuple[float, list[BlobId]]] = {}
     for blob, size in sizes.items():
         holders = [store.node] if blob in store.disk.blobs else store.mirror.view.live_holders(blob)
+        holders = [node for node in holders if node != shun] or holders
         with_room = [
             node for node in holders if node in room and room[node][0] >= size and len(room[node][1]) < BATCH_BLOBS
         ]
@@ -43,7 +44,11 @@ def _unpack(chunks: list[bytes], blobs: Sequence[BlobId], parts: Sequence[int]) 
     return found
 
 
-async def _read_batch(store: Store, node: str | None, blobs: Sequence[BlobId], parts: Sequence[int]) -> Slices:
+async def _read_batch(
+    store: Store, node: str | None, sizes: Mapping[BlobId, float], parts: Sequence[int], is_last: bool
+) -> Slices:
+    blobs = list(sizes)
+
     async def fetch(transfer: Transfer) -> Slices:
         path = f"slices?parts={','.join(map(str, parts))}&blobs={','.join(map(str, blobs))}"
         async with store.peers.call(transfer.node, "GET", path) as response:
@@ -57,18 +62,26 @@ async def _read_batch(store: Store, node: str | None, blobs: Sequence[BlobId], p
         """This finds the other copies, and reports a damaged one."""
         return await all_of(*(store.reader.read(blob, parts, shun=node) for blob in blobs))
 
+    async def elsewhere() -> Slices:
+        """In batches again, or one late request would become dozens."""
+        return await (one_by_one() if is_last else read_slices(store, sizes, parts, shun=node))
+
     if node == store.node:
         with suppress(ExactMergeError):
             return await store.disk.run(lambda: [store.disk.read_parts(blob, parts)[1] for blob in blobs])
     elif node is not None:
-        return await store.peers.hedged(node, "read", fetch, one_by_one)
+        return await store.peers.hedged(node, "read", fetch, elsewhere)
     return await one_by_one()
 
 
-async def read_slices(store: Store, sizes: Mapping[BlobId, float], parts: Sequence[int]) -> Slices:
+async def read_slices(
+    store: Store, sizes: Mapping[BlobId, float], parts: Sequence[int], shun: str | None = None
+) -> Slices:
     """Those parts of each blob, checked. `sizes` says about how many bytes that is for each."""
-    batches = _batches(store, sizes)
-    answers = await all_of(*(_read_batch(store, node, blobs, parts) for node, blobs in batches))
+    batches = _batches(store, sizes, shun)
+    answers = await all_of(
+        *(_read_batch(store, node, {blob: sizes[blob] for blob in blobs}, parts, bool(shun)) for node, blobs in batches)
+    )
     found = {
         blob: data
         for (_, blobs), answer in zip(batches, answers, strict=True)
