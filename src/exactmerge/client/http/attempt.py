@@ -22,6 +22,7 @@ PROBLEM_BYTES = 1 << 16
 PASSING_STATUSES = frozenset({408, 425, 429, 500, 502, 503, 504})
 # The longest that a slow request leaves its connection idle: usually, and once a proxy has given up on one.
 PENDING_S, SHORT_PENDING_S = 10, 1
+LONGEST_PAUSE_S = 8.0  # between probes
 
 
 class Unusable(ExactMergeError):
@@ -155,7 +156,9 @@ class Attempt:
                 if heard_at == self._heard_at:
                     break
                 continue
-            await asyncio.sleep(self._quiet_s - (silent_s if silent_s <= 0.9 * self._quiet_s else 0))
+            # Thousands wait together in a rush. At a fixed pace their probes would grow as the square of their number.
+            pause_s = self._quiet_s - silent_s if silent_s <= 0.9 * self._quiet_s else self._quiet_s
+            await asyncio.sleep(max(pause_s, min(silent_s / 3, LONGEST_PAUSE_S)) if self._probes else pause_s)
         self.abandon()
 
     async def _lives(self) -> bool:

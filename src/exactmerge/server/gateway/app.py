@@ -36,8 +36,9 @@ from exactmerge.server.gateway.services import Services
 from exactmerge.server.store.waiting import spawn
 from exactmerge.wire.transport import Transport
 
+# The router tries a model's routes in this order, so those of a round come first.
 ROUTES: list[Route] = [
-    route for part in (cluster, creating, models, plain, archive, downloads, uploads, internal) for route in part.routes
+    route for part in (uploads, archive, downloads, cluster, creating, models, plain, internal) for route in part.routes
 ]
 ROUTES += reviewing.routes
 ROUTES += [*backups.routes, *dashboard.routes, *metrics.routes, *proxied.routes, openapi.route_for(ROUTES)]

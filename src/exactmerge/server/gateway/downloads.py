@@ -1,10 +1,9 @@
 """Telling sites of new versions, and serving their files."""
 
 import re
-from bisect import bisect_right
-from collections.abc import Sequence
+from bisect import bisect_left, bisect_right
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from itertools import accumulate
 
 from aiohttp import web
 from msgspec import Struct
@@ -13,11 +12,12 @@ from exactmerge import limits
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
+from exactmerge.formats.pack import Buffer
 from exactmerge.rounds import rules, status
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, BadRange, Call, Number, Routes, Wait
-from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, Address, Catalog, PieceCache, version_blob
+from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, Address, Catalog, PieceFile, version_blob
 from exactmerge.server.store.waiting import all_of
 from exactmerge.wire.transport import PAUSE_BYTES
 
@@ -25,6 +25,7 @@ from exactmerge.wire.transport import PAUSE_BYTES
 IMMUTABLE = "private, max-age=31536000, immutable"
 RESEND_AFTER_S = 4.0
 WARMING_LANES = 12
+SMALL_PIECE_BYTES = 128 << 10
 LARGE_PIECE_BYTES = 4 * limits.MIB
 
 routes = Routes()
@@ -103,45 +104,62 @@ def _tags(header: str) -> set[str]:
     return {tag.strip() for tag in header.split(",")}
 
 
-async def _send(call: Call, tag: str, pieces: Sequence[Address] | memoryview, cache: PieceCache) -> web.StreamResponse:
+async def _send_pieces(
+    call: Call, file: PieceFile, start: int, end: int, begin: Callable[[], Awaitable[object]]
+) -> None:
+    """Small pieces that are at hand share a write, which costs more than copying them does."""
+    (addresses, offsets, cache), gathered = file, bytearray()
+
+    async def send(data: Buffer) -> None:
+        if data:
+            await begin()  # Only now, so that a first piece that cannot be read is an error with a cause.
+            call.services.store.meters.for_sites.bytes += len(data)
+            await call.write(data)
+
+    for number in range(bisect_right(offsets, start) - 1, bisect_left(offsets, end)):
+        part = slice(max(0, start - offsets[number]), end - offsets[number])
+        at_hand = cache.peek(addresses[number]) if addresses[number].size <= SMALL_PIECE_BYTES else None
+        if at_hand is not None:
+            gathered += at_hand[part]
+        if at_hand is None or len(gathered) >= 2 * SMALL_PIECE_BYTES:
+            await send(gathered)
+            gathered = bytearray()
+        if at_hand is None:
+            async with cache.hold(addresses[number]) as data:
+                wanted = data[part]
+                # What a stalled reader leaves unsent would keep a large piece in memory after the cache has let it go.
+                copied = min(len(wanted), PAUSE_BYTES) if len(data) > LARGE_PIECE_BYTES else 0
+                await send(wanted[: len(wanted) - copied])
+                await send(bytes(wanted[len(wanted) - copied :]))
+    await send(gathered)
+
+
+async def _send(call: Call, tag: str, file: PieceFile | memoryview) -> web.StreamResponse:
     """A file that is either one document or pieces end to end."""
-    headers, sent = call.request.headers, call.services.store.meters.for_sites
-    sizes = [len(pieces)] if isinstance(pieces, memoryview) else [piece.size for piece in pieces]
-    offsets, etag = list(accumulate(sizes, initial=0)), f'"{tag}"'
+    headers, etag = call.request.headers, f'"{tag}"'
+    size = len(file) if isinstance(file, memoryview) else file.offsets[-1]
     lasting = call.number("version") in call.model.versions  # A held version may be merged again.
     fixed = {"ETag": etag, "Cache-Control": IMMUTABLE if lasting else "no-store", "Accept-Ranges": "bytes"}
     if not {etag, "*"} & _tags(headers.get("If-Match", "*")):
         raise Refused("the file has another ETag than If-Match names", "changed")
     if {etag, f"W/{etag}", "*"} & _tags(headers.get("If-None-Match", "")):
         return web.Response(status=304, headers=fixed)
-    asked = byte_range(headers.get("Range"), offsets[-1]) if headers.get("If-Range", etag) == etag else None
-    start, end = asked or (0, offsets[-1])
+    asked = byte_range(headers.get("Range"), size) if headers.get("If-Range", etag) == etag else None
+    start, end = asked or (0, size)
     if asked:
-        fixed["Content-Range"] = f"bytes {start}-{end - 1}/{offsets[-1]}"
+        fixed["Content-Range"] = f"bytes {start}-{end - 1}/{size}"
 
     async def begin() -> web.StreamResponse:
         return call.response or await call.start(end - start, 206 if asked else 200, **fixed)
 
-    if isinstance(pieces, memoryview):
+    if isinstance(file, memoryview):
         fixed["Content-Type"] = "application/json"
-    if call.request.method == "HEAD":
-        return await begin()
-    if isinstance(pieces, memoryview):
-        await begin()
-        await call.write(pieces[start:end])
-        return await begin()
-    for number in range(bisect_right(offsets, start) - 1, len(pieces)):
-        if offsets[number] >= end:
-            break
-        async with cache.hold(pieces[number]) as data:
-            await begin()  # Only now, so that a first piece that cannot be read is an error with a cause.
-            wanted = data[max(0, start - offsets[number]) : end - offsets[number]]
-            sent.bytes += len(wanted)
-            # What a stalled reader leaves unsent would keep a large piece in memory after the cache has let it go.
-            copied = min(len(wanted), PAUSE_BYTES) if len(data) > LARGE_PIECE_BYTES else 0
-            await call.write(wanted[: len(wanted) - copied])
-            await call.write(bytes(wanted[len(wanted) - copied :]))
-    if call.site and end == offsets[-1]:
+        response = await begin()
+        await call.write(file[start:end])
+        return response
+    if call.request.method != "HEAD":
+        await _send_pieces(call, file, start, end, begin)
+    if call.site and end == size and call.request.method != "HEAD":
         call.services.timings.note(call.path("model"), call.number("version"), call.path("file"), call.site)
     return await begin()
 
@@ -181,21 +199,18 @@ async def version_file(call: Call) -> web.StreamResponse:
     if call.site and file in ("residual", "receipts"):
         raise Refused(f"only the admin may read a version's {file}", "forbidden")
     call.services.store.health.check_not_degraded()
-    pieces: Sequence[Address] | memoryview
+    pieces: PieceFile | memoryview
     if file == "manifest":
         pieces, _ = await catalog.document(version_blob(model, number), MANIFEST, Manifest)
     elif file == "receipts":
         pieces, _ = await catalog.document(version_blob(model, number), RECEIPTS, Receipts)
     elif file == "fixed" and number == 0:
-        pieces = await catalog.fixed_addresses(model)
+        pieces = await catalog.file(model, 0, None)
     elif file in KINDS:
-        pieces = await catalog.addresses(model, number, file)
+        pieces = await catalog.file(model, number, file)
     else:
         raise Refused(f"version {number} has no file {quote(file)}", "not_found")
-    # A whole grid is an update where it follows none, as in round 1. Otherwise only a newcomer wants it.
-    results = (await catalog.manifest(model, number)).matrices if file == "grid" else ()
-    hot = file in ("head", "head_patch", "patch") or 2 * sum(file in each.update for each in results) > len(results)
-    return await _send(call, f"{manifest}-{file}", pieces, catalog.updates if hot else catalog.bases)
+    return await _send(call, f"{manifest}-{file}", pieces)
 
 
 async def warm(catalog: Catalog, model: Model) -> None:

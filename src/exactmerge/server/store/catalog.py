@@ -5,7 +5,8 @@ from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from itertools import accumulate
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
@@ -63,6 +64,14 @@ class PieceCache:
         self._pieces: OrderedDict[Address, _Cached] = OrderedDict()
         self._released = Signal()
 
+    def peek(self, address: Address) -> memoryview | None:
+        """The piece if it is here, for a caller that copies from it at once."""
+        cached = self._pieces.get(address)
+        if cached is None or not cached.data.done():
+            return None
+        self._pieces.move_to_end(address)
+        return cached.data.result()
+
     @asynccontextmanager
     async def hold(self, address: Address) -> AsyncIterator[memoryview]:
         def has_room() -> bool:
@@ -112,6 +121,14 @@ class PieceCache:
             self._drop(address)
 
 
+class PieceFile(NamedTuple):
+    """A file of a version, which is pieces end to end."""
+
+    addresses: list[Address]
+    offsets: list[int]  # of each piece, and then the file's size
+    cache: PieceCache
+
+
 class Catalog:
     def __init__(self, store: Store, cache_bytes: int, largest_bytes: int) -> None:
         """`largest_bytes` is the most memory that reading one piece may take."""
@@ -120,6 +137,7 @@ class Catalog:
         self.updates = PieceCache(store, cache_bytes, largest_bytes)
         self.bases = PieceCache(store, cache_bytes // 2, largest_bytes)
         self._documents: OrderedDict[tuple[BlobId, int], asyncio.Task[tuple[memoryview, Any]]] = OrderedDict()
+        self._files: OrderedDict[tuple[BlobId, str], PieceFile] = OrderedDict()
 
     async def document(self, blob: BlobId, part: int, kind: type[T]) -> tuple[memoryview, T]:
         """Its bytes, and what they say."""
@@ -154,6 +172,24 @@ class Catalog:
         """Where each matrix's piece of this kind is stored."""
         results, firsts = await self._results(model, version, kind)
         return [_address(model, version, *pair, kind) for pair in zip(results, firsts, strict=True)]
+
+    async def file(self, model: Model, version: int, kind: Kind | None) -> PieceFile:
+        """None stands for version 0's fixed chunks. It is kept, since each request wants few of its many pieces."""
+        key = (version_blob(model, version), kind or "")
+        if (found := self._files.pop(key, None)) is None:
+            results = (await self.manifest(model, version)).matrices
+            addresses = await (self.addresses(model, version, kind) if kind else self.fixed_addresses(model))
+            if key[0] != version_blob(model, version):
+                raise Unavailable(f"version {version} has just been merged again")
+            # A whole grid is an update where it follows none, as in round 1. Otherwise only a newcomer wants it.
+            updates = sum(kind in result.update for result in results)
+            hot = kind in ("head", "head_patch", "patch") or (kind == "grid" and 2 * updates > len(results))
+            offsets = list(accumulate((address.size for address in addresses), initial=0))
+            found = PieceFile(addresses, offsets, self.updates if hot else self.bases)
+        self._files[key] = found
+        if len(self._files) > DOCUMENTS:
+            self._files.popitem(last=False)
+        return found
 
     async def _results(self, model: Model, version: int, kind: Kind) -> tuple[Sequence[Result], Sequence[Result]]:
         """The version's, and for a base also version 0's."""
