@@ -12,7 +12,7 @@ from safetensors.numpy import load_file, save_file
 from exactmerge import Admin, ExactMergeError, Refused, Unavailable
 from exactmerge.arithmetic.types import Factors
 from tests.client.federation import CONFIG, WEIGHTS, Federation, weights, with_adapter
-from tests.faults.cluster import wait_until
+from tests.drivers.programs import wait_until
 
 
 def kept(site):

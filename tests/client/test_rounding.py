@@ -9,7 +9,7 @@ from exactmerge.client.admin.audit import audit
 from exactmerge.formats import upload
 from exactmerge.formats.documents import encode
 from tests.client.federation import WEIGHTS, Federation, weights, with_adapter
-from tests.faults.cluster import wait_until
+from tests.drivers.programs import wait_until
 
 
 def sent_bytes(site):

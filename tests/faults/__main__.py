@@ -12,11 +12,12 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.faults import checker, schedule, soak
+from tests.drivers.programs import ROOT
+from tests.faults import checker, schedule, soak, stories
 from tests.faults.checker import Traffic
 from tests.faults.network import isolated
 from tests.faults.record import Record
-from tests.faults.workload import Shape, Target, Workload
+from tests.faults.workload import ADMINS, Shape, Target, Workload
 
 
 def report(record: Record, folder: Path, **more: object) -> bool:
@@ -74,7 +75,7 @@ def one_schedule(args: argparse.Namespace) -> bool:
     elif args.alone:
         record, counts = schedule.alone(args.dir, args.seed, args.long_side)
     else:
-        record, counts = schedule.combined(args.dir, args.seed, args.faults, args.long_side)
+        record, counts = schedule.combined(args.dir, args.seed, args.faults, args.long_side, ADMINS * args.admins)
     return report(record, args.dir, **counts)
 
 
@@ -84,9 +85,10 @@ def schedules(args: argparse.Namespace) -> bool:
     def run(seed: int) -> tuple[bool, dict]:
         (folder := args.dir / f"seed{seed}").mkdir()
         options = [f"--dir={folder}", f"--seed={seed}", f"--faults={args.faults}", f"--long-side={args.long_side}"]
-        command = isolated(["one-schedule", *options, *["--lasting"] * args.lasting, *["--alone"] * args.alone])
+        flags = [f"--{flag}" for flag in ("lasting", "alone", "admins") if getattr(args, flag)]
+        command = isolated(["one-schedule", *options, *flags])
         with (folder / "schedule.log").open("w") as log:
-            passed = subprocess.run(command, stdout=log, stderr=log, cwd=Path(__file__).parents[2]).returncode == 0
+            passed = subprocess.run(command, stdout=log, stderr=log, cwd=ROOT).returncode == 0
         summary = json.loads((folder / "summary.json").read_text()) if (folder / "summary.json").exists() else {}
         print(f"seed {seed}: {'passed' if passed else 'FAILED'} {summary.get('violations') or ''}", flush=True)
         return passed, summary
@@ -96,6 +98,15 @@ def schedules(args: argparse.Namespace) -> bool:
     survived = sum((Counter(summary["faults"]) for passed, summary in results if passed), Counter())
     print(f"{survived.total()} faults survived: {dict(survived)}")
     return all(passed for passed, _ in results)
+
+
+def tell_stories(args: argparse.Namespace) -> bool:
+    """Aim faults at admins' changes, backups and restores, one story after another. Needs root, as `schedules` does."""
+    if os.getpid() != 1:
+        return subprocess.run(isolated(sys.argv[1:]), cwd=ROOT).returncode == 0
+    found = stories.run(args.dir, args.names or list(stories.STORIES))
+    (args.dir / "summary.json").write_text(json.dumps(found))
+    return not any(found.values())
 
 
 def rounds(args: argparse.Namespace) -> bool:
@@ -132,7 +143,9 @@ def main() -> int:
     for command in (add(schedules, **shared, seeds=1, parallel=1), add(one_schedule, **shared)):
         command.add_argument("--lasting", action="store_true", help="single faults that rounds must go on under")
         command.add_argument("--alone", action="store_true", help="one by one, the faults that others can forestall")
+        command.add_argument("--admins", action="store_true", help="make admins' changes, backups and restores too")
     add(rounds, seed=0, rounds=500)
+    add(tell_stories).add_argument("names", nargs="*", help=f"by default all: {', '.join(stories.STORIES)}")
     add(check)
     args = parser.parse_args()
     args.dir.mkdir(parents=True, exist_ok=True)

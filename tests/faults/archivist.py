@@ -50,7 +50,7 @@ class Archivist:
         self.numbers = np.random.default_rng(self.rng.getrandbits(64))
         self.tokens: dict[str, str] = {}
         self._ended_tokens: list[tuple[str, str]] = []
-        load.fair.update(FAIR_REFUSALS)
+        load.allow(FAIR_REFUSALS)
         if not (self.folder / "base").exists():
             model.write_base(self.folder / "base", self.numbers, 1, 16, 16)
 

@@ -2,37 +2,22 @@
 
 import json
 import shutil
-import signal
-import subprocess
 import sys
 import time
 import urllib.request
 from base64 import b64decode, b64encode
-from collections.abc import Callable
-from contextlib import suppress
-from dataclasses import dataclass
 from pathlib import Path
-
-import psutil
 
 from exactmerge.deploy.local_plan import member_text, node_text, revise
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.pack import Header
 from exactmerge.server.ledger.etcd_wire import ROOT as LEDGER_ROOT
+from tests.drivers import programs
+from tests.drivers.programs import ROOT, Program, wait_until
 from tests.faults.network import Endpoint
 
-ROOT = Path(__file__).resolve().parents[2]
 FIRST_GROUP = 5001
 START_S = 90.0
-
-
-def wait_until(condition: Callable[[], object], seconds: float, interval_s: float = 0.05) -> bool:
-    deadline = time.monotonic() + seconds
-    while not condition():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(interval_s)
-    return True
 
 
 def fetch(url: str, body: dict | None = None) -> bytes | None:
@@ -61,58 +46,16 @@ def is_whole_pack(data: bytes, name: str) -> bool:
     return len(data) == header.total_size
 
 
-def _ended(process: psutil.Process) -> bool:
-    try:
-        return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
-    except psutil.NoSuchProcess:
-        return True
-
-
-@dataclass(eq=False)
-class Server:
+class Server(Program):
     """A node, or a ledger member together with the command that supervises it."""
 
-    name: str
-    folder: Path
-    data: Path
-    url: str
-    endpoint: Endpoint
-    command: list[str]
-    own_group: bool
-    process: subprocess.Popen | None = None
+    def __init__(self, folder: Path, data: str, url: str, endpoint: Endpoint, command: list, own_group: bool) -> None:
+        super().__init__(command, folder / "log", cwd=ROOT, group=endpoint.group if own_group else None)
+        self.name, self.folder, self.data, self.url, self.endpoint = folder.name, folder, folder / data, url, endpoint
 
-    @property
-    def log(self) -> Path:
-        return self.folder / "log"
-
-    @property
-    def running(self) -> bool:
-        return self.process is not None and self.process.poll() is None
-
-    def start(self) -> None:
+    def start(self, *arguments: str) -> None:
         (self.folder / "sprung").unlink(missing_ok=True)
-        group = self.endpoint.group if self.own_group else None
-        with self.log.open("ab") as log:
-            self.process = subprocess.Popen(self.command, cwd=ROOT, stdout=log, stderr=log, group=group)
-
-    def send(self, number: signal.Signals) -> list[psutil.Process]:
-        family = []
-        if self.running:
-            with suppress(psutil.NoSuchProcess):
-                parent = psutil.Process(self.process.pid)
-                parent.suspend()  # so that it starts no child that the list would miss
-                family = [*parent.children(recursive=True), parent]
-        for process in family:
-            with suppress(psutil.NoSuchProcess):
-                process.send_signal(number)
-        return family
-
-    def kill(self) -> None:
-        family = self.send(signal.SIGKILL)
-        wait_until(lambda: all(map(_ended, family)), START_S, 0.005)
-        if self.process:
-            self.process.wait()
-        self.process = None
+        super().start(*arguments)
 
     def order(self, file: str, text: str | None) -> None:
         """Write or remove one of the files that the launcher reads."""
@@ -143,7 +86,7 @@ class Cluster:
             (folder / name / "config.toml").write_text(text)
             command = [sys.executable, "-m", *command, str(folder / name / "config.toml")]
             endpoint = Endpoint(next(groups), ports)
-            return Server(name, folder / name, folder / name / data, plan.url(ports[0]), endpoint, command, own_groups)
+            return Server(folder / name, data, plan.url(ports[0]), endpoint, command, own_groups)
 
         self.token = plan.admin_token
         self.members = [
@@ -170,11 +113,7 @@ class Cluster:
         self.kill()
 
     def kill(self) -> None:
-        """All stop before any dies, so none sees another go."""
-        for server in self.servers:
-            server.send(signal.SIGSTOP)
-        for server in self.servers:
-            server.kill()
+        programs.kill(self.servers)
 
     def revive(self) -> None:
         for server in self.servers:
@@ -207,15 +146,21 @@ class Cluster:
         answer = fetch(f"{member.url}/v3/kv/range", {"key": "AA=="})
         return answer and int(json.loads(answer)["header"]["revision"])
 
-    def ledger_sizes(self, table: str = "") -> list[int] | None:
-        """The size of each key and its value, asked of etcd itself."""
+    def ledger_entries(self, table: str) -> dict[bytes, bytes] | None:
+        """Asked of etcd itself."""
         prefix = LEDGER_ROOT + table.encode()
         keys = {"key": b64encode(prefix).decode(), "range_end": b64encode(prefix + b"\xff").decode()}
         answer = fetch(f"{self.members[0].url}/v3/kv/range", keys)
-        return answer and [
-            len(b64decode(entry["key"]) + b64decode(entry.get("value", "")))
-            for entry in json.loads(answer).get("kvs", [])
-        ]
+        entries = json.loads(answer or "{}").get("kvs", [])
+        return answer and {b64decode(entry["key"]): b64decode(entry.get("value", "")) for entry in entries}
+
+    def ledger_sizes(self, table: str = "") -> list[int] | None:
+        entries = self.ledger_entries(table)
+        return None if entries is None else [len(key + value) for key, value in entries.items()]
+
+    def listed_hashes(self) -> set[str] | None:
+        entries = self.ledger_entries("blob/")
+        return None if entries is None else {key.rpartition(b"/")[2].decode() for key in entries}
 
     def leader(self) -> Server:
         deadline = time.monotonic() + START_S

@@ -3,7 +3,8 @@
 It reads two files beside NODE_TOML, whenever they exist:
 
     trap    "STEP COUNT kill" or "STEP COUNT hold". The COUNT-th time that the node reaches the step, it writes
-            the file `sprung`, then kills itself, or stands still until `trap` is removed.
+            the file `sprung`, then kills itself, or stands still until `trap` is removed. With "STEP COUNT stall",
+            only that step fails, each time from then on, and the node goes on answering.
     skew    seconds to add to the wall clock
 """
 
@@ -17,6 +18,7 @@ from pathlib import Path
 from aiohttp import web
 
 from exactmerge import failpoints
+from exactmerge.errors import Unavailable
 
 DURABLE_STEPS = ("blob_sync", "accept", "reply", "close", "result", "record", "manifest", "publish", "collect")
 STEPS = [f"{side}_{step}" for step in DURABLE_STEPS for side in ("before", "after")]
@@ -43,6 +45,8 @@ class Trap:
                 self.reached = 0
             elif order[0] == step:
                 self.reached += 1
+                if order[2] == "stall" and self.reached >= int(order[1]):
+                    raise Unavailable(f"stalled at {step}")
                 if self.reached == int(order[1]):
                     self.spring(step, order[2])
 

@@ -3,6 +3,7 @@
 import json
 import math
 import shutil
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from exactmerge.arithmetic.grid import Shared
 from exactmerge.arithmetic.rounding import fold_tail
 from exactmerge.client.site.rebuilding import as_matrix
 from exactmerge.codec.patch import decode_grid
+from exactmerge.errors import Damaged
 from tests.faults.record import Weights
 
 MAX_RANK = 16
@@ -128,6 +130,7 @@ def shared_hashes(layout, manifest, files) -> frozenset[str]:
         pieces = {kind: data[: result.piece(kind).size] for kind, data in left.items()}
         left = {kind: data[result.piece(kind).size :] for kind, data in left.items()}
         base = as_matrix(pieces["base"], spec)
-        grid = decode_grid(pieces["grid"], *base.shape, matrix) if pieces["grid"] else None
-        found.add(hash_of(fold_tail(Shared(base, grid), None, 0, base.dtype, matrix)))
+        with suppress(Damaged):  # Then no site's base will match, and the weights are still checked.
+            grid = decode_grid(pieces["grid"], *base.shape, matrix) if pieces["grid"] else None
+            found.add(hash_of(fold_tail(Shared(base, grid), None, 0, base.dtype, matrix)))
     return frozenset(found)

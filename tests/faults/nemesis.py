@@ -6,22 +6,19 @@ disk and one member's disk may lose data until the cluster has repaired them.
 
 import random
 import shutil
-import signal
-import subprocess
 import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
-from pathlib import Path
+from contextlib import ExitStack, contextmanager
 
+from tests.drivers import disks, programs
 from tests.faults import network
 from tests.faults.cluster import Cluster, Server, fetch, is_whole
 from tests.faults.launcher import STEPS
 from tests.faults.network import CLIENTS, Endpoint, Network
 from tests.faults.record import Outage, Record
 
-DISK_BYTES = 16 << 30  # of a node's tmpfs, which takes memory only for what is stored
 Fault = Iterator[str | None]  # yields what it did, or None if another fault had left it nothing to do
 
 
@@ -51,16 +48,6 @@ def ends(servers: list[Server]) -> list[Endpoint]:
     return [server.endpoint for server in servers]
 
 
-def mount_disks(cluster: Cluster) -> None:
-    for node in cluster.nodes:
-        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", node.data.parent], check=True)
-
-
-def resize_disk(node: Server, size: int) -> None:
-    """Shrinking does nothing if the node has written meanwhile, so the caller repeats it."""
-    subprocess.run(["mount", "-o", f"remount,size={max(4096, size)}", node.data.parent], capture_output=True)
-
-
 class Nemesis:
     def __init__(self, cluster: Cluster, links: Network, record: Record, rng: random.Random) -> None:
         self.cluster, self.links, self.record, self.rng = cluster, links, record, rng
@@ -75,22 +62,13 @@ class Nemesis:
     @contextmanager
     def down(self, servers: list[Server]) -> Iterator[None]:
         self.note_exits()
-        for server in servers:
-            server.send(signal.SIGSTOP)
-        for server in servers:
-            server.kill()
+        programs.kill(servers)
         self._held_down.update(servers)
         yield
         self._held_down.subtract(servers)
         for server in servers:
             if not self._held_down[server]:
                 server.start()
-
-    @contextmanager
-    def rules(self, rules: list[str]) -> Iterator[None]:
-        self.links.add(rules)
-        yield
-        self.links.remove(rules)
 
     @contextmanager
     def outage(self) -> Iterator[None]:
@@ -120,6 +98,8 @@ class Nemesis:
 
     def repaired(self) -> bool:
         """Judged from the disks and from etcd, not from what the nodes say. A blob with no copy was collected."""
+        if (listed := self.cluster.listed_hashes()) is not None:  # A creation that was given up leaves others behind.
+            self.harmed_blobs = {blob for blob in self.harmed_blobs if blob.rpartition(".")[2] in listed}
         self.harmed_blobs = {blob for blob in self.harmed_blobs if 0 < self.cluster.whole_copies(blob) < 3}
         if not self.harmed_blobs:
             self.harmed_node = None
@@ -129,11 +109,10 @@ class Nemesis:
 
     def remember_disk(self, server: Server) -> None:
         """Keep the disk as a crash would leave it now, to roll back to later."""
-        server.send(signal.SIGSTOP)
-        shutil.rmtree(server.folder / "earlier", ignore_errors=True)
-        if server.data.exists():
-            subprocess.run(["cp", "-a", "--sparse=always", server.data, server.folder / "earlier"], check=True)
-        server.send(signal.SIGCONT)
+        with programs.paused([server]):
+            shutil.rmtree(server.folder / "earlier", ignore_errors=True)
+            if server.data.exists():
+                programs.run("cp", "-a", "--sparse=always", server.data, server.folder / "earlier")
 
     def _replace_disk(self, server: Server, roll_back: bool) -> Fault:
         with self.down([server]):
@@ -142,16 +121,19 @@ class Nemesis:
             if roll_back and (server.folder / "earlier").exists():
                 with self._resizing:
                     if server in self.cluster.nodes:  # A disk that is being kept full must first hold its old files.
-                        resize_disk(server, DISK_BYTES)
-                    subprocess.run(["cp", "-a", "--sparse=always", server.folder / "earlier", server.data], check=True)
+                        disks.resize(server.data.parent)
+                    programs.run("cp", "-a", "--sparse=always", server.folder / "earlier", server.data)
             yield server.name
 
     def _pause(self, server: Server) -> Fault:
-        yield server.name if server.send(signal.SIGSTOP) else None
-        server.send(signal.SIGCONT)
+        with programs.paused([server]) as stopped:
+            yield names(stopped) or None
+
+    def frozen(self, node: Server):
+        return self.links.frozen([node], [f"tcp dport {port}" for port in node.endpoint.ports])
 
     def _cut(self, left: list[Server], right: list[Server], cut: Callable[..., list[str]]) -> Fault:
-        with self.rules(cut(ends(left), ends(right))):
+        with self.links.rules(cut(ends(left), ends(right))):
             yield f"{names(left)} | {names(right)}"
 
     def _doom(self, matches: list[str], percent: int, callees: list[Server]) -> Fault:
@@ -159,7 +141,7 @@ class Nemesis:
             for callee in callees:
                 self.links.reset_connections(callee.endpoint)
 
-        with repeating(reset, 0.4), self.rules(network.doom(matches, percent)):
+        with repeating(reset, 0.4), self.links.rules(network.doom(matches, percent)):
             yield f"at {names(callees)}"
 
     # Processes.
@@ -189,6 +171,10 @@ class Nemesis:
 
     def pause_node(self) -> Fault:
         return self._pause(self.rng.choice(self.cluster.nodes))
+
+    def freeze_node(self) -> Fault:
+        with self.frozen(self.rng.choice(self.cluster.nodes)) as stopped:
+            yield names(stopped) or None
 
     def pause_member(self) -> Fault:
         return self._pause(self.rng.choice(self.cluster.members))
@@ -248,7 +234,7 @@ class Nemesis:
     def compact_under_watch(self) -> Fault:
         """The node's watch is stuck while the others move on, and what it missed is gone when it comes back."""
         node = self.rng.choice(self.cluster.nodes)
-        with self.rules(network.two_way([node.endpoint], ends(self.cluster.members))):
+        with self.links.rules(network.two_way([node.endpoint], ends(self.cluster.members))):
             yield node.name
             for member in self.cluster.members:
                 if member.running and (revision := self.cluster.ledger_revision(member)):
@@ -259,6 +245,14 @@ class Nemesis:
 
     def empty_node_disk(self) -> Fault:
         return self._replace_disk(self.harm_node(), roll_back=False)
+
+    def empty_running_disk(self) -> Fault:
+        node = self.harm_node()
+        with programs.paused([node]):
+            self.harmed_blobs.update(blob.name for blob in node.blobs())
+            for path in list(node.data.glob("*")):
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+        yield node.name
 
     def roll_back_node_disk(self) -> Fault:
         return self._replace_disk(self.harm_node(), roll_back=True)
@@ -273,7 +267,7 @@ class Nemesis:
         node, rng = self.harm_node(), random.Random(self.rng.random())  # The number of draws depends on timing.
         flipped = [blob for blob in node.blobs() if rng.random() < 0.5 and is_whole(blob)]
         for blob in flipped:
-            flip_bit(blob, rng)
+            disks.flip_bit(blob, rng)
         self.harmed_blobs.update(blob.name for blob in flipped)
         yield f"{len(flipped)} blobs of {node.name}" if flipped else None
 
@@ -284,10 +278,10 @@ class Nemesis:
         def resize(size_of: Callable[[Server], int]) -> None:
             with self._resizing:
                 for node in nodes:
-                    resize_disk(node, size_of(node))
+                    disks.resize(node.data.parent, size_of(node))
 
         with ExitStack() as stack:
-            stack.callback(resize, lambda _: DISK_BYTES)
+            stack.callback(resize, lambda _: disks.MEMORY_DISK_BYTES)
             stack.enter_context(repeating(lambda: resize(lambda node: shutil.disk_usage(node.data.parent).used), 0.2))
             yield names(nodes)
 
@@ -302,7 +296,7 @@ class Nemesis:
             matches += [
                 m for b in ends(peers) for way in (network.calls, network.replies) for m in way(node.endpoint, b)
             ]
-            with self.rules(network.throttle(matches, 8000)):
+            with self.links.rules(network.throttle(matches, 8000)):
                 yield node.name
 
         def kill_machine() -> Fault:
@@ -326,15 +320,6 @@ class Nemesis:
         }
 
 
-def flip_bit(path: Path, rng: random.Random) -> None:
-    """In place, and without a trace in the file's size."""
-    with suppress(FileNotFoundError), path.open("r+b") as file:
-        file.seek(position := rng.randrange(file.seek(0, 2)))
-        byte = file.read(1)[0]
-        file.seek(position)
-        file.write(bytes([byte ^ 1 << rng.randrange(8)]))
-
-
 FAULTS = {
     fault.__name__: contextmanager(fault)
     for fault in (
@@ -343,6 +328,7 @@ FAULTS = {
         Nemesis.kill_everything,
         Nemesis.crash_at_step,
         Nemesis.pause_node,
+        Nemesis.freeze_node,
         Nemesis.pause_member,
         Nemesis.lose_ledger_quorum,
         Nemesis.lose_storage_quorum,
@@ -354,6 +340,7 @@ FAULTS = {
         Nemesis.cut_uploads,
         Nemesis.compact_under_watch,
         Nemesis.empty_node_disk,
+        Nemesis.empty_running_disk,
         Nemesis.roll_back_node_disk,
         Nemesis.empty_member_disk,
         Nemesis.roll_back_member_disk,

@@ -5,11 +5,13 @@ is known by that mark at one end and by a listening port at the other. Nothing s
 """
 
 import os
-import subprocess
 import sys
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
+
+from tests.drivers.firewall import Firewall, drop
+from tests.drivers.programs import ISOLATE, run
 
 DOOMED = 1 << 16  # a bit of the connection's mark, above every group
 
@@ -25,8 +27,7 @@ CLIENTS = Endpoint(0, ())
 
 def isolated(arguments: list[str]) -> list[str]:
     """The command that runs this package in namespaces of its own. Its processes and mounts end with it."""
-    namespaces = ["--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
-    return ["unshare", *namespaces, sys.executable, "-m", "tests.faults", *arguments]
+    return [*ISOLATE, sys.executable, "-m", "tests.faults", *arguments]
 
 
 def calls(caller: Endpoint, callee: Endpoint) -> list[str]:
@@ -35,10 +36,6 @@ def calls(caller: Endpoint, callee: Endpoint) -> list[str]:
 
 def replies(caller: Endpoint, callee: Endpoint) -> list[str]:
     return [f"ct mark {caller.group} tcp sport {port}" for port in callee.ports]
-
-
-def drop(matches: Iterable[str]) -> list[str]:
-    return [f"{match} drop" for match in matches]
 
 
 def one_way(senders: Iterable[Endpoint], receivers: list[Endpoint]) -> list[str]:
@@ -60,38 +57,15 @@ def doom(matches: Iterable[str], percent: int) -> list[str]:
     return [f"{match} {chance} ct mark set ct mark or {DOOMED}" for match in matches]
 
 
-class Network:
+class Network(Firewall):
     def __init__(self, groups: Iterable[int]) -> None:
         if os.getpid() != 1 or "lo:" not in (links := Path("/proc/net/dev").read_text()) or "eth" in links:
             raise RuntimeError("the network may only be changed in a process that isolated() started")
         # Small packets, so that a transfer can be cut in the middle.
-        subprocess.run(["ip", "link", "set", "lo", "up", "mtu", "4000", "gso_max_size", "4000"], check=True)
-        self._marks = [f"ct state new meta skgid {group} ct mark set {group}" for group in groups]
-        self._rules: list[list[str]] = []
-        self._apply()
-
-    def add(self, rules: list[str]) -> None:
-        self._rules.append(rules)
-        self._apply()
-
-    def remove(self, rules: list[str]) -> None:
-        self._rules.remove(rules)
-        self._apply()
+        run("ip", "link", "set", "lo", "up", "mtu", "4000", "gso_max_size", "4000")
+        marks = [f"ct state new meta skgid {group} ct mark set {group}" for group in groups]
+        super().__init__(sent=marks, last=[f"ct mark and {DOOMED} != 0 tcp flags & rst == 0 drop"])
 
     def reset_connections(self, callee: Endpoint) -> None:
         for port in callee.ports:
-            command = ["ss", "--kill", "--tcp", "--numeric", "state", "established", "dport", "=", f":{port}"]
-            subprocess.run(command, check=True, capture_output=True)
-
-    def _apply(self) -> None:
-        rules = [rule for group in self._rules for rule in group]
-        dead = f"ct mark and {DOOMED} != 0 tcp flags & rst == 0 drop"
-        script = [
-            "table ip faults",
-            "delete table ip faults",
-            "table ip faults {",
-            *("chain sent {", "type filter hook output priority 0", *self._marks, "}"),
-            *("chain received {", "type filter hook input priority 0", *rules, dead, "}"),
-            "}\n",
-        ]
-        subprocess.run(["nft", "-f", "-"], input="\n".join(script), text=True, check=True)
+            run("ss", "--kill", "--tcp", "--numeric", "state", "established", "dport", "=", f":{port}")

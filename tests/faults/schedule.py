@@ -7,17 +7,19 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from tests.faults.cluster import Cluster, wait_until
+from tests.drivers.disks import mount_in_memory
+from tests.drivers.programs import wait_until
+from tests.faults.cluster import Cluster
 from tests.faults.launcher import PATCH_SERVED, UPLOAD_RESUMED
-from tests.faults.nemesis import FAULTS, Nemesis, mount_disks
+from tests.faults.nemesis import FAULTS, Nemesis
 from tests.faults.network import Network
 from tests.faults.record import Record
 from tests.faults.workload import DEADLINE_S, Shape, Target, Workload
 
 PAST_THE_LEASE_S = 7.0
-LONG_FAULTS = {"pause_node", "pause_member", "compact_under_watch"}
+LONG_FAULTS = {"pause_node", "freeze_node", "pause_member", "compact_under_watch"}
 # These count only if they find something to act on, which another fault may have taken away.
-CONDITIONAL = ("crash_at_step", "flip_bits", "kill_node", "kill_member", "pause_node", "pause_member")
+CONDITIONAL = ("crash_at_step", "flip_bits", "kill_node", "kill_member", "pause_node", "freeze_node", "pause_member")
 
 Outcome = tuple[Record, dict[str, object]]  # with counts of the faults that took effect and the transfers they met
 
@@ -39,11 +41,11 @@ def episodes(seed: int, faults: int) -> Iterator[list[str]]:
         del dealt[:size]
 
 
-def combined(folder: Path, seed: int, faults: int, long_side: int) -> Outcome:
+def combined(folder: Path, seed: int, faults: int, long_side: int, admins: tuple[str, ...]) -> Outcome:
     """Several faults at once, often more than a round can go on under. It must go on once they are healed."""
     rng = random.Random(seed)
     injected: Counter[str] = Counter()
-    with _under_load(folder, seed, rng, long_side) as (load, nemesis):
+    with _under_load(folder, seed, rng, long_side, admins) as (load, nemesis):
         well = load.expect_round()
         for server in nemesis.cluster.servers:
             nemesis.remember_disk(server)
@@ -101,13 +103,16 @@ def lasting(folder: Path, seed: int, long_side: int) -> Outcome:
 
 
 @contextmanager
-def _under_load(folder: Path, seed: int, rng: random.Random, long_side: int) -> Iterator[tuple[Workload, Nemesis]]:
+def _under_load(
+    folder: Path, seed: int, rng: random.Random, long_side: int, admins: tuple[str, ...] = ()
+) -> Iterator[tuple[Workload, Nemesis]]:
     cluster = Cluster(folder, nodes=rng.choice([3, 4, 5]), own_groups=True)
     links = Network(server.endpoint.group for server in cluster.servers)
-    mount_disks(cluster)
+    for node in cluster.nodes:
+        mount_in_memory(node.data.parent)
     # Rounds close by command, by count and by deadline, whichever comes first.
     policy = {"close_at": 6, "round_every_s": 4.0}
-    shape = Shape(seed, resend=rng.random() < 0.5, long_side=long_side, think_s=0.5, policy=policy)
+    shape = Shape(seed, resend=rng.random() < 0.5, long_side=long_side, think_s=0.5, policy=policy, admins=admins)
     with cluster, Workload(Target(cluster.urls, cluster.token), folder / "clients", shape) as load:
         nemesis = Nemesis(cluster, links, load.record, rng)
         yield load, nemesis
@@ -154,4 +159,6 @@ def _outcome(nemesis: Nemesis, injected: Counter[str]) -> Outcome:
     for line in cluster.logged("Traceback"):  # A client takes a node's own error as a reason to try another node.
         nemesis.record.complain("log", line)
     counts = {"patches": len(cluster.logged(PATCH_SERVED)), "resumed": len(cluster.logged(UPLOAD_RESUMED))}
+    counts["changes"] = Counter(change.subject[0] for change in nemesis.record.changes if change.outcome == "done")
+    counts |= {"backups": len(nemesis.record.backups), "restores": len(nemesis.record.restores)}
     return nemesis.record, {"faults": injected, "nodes": len(cluster.nodes), **counts}

@@ -9,8 +9,9 @@ from typing import NamedTuple
 import numpy as np
 import psutil
 
+from tests.drivers.programs import wait_until
 from tests.faults import checker
-from tests.faults.cluster import Cluster, fetch, is_whole, wait_until
+from tests.faults.cluster import Cluster, fetch, is_whole
 from tests.faults.launcher import STEPS
 from tests.faults.record import Record
 from tests.faults.workload import DEADLINE_S, Shape, Target, Workload

@@ -16,13 +16,12 @@ if TYPE_CHECKING:
 OBSTACLES = {"too_few_sites", "exposed_update", "over_cap"}
 # The checker holds each of a site's refusals against what the admins did.
 FAIR_REFUSALS = {
-    "push": {"invalid", "refused_before", "set_aside", "unauthorized", "unknown"},
+    "push": {"invalid", "refused_before", "unauthorized", "unknown"},
     "pull": {"unauthorized"},
     "wait": {"unauthorized"},
     "close": OBSTACLES,
     "approve": {"conflict", "not_found", "unknown", *OBSTACLES},
     "exclude": {"conflict"},
-    "restores": {"conflict", "not_found", "unknown"},
 }
 STUCK_S = 3.0  # for which a round that an obstacle holds up is left alone
 
@@ -56,8 +55,7 @@ class Steward:
         call, status = self.load.call(self.name, "status", self.admin.model_status, self.model)
         if status:
             for field in ("min_sites", "hold"):
-                if hasattr(status.policy, field):
-                    self.note((field,), getattr(status.policy, field), call)
+                self.note((field,), getattr(status.policy, field), call)
         return status
 
     def note(self, subject: tuple, value: object, call: Call, holds: bool = True) -> None:
@@ -70,6 +68,16 @@ class Steward:
             if site.name.startswith("guest"):
                 self.note(("token", site.name), None, call, holds=site.revoked)
 
+    def waiting_sites(self) -> list[str]:
+        """Those that have had no answer about their last upload, guests aside."""
+        record = self.load.record
+        answered = {(push.site, push.examples) for push in record.pushes[-20:] if push.outcome != "unknown"}
+        waiting = (upload.site for upload in record.uploads[-4:] if (upload.site, upload.examples) not in answered)
+        return [site for site in waiting if site.startswith("site")]
+
+    def cap(self, site: str, cap: int | None, insists: bool = False) -> None:
+        (self.insist if insists else self.change)(("cap", site), cap, self.admin.cap_site, site, cap)
+
     def roll_back(self, round: int, version: int, discard: bool) -> Call:
         options = {"round": round, "discard_uploads": discard, "wait": False}
         return self.change(("restores", round), (version, discard), self.admin.rollback, version, **options)
@@ -78,25 +86,20 @@ class Steward:
         """Discard a round that no further upload can help. It must be an obstacle, so no other stall is covered up."""
         if time.monotonic() < self._stuck_since.setdefault(round, time.monotonic()) + STUCK_S:
             return
-        if (status := self.status()) and status.round == round and getattr(status, "obstacles", ()):
-            is_hopeless = not status.open or status.accepted >= self.load.shape.sites
-            if is_hopeless:
-                self.load.fair.setdefault("restores", FAIR_REFUSALS["restores"])
-                self.roll_back(round, round - 1, discard=True)
+        status = self.status()
+        is_held_up = status and status.round == round and status.obstacles
+        if is_held_up and (not status.open or status.accepted >= self.load.shape.sites):
+            self.roll_back(round, round - 1, discard=True)
 
 
 class Capper(Steward):
     """Caps a site below, among or above its claims for a moment. It prefers one that is waiting for an answer."""
 
     def act(self) -> None:
-        record, sites = self.load.record, [f"site{n}" for n in range(self.load.shape.sites)]
-        answered = {(push.site, push.examples) for push in record.pushes[-20:] if push.outcome != "unknown"}
-        waiting = [upload.site for upload in record.uploads[-4:] if (upload.site, upload.examples) not in answered]
-        site = self.rng.choice([site for site in waiting if site in sites] or sites)
-        cap = self.rng.choice([1, 1, 50_000, 10**6])
-        self.change(("cap", site), cap, self.admin.cap_site, site, cap)
-        self.pause(5.0)
-        self.insist(("cap", site), None, self.admin.cap_site, site, None)
+        site = self.rng.choice(self.waiting_sites() or [f"site{n}" for n in range(self.load.shape.sites)])
+        self.cap(site, self.rng.choice([1, 1, 50_000, 10**6]))
+        self.pause(6.0)
+        self.cap(site, None, insists=True)
         self.pause(2.0)
         self.read_sites()
 

@@ -6,8 +6,8 @@ from pathlib import Path
 import pytest
 
 from tests.bench.commands import report
+from tests.drivers.programs import ROOT
 from tests.faults.bench_history import main
-from tests.faults.cluster import ROOT
 
 
 @pytest.fixture(scope="module")

@@ -7,7 +7,24 @@ import pytest
 
 from exactmerge.formats.manifest import Manifest, Piece, Receipt, Result
 from tests.faults.checker import Traffic, check
-from tests.faults.record import Call, Download, Healed, Newest, Outage, Push, Record, Start, Upload, Version
+from tests.faults.record import (
+    Backup,
+    Call,
+    Change,
+    Download,
+    Healed,
+    Newest,
+    Outage,
+    Pulled,
+    Push,
+    Reading,
+    Record,
+    Restore,
+    Saved,
+    Start,
+    Upload,
+    Version,
+)
 
 LEAST = Traffic(versions=3, acknowledged=6, starts=3, downloads=3)
 
@@ -63,7 +80,51 @@ def shrink_a_delta(record):
     change(record.uploads, 0, delta={"w": (1e-6 * left, right)})
 
 
+def done(record, subject, value, at, outcome="done"):
+    record.changes.append(Change(subject, value, at, at + 0.1, outcome))
+
+
+def drop_b(record):
+    a, b = record.versions[3].counted
+    change(record.versions, 3, counted=(a,), dropped=(b,))
+
+
+def saved(version, *sites):
+    return Saved("m", version, f"digest{version}", frozenset((site, "upload") for site in sites))
+
+
+def back_up(record, at, model):
+    record.backups.append(Backup("folder", at, "done", {"id": model} if model else {}))
+
+
+def replay_a_cap(record, outcome):
+    done(record, ("cap", "c"), 5, 1.0, outcome)
+    done(record, ("cap", "c"), None, 2.0)
+    record.readings.append(Reading(("cap", "c"), 5, 3.0, 3.1))
+
+
 SPOILT = [
+    ("change out of its time", lambda r: replay_a_cap(r, "done")),
+    ("change out of its time", lambda r: replay_a_cap(r, "unknown")),
+    ("change out of its time", lambda r: done(r, ("restores", 2), (0, True), 25.0)),
+    ("set aside but accepted", lambda r: (done(r, ("exclude", 1), {"a"}, 5.0), change(r.pushes, 0, start=6.0))),
+    ("set aside but counted", lambda r: done(r, ("exclude", 2), {"a"}, 21.5)),
+    ("half excluded", lambda r: (done(r, ("exclude", 3), {"a", "b"}, 31.5, "unknown"), drop_b(r))),
+    ("acknowledged but lost", lambda r: (done(r, ("exclude", 3), {"b"}, 31.5, "refused"), drop_b(r))),
+    ("over its cap", lambda r: done(r, ("cap", "a"), 12, 21.5)),
+    ("unfair refusal", lambda r: change(r.pushes, 2, code="invalid")),
+    ("unfair refusal", lambda r: change(r.pushes, 2, code="set_aside")),
+    ("too few sites", lambda r: done(r, ("min_sites",), 3, 5.0)),
+    ("held but seen", lambda r: done(r, ("hold",), True, 15.0)),
+    ("held but seen", lambda r: (done(r, ("hold",), True, 21.0), done(r, ("approve", 3), None, 34.0))),
+    ("another merge approved", lambda r: done(r, ("approve", 3), "other", 32.0)),
+    ("backup went back", lambda r: (back_up(r, 21.5, saved(1, "a", "b")), back_up(r, 21.6, saved(1, "a")))),
+    ("backup went back", lambda r: (back_up(r, 24.0, saved(2)), back_up(r, 25.0, None))),
+    ("backup incomplete", lambda r: back_up(r, 21.5, saved(1, "a"))),
+    ("backup incomplete", lambda r: back_up(r, 24.0, saved(1, "a", "b"))),
+    ("not restored", lambda r: r.restores.append(Restore(saved(1, "a"), None))),
+    ("not restored", lambda r: r.restores.append(Restore(saved(1, "a"), saved(1)))),
+    ("version reused", lambda r: r.pulled.extend(Pulled("a", "id", 1, manifest) for manifest in "xy")),
     ("acknowledged but lost", lambda r: recount(r, 2, r.versions[2].counted[:1])),
     ("acknowledged but lost", lambda r: change(r.versions, 2, dropped=(Receipt("m", "d", 2, "upload", 5),))),
     ("counted twice", lambda r: recount(r, 2, r.versions[2].counted * 2)),
@@ -99,6 +160,20 @@ def test_a_faultless_record_passes(record):
 
 def test_an_upload_with_an_unknown_outcome_may_count_or_not(record):
     record.pushes += [Push("a", 11, 10.5, "unknown"), Push("c", 31, 10.5, "unknown")]
+    assert check(record, LEAST) == []
+
+
+def test_a_change_with_an_unknown_outcome_may_land_until_a_later_one_is_done(record):
+    done(record, ("cap", "c"), 5, 1.0, "unknown")
+    record.readings += [Reading(("cap", "c"), None, 2.0, 2.1), Reading(("cap", "c"), 5, 3.0, 3.1)]
+    assert check(record, LEAST) == []
+
+
+def test_an_approved_version_and_whole_backups_pass(record):
+    done(record, ("hold",), True, 21.0)
+    done(record, ("approve", 3), "digest3", 32.0)
+    back_up(record, 21.5, saved(1, "a", "b"))
+    back_up(record, 24.0, saved(2))
     assert check(record, LEAST) == []
 
 

@@ -4,7 +4,7 @@ import json
 import subprocess
 import sys
 
-from tests.faults.cluster import ROOT, wait_until
+from tests.drivers.programs import ROOT, wait_until
 from tests.faults.workload import DEADLINE_S
 
 HARNESS = [sys.executable, "-m", "tests.faults"]

@@ -2,8 +2,9 @@
 
 import pytest
 
+from tests.drivers.programs import wait_until
 from tests.faults.checker import Traffic, check
-from tests.faults.cluster import Cluster, wait_until
+from tests.faults.cluster import Cluster
 from tests.faults.launcher import STEPS
 from tests.faults.nemesis import repeating
 from tests.faults.workload import DEADLINE_S, Shape, Target, Workload

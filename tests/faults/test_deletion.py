@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.faults.cluster import Cluster, wait_until
+from tests.drivers.programs import wait_until
+from tests.faults.cluster import Cluster
 from tests.faults.workload import DEADLINE_S
 
 TABLES = ("model", "policy", "site", "entry", "result", "version", "pin", "blob", "history")

@@ -4,8 +4,9 @@ from dataclasses import replace
 
 import pytest
 
+from tests.drivers.programs import wait_until
 from tests.faults.checker import Traffic, check
-from tests.faults.cluster import Cluster, wait_until
+from tests.faults.cluster import Cluster
 from tests.faults.workload import DEADLINE_S, Shape, Target, Workload
 
 

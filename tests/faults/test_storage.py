@@ -11,8 +11,9 @@ import pytest
 
 from exactmerge import Refused, Unavailable
 from exactmerge.limits import MIB, QUEUE_S
-from tests.faults.cluster import Cluster, fetch, is_whole, wait_until
-from tests.faults.nemesis import flip_bit
+from tests.drivers.disks import flip_bit
+from tests.drivers.programs import wait_until
+from tests.faults.cluster import Cluster, fetch, is_whole
 from tests.faults.workload import DEADLINE_S
 
 

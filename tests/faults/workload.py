@@ -40,7 +40,11 @@ SETTINGS = [
     {"rank": model.MAX_RANK, "alpha": 2 * model.MAX_RANK},
 ]
 # The refusals that a well-behaved client can earn. Any other would make a real site give up.
-FAIR_REFUSALS = {"push": {"round_closed", "duplicate"}, "close": {"too_few_sites", "exposed_update"}}
+FAIR_REFUSALS = {
+    "push": {"round_closed", "duplicate", "set_aside"},
+    "close": {"too_few_sites", "exposed_update"},
+    "restores": {"conflict", "not_found", "unknown"},
+}
 ADMINS = (*stewards.ROLES, "archivist")
 NEWS_S = 0.5  # the longest that a thread which has missed a wake-up sleeps on
 
@@ -85,9 +89,9 @@ class Workload:
         self.steering = True  # whether admins begin new changes
         self.stopped, self._news = self.event(), self.event()
         self.tokens: dict[str, str] = {}
-        self.fair = {action: set(codes) for action, codes in FAIR_REFUSALS.items()}
-        for action, codes in stewards.FAIR_REFUSALS.items() if shape.admins else ():
-            self.fair.setdefault(action, set()).update(codes)
+        self.fair: dict[str, set[str]] = {}
+        self.allow(FAIR_REFUSALS)
+        self.allow(stewards.FAIR_REFUSALS if shape.admins else {})
         self._tls = ssl.create_default_context(cafile=target.ca) if target.ca else None
         self._threads: list[threading.Thread] = []
 
@@ -139,6 +143,10 @@ class Workload:
         except (OSError, http.client.HTTPException) as error:
             raise Unavailable(f"{url}: {error!r}") from None
 
+    def allow(self, refusals: dict[str, set[str]]) -> None:
+        for action, codes in refusals.items():
+            self.fair[action] = self.fair.get(action, set()) | codes
+
     def add_trainer(self, site: str) -> None:
         self.spawn(site, Trainer(self, site, self.tokens[site]).turn)
 
@@ -155,8 +163,8 @@ class Workload:
             news.wait(min(left_s, NEWS_S))
         return True
 
-    def admin(self, patience_s: float = PATIENCE_S) -> Admin:
-        return Admin(self.target.urls, self.target.token, ca=self.target.ca, patience_s=patience_s)
+    def admin(self, patience_s: float = PATIENCE_S, urls: list[str] | None = None) -> Admin:
+        return Admin(urls or self.target.urls, self.target.token, ca=self.target.ca, patience_s=patience_s)
 
     def rng_for(self, name: str) -> random.Random:
         return random.Random(f"{self.shape.seed} {name}")
@@ -184,6 +192,10 @@ class Workload:
             self.last_round = self.newest + rounds
             self.expect_round(deadline_s)
         self.until(lambda: self.exported >= self.last_round, deadline_s)
+        if self.record.changes:
+            steward = stewards.Steward(self, "operator")
+            steward.status()
+            steward.read_sites()
         self.__exit__()
         return self.record
 
@@ -244,7 +256,7 @@ class Workload:
                 receipts = json.decode(self.get(url, f"versions/{number}/receipts"), type=Receipts)
             weights = model.read_matrices(folder, self.record.base)
             decoded = json.decode(manifest, type=Manifest)
-            files = {kind: self.get(url, f"versions/{number}/{kind}") for kind in ("base", "grid")}
+            files = {kind: self.get(url, f"versions/{at}/{kind}") for kind, at in (("base", 0), ("grid", number))}
             shared = model.shared_hashes(json.decode(self.get(url, "origin"), type=Origin).layout, decoded, files)
             return Version(digest(manifest), decoded, receipts.counted, receipts.dropped, weights, shared)
 
@@ -399,7 +411,9 @@ class Trainer:
             return
         while load.newest < round and not load.stopped.is_set():
             if load.shape.resend:
-                self.call("wait", self.client.wait, after=round - 1, timeout=1.0)
+                call, version = self.call("wait", self.client.wait, after=round - 1, timeout=1.0)
+                if version:
+                    load.saw(call, version, None)
             load.until(lambda: load.newest >= round, 0.02 if load.shape.resend else DEADLINE_S)
         if self.rng.random() < 0.2:
             self.push()  # After the close, the same upload is owed the same receipt, unless it was set aside.

@@ -11,8 +11,8 @@ import threading
 from functools import partial
 from pathlib import Path
 
+from tests.drivers.programs import ISOLATE
 from tests.independent import judge
-from tests.independent.hosts import ISOLATE
 from tests.independent.load import Load
 from tests.independent.steering import hold, note_faults
 from tests.independent.storm import storm

@@ -4,74 +4,21 @@ All of it lives inside private network, mount and process namespaces, so the ker
 mount and loop device when the check ends, however it ends.
 """
 
-import contextlib
-import fcntl
 import os
 import shutil
-import signal
-import struct
-import subprocess
 import sys
 import threading
 import time
 from pathlib import Path
 
-ISOLATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+from tests.drivers import programs
+from tests.drivers.disks import Disk, mount_in_memory
+from tests.drivers.firewall import Firewall, drop
+from tests.drivers.programs import Program, run
+
 EXACTMERGE = [sys.executable, "-m", "exactmerge"]
 PROGRAMS = {"ledger": "ledger-member", "node": "node"}
 PUBLIC_NAME = "merge.example.org"
-FS_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
-
-
-def run(*command, **options):
-    result = subprocess.run([str(word) for word in command], capture_output=True, text=True, **options)
-    if result.returncode:
-        raise RuntimeError(f"{command} exited with {result.returncode}: {result.stdout[-1500:]}{result.stderr[-1500:]}")
-    return result.stdout
-
-
-class Disk:
-    def __init__(self, image, mount):
-        self.image, self.mount = image, mount
-        mount.mkdir(parents=True)
-        self.erase()
-
-    def erase(self):
-        self.image.unlink(missing_ok=True)
-        run("mkfs.ext4", "-q", "-J", "size=16", self.image, "8G")
-
-    def attach(self):
-        # Without these options ext4 would save some files that nobody synced.
-        run("mount", "-o", "loop,noauto_da_alloc,commit=600,noinit_itable", self.image, self.mount)
-
-    def cut(self):
-        """Drop whatever has not been synced."""
-        if not self.mount.is_mount():
-            raise RuntimeError(f"{self.mount} is not this disk's mount")
-        descriptor = os.open(self.mount, os.O_RDONLY)
-        fcntl.ioctl(descriptor, FS_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
-        os.close(descriptor)
-
-    def detach(self):
-        deadline = time.monotonic() + 20
-        while subprocess.run(["umount", self.mount], capture_output=True).returncode:
-            if time.monotonic() > deadline:
-                raise RuntimeError(f"{self.mount} stays busy")
-            time.sleep(0.05)
-
-    def prove_cut(self):
-        self.attach()
-        with open(self.mount / "synced", "wb", buffering=0) as file:
-            file.write(b"kept")
-            os.fsync(file.fileno())
-        (self.mount / "unsynced").write_bytes(b"lost")
-        self.cut()
-        self.detach()
-        self.attach()
-        found = {path.name: path.read_bytes() for path in self.mount.iterdir() if path.is_file()}
-        self.detach()
-        if found != {"synced": b"kept"}:
-            raise RuntimeError(f"a power cut must leave only the synced file, but left {found}")
 
 
 class Host:
@@ -107,45 +54,34 @@ class Host:
         )
         # Unlike `ip netns exec`, this takes no copy of the mounts, which would keep other hosts' disks attached.
         self.enter = ["nsenter", f"--net=/run/netns/{letter}"]
+        self.firewall = Firewall(self.enter)
         threading.Thread(target=self.supervise, daemon=True).start()
 
     def supervise(self):
         while True:
             time.sleep(1)
             with self.lock:
-                for program, process in self.programs.items():
-                    if process.poll() is not None:
-                        self.exits.append(f"{self.name}'s {program} exited with {process.returncode}")
-                        self.start(program)
+                for name, program in self.programs.items():
+                    if not program.running:
+                        self.exits.append(f"{self.name}'s {name} exited with {program.process.returncode}")
+                        program.start()
 
-    def start(self, program, *options):
-        config = self.settings / f"{program}.toml"
+    def start(self, name, *options):
+        config = self.settings / f"{name}.toml"
         if config.exists():
-            with self.lock, open(self.folder / f"{program}.log", "ab") as log:
-                command = [*self.enter, *EXACTMERGE, PROGRAMS[program], "--config", config, *options]
+            with self.lock:
+                command = [*self.enter, *EXACTMERGE, PROGRAMS[name], "--config", config]
                 # In the caller's session, a paused program would be hung up on when the caller's shell exits.
-                self.programs[program] = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+                self.programs[name] = Program(command, self.folder / f"{name}.log", start_new_session=True)
+                self.programs[name].start(*options)
 
     def kill_node(self):
         with self.lock:
-            process = self.programs.pop("node")
-            process.kill()
-            process.wait()
-
-    def signal(self, number):
-        """Only this host's programs and their children are in its namespace."""
-        namespace = os.stat(f"/run/netns/{self.letter}").st_ino
-        for pid in filter(str.isdigit, os.listdir("/proc")):
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
-                if os.stat(f"/proc/{pid}/ns/net").st_ino == namespace:
-                    os.kill(int(pid), number)
+            self.programs.pop("node").kill()
 
     def kill(self):
         with self.lock:
-            self.signal(signal.SIGKILL)
-            for process in self.programs.values():
-                process.wait()
-            self.signal(signal.SIGKILL)
+            programs.kill(programs_of([self]))
             self.programs = {}
 
     def link(self, state):
@@ -164,16 +100,16 @@ class Host:
         shutil.rmtree(self.settings, ignore_errors=True)
         shutil.copytree(cluster / "hosts" / self.name, self.settings)
 
-    def deafen(self, others):
-        """Drop what the others send to this host. An empty list heals."""
-        rules = "".join(f"ip saddr {other.address} drop; " for other in others)
-        table = f"table ip cut {{ chain input {{ type filter hook input priority 0; {rules}}}; }}"
-        run(*self.enter, "nft", "-f", "-", input=f"flush ruleset\n{table}\n")
+    def deaf_to(self, others):
+        return self.firewall.rules(drop(f"ip saddr {other.address}" for other in others))
+
+
+def programs_of(hosts):
+    return [program for host in hosts for program in host.programs.values()]
 
 
 def cut_power(hosts):
-    for host in hosts:
-        host.signal(signal.SIGSTOP)
+    programs.stop(programs_of(hosts))
     for host in hosts:
         host.disk.cut()
     for host in hosts:
@@ -188,8 +124,8 @@ def build(folder, letters, spare=""):
     if os.getppid() != 1 or os.getpid() > 9:
         raise RuntimeError("this must run in namespaces of its own: use the `local` command")
     (folder / "images").mkdir(parents=True)
-    for mount in ("/run", folder / "images"):
-        run("mount", "-t", "tmpfs", "none", mount)
+    for mount in (Path("/run"), folder / "images"):
+        mount_in_memory(mount)
     run("ip", "link", "add", "name", "hub", "type", "bridge")
     run("ip", "address", "add", "192.0.2.1/24", "dev", "hub")
     for device in ("lo", "hub"):

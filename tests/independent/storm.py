@@ -2,11 +2,11 @@
 
 import contextlib
 import random
-import signal
 import threading
 import time
 
-from tests.independent.hosts import build, cut_power
+from tests.drivers.programs import paused
+from tests.independent.hosts import build, cut_power, programs_of
 from tests.independent.judge import RECOVERY_S
 from tests.independent.load import Line, Load, NoAnswer
 
@@ -35,21 +35,17 @@ def power(hosts, erased=()):
 
 
 def partition(deaf, others, both_ways):
-    for host in deaf:
-        host.deafen(others)
-    for host in others if both_ways else []:
-        host.deafen(deaf)
-    yield
-    for host in deaf + others:
-        host.deafen([])
+    with contextlib.ExitStack() as cuts:
+        for host in deaf:
+            cuts.enter_context(host.deaf_to(others))
+        for host in others if both_ways else []:
+            cuts.enter_context(host.deaf_to(deaf))
+        yield
 
 
 def pause(hosts):
-    for host in hosts:
-        host.signal(signal.SIGSTOP)
-    yield
-    for host in hosts:
-        host.signal(signal.SIGCONT)
+    with paused(programs_of(hosts)):
+        yield
 
 
 def kill(hosts):

@@ -8,8 +8,9 @@ from pathlib import Path
 
 import numpy as np
 
+from tests.drivers.programs import run
 from tests.independent import oracle, tensors
-from tests.independent.hosts import EXACTMERGE, PUBLIC_NAME, build, cut_power, run
+from tests.independent.hosts import EXACTMERGE, PUBLIC_NAME, build, cut_power
 from tests.independent.storm import wait_until_ready
 
 URL = f"https://{PUBLIC_NAME}"

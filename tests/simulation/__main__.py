@@ -6,7 +6,9 @@ import sys
 from collections import Counter
 from contextlib import suppress
 
+from tests.faults.workload import ADMINS
 from tests.simulation import scenarios
+from tests.simulation.nemesis import FAULTS
 from tests.simulation.runner import Run, simulate, simulate_each
 from tests.simulation.seeds import combined
 
@@ -27,10 +29,14 @@ def time(args: argparse.Namespace) -> bool:
 
 def seeds(args: argparse.Namespace) -> bool:
     """Run seeds of combined faults, and print those that break a promise."""
-    runs = (Run(combined, (args.bug,), seed) for seed in range(args.first, args.first + args.count))
+    runs = (
+        Run(combined, (args.bug, args.faults, args.admins), seed) for seed in range(args.first, args.first + args.count)
+    )
     failed, counts = [], Counter()
     for outcome in simulate_each(runs, args.processes):
         counts += outcome.counts
+        if outcome.seed % 500 == 499:
+            print(f"up to seed {outcome.seed}", file=sys.stderr, flush=True)
         failed += [outcome.seed] * bool(outcome.violations)
         for violation in outcome.violations[:3]:
             print(f"seed {outcome.seed}: {violation.rule}: {violation.detail}", flush=True)
@@ -49,7 +55,10 @@ def main() -> int:
         command.set_defaults(run=run)
         return command
 
-    add(seeds, first=0, count=100, processes=4).add_argument("--bug", help="a function of tests/faults/patches.py")
+    seeded = add(seeds, first=0, count=100, processes=4)
+    seeded.add_argument("--bug", help="a function of tests/faults/patches.py, to plant in the nodes")
+    seeded.add_argument("--faults", nargs="+", default=(), choices=FAULTS, help="instead of those that are drawn")
+    seeded.add_argument("--admins", nargs="+", default=(), choices=ADMINS, help="likewise")
     timed = add(time, seed=0, scale=1024)
     timed.add_argument("scenario")
     timed.add_argument("options", nargs="*")

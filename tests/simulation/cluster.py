@@ -56,9 +56,13 @@ class Server:
             self.disk.lose_power()
 
     def pause(self, whole_machine: bool = False) -> None:
-        """As SIGSTOP does; or as a paused VM, which hears nothing meanwhile, not even that a caller has gone."""
+        """As SIGSTOP does; or as a paused VM, which hears nothing meanwhile, not even that a caller has gone.
+
+        Most VMs' clocks stand still too, so that no timeout has passed when they wake.
+        """
         if self.process:
-            self.process.is_frozen, self.machine.is_on = True, not whole_machine
+            self.process.freeze(stops_clock=whole_machine and self.cluster.world.random.random() < 0.75)
+            self.machine.is_on = not whole_machine
 
     def resume(self) -> None:
         if self.process:

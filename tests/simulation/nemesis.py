@@ -13,13 +13,17 @@ from functools import partial
 
 from tests.faults.cluster import is_whole_pack
 from tests.faults.launcher import STEPS
-from tests.faults.record import Outage, Record
+from tests.faults.record import Outage
+from tests.faults.stewards import FAIR_REFUSALS, Steward
+from tests.faults.workload import Workload
 from tests.simulation.cluster import DATA, Cluster, Server
 from tests.simulation.network import Socket
 from tests.simulation.world import Machine
 
 Fault = Iterator[str | None]  # yields what it did, or None if it found nothing to act on
 BLOBS = DATA / "blobs"
+OTHER_STEPS = [f"{side}_{step}" for step in ("exclude", "approve", "refuse") for side in ("before", "after")]
+LIFT_S = 8.0  # Other faults may keep the admin out until they are healed too.
 
 
 def names(things: list) -> str:
@@ -27,8 +31,8 @@ def names(things: list) -> str:
 
 
 class Nemesis:
-    def __init__(self, cluster: Cluster, record: Record, rng: random.Random) -> None:
-        self.cluster, self.record, self.rng = cluster, record, rng
+    def __init__(self, cluster: Cluster, load: Workload, rng: random.Random) -> None:
+        self.cluster, self.load, self.record, self.rng = cluster, load, load.record, rng
         self.nodes, self.network, self.ledger = cluster.nodes, cluster.network, cluster.ledger
         self.harmed: Server | None = None
         self._harmed_blobs: set[str] = set()
@@ -47,13 +51,14 @@ class Nemesis:
         return self.harmed
 
     def repaired(self) -> bool:
-        """Judged from the disks. A blob that has no copy was collected, or else the checker will miss its content."""
+        """Judged from the disks, for the blobs that the ledger still names."""
 
         def copies(blob: str) -> int:
             files = (node.disk.folders.get(BLOBS, {}).get(blob) for node in self.nodes)
             return sum(is_whole_pack(bytes(file.data), blob) for file in files if file)
 
-        self._harmed_blobs = {blob for blob in self._harmed_blobs if 0 < copies(blob) < 3}
+        listed = self._harmed_blobs.intersection(map(str, self.ledger.view().blobs))
+        self._harmed_blobs = {blob for blob in listed if copies(blob) < 3}
         if not self._harmed_blobs:
             self.harmed = None
         return self.harmed is None
@@ -101,13 +106,19 @@ class Nemesis:
         yield ""
         self.network.breakers.remove(breaks)
 
-    def _trap(self, steps: list[str], spring: Callable[[Server], None]) -> Fault:
-        nodes, step = self.some(self.nodes), self.rng.choice(steps)
-        for node in nodes:
-            node.traps[step] = partial(spring, node)
-        yield f"{step} on {names(nodes)}"
-        for node in nodes:
-            node.traps.pop(step, None)
+    def _trap(self, steps: list[str], spring: Callable[[Server], None], nodes: list[Server] | None = None) -> Fault:
+        """It springs on the first of the nodes to reach the step. Without `nodes`, on each of some."""
+        armed, step = nodes or self.some(self.nodes), self.rng.choice(steps)
+
+        def disarm() -> None:
+            for node in armed:
+                node.traps.pop(step, None)
+
+        for node in armed:
+            node.traps[step] = lambda node=node: (nodes and disarm(), spring(node))
+        yield f"{step} on {names(armed)}"
+        disarm()
+        for node in armed:
             node.resume()
 
     # Processes and machines.
@@ -127,7 +138,7 @@ class Nemesis:
             yield from self.lose_ledger_quorum()
 
     def crash_at_step(self) -> Fault:
-        return self._trap(STEPS, partial(Server.kill, loses_power=self.rng.random() < 0.5))
+        return self._trap(STEPS + OTHER_STEPS, partial(Server.kill, loses_power=self.rng.random() < 0.5))
 
     def cut_all_power_at_step(self) -> Fault:
         def spring(_: Server) -> None:
@@ -137,8 +148,41 @@ class Nemesis:
         return self._trap([step for step in STEPS if step.startswith("after")], spring)
 
     def freeze_at_step(self) -> Fault:
-        steps = self.rng.choice([STEPS, ["after_blob_sync", "before_accept"], ["before_"]])
-        return self._trap(steps, partial(Server.pause, whole_machine=True))
+        steps = self.rng.choice([STEPS, ["before_exclude", "before_approve", "before_close", "before_refuse"]])
+        return self._trap(steps, partial(Server.pause, whole_machine=True), self.nodes)
+
+    def freeze_under_an_upload(self) -> Fault:
+        """A node freezes as it is about to accept. Its site is capped until just before the node thaws."""
+        steward, capped = self._steward(), []
+
+        def cap() -> None:
+            capped.extend(steward.waiting_sites()[-1:])
+            for site in capped:
+                steward.cap(site, 1)
+
+        def spring(node: Server) -> None:
+            node.pause(whole_machine=True)
+            capping.append(self.cluster.client("nemesis").start(cap))
+
+        capping, trap = [], self._trap(["before_accept"], spring, self.nodes)
+        yield next(trap)
+        for thread in capping:
+            thread.join()
+        for site in capped:
+            lifting = self.cluster.client("nemesis").start(partial(self._steward().cap, site, None, insists=True))
+            lifting.join(LIFT_S)
+        next(trap, None)
+
+    def freeze_under_a_change(self) -> Fault:
+        """A node freezes as it is about to set a cap, which is then set and lifted elsewhere."""
+        steward, site = self._steward(), f"site{self.rng.randrange(self.load.shape.sites)}"
+        trap = self._trap(["before_"], partial(Server.pause, whole_machine=True), self.nodes)  # That step has no name.
+        self.cluster.client("nemesis").start(lambda: (steward.cap(site, 10**6), steward.cap(site, None, insists=True)))
+        return trap
+
+    def _steward(self) -> Steward:
+        self.load.allow(FAIR_REFUSALS)
+        return Steward(self.load, f"nemesis {self.rng.random()}")
 
     def _pause(self, node: Server, whole_machine: bool) -> Fault:
         node.pause(whole_machine)
@@ -234,10 +278,12 @@ class Nemesis:
         return self._replace_disk(self.harm(), {})
 
     def lose_disk_at_step(self) -> Fault:
-        node, step = self.harm(), self.rng.choice(["after_reply", "after_accept", "after_record", "after_publish"])
-        node.traps[step] = lambda: (self.harm(), node.kill(loses_power=True), node.disk.replace({}))
-        yield f"{step} on {node.name}"
-        node.traps.pop(step, None)
+        def spring(node: Server) -> None:
+            self.harmed = self.harmed or node
+            self.harm().kill(loses_power=True)
+            self.harmed.disk.replace({})
+
+        return self._trap(["after_reply", "after_reply", "after_record", "after_publish"], spring, self.nodes)
 
     def roll_back_node_disk(self) -> Fault:
         node = self.harm()
@@ -288,6 +334,8 @@ FAULTS = {
         Nemesis.crash_at_step,
         Nemesis.cut_all_power_at_step,
         Nemesis.freeze_at_step,
+        Nemesis.freeze_under_an_upload,
+        Nemesis.freeze_under_a_change,
         Nemesis.pause_node,
         Nemesis.freeze_node,
         Nemesis.slow_node,

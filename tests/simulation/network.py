@@ -109,6 +109,9 @@ class Socket(asyncio.Transport):
             self._protocol.pause_writing()
         self._wake()
 
+    def after_sending(self, action: Callable[[], None]) -> None:
+        self.process.call_later(self._unsent_bytes / self.machine.hardware.up, action)
+
     def close(self) -> None:
         if not self._is_closed:
             self._is_ending = True

@@ -4,6 +4,7 @@ import gc
 import multiprocessing
 import multiprocessing.forkserver
 import os
+import sys
 import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
@@ -11,7 +12,7 @@ from pathlib import Path
 from unittest import mock
 
 # The order of a set of names, and the bytes that BLAS gives, must not vary.
-ENVIRONMENT = {"PYTHONHASHSEED": "0", "OPENBLAS_NUM_THREADS": "1", "PYTHONPATH": str(Path(__file__).parents[2])}
+ENVIRONMENT = {"PYTHONHASHSEED": "0", "OPENBLAS_NUM_THREADS": "1"}
 LIMIT_S = 6 * 3600.0
 
 
@@ -24,7 +25,7 @@ def simulate(scenario: Callable, *args: object, seed: int = 0, scale: int = 1, *
 def simulate_each(runs: Iterable["Run"], processes: int) -> Iterator:
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["tests.simulation.preloaded"])
-    with mock.patch.dict(os.environ, ENVIRONMENT):
+    with mock.patch.dict(os.environ, ENVIRONMENT, PYTHONPATH=os.pathsep.join(sys.path)):
         multiprocessing.forkserver.ensure_running()
     with context.Pool(processes, maxtasksperchild=1) as pool:
         yield from pool.imap(Run.here, runs)
@@ -43,4 +44,8 @@ class Run:
         world = World(self.seed, self.scale)
         with tempfile.TemporaryDirectory(prefix="simulation", dir="/dev/shm") as folder:
             cluster = Cluster(world, Path(folder))
-            return world.run(lambda: self.scenario(cluster, *self.args), LIMIT_S)
+            try:
+                return world.run(lambda: self.scenario(cluster, *self.args), LIMIT_S)
+            except Exception as error:
+                error.add_note(f"in seed {self.seed}, at {world.now:.3f}")
+                raise

@@ -5,7 +5,7 @@ import os
 import random
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 
@@ -13,8 +13,8 @@ import aiohttp
 from blake3 import blake3
 
 from exactmerge import Unavailable
+from tests.drivers.programs import wait_until
 from tests.faults import checker, patches
-from tests.faults.cluster import wait_until
 from tests.faults.record import Violation
 from tests.faults.workload import ADMINS, DEADLINE_S, PATIENCE_S, Shape, Target, Workload
 from tests.simulation.cluster import Cluster
@@ -65,7 +65,7 @@ def say(text: str) -> None:
         print(f"{time.monotonic():.3f} nemesis: {text}", flush=True)
 
 
-def draw_shape(rng: random.Random, seed: int) -> Shape:
+def draw_shape(rng: random.Random, seed: int, admins: Sequence[str]) -> Shape:
     """Each seed has only some of the admins, since one that is left out cannot hide what another would show."""
     return Shape(
         seed,
@@ -76,22 +76,27 @@ def draw_shape(rng: random.Random, seed: int) -> Shape:
         think_s=rng.choice([2.0, 4.0]),
         resend=rng.random() < 0.3,
         policy=rng.choice([{}, {"close_at": 3}, {"round_every_s": 4.0}]),
-        admins=tuple(rng.sample(ADMINS, rng.choice([0, 1, 1, 2, 2, 3]))),
+        admins=tuple(admins or rng.sample(ADMINS, rng.choice([0, 1, 1, 2, 2, 3]))),
         pause_s=3.0,
         has_twin=rng.random() < 0.35,
         readers=1,
     )
 
 
-def combined(cluster: Cluster, bug: str | None = None) -> Outcome:
-    """One or two episodes of two to four faults at once, and sometimes one that lasts. Then rounds must go on."""
+def combined(
+    cluster: Cluster, bug: str | None = None, faults: Sequence[str] = (), admins: Sequence[str] = ()
+) -> Outcome:
+    """One or two episodes of two to four faults at once, and sometimes one that lasts. Then rounds must go on.
+
+    `bug` is a function of tests/faults/patches.py. `faults` and `admins` take the place of those that the seed draws.
+    """
     rng, injected = cluster.world.random_for("schedule"), Counter()
     if bug:
         getattr(patches, bug)()
     cluster.add_nodes(rng.choice([3, 3, 3, 3, 4, 4, 5]), Hardware(sync_s=rng.choice([0.002, 0.03])))
-    say(str(shape := draw_shape(rng, cluster.world.seed)))
+    say(str(shape := draw_shape(rng, cluster.world.seed, admins)))
     with SimulatedWorkload(cluster, shape) as load:
-        nemesis = Nemesis(cluster, load.record, rng)
+        nemesis = Nemesis(cluster, load, rng)
         load.until(lambda: load.newest, rng.uniform(0, 4))
         nemesis.remember_disks()
         if rng.random() < 0.1:
@@ -103,23 +108,28 @@ def combined(cluster: Cluster, bug: str | None = None) -> Outcome:
         for _ in range(rng.choice([1, 1, 1, 2])):
             time.sleep(rng.uniform(0, 2))
             load.closing = rng.random() < 0.6  # What a frozen node holds matters most while its round stays open.
-            injected.update(episode(nemesis, rng.sample(list(FAULTS), rng.randint(2, 4)), rng))
+            injected.update(episode(nemesis, faults or rng.sample(list(FAULTS), rng.randint(2, 4)), rng))
         time.sleep(rng.uniform(0, 2))
         load.closing = True
         load.finish(rounds=2)
-    if not wait_until(nemesis.repaired, DEADLINE_S, 1.0):
-        load.record.complain("repair", f"not done in time: {nemesis.unrepaired()[:5]}")
-    return judge(cluster, load, injected)
+    is_repaired = wait_until(nemesis.repaired, DEADLINE_S, 1.0)
+    outcome = judge(cluster, load, injected)
+    if not is_repaired:
+        outcome.violations.append(Violation("copies lost", f"{nemesis.unrepaired()[:5]} are still short of copies"))
+    return outcome
 
 
-def episode(nemesis: Nemesis, kinds: list[str], rng: random.Random) -> list[str]:
+def episode(nemesis: Nemesis, kinds: Sequence[str], rng: random.Random) -> list[str]:
     active, acted = [], []
     for kind in kinds:
         time.sleep(rng.uniform(0, 0.8))
         active.append(fault := FAULTS[kind](nemesis))
         say(f"{kind} {(detail := fault.__enter__())}")
         acted += [kind] * (detail is not None)
-    time.sleep(rng.choice([rng.uniform(0.2, 3), rng.uniform(PAST_THE_LEASE_S, 9)]))
+    if any(kind.startswith("freeze") for kind in kinds):
+        time.sleep(rng.uniform(PAST_THE_LEASE_S, 20))  # for callers to give up on the node, and change their minds
+    else:
+        time.sleep(rng.choice([rng.uniform(0.2, 3), rng.uniform(PAST_THE_LEASE_S, 9)]))
     for fault in rng.sample(active, len(active)):
         fault.__exit__(None, None, None)
         time.sleep(rng.uniform(0, 0.5))
@@ -128,7 +138,7 @@ def episode(nemesis: Nemesis, kinds: list[str], rng: random.Random) -> list[str]
     return acted
 
 
-def judge(cluster: Cluster, load: Workload, injected: Counter[str], least: checker.Traffic = LEAST) -> Outcome:
+def judge(cluster: Cluster, load: Workload, injected: Counter[str]) -> Outcome:
     record = load.record
     for line in cluster.world.errors:
         record.complain("log", line)
@@ -141,4 +151,4 @@ def judge(cluster: Cluster, load: Workload, injected: Counter[str], least: check
     counts.update(backups=len(record.backups), restores=len(record.restores), seconds=round(time.monotonic() - 1000))
     counts.update(cpu_ms=round(1000 * sum(os.times()[:2])))
     history = blake3(repr((calls, cluster.ledger.history)).encode()).hexdigest()[:16]
-    return Outcome(cluster.world.seed, checker.check(record, least), history, counts)
+    return Outcome(cluster.world.seed, checker.check(record, LEAST), history, counts)

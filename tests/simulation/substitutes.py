@@ -18,8 +18,9 @@ from exactmerge import limits
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.client import blas, files
 from exactmerge.client.http import blocking, download
+from exactmerge.server.gateway import app
 from exactmerge.server.merger import results
-from tests.simulation.network import Connector, Network
+from tests.simulation.network import Connector, Network, Socket
 from tests.simulation.world import EPOCH_S, World
 
 CORE_FLOPS = 220e9
@@ -29,7 +30,7 @@ UNSCALED = ("exactmerge.server.ledger", "PROBLEM_BYTES", "FACTS_BYTES")  # They 
 
 
 def substitute(world: World, network: Network) -> None:
-    time.monotonic, time.sleep = lambda: world.now, world.sleep
+    time.monotonic, time.sleep = lambda: world.running.time(), world.sleep
     time.time = lambda: EPOCH_S + world.now + world.running.machine.skew_s
     time.thread_time = time.process_time = lambda: world.running.spent_s
     random.seed(f"{world.seed} shared")
@@ -37,6 +38,7 @@ def substitute(world: World, network: Network) -> None:
     sys.set_asyncgen_hooks(finalizer=lambda generator: world.running.create_task(generator.aclose()))
 
     socket.socket.connect = socket.socket.connect_ex = _no_sockets
+    app.Transport = Socket
     aiohttp.TCPConnector = functools.partial(Connector, network)
 
     def close(transports: dict) -> None:

@@ -131,13 +131,14 @@ class Process(asyncio.BaseEventLoop):
         self.threads: dict[Thread, None] = {}
         self._callbacks: deque[asyncio.Handle] = deque()
         self._is_due, self._free_at = False, 0.0
+        self._missed_s, self._stopped_at = 0.0, None  # by its monotonic clock
         self.world.processes.append(self)
 
     def __del__(self) -> None:
         """There is nothing to close."""
 
     def time(self) -> float:
-        return self.world.now
+        return self.world.now - self._missed_s
 
     def create_task(self, coro, *, name=None, context=None) -> Task:
         return Task(coro, self, name, context)
@@ -150,7 +151,7 @@ class Process(asyncio.BaseEventLoop):
 
     def call_at(self, when, callback, *args, context=None) -> asyncio.TimerHandle:
         handle = asyncio.TimerHandle(when, callback, args, self, context)
-        self.world.at(max(when, self.world.now + TICK_S), self._ring, handle)
+        self.world.at(max(when + self._missed_s, self.world.now + TICK_S), self._ring, handle)
         return handle
 
     def tell(self, callback: Callable, *args: object) -> None:
@@ -170,10 +171,18 @@ class Process(asyncio.BaseEventLoop):
         self.spent_s += seconds
         self._free_at = max(self._free_at, self.world.now) + seconds
 
+    def freeze(self, stops_clock: bool) -> None:
+        if stops_clock and not self.is_frozen:
+            self._stopped_at = self.world.now
+        self.is_frozen = True
+
     def thaw(self) -> None:
+        if self._stopped_at is not None:
+            self._missed_s, self._stopped_at = self._missed_s + self.world.now - self._stopped_at, None
         if self.is_frozen:
             self.is_frozen = False
-            self.world.after(0, self._turn)
+            if self._is_due:
+                self.world.after(0, self._turn)
 
     def call_exception_handler(self, context: dict) -> None:
         if not self.is_dead and str(context.get("exception")) != "Cannot write to closing transport":
@@ -187,9 +196,15 @@ class Process(asyncio.BaseEventLoop):
                 self.world.at(max(self._free_at, self.world.now), self._turn)
 
     def _ring(self, timer: asyncio.TimerHandle) -> None:
-        if self._is_due or self._free_at > self.world.now:
+        if timer.cancelled() or self.is_dead:
+            return
+        if self._stopped_at is not None:
+            self.world.after(0.1, self._ring, timer)
+        elif self._missed_s and timer.when() > self.time() + TICK_S:
+            self.world.at(timer.when() + self._missed_s, self._ring, timer)
+        elif self._is_due or self._free_at > self.world.now:
             self._queue(timer)
-        elif not timer.cancelled():
+        else:
             self._callbacks.append(timer)
             self._is_due = True
             self._turn()

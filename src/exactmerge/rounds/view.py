@@ -207,6 +207,10 @@ class View:
         """Whether the node has said that it is slow, and the others can do without it."""
         return node in self.presence and self.presence[node].slow and len(self.fit) >= self.quorum
 
+    def upload_copies(self, blob: BlobId) -> Copies:
+        """An accepted upload has none on record if its model was restored from a backup that lacked it."""
+        return self.blobs.get(blob) or Copies("upload", 0, ())
+
     def live_holders(self, blob: BlobId) -> list[str]:
         copies = self.blobs.get(blob)
         return [node for node in copies.holders if node in self.live] if copies else []

@@ -49,7 +49,7 @@ async def latest(call: Call) -> Latest:
     def resend() -> bool:
         if call.site is None or not rules.wanted_again(services.view, call.model, call.site):
             return False
-        copies = services.view.blobs[call.model.blob(call.model.entries[call.site].upload)]
+        copies = services.view.upload_copies(call.model.blob(call.model.entries[call.site].upload))
         return not services.mirror.just_left(copies.holders, RESEND_AFTER_S)
 
     def has_news() -> bool:

@@ -52,7 +52,7 @@ async def follow(
             sizes, room = dict[BlobId, float](), window_bytes() / (WAVES + 1)
             for receipt in counted[started : started + WAVE_UPLOADS]:
                 blob = model.blob(receipt.upload)
-                sizes[blob] = share * mirror.view.blobs[blob].size
+                sizes[blob] = share * mirror.view.upload_copies(blob).size
                 if (room := room - sizes[blob]) <= 0:
                     break
             if room > 0 and model.round.open and host.now() < next_wave_at:

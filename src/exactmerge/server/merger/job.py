@@ -132,7 +132,7 @@ class Job:
         if model is None or model.round.number != self.round.number:
             return 0
         waiting = model.counted[len(self._summed) :]
-        sizes = [view.blobs[model.blob(receipt.upload)].size for receipt in waiting[:SAMPLES]]
+        sizes = [view.upload_copies(model.blob(receipt.upload)).size for receipt in waiting[:SAMPLES]]
         return self._share(self.matrices) * len(waiting) * statistics.fmean(sizes) if sizes else 0
 
     def _share(self, matrices: Collection[int]) -> float:

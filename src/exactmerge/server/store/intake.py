@@ -37,7 +37,8 @@ async def body_chunks(body: StreamReader, idle_s: float, *meters: Meter) -> Asyn
             yield chunk
     except TimeoutError:
         raise Cut(f"the sender stalled for {idle_s:.0f} s") from None
-    except (OSError, ClientError, HttpProcessingError) as error:
+    # aiohttp raises the last if the connection was lost before its request's handler began, as at a node that thaws.
+    except (OSError, ClientError, HttpProcessingError, RuntimeError) as error:
         raise Cut(f"the connection broke: {error}") from error
 
 

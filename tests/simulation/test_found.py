@@ -1,0 +1,33 @@
+"""Faults that seeds have shown, each as the shortest scenario that shows it."""
+
+import time
+
+from exactmerge.client.admin.backup import back_up, restore
+from tests.faults.workload import Shape, Trainer
+from tests.simulation.nemesis import BLOBS
+from tests.simulation.runner import simulate
+from tests.simulation.seeds import SimulatedWorkload
+
+
+def restore_without_an_upload(cluster):
+    nodes = cluster.add_nodes(5)
+    load = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16, policy={"min_sites": 1}))
+    site, admin = Trainer(load, *load.create().popitem()), cluster.admin()
+    time.sleep(10)  # for version 0 to have three copies
+    site.pull()
+    site.train()
+    site.push()
+    upload = load.record.pushes[0].receipt.upload
+    holders = [node for node in nodes if any(name.endswith(upload) for name in node.disk.folders[BLOBS])]
+    for node in holders:
+        node.kill()
+    time.sleep(6)
+    lost = back_up(admin, cluster.folder / "backup").lost
+    admin.delete_model("notes", admin.model_status("notes").id)
+    restore(admin, cluster.folder / "backup")
+    admin.close_round("notes", 1)
+    return lost, site.client.wait(after=0, timeout=30), cluster.world.errors
+
+
+def test_an_upload_that_a_restored_backup_lacks_is_asked_for_again():
+    assert simulate(restore_without_an_upload) == ({"notes": ["site0"]}, 1, [])

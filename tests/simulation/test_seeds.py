@@ -1,0 +1,43 @@
+"""A quick set of seeds, and that the seeds can fail. `python -m tests.simulation seeds` runs thousands."""
+
+from collections import Counter
+
+import pytest
+
+from tests.simulation.runner import Run, simulate_each
+from tests.simulation.seeds import combined
+
+PROCESSES = 2
+MOST_SEEDS = 100  # to find a planted bug. Any change to the nodes changes which seed does.
+
+
+@pytest.mark.parametrize("first", [0, 20, 40])
+def test_seeds_of_combined_faults_keep_every_promise(first):
+    outcomes = list(simulate_each((Run(combined, seed=seed) for seed in range(first, first + 20)), PROCESSES))
+    assert {outcome.seed: outcome.violations for outcome in outcomes if outcome.violations} == {}
+    assert sum((outcome.counts for outcome in outcomes), Counter())["versions"] >= 60
+
+
+def test_a_seed_gives_the_same_history_again_and_another_seed_does_not():
+    histories = [outcome.history for outcome in simulate_each([Run(combined, seed=n % 4) for n in range(8)], PROCESSES)]
+    assert histories[:4] == histories[4:]
+    assert len(set(histories)) == 4
+
+
+@pytest.mark.parametrize(
+    ("bug", "rule", "faults", "admins"),
+    [
+        ("no_duplicate_check", "counted twice", [], []),
+        ("publish_early", "inexact", [], []),
+        ("record_a_short_set", "inexact", [], []),
+        ("stale_newest_version", "stale version", [], []),
+        ("acknowledge_before_the_copy", "copies lost", ["lose_disk_at_step"], []),
+        ("forget_refusals", "refused but counted", ["freeze_under_an_upload"], ["legislator"]),
+        ("replay_late_changes", "change out of its time", ["freeze_under_a_change"], ["legislator"]),
+        ("publish_held_versions", "held but seen", [], ["reviewer", "excluder"]),
+    ],
+)
+def test_a_planted_bug_breaks_the_rule_that_it_should(bug, rule, faults, admins):
+    """The rarer ones are given the faults and admins that they need, which the seeds otherwise draw now and then."""
+    outcomes = simulate_each((Run(combined, (bug, faults, admins), seed) for seed in range(MOST_SEEDS)), PROCESSES)
+    assert any(violation.rule == rule for outcome in outcomes for violation in outcome.violations)
