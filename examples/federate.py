@@ -79,7 +79,7 @@ def federate(base: str, folder: Path, rounds: int, options: list[str], ledger: s
         cluster = up(folder / "cluster", nodes=3, ledger=ledger)
         urls = [node.url for node in cluster.nodes]
         admin = Admin(urls, cluster.admin_token, patience_s=300)
-        admin.create_model(MODEL, base, keep_versions=2)
+        admin.create_model(MODEL, base, keep_versions=2, min_sites=len(clinics))  # The observer never uploads.
         sites = []
         for clinic in clinics:
             token = admin.add_site(MODEL, clinic.name)
