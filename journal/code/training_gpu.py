@@ -23,7 +23,7 @@ from exactmerge.deploy.local import down, up
 from exactmerge.train import Learner, steps
 from exactmerge.train.loading import language_loader
 from exactmerge.train.tokens import Piece
-from journal.code.training_tail_gpu import DEVICE, step_ms
+from journal.code.training_tail_gpu import DEVICE, LENGTH, step_ms
 
 BEGAN = time.monotonic()
 
@@ -38,18 +38,20 @@ def written_bytes():
 
 
 def batch(records=8):
-    return [Piece(tokens, tokens, 0) for tokens in torch.randint(1000, (records, 512)).tolist()]
+    return [Piece(tokens, tokens, 0) for tokens in torch.randint(1000, (records, LENGTH)).tolist()]
 
 
 def first_step(name, learner, arrivals):
     """From the publish. The link is as fast as the loopback unless the site's name says otherwise."""
-    began, written = time.monotonic(), written_bytes()
+    began, worked, written = time.monotonic(), time.process_time(), written_bytes()
     round = next(learner.rounds())
     if DEVICE == "cuda":
         torch.cuda.synchronize()
     ready = time.monotonic()
     written = written_bytes() - written
-    text = f"{name}, round {round.number}: ready after {ready - began:.2f} s"
+    text = (
+        f"{name}, round {round.number}: ready after {ready - began:.2f} s ({time.process_time() - worked:.1f} s of CPU)"
+    )
     last = max([at for at in arrivals if at > began] or [began])
     say(f"{text}, {ready - last:.2f} s after its last byte; wrote {written / 1e6:.0f} MB")
     return round
@@ -71,7 +73,7 @@ def note_arrivals(site):
 
 
 def main(folder, layers=32, width=4096, rounds=2):
-    sizes = {"hidden_size": width, "intermediate_size": width, "num_hidden_layers": layers, "vocab_size": 8000}
+    sizes = {"hidden_size": width, "intermediate_size": width, "num_hidden_layers": layers, "vocab_size": 1000}
     with torch.device(DEVICE):
         config = transformers.LlamaConfig(**sizes)
         transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16).save_pretrained(folder / "base")
@@ -91,14 +93,15 @@ def main(folder, layers=32, width=4096, rounds=2):
                 site.transport.traces.append(pacing(SiteLink(100, 10_000, 0.04)))
             arrivals[name] = note_arrivals(site)
             say(f"{name}: loaded")
+        cores = sorted(os.sched_getaffinity(0))[-4:]
         for thread in psutil.Process().threads():  # From here on, a site has 4 cores.
-            os.sched_setaffinity(thread.id, sorted(os.sched_getaffinity(0))[:4])
+            os.sched_setaffinity(thread.id, cores)
         torch.set_num_threads(4)
         for number in range(rounds + 1):
             for name, learner in learners.items():
                 round = first_step(name, learner, arrivals[name])
                 if number == rounds:
-                    say(f"{name}: a step of 8 x 512 tokens takes {step_ms(round.model, batch()):.0f} ms")
+                    say(f"{name}: a step of 8 x {LENGTH} tokens takes {step_ms(round.model, batch()):.0f} ms")
                     continue
                 began = time.monotonic()
                 loss = steps.train(round.model, iter(functools.partial(batch), None), 4, 1e-4)

@@ -17,6 +17,7 @@ from exactmerge.train.tokens import Piece
 
 DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
 RANK, HEAD = 16, 64
+LENGTH, VOCABULARY = (512, 32000) if DEVICE == "cuda" else (32, 1000)
 
 
 def three_operations(layer, x):
@@ -72,7 +73,7 @@ def step_ms(model, batch, count=6):
 def main(layers=32, width=4096):
     sizes = {"hidden_size": width, "intermediate_size": width, "num_hidden_layers": layers}
     with torch.device(DEVICE):
-        config = transformers.LlamaConfig(**sizes)
+        config = transformers.LlamaConfig(vocab_size=VOCABULARY, **sizes)
         model = transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
         linear = [module for module in model.model.modules() if isinstance(module, torch.nn.Linear)]
         for layer in linear:
@@ -81,11 +82,11 @@ def main(layers=32, width=4096):
             )
     model = get_peft_model(model, LoraConfig(r=RANK, target_modules="all-linear"))
     for records in (1, 8):
-        batch = [Piece(tokens, tokens, 0) for tokens in torch.randint(32000, (records, 512)).tolist()]
+        batch = [Piece(tokens, tokens, 0) for tokens in torch.randint(VOCABULARY, (records, LENGTH)).tolist()]
         for way in (no_tail, three_operations, added_in_place, added_by_the_product, own_backward) * 2:
             for layer in linear:
                 layer.forward = way.__get__(layer)
-            print(f"{records} x 512 tokens, {way.__name__}: {step_ms(model, batch):.1f} ms", flush=True)
+            print(f"{records} x {LENGTH} tokens, {way.__name__}: {step_ms(model, batch):.1f} ms", flush=True)
 
 
 if __name__ == "__main__":
