@@ -162,9 +162,9 @@ def test_narrowing_keeps_a_change_smaller_than_the_step_on_average(tmp_path):
     rewrite(checkpoint, checkpoint.layout(EVERY_TARGET), tmp_path / "out", "bfloat16")
     written = tensors_in(tmp_path / "out")
     assert written.pop("steps").tolist() == [0, 1, 2]
-    for narrowed in written.values():
-        assert narrowed.dtype == BFLOAT16
-        assert narrowed.astype(np.float64).mean() - 1 == pytest.approx(2**-10, rel=0.05)
+    assert written["a.weight"].dtype == written["fixed"].dtype == BFLOAT16
+    assert written["a.weight"].astype(np.float64).mean() - 1 == pytest.approx(2**-10, rel=0.05)
+    assert np.array_equal(written["fixed"], values.astype(BFLOAT16))  # No round changes it, so it is only cast.
 
 
 def test_a_value_too_large_for_float16_is_refused(tmp_path):
