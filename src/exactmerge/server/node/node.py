@@ -36,6 +36,7 @@ from exactmerge.server.store.waiting import Budget, all_of, cancel_spawned, fore
 
 STOP_S = 3.0  # for requests under way to finish; a cut upload resumes elsewhere
 DISK_THREADS = 48  # Many, because most of them are waiting for a sync.
+MOST_CHECKERS = 6  # Checks of small records hold the interpreter, and more of them would keep the loop from it.
 CHECK_NICENESS = 2  # Below the loop and the sockets, and above the products, which no site waits for yet.
 
 log = logging.getLogger(__name__)
@@ -57,7 +58,7 @@ class Node:
         self._tools = Tools.create(self.store, catalog, config.threads or host.cores, memory, host.threads)
         self._membership = Membership(config, self.store, memory.total)
         self.store.health.merge_backlog = self._tools.backlog_bytes
-        checkers = host.threads(self._tools.threads.count, "check", CHECK_NICENESS)
+        checkers = host.threads(min(self._tools.threads.count, MOST_CHECKERS), "check", CHECK_NICENESS)
         admission = Admission(memory.transfers, mirror, meters, self.store.health, checkers)
         bulk = Budget(memory.transfers, "large requests", 1000)
         hashes = (config.admin_token_hash, token_hash(config.peer_secret))

@@ -8,7 +8,7 @@ from typing import TypeVar
 from exactmerge import limits
 from exactmerge.errors import Unavailable
 from exactmerge.flow.admission import IntakeSample, Window, redirect_after_s
-from exactmerge.flow.constants import TICK_S
+from exactmerge.flow.constants import LEAST_SLOT_BYTES, TICK_S
 from exactmerge.server import host
 from exactmerge.server.host import Threads
 from exactmerge.server.store.health import Health
@@ -32,6 +32,7 @@ class Admission:
     async def slot(self, size: int, buffer_bytes: int) -> AsyncIterator[None]:
         """Raises Unavailable if the site is better off with another node, even halfway through its upload."""
         self._health.check_not_degraded()
+        buffer_bytes = max(buffer_bytes, LEAST_SLOT_BYTES)
         try:
             async with asyncio.timeout(None) as eviction, AsyncExitStack() as stack:
                 self._under_way[eviction] = None
@@ -55,10 +56,11 @@ class Admission:
             self._computing -= 1
             self._least_computing = min(self._least_computing, self._computing)
 
-    def _surplus(self) -> float:
-        """The share of the uploads that were waiting for a core all through the last tick."""
+    def _surplus(self, tick_s: float) -> float:
+        """The share of the uploads that waited for a core all through the last tick, or for the loop if that lags."""
         standing, self._least_computing = self._least_computing - self._checkers.count, self._computing
-        return max(0, standing) / max(1, len(self._under_way) - self._budget.waiting)
+        late = 1 - TICK_S / tick_s if tick_s > 2 * TICK_S else 0.0
+        return max(late, standing / max(1, len(self._under_way) - self._budget.waiting))
 
     async def _wait(self, stack: AsyncExitStack, size: int, buffer_bytes: int) -> None:
         """The largest go first. One that began last would keep the round open after the links had fallen idle."""
@@ -97,7 +99,7 @@ class Admission:
                     eviction.reschedule(0)
                 continue
             sample = IntakeSample(
-                held / seconds, health.has_queue, uploads / seconds, intake / seconds, self._surplus()
+                held / seconds, health.has_queue, uploads / seconds, intake / seconds, self._surplus(seconds)
             )
             self._window.observe(sample, health.weight)
             self._budget.resize(self._window.size)
