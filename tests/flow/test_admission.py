@@ -55,19 +55,28 @@ def narrowed():
     return window
 
 
-@pytest.mark.parametrize("sites", [31, 125])
-def test_clinics_never_wait_in_any_round(sites):
+@pytest.mark.parametrize(("sites", "longest_wait_s"), [(31, 0), (125, 2)])
+def test_a_nodes_share_of_the_clinics_does_not_wait_and_four_times_as_many_hardly_do(sites, longest_wait_s):
     window = Window(450 * MIB)
     for count in (2, sites, 2, sites):
-        assert play(window, [(size / 10, CLINIC) for size, _ in rush(count)]).longest_wait_s == 0
+        uploads = [(size / 10, CLINIC) for size, _ in rush(count)]
+        assert play(window, uploads, link=1.5e9).longest_wait_s <= longest_wait_s
+
+
+@pytest.mark.parametrize("sign", [{"queueing_s": 0.3}, {"waits_for_cores": True}])
+def test_an_overloaded_node_whose_intake_falls_takes_in_fewer(sign):
+    window = Window(450 * MIB)
+    for tick in range(10):
+        window.observe(IntakeSample(window.size, True, 1e8 / 2**tick, 3e8 / 2**tick, **sign), 1.0)
+    assert window.size // BUFFER == 6
 
 
 @pytest.mark.parametrize("noise", [0, 0.1])
 @pytest.mark.parametrize("sites", [70, 90, 110])
-def test_slow_senders_soon_get_in_even_after_a_rush_and_at_once_the_next_time(narrowed, noise, sites):
+def test_slow_senders_soon_get_in_even_after_a_rush_and_sooner_the_next_time(narrowed, noise, sites):
     slow = [(50e6, CLINIC)] * sites
     first, second = (play(narrowed, slow, link=1e9, noise=noise) for _ in range(2))
-    assert first.seconds < 1.2 * 50e6 / CLINIC and second.longest_wait_s == 0
+    assert first.seconds < 1.2 * 50e6 / CLINIC and second.longest_wait_s <= 2
 
 
 @pytest.mark.parametrize("link", [500e6, 250e6])

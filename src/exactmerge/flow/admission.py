@@ -2,7 +2,7 @@
 
 When sites are the limit, as clinics are, every one must be let in. When the node is, a few at full speed let the merge
 begin at once, and those that wait can still go to a quicker node. A node cannot see which it is. So it finds out as TCP
-does: it doubles the window, and keeps that only if its intake grows.
+does: it doubles the window, keeps that only if its intake grows, and backs off when queues build up.
 """
 
 import statistics
@@ -12,6 +12,8 @@ from typing import NamedTuple
 from exactmerge import limits
 from exactmerge.flow.constants import (
     BACK_OFF,
+    CONGESTED_S,
+    FIRST_WINDOW_BYTES,
     LEAST_GAIN,
     LEAST_WINDOW_BYTES,
     REDIRECT_S,
@@ -28,7 +30,13 @@ class IntakeSample(NamedTuple):
     has_queue: bool
     uploads: float  # from sites
     intake: float  # from sites and peers, since all share the link
-    surplus: float = 0.0  # the share of the uploads that only wait for a core
+    queueing_s: float = 0.0  # by which the link or the loop holds things up
+    waits_for_cores: bool = False  # all through the tick
+
+    @property
+    def is_congested(self) -> bool:
+        """An overloaded node's intake falls, which must never pass for room."""
+        return self.waits_for_cores or self.queueing_s > CONGESTED_S
 
     @property
     def speed(self) -> float:
@@ -38,7 +46,7 @@ class IntakeSample(NamedTuple):
 
 class Window:
     def __init__(self, memory_bytes: int) -> None:
-        self.size = self._most = memory_bytes  # Too few streams cost a clinic far more than too many cost a rush.
+        self._most, self.size = memory_bytes, min(memory_bytes, FIRST_WINDOW_BYTES)
         self._trying: IntakeSample | None = None  # the tick before the window was doubled
         self._is_climbing = False  # whether the last try gained
         self._plateau = 0.0  # the intake that more uploads did not raise
@@ -63,17 +71,17 @@ class Window:
         before, self._trying = self._trying, None
         self._ticks_since_try += 1
         self._ticks_off_plateau = 0 if self._is_on_plateau(sample) else self._ticks_off_plateau + 1
-        if sample.surplus:  # This limit shows itself, so there is no need to try.
+        if not sample.has_queue:
+            return
+        if sample.is_congested:
             self._plateau, self._is_climbing, self._ticks_off_plateau, self._ticks_since_try = (
                 sample.intake,
                 False,
                 0,
                 0,
             )
-            self._resize(min(self.size, (1 - sample.surplus) * sample.held), weight)
+            self._resize(BACK_OFF * min(self.size, sample.held), weight)
             self._saturated.append(sample.intake)
-            return
-        if not sample.has_queue:
             return
         self._is_climbing = self._has_gained(before, sample) if before else self._is_climbing
         if before and not self._is_climbing:
@@ -101,7 +109,7 @@ class Window:
 
     def _is_worth_trying(self, sample: IntakeSample) -> bool:
         if self._is_climbing and sample.speed > BACK_OFF * self._best_speed:
-            return True  # The plateau was learnt from other sites, or on another day.
+            return True  # The plateau was that of other sites.
         # One low tick says little: uploads that began together end together, and the next take a moment to start.
         has_drained = BACK_OFF * sample.held < self.size
         return self._ticks_off_plateau >= 2 or (self._ticks_since_try >= RETRY_TICKS and has_drained)
@@ -109,7 +117,8 @@ class Window:
     def settle(self, weight: float) -> None:
         """A burst has ended. The next begins with twice what it took to reach the best intake at the best speed."""
         if self._most_held >= LEAST_WINDOW_BYTES and self._best_speed:
-            self._resize(min(self.size, 2 * self._best_uploads / self._best_speed), weight)
+            self._resize(min(FIRST_WINDOW_BYTES, 2 * self._best_uploads / self._best_speed), weight)
+        self.size, self._plateau = min(self.size, FIRST_WINDOW_BYTES), 0.0
         self._trying, self._is_climbing, self._best_speed, self._most_held = None, False, 0.0, 0.0
         self._ticks_since_try = self._ticks_off_plateau = 0
 

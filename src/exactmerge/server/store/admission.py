@@ -56,11 +56,10 @@ class Admission:
             self._computing -= 1
             self._least_computing = min(self._least_computing, self._computing)
 
-    def _surplus(self, tick_s: float) -> float:
-        """The share of the uploads that waited for a core all through the last tick, or for the loop if that lags."""
-        standing, self._least_computing = self._least_computing - self._checkers.count, self._computing
-        late = 1 - TICK_S / tick_s if tick_s > 2 * TICK_S else 0.0
-        return max(late, standing / max(1, len(self._under_way) - self._budget.waiting))
+    def _waits_for_cores(self) -> bool:
+        """Whether some check was waiting all through the last tick."""
+        least, self._least_computing = self._least_computing, self._computing
+        return least > self._checkers.count
 
     async def _wait(self, stack: AsyncExitStack, size: int, buffer_bytes: int) -> None:
         """The largest go first. One that began last would keep the round open after the links had fallen idle."""
@@ -99,7 +98,12 @@ class Admission:
                     eviction.reschedule(0)
                 continue
             sample = IntakeSample(
-                held / seconds, health.has_queue, uploads / seconds, intake / seconds, self._surplus(seconds)
+                held / seconds,
+                health.has_queue,
+                uploads / seconds,
+                intake / seconds,
+                max(seconds - TICK_S, health.queueing_s),
+                self._waits_for_cores(),
             )
             self._window.observe(sample, health.weight)
             self._budget.resize(self._window.size)

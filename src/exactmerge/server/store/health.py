@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import statistics
 from collections import deque
 from collections.abc import Callable
@@ -30,6 +31,7 @@ class Health:
         self._capacity, self._intake_until = Capacity(), 0.0
         self._flops: deque[float] = deque(maxlen=SAMPLES)
         self._probe_s: float | None = None
+        self._best_probe_s = math.inf
         self._slow_ticks = self._unheard_ticks = 0
 
     @property
@@ -39,6 +41,10 @@ class Health:
     @property
     def capacity(self) -> Capacity:
         return self._capacity if host.now() < self._intake_until else replace(self._capacity, intake=None)
+
+    @property
+    def queueing_s(self) -> float:
+        return 0.0 if self._probe_s is None else max(0.0, self._probe_s - self._best_probe_s)
 
     def learn_intake(self, bytes_per_s: float | None) -> None:
         self._capacity, self._intake_until = replace(self._capacity, intake=bytes_per_s), host.now() + MEMORY_S
@@ -89,13 +95,15 @@ class Health:
         """With a few peers. Only the node itself can do this: a site cannot tell it from its own slow link."""
         view = self._mirror.view
         others = view.fit - {self._node} or view.live - {self._node}
-        if not others or not (self.is_working() or self._unheard_ticks or self._peers.is_avoiding_any()):
+        is_new = self._best_probe_s == math.inf  # The best time is to be had before there is any work.
+        if not others or not (is_new or self.is_working() or self._unheard_ticks or self._peers.is_avoiding_any()):
             self._probe_s, self._slow_ticks, self._unheard_ticks = None, 0, 0
             return
         can_be_spared = capacity.can_spare_one(len(view.fit - {self._node}), len(view.live), view.copies)
-        poll = await self._peers.poll(others, PROBE_BYTES if can_be_spared else 0)
+        poll = await self._peers.poll(others, PROBE_BYTES)
         self._unheard_ticks = self._unheard_ticks + 1 if poll.is_cut_off else 0
-        self._probe_s = statistics.median(poll.delays_s) if poll.delays_s and can_be_spared else None
+        self._probe_s = statistics.median(poll.delays_s) if poll.delays_s else None
+        self._best_probe_s = min(self._best_probe_s, math.inf if self._probe_s is None else self._probe_s)
         own = self.load()
         is_slow = can_be_spared and self._node in view.fit and capacity.is_slow(own, poll.loads.values())
         self._slow_ticks = self._slow_ticks + 1 if is_slow else 0
