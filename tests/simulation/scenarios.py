@@ -1,10 +1,13 @@
 """Timed scenarios. `python -m tests.simulation time NAME` runs one, and each option here is one of that command's."""
 
 import time
+from dataclasses import replace
 
 from tests.simulation import timing
 from tests.simulation.cluster import Cluster
+from tests.simulation.substitutes import CORE_FLOPS
 from tests.simulation.timing import Federation, Timing
+from tests.simulation.world import Hardware
 
 LINKS = {"clinic": timing.CLINIC, "mixed": timing.MIXED, "rush": timing.RUSH}
 
@@ -13,6 +16,26 @@ def healthy(cluster: Cluster, nodes=8, sites=100, matrices=28, links="rush", rou
     cluster.add_nodes(nodes)
     federation = Federation(cluster, sites, matrices, LINKS[links])
     return [federation.round(spread_s) for _ in range(rounds)]
+
+
+def benchmark(
+    cluster: Cluster,
+    nodes=8,
+    hosts=8,
+    sites=2000,
+    matrices=28,
+    links="rush",
+    rounds=2,
+    exchange=365,
+    download=562,
+    gflops=571,
+) -> list[Timing]:
+    """As `exactmerge bench` runs it, on machines with these floors in MB/s and GFLOPS."""
+    hardware = Hardware(up=1e6 * download, down=1e6 * exchange, speed=1e9 * gflops / (4 * CORE_FLOPS))
+    cluster.add_nodes(nodes, hardware)
+    load = [replace(hardware, down=hardware.up, callback_s=hardware.callback_s / 3)] * hosts * (links == "rush")
+    federation = Federation(cluster, sites, matrices, LINKS[links], hosts=load)
+    return [federation.round() for _ in range(rounds)]
 
 
 def one_fault(

@@ -16,6 +16,7 @@ from aiohttp.http_writer import StreamWriter
 
 from exactmerge import limits
 from exactmerge.arithmetic.accumulate import Accumulator
+from exactmerge.arithmetic.ancestry import Ancestry
 from exactmerge.client import blas, files
 from exactmerge.client.http import blocking, download
 from exactmerge.server.gateway import app
@@ -24,7 +25,9 @@ from tests.simulation.network import Connector, Network, Socket
 from tests.simulation.world import EPOCH_S, World
 
 CORE_FLOPS = 220e9
-FINISH_S_PER_ENTRY = 60e-9  # from a sum to a head, a residual and a patch
+MERGE_SHARE = 0.75  # of a core's large product, which a merge reaches
+FINISH_S_PER_ENTRY = 45e-9  # from a sum to a head, a residual, a grid and their patches
+DECODE_S_PER_VALUE, CHECK_S_PER_VALUE = 4e-9, 2e-9  # of an upload
 SCALED = ("exactmerge.flow", "exactmerge.server", "exactmerge.client.http", "exactmerge.client.admin.creating")
 UNSCALED = ("exactmerge.server.ledger", "PROBLEM_BYTES", "FACTS_BYTES")  # They are about JSON.
 
@@ -66,18 +69,23 @@ def _no_sockets(*_: object) -> None:
 
 def _charge_for_arithmetic(world: World) -> None:
     """A real matrix stands for one whose sides and ranks are each larger by the root of the scale."""
-    add, next_version = Accumulator.add, results.next_version
+    add, check, next_version = Accumulator.add, Ancestry.add, results.next_version
 
     def charged_add(self, factors, *args):
-        world.compute(2 * factors.b.size * factors.a.shape[1] * world.scale**1.5 / CORE_FLOPS)
+        world.compute(2 * factors.b.size * factors.a.shape[1] * world.scale**1.5 / (MERGE_SHARE * CORE_FLOPS))
+        world.compute(DECODE_S_PER_VALUE * (factors.a.size + factors.b.size) * world.scale)
         return add(self, factors, *args)
+
+    def charged_check(self, factors, *args):
+        world.compute((DECODE_S_PER_VALUE + CHECK_S_PER_VALUE) * (factors.a.size + factors.b.size) * world.scale)
+        return check(self, factors, *args)
 
     def charged_version(*args, **options):
         mean = next(argument for argument in args if hasattr(argument, "update"))
         world.compute(FINISH_S_PER_ENTRY * mean.update.size * world.scale)
         return next_version(*args, **options)
 
-    Accumulator.add, results.next_version = charged_add, charged_version
+    Accumulator.add, Ancestry.add, results.next_version = charged_add, charged_check, charged_version
 
 
 def _scale_sizes(scale: int) -> None:

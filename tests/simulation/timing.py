@@ -43,8 +43,6 @@ class Member:
     trained_s: float = 0.0
     acknowledged_s: float = math.nan
     holds_s: float = math.nan
-    sent_bytes: float = 0.0
-    received_bytes: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -75,7 +73,10 @@ class Timing:
 
 
 class Federation:
-    """A model and its sites. `links` and `ranks` repeat over the sites, and `urls` are the nodes that they know."""
+    """A model and its sites. `links` and `ranks` repeat over the sites, and `urls` are the nodes that they know.
+
+    With `hosts`, sites share such machines instead of having links of their own, as in a benchmark's rush.
+    """
 
     def __init__(
         self,
@@ -87,6 +88,7 @@ class Federation:
         urls: list[str] | None = None,
         name: str = "model",
         width: int = FULL_WIDTH,
+        hosts: Sequence[Hardware] = (),
         **policy: object,
     ) -> None:
         self.cluster, self.world, self.name = cluster, cluster.world, name
@@ -100,9 +102,10 @@ class Federation:
         # They share one folder, so the pieces that an upload is made from are kept once.
         clients = [Site(urls or cluster.urls, token, cluster.folder / name, progress=False) for token in tokens]
         self._reader = Site(cluster.urls, clients[0].transport.token, cluster.folder / name, progress=False)
+        own = hosts or [links[n % len(links)] for n in range(sites)]
+        processes = [cluster.client(f"host{n}", hardware) for n, hardware in enumerate(own)]
         self.members = [
-            Member(client, cluster.client(client.name, links[n % len(links)]), ranks[n % len(ranks)])
-            for n, client in enumerate(clients)
+            Member(client, processes[n * len(own) // sites], ranks[n % len(ranks)]) for n, client in enumerate(clients)
         ]
 
     def round(
@@ -117,6 +120,8 @@ class Federation:
         heads = [version.head(matrix) for matrix in range(len(version.layout.matrices))]
         time.sleep(rest_s)
         began, before = self.world.now, self._counters()
+        for machine in self.cluster.clients:
+            machine.up.bytes = machine.down.bytes = 0.0
         for member in self.members:
             member.trained_s = spread_s * self._numbers.random()
         threads = [
@@ -160,13 +165,12 @@ class Federation:
         return records
 
     def _take_part(self, member: Member, version, heads: list[Head], began: float) -> None:
-        client, machine = member.client, member.process.machine
+        client = member.client
         time.sleep(member.trained_s)
-        sent, received = machine.up.bytes, machine.down.bytes
         records = self._train(heads, member.rank)
         stamp = version.stamp(max(1, member.rank // self._shrink))
         _insist(lambda: client.push_factors(records, 1000, stamp))
-        member.acknowledged_s, member.sent_bytes = self.world.now - began, machine.up.bytes - sent
+        member.acknowledged_s = self.world.now - began
 
         async def fetch_next() -> bool:
             latest = await wait_for_version(client.transport, self.name, version.version, version.version)
@@ -178,21 +182,19 @@ class Federation:
         while not _insist(lambda: client.run(fetch_next())):  # The cluster has lost the upload.
             _insist(client.latest)
             time.sleep(1)
-        member.holds_s, member.received_bytes = self.world.now - began, machine.down.bytes - received
+        member.holds_s = self.world.now - began
 
     def _counters(self) -> np.ndarray:
-        def spent_s(machine) -> float:
-            return sum(process.spent_s for process in self.world.processes if process.machine is machine)
-
         writes, machines = self.cluster.ledger.revision, [node.machine for node in self.cluster.nodes]
-        return np.array([(m.down.bytes, m.up.bytes, spent_s(m), m.computed_s, writes) for m in machines]).T
+        return np.array([(m.down.bytes, m.up.bytes, m.loops_s, m.computed_s, writes) for m in machines]).T
 
     def _timing(self, closed_s: float, published_s: float, used: np.ndarray) -> Timing:
         members, nodes = self.members, [node.machine.hardware for node in self.cluster.nodes]
         last_s = max(member.trained_s for member in members)
-        sent, received = (sum(member.sent_bytes for member in members), sum(m.received_bytes for m in members))
-        own_up_s = max(m.trained_s + m.sent_bytes / m.process.machine.hardware.up for m in members)
-        own_down_s = np.percentile([m.received_bytes / m.process.machine.hardware.down for m in members], 99)
+        began = {m.process.machine: m.trained_s for m in sorted(members, key=lambda member: -member.trained_s)}
+        sent, received = sum(host.up.bytes for host in began), sum(host.down.bytes for host in began)
+        own_up_s = max(began_s + host.up.bytes / host.hardware.up for host, began_s in began.items())
+        own_down_s = np.percentile([host.down.bytes / host.hardware.down for host in began], 99)
         # Each byte reaches a gateway, a second holder and a merger, which may be one of those two.
         inward = (3 - 2 / len(nodes) if len(nodes) > 1 else 1) * sent / sum(node.down for node in nodes)
         return Timing(

@@ -13,6 +13,7 @@ from greenlet import getcurrent, greenlet
 
 EPOCH_S = 1_800_000_000.0
 COMPUTE_SLICE_S = 0.1  # after which a thread's share of the cores is worked out again
+NETWORK_S_PER_BYTE = 1.5e-9  # of a core, each way: TLS, the kernel and a tunnel
 TICK_S = 1e-7  # The least that a timer waits, so that no loop can spin without time passing.
 
 
@@ -107,7 +108,21 @@ class Machine:
         self.up, self.down = Lane(), Lane()
         self.is_on = True  # Otherwise not even its kernel answers.
         self.skew_s = 0.0
-        self.computing, self.computed_s = 0, 0.0
+        self.computing, self.computed_s = 0, 0.0  # threads at work, and their core seconds so far
+        self.loops_s = 0.0
+        self._sample = (0.0, 0.0, 0.0)  # a time, `other_s` by then, and the cores that this took just before
+
+    @property
+    def other_s(self) -> float:
+        """Core seconds so far of event loops and the network. They come before the threads."""
+        return self.loops_s + NETWORK_S_PER_BYTE * (self.up.bytes + self.down.bytes) / self.hardware.speed
+
+    def free_cores(self) -> float:
+        at, other_s, taken = self._sample
+        if self.world.now >= at + COMPUTE_SLICE_S:
+            taken = (self.other_s - other_s) / (self.world.now - at)
+            self._sample = (self.world.now, self.other_s, taken)
+        return max(self.hardware.cores / 4, self.hardware.cores - taken)
 
 
 class Task(asyncio.Task):
@@ -169,6 +184,7 @@ class Process(asyncio.BaseEventLoop):
     def spend(self, core_s: float) -> None:
         seconds = core_s / self.machine.hardware.speed
         self.spent_s += seconds
+        self.machine.loops_s += seconds
         self._free_at = max(self._free_at, self.world.now) + seconds
 
     def freeze(self, stops_clock: bool) -> None:
@@ -254,7 +270,7 @@ class Thread(greenlet):
         machine.computing += 1
         machine.computed_s += self.owed_s
         while self.owed_s > TICK_S:
-            rate = machine.hardware.speed * min(self._most_cores, machine.hardware.cores / machine.computing)
+            rate = machine.hardware.speed * min(self._most_cores, machine.free_cores() / machine.computing)
             seconds = min(COMPUTE_SLICE_S, self.owed_s / rate)
             self.owed_s -= rate * seconds
             machine.world.sleep(seconds)
