@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from exactmerge.flow.admission import IntakeSample, Window
-from exactmerge.flow.constants import TICK_S
+from exactmerge.flow.constants import PROBE_BYTES, TICK_S
 from exactmerge.limits import MIB
 
 BUFFER, STEPS = 2 * MIB + 65536, 25
@@ -38,7 +38,9 @@ def play(window, uploads, link=500e6, noise=0.0, weight=1.0):
             burst.streams += [len(active)] if waiting else []
             burst.seconds += step_s if active else 0
             active = [one for one in active if one[0] > 0]
-        window.observe(IntakeSample(held, bool(waiting), moved / TICK_S, 3 * moved / TICK_S), weight)
+        # A probe gets one stream's share of a full link.
+        queueing_s = PROBE_BYTES * len(active) / share if moved > 0.9 * share * TICK_S else 0.0
+        window.observe(IntakeSample(held, bool(waiting), moved / TICK_S, 3 * moved / TICK_S, queueing_s), weight)
     window.settle(weight)
     return burst
 
@@ -63,12 +65,12 @@ def test_a_nodes_share_of_the_clinics_does_not_wait_and_four_times_as_many_hardl
         assert play(window, uploads, link=1.5e9).longest_wait_s <= longest_wait_s
 
 
-@pytest.mark.parametrize("sign", [{"queueing_s": 0.3}, {"waits_for_cores": True}])
+@pytest.mark.parametrize("sign", [{"queueing_s": 0.8}, {"waits_for_cores": True}])
 def test_an_overloaded_node_whose_intake_falls_takes_in_fewer(sign):
     window = Window(450 * MIB)
     for tick in range(10):
         window.observe(IntakeSample(window.size, True, 1e8 / 2**tick, 3e8 / 2**tick, **sign), 1.0)
-    assert window.size // BUFFER == 6
+    assert window.size // BUFFER == 12
 
 
 @pytest.mark.parametrize("noise", [0, 0.1])
@@ -83,7 +85,7 @@ def test_slow_senders_soon_get_in_even_after_a_rush_and_sooner_the_next_time(nar
 def test_a_rush_is_taken_a_few_at_a_time_and_still_fills_the_link(narrowed, link):
     uploads = rush(124)
     burst = play(narrowed, uploads, link, noise=0.1)
-    assert max(burst.streams) < len(uploads) / 3 and sum(burst.streams) / len(burst.streams) < len(uploads) / 5
+    assert max(burst.streams) < len(uploads) / 2 and sum(burst.streams) / len(burst.streams) < len(uploads) / 3
     assert burst.seconds < 1.1 * sum(size for size, _ in uploads) / (link / 3)
     assert narrowed.capacity == pytest.approx(link, rel=0.1)
 

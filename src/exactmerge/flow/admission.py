@@ -16,6 +16,7 @@ from exactmerge.flow.constants import (
     FIRST_WINDOW_BYTES,
     LEAST_GAIN,
     LEAST_WINDOW_BYTES,
+    OVERLOADED_S,
     REDIRECT_S,
     REDIRECTS_PER_S,
     RETRY_TICKS,
@@ -80,7 +81,8 @@ class Window:
                 0,
                 0,
             )
-            self._resize(BACK_OFF * min(self.size, sample.held), weight)
+            if sample.waits_for_cores or sample.queueing_s > OVERLOADED_S:
+                self._resize(BACK_OFF * min(self.size, sample.held), weight)
             self._saturated.append(sample.intake)
             return
         self._is_climbing = self._has_gained(before, sample) if before else self._is_climbing

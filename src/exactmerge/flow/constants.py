@@ -22,9 +22,12 @@ DEGRADED_S = 60.0  # A node cannot tell whether it has recovered while it has no
 MOST_DEGRADED = 0.25  # of the nodes; if more are slow, slow is normal
 
 # Admission
-LEAST_WINDOW_BYTES = 13 * MIB  # six large uploads' buffers, which fill a node's link when sites are near
+LEAST_WINDOW_BYTES = (
+    25 * MIB
+)  # twelve uploads' buffers. With six, a busy node waited for its own loop and took in half.
 FIRST_WINDOW_BYTES = 84 * MIB  # forty: a node's share of the clinics. A rush of 200 at once collapses a node.
 CONGESTED_S = 0.05  # added to a probe's best time. Queues in the link or the loop then show that more would not help.
+OVERLOADED_S = 0.5  # The same, from which the window shrinks: sites give a node up after five times this.
 LEAST_SLOT_BYTES = MIB  # However small an upload is, it takes two connections and a file.
 LEAST_GAIN = 0.3  # of the intake that doubling the window should add; a saturated node gains nothing
 BACK_OFF = 0.75  # The window shrinks to this after a try that gained nothing. Intake below this of its best has room.
