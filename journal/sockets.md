@@ -39,6 +39,41 @@ declarations of our own, and preferred the ordinary link. Sites do not need the 
   and the node could not stop. The tests had run on asyncio's own loop. Our first test for it passed on the broken code,
   because it sent no data before the reset.
 
+## Trying to do without it
+
+Coded uploads and the grid cut the bytes, and we expected that one loop could then carry a node's TLS. The rule was to keep
+`wire/` only if a round is over 15% slower without it. It is.
+
+Three nodes, each pinned to four cores, with TLS and no limit on links, on tmpfs. `--residual 1e-6` shrank the downloads to
+about their new share; the formats were still 0.3.0's. The runs took turns on a 32-core machine with a load average of 30 to 75,
+so trust the ratios between neighbours and not the seconds. Every round of each run is listed, with its turnaround p99.
+
+| 150 sites, 112 matrices of 1024, 2.2 GB up and 2.6 GB down | Without | `wire/`, in the run beside it | Slower, by medians |
+|---|---|---|---|
+| aiofastnet, which calls OpenSSL directly and copies less | 13.4, 13.3, 14.0; 11.5, 13.0, 14.9 s | 10.6, 10.9, 11.9; 10.7, 8.2, 8.1 s | 25% |
+| uvloop's own TLS | 14.6, 15.8, 17.0 s | 10.1, 14.0, 15.0 s | 12% |
+| Two more processes a node for the TLS, over Unix sockets | 15.6, 14.2 s | 11.2, 12.0 s | 29% |
+
+| 500 sites, 9 matrices of 4096, 2.4 GB up and 3.7 GB down | Turnaround p99 | Slower |
+|---|---|---|
+| `wire/` | 13.2, 14.9, 13.0, 14.2 s | |
+| uvloop | 17.1, 19.1, 17.8, 16.0 s | 27% |
+| aiofastnet | 18.1, 17.9, 17.5, 19.1 s | 31% |
+
+- The 12% is from the one pair during which the machine's load doubled. Its acknowledgements took 9.7 s against 6.3 s, like the others'.
+- A node's CPU time was the same within 10% with and without. The difference is that one thread has to spend it. With aiofastnet
+  that thread was 30% in libcrypto, 28% in the interpreter, 20% in the kernel and 14% in libc, so no one cost could be cut to close the gap.
+- The extra processes take the TLS off the loop and leave it the system calls and copies, and four cores then pay for two more
+  passes of each byte. On aiofastnet our relay stalled some transfers for 30 s, for a cause that we did not find, so its figures are on uvloop.
+- Larger reads were not tried. Both libraries read 256 KiB at a time, as a constant of theirs.
+- On clinics' own links we expect no difference, and did not measure it. This is for the rush.
+
+So it stays, and its faults were mended instead. A link has a closed state, in the native module itself: a read after a close, a
+second read, or a call on another or a stopped pump raises an error, and a link lives for as long as its thread can reach it. The
+connector uses aiohttp's socket factory and the loop's `create_connection`, where it overrode a private method. The wheel
+needs no headers, and links to the system's OpenSSL, since a bundled copy would miss its updates. `make test-sanitized` runs all
+native code under the address and undefined-behaviour sanitizers. Nothing checks it for data races.
+
 ## Memory
 
 In a pilot, 27% of a node's CPU went to clearing fresh pages, and buffers were mapped and unmapped under the

@@ -54,7 +54,7 @@ def test_what_is_past_a_limit_is_refused_before_its_body_is_sent(federation):
         (413, head("PUT", path, site, huge)),
         (413, head("POST", f"{model}/adapters?examples=1", site, huge)),
         (413, head("PUT", path, site, f"Content-Length: {len(pack)}") + many_parts),
-        (400, head("PUT", path, site, "Transfer-Encoding: chunked")),
+        (411, head("PUT", path, site, "Transfer-Encoding: chunked")),
         (401, head("PUT", path, "nobody", huge)),
         (400, head("GET", "/v1/" + "x" * limits.HTTP_LINE_BYTES, admin)),
         (400, head("GET", "/v1/me", admin, "X: " + "x" * (limits.HTTP_LINE_BYTES + 1))),
@@ -67,7 +67,10 @@ def test_what_is_past_a_limit_is_refused_before_its_body_is_sent(federation):
     assert request(url, "PATCH", f"{model}/policy", admin, '{"a":' * 100_000).status == 400
     path_17, pack_17 = packed_upload(federation, "a", fresh_factors(layout_of(federation), rank=17))
     assert request(url, "PUT", path_17, site, pack_17).status == 413
-    assert request(url, "PUT", path, site, pack).status == 200
+    again = request(url, "GET", path, site).json[
+        "again"
+    ]  # A refusal stands until its sender shows that it knows of it.
+    assert request(url, "PUT", f"{path}?again={again}", site, pack).status == 200
 
 
 def is_closed(link):

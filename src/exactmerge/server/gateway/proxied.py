@@ -108,6 +108,11 @@ async def trial(call: Call) -> Trial:
         return Trial(digest(await Source(call.body()).read(size)), call.model.policy.max_update)
 
 
+def _forgotten() -> Unavailable:
+    """Not a refusal: the request may have taken effect before its node restarted or left."""
+    return Unavailable("no node knows that request; make it again", "resume")
+
+
 def _pending(node: str, ticket: str) -> web.Response:
     return web.Response(status=202, headers={"Location": f"/v1/pending/{node}/{ticket}", "Cache-Control": "no-store"})
 
@@ -132,7 +137,7 @@ async def own_answer(call: Call) -> tuple[int, str]:
     """The status and body of a slow request that this node has taken, or 202 while it is under way."""
     task = call.services.pending.get(call.path("ticket"))
     if task is None:
-        raise Unavailable("the node no longer knows that request; repeat it")
+        raise _forgotten()
     await asyncio.wait([task], timeout=call.query(WaitQuery).wait)
     if not task.done():
         return 202, ""
@@ -149,6 +154,8 @@ async def pending_answer(call: Call) -> web.Response:
         call.path("ticket"),
         min(call.query(WaitQuery).wait, limits.LONGEST_WAIT_S),
     )
+    if node not in call.services.view.live:
+        raise _forgotten()
     path = f"pending/{ticket}?wait={wait_s}"
     status, text = await call.services.store.peers.ask(node, "GET", path, tuple[int, str], wait_s + limits.IDLE_S / 2)
     if status == 202:
