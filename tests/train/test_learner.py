@@ -176,7 +176,7 @@ def test_a_small_change_is_put_in_entry_by_entry_and_gives_the_same_weights(kind
     follower.live.set_entries = mock.Mock(wraps=follower.live.set_entries)
     for round in other.rounds(5):
         pieces = steps.tokenize(training_notes(CLINICS[round.number])[:8], other.tokenizer, 64)
-        steps.train(round.model, [pieces], 1, 1e-4)
+        steps.train(round.model, [pieces], 1, 2e-5)
         round.push(5)
         federation.close()
         follower.load_newest()

@@ -14,7 +14,7 @@ from safetensors.torch import load_file
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import digest
-from exactmerge.train.weights import dequantized, quantized_bits, shape_of
+from exactmerge.train.weights import dequantized, quantized_bits, shape_of, unthreaded
 
 State = Mapping[str, torch.Tensor]
 NEW, GONE, RESIZED, CHANGED = "is not in the checkpoint", "was removed", "has another shape", "has changed"
@@ -44,6 +44,7 @@ def state_of(model: Any) -> dict[str, torch.Tensor]:
     return state
 
 
+@unthreaded()
 def fingerprint(tensors: Iterable[torch.Tensor]) -> str:
     """It differs after any step of training."""
     return digest(*(_sample(tensor).float().numpy().tobytes() for tensor in tensors))
@@ -117,6 +118,7 @@ class Watch:
     def note(self, name: str, tensor: torch.Tensor) -> None:
         self._seen[name] = shape_of(tensor), _sample(tensor)
 
+    @unthreaded()
     def changes(self, state: State) -> dict[str, str]:
         found = {name: GONE for name in self._seen if name not in state}
         for name, tensor in state.items():

@@ -34,6 +34,7 @@ from exactmerge.train.loading import Load, default_loader
 from exactmerge.train.patience import patiently
 from exactmerge.train.records import read_records
 from exactmerge.train.round import Round
+from exactmerge.train.weights import unthreaded
 
 log = logging.getLogger(__name__)
 
@@ -167,6 +168,7 @@ class Learner:
             round.end()
             done, last_round, passed_over = done + 1, round.number, False
 
+    @unthreaded()
     def load_newest(self) -> Stamp:
         """Move the model to the newest version. What was trained and not pushed is dropped."""
         lora, shape = self._shape(self._layout, self._stamp, self.live.names)

@@ -1,5 +1,7 @@
 """A layer's frozen weight, which is a plain tensor or one that bitsandbytes has quantized."""
 
+import contextlib
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -13,6 +15,17 @@ DTYPES = {
     torch.float32: np.dtype(np.float32),
     torch.float64: np.dtype(np.float64),
 }
+
+
+@contextlib.contextmanager
+def unthreaded() -> Iterator[None]:
+    """For many small operations. Torch's threads spin after each, on the cores that the pull's own threads need."""
+    threads = torch.get_num_threads()
+    torch.set_num_threads(1)
+    try:
+        yield
+    finally:
+        torch.set_num_threads(threads)
 
 
 def as_tensor(values: Array) -> torch.Tensor:
