@@ -20,7 +20,7 @@ class Burst:
     streams: list = field(default_factory=list)  # at each step while some waited
 
 
-def play(window, uploads, link=500e6, noise=0.0, weight=1.0):
+def play(window, uploads, link=500e6, noise=0.0, weight=1.0, lag_s=0.0):
     """`uploads` holds each one's size and its site's rate. Copies and slices take twice what uploads do."""
     waiting, active, burst, random, step_s = sorted(uploads), [], Burst(), Random(0), TICK_S / STEPS
     while waiting or active:
@@ -39,7 +39,7 @@ def play(window, uploads, link=500e6, noise=0.0, weight=1.0):
             burst.seconds += step_s if active else 0
             active = [one for one in active if one[0] > 0]
         # A probe gets one stream's share of a full link.
-        queueing_s = PROBE_BYTES * len(active) / share if moved > 0.9 * share * TICK_S else 0.0
+        queueing_s = PROBE_BYTES * len(active) / share if moved > 0.9 * share * TICK_S else lag_s
         window.observe(IntakeSample(held, bool(waiting), moved / TICK_S, 3 * moved / TICK_S, queueing_s), weight)
     window.settle(weight)
     return burst
@@ -93,6 +93,10 @@ def test_a_rush_is_taken_a_few_at_a_time_and_still_fills_the_link(narrowed, link
 def test_slow_sites_that_are_left_when_the_quick_have_gone_do_not_keep_the_rest_out(narrowed):
     burst = play(narrowed, [(400e6, NEAR)] * 12 + [(60e6, 0.6e6)] * 80)
     assert burst.longest_wait_s < 12 * 400e6 / (500e6 / 3) + 8  # where a slow upload holds its place for 100 s
+
+
+def test_a_node_that_is_slow_to_answer_for_other_reasons_still_lets_slow_senders_in():
+    assert play(Window(450 * MIB), [(50e6, CLINIC)] * 90, link=1e9, lag_s=0.2).longest_wait_s < 4
 
 
 def test_senders_that_send_nothing_do_not_keep_others_out(narrowed):

@@ -36,8 +36,12 @@ class IntakeSample(NamedTuple):
 
     @property
     def is_congested(self) -> bool:
-        """An overloaded node's intake falls, which must never pass for room."""
-        return self.waits_for_cores or self.queueing_s > CONGESTED_S
+        """A congested node's intake may fall, which must never pass for room."""
+        return self.queueing_s > CONGESTED_S
+
+    @property
+    def is_overloaded(self) -> bool:
+        return self.waits_for_cores or self.queueing_s > OVERLOADED_S
 
     @property
     def speed(self) -> float:
@@ -57,7 +61,7 @@ class Window:
 
     @property
     def is_growing(self) -> bool:
-        return self._trying is not None or self._ticks_off_plateau > 0
+        return self._trying is not None or self._is_climbing or not self._plateau
 
     @property
     def capacity(self) -> float | None:
@@ -74,32 +78,27 @@ class Window:
         self._ticks_off_plateau = 0 if self._is_on_plateau(sample) else self._ticks_off_plateau + 1
         if not sample.has_queue:
             return
-        if sample.is_congested:
-            self._plateau, self._is_climbing, self._ticks_off_plateau, self._ticks_since_try = (
-                sample.intake,
-                False,
-                0,
-                0,
-            )
-            if sample.waits_for_cores or sample.queueing_s > OVERLOADED_S:
-                self._resize(BACK_OFF * min(self.size, sample.held), weight)
-            self._saturated.append(sample.intake)
-            return
-        self._is_climbing = self._has_gained(before, sample) if before else self._is_climbing
-        if before and not self._is_climbing:
-            self._plateau = max(before.intake, sample.intake)
-            self._ticks_off_plateau = 0
-            self._resize(BACK_OFF * before.held, weight)
-        elif self._is_worth_trying(sample):
+        if before or sample.is_overloaded:
+            self._is_climbing = before is not None and not sample.is_overloaded and self._has_gained(before, sample)
+            if not self._is_climbing:
+                self._back_off(before or sample, sample, weight)
+                return
+        if self._is_worth_trying(sample):
             # On the plateau, a gain must be over its best, or every dip would pass for one.
             baseline = max(sample.intake, self._plateau) if self._is_on_plateau(sample) else sample.intake
             self._trying, self._ticks_since_try = sample._replace(intake=baseline), 0
-            self._resize(2 * sample.held, weight)
-            return
-        self._plateau = max(self._plateau, sample.intake)
+            self._resize((1.5 if sample.is_congested else 2) * sample.held, weight)
+        else:
+            self._saturated.append(sample.intake)
+
+    def _back_off(self, before: IntakeSample, sample: IntakeSample, weight: float) -> None:
+        self._plateau, self._ticks_off_plateau, self._ticks_since_try = max(before.intake, sample.intake), 0, 0
+        self._resize(BACK_OFF * min(self.size, before.held), weight)
         self._saturated.append(sample.intake)
 
     def _has_gained(self, before: IntakeSample, after: IntakeSample) -> bool:
+        if after.is_congested and after.speed <= BACK_OFF * before.speed:
+            return False
         added = self.size / max(1.0, before.held) - 1
         is_stalled = not after.uploads  # Senders that send nothing must not keep the others out.
         return is_stalled or (
@@ -111,10 +110,11 @@ class Window:
 
     def _is_worth_trying(self, sample: IntakeSample) -> bool:
         if self._is_climbing and sample.speed > BACK_OFF * self._best_speed:
-            return True  # The plateau was that of other sites.
+            return True
         # One low tick says little: uploads that began together end together, and the next take a moment to start.
-        has_drained = BACK_OFF * sample.held < self.size
-        return self._ticks_off_plateau >= 2 or (self._ticks_since_try >= RETRY_TICKS and has_drained)
+        if self._ticks_off_plateau >= 2 and (not sample.is_congested or 0 < self._plateau < sample.intake):
+            return True
+        return self._ticks_since_try >= RETRY_TICKS and BACK_OFF * sample.held < self.size
 
     def settle(self, weight: float) -> None:
         """A burst has ended. The next begins with twice what it took to reach the best intake at the best speed."""

@@ -31,7 +31,7 @@ OVERLOADED_S = 0.5  # The same, from which the window shrinks: sites give a node
 LEAST_SLOT_BYTES = MIB  # However small an upload is, it takes two connections and a file.
 LEAST_GAIN = 0.3  # of the intake that doubling the window should add; a saturated node gains nothing
 BACK_OFF = 0.75  # The window shrinks to this after a try that gained nothing. Intake below this of its best has room.
-RETRY_TICKS = 16  # between tries at a saturated node, in case it only seemed so
+RETRY_TICKS = 4  # between tries at a saturated node, in case it only seemed so
 REDIRECT_S = 1.0  # in a saturated node's queue, after which another may be idle...
 REDIRECTS_PER_S = 10  # ...but no more than this, since each costs a handshake
 
