@@ -45,7 +45,21 @@ move of 0.25. At a scale of 2 and weights of 0.02, the default `max_update` refu
 - **Letting `--assume-start` override these checks.** The refusal for a missing stamp advises that option, and a user whose factors
   failed to load believes that they did. So it vouches only for what the factors cannot show.
 
+## What careless use found
+
+A tiny Llama with plain PEFT and Trainer got three more wrong starts accepted.
+
+- **A checkpoint that is resumed round after round.** It was refused in three rounds and accepted in the fourth, which followed a quiet
+  round: the version before was then no different from the claimed one, and a site that never counted has no last start. Comparing with
+  every kept version would multiply the gateway's work and still end after 8 rounds. The checkpoint began at a start that this site
+  had, so the workspace keeps 64 KB of each of its last 64, and the site runs the same comparison before it sends.
+- **`lora_alpha` edited after the pull.** Halving it erased half of the head, and doubling it counted the head twice. The factors alone
+  cannot tell, since a second round may rightly double the first. The stamp now carries the pulled scale. Where the saved scale differs,
+  the start's coefficient in the product decides whether the factors made up for it.
+- **The original checkpoint under the pulled adapter.** The config still names the pulled base, but PEFT's model card names the one
+  that was loaded. A path proves nothing, since sites copy the base elsewhere, so two of its matrices are compared if it is on this machine.
+
 ## What is not seen
 
-A resumed checkpoint at rank 0, unless it is the same bytes or was saved before the pull. A resumed one whose version is no longer
-kept, or after training so hard that its rows are far from both heads. One fresh matrix among right ones is missed up to a quarter of the time at a rate of 3e-3.
+A resumed checkpoint at rank 0, unless it is the same bytes or was saved before the pull. A resumed one that neither the cluster
+nor the workspace has the start of, or after training so hard that its rows are far from both heads. One fresh matrix among right ones is missed up to a quarter of the time at a rate of 3e-3.

@@ -35,6 +35,12 @@ def test_files_as_spreadsheets_save_them(tmp_path, data):
     [
         (b"a\nb\n", "no column is headed"),
         (b"site,cap\na,5\nTotal,5\n", "line 3: 'Total' does not look like a site"),
+        (b"site,cap\na,5\nb,6\nTotal (2 sites),11\n", "line 4: .* does not look like a site"),
+        (b"site,cap\na,5\nb,6\nAll sites,11\n", "line 4: .* does not look like a site"),
+        (b"site,cap\na,5\nb,7\nAverage,6\n", "line 4: .* does not look like a site"),
+        (b"site,trainingCap\na,5\n", "--cap-column"),
+        (b"site,nmax\na,5\n", "--cap-column"),
+        (b"site,Upper bound\na,5\n", "--cap-column"),
         (b"site,max_exmaples\na,5\n", "does the column 'max_exmaples' hold caps"),
         (b"site,Sample limit\na,5\n", "--cap-column"),
         (b"site,cap,max_examples\na,5,6\n", "rename one"),
@@ -61,8 +67,10 @@ def test_what_is_ambiguous_is_refused_with_its_line(tmp_path, data, cause):
 
 
 def test_ordinary_names_and_other_columns_of_numbers_are_not_taken_for_mistakes(tmp_path):
-    (path := tmp_path / "sites.csv").write_text("site,cap,beds\nTotal Care,500,120\nPage Memorial,9000,80\nSt Mary,,\n")
-    assert read_roster(path) == {"Total Care": 500, "Page Memorial": 9000, "St Mary": None}
+    (path := tmp_path / "sites.csv").write_text(
+        "site,cap,beds\nTotal Care,500,120\nPage Memorial,9000,80\nAll Saints,,\n"
+    )
+    assert read_roster(path) == {"Total Care": 500, "Page Memorial": 9000, "All Saints": None}
     path.write_text("site,limit\na,5\n")
     assert [read_roster(path, cap_column=it) for it in ("Limit", "none")] == [{"a": 5}, {"a": None}]
 

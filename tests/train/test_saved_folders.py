@@ -1,11 +1,12 @@
 """What a trainer's folder shows beside its factors: the class that was loaded, the tokenizer, copies, MLX's format."""
 
 import json
+import shutil
 
 import pytest
 import torch
 import transformers
-from peft import PeftModel
+from peft import LoraConfig, PeftModel
 from safetensors.torch import save_file
 
 from exactmerge import Refused, Site
@@ -60,6 +61,57 @@ def test_a_copy_that_was_only_cast_is_no_change(cluster, tmp_path, tiny_model, s
     site, start = pull(Federation(cluster, tmp_path, tiny_model("llama", "float16"), ["q_proj", "lm_head"]))
     base = transformers.AutoModelForCausalLM.from_pretrained(start.base, dtype=torch.bfloat16).to(saved_as)
     assert site.push(save_trained(base, start, tmp_path / "trained"), examples=1).round == 1
+
+
+def load(folder):
+    return transformers.AutoModelForCausalLM.from_pretrained(folder)
+
+
+def test_a_base_other_than_the_pulled_one_is_refused_and_a_true_copy_is_not(federation, tmp_path):
+    site, start = pull(federation)
+    stale = shutil.copytree(start.base, tmp_path / "stale")
+    site.push(save_trained(load(stale), start, tmp_path / "trained"), examples=1)
+    federation.close()
+    start = site.pull(rank=2)
+    with pytest.raises(Refused, match=r"trained on .*stale.*, whose .* is not the pulled one"):
+        site.push(save_trained(load(stale), start, tmp_path / "trained"), examples=1)
+    copy = shutil.copytree(start.base, tmp_path / "copy")
+    assert site.push(save_trained(load(copy), start, tmp_path / "trained"), examples=1).round == 2
+
+
+@pytest.mark.parametrize("times", [0.5, 2])
+def test_another_alpha_is_refused_unless_the_factors_make_up_for_it(federation, tmp_path, times):
+    site, start = pull(federation)
+    site.push(save_trained(load(start.base), start, tmp_path / "trained"), examples=1)
+    federation.close()
+    config = LoraConfig.from_pretrained(site.pull(rank=4).adapter)
+    config.lora_alpha *= times
+    model = nudge(PeftModel.from_pretrained(load(start.base), start.adapter, is_trainable=True, config=config), 1e-4)
+    model.save_pretrained(tmp_path / "trained")
+    with pytest.raises(Refused, match=f"multiply what earlier rounds taught by {times}"):
+        site.push(tmp_path / "trained", examples=1)
+    for name, values in model.named_parameters():
+        values.data /= times if "lora_B" in name else 1
+    model.save_pretrained(tmp_path / "trained")
+    assert site.push(tmp_path / "trained", examples=1).round == 2
+
+
+def test_a_checkpoint_is_refused_long_after_its_version_even_if_the_last_round_moved_nothing(federation, tmp_path):
+    federation.admin.set_policy(federation.model, keep_versions=1, keep_uploads=0)
+    late, other = pull(federation)[0], Site(federation.url, federation.token("b"), tmp_path / "b")
+    for number in range(5):
+        if number == 3:
+            start = late.pull(rank=4)
+            checkpoint = save_trained(load(start.base), start, tmp_path / "checkpoint")
+        start = other.pull(rank=4)
+        other.push(save_trained(load(start.base), start, tmp_path / "trained"), examples=1)
+        federation.close()
+    federation.admin.discard_round(federation.model)
+    start = late.pull(rank=4, wait=True)
+    shutil.copy(start.adapter / "adapter_config.json", checkpoint)  # A Trainer resumes only the weights.
+    with pytest.raises(Refused, match="descend from version 3"):
+        late.push(checkpoint, examples=1)
+    assert late.push(save_trained(load(start.base), start, tmp_path / "trained"), examples=1).round == 7
 
 
 def test_an_mlx_folder_is_merged_at_its_own_scale(federation, tmp_path):

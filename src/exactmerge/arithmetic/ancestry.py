@@ -40,11 +40,23 @@ def _are_kept(rows: Array, starts: Array) -> Array:
     return np.abs(_dots(_unit(rows), _unit(starts))) >= least
 
 
-def _holds_half(factors: Factors, b: Array, a: Array) -> bool:
-    """Whether the adapter's product is at least as near to `b @ a` as to zero. Mixing components does not change it."""
+def _held(factors: Factors, b: Array, a: Array) -> tuple[float, float]:
+    """The inner products of `b @ a` with the adapter's product and with itself. Mixing components changes neither."""
     b, a = b.astype(np.float64), a.astype(np.float64)
     held = factors.scale * np.vdot(b.T @ factors.b.astype(np.float64), a @ factors.a.astype(np.float64).T)
-    return bool(2 * held >= np.vdot(b.T @ b, a @ a.T))
+    return float(held), float(np.vdot(b.T @ b, a @ a.T))
+
+
+def _holds_half(factors: Factors, b: Array, a: Array) -> bool:
+    """Whether the adapter's product is at least as near to `b @ a` as to zero."""
+    held, whole = _held(factors, b, a)
+    return 2 * held >= whole
+
+
+def multiplies_its_start(factors: Factors, head: Head, pulled_scale: float) -> bool:
+    """Whether the adapter's scale was changed after the pull, with no change to the factors that makes up for it."""
+    held, whole = _held(factors, head.b[:, : factors.start_rank], head.a[: factors.start_rank])
+    return abs(held - whole * factors.scale / pulled_scale) < abs(held - whole)
 
 
 def has_lost_its_start(factors: Factors, head: Head) -> bool:
@@ -165,14 +177,14 @@ class Ancestry:
             comparison.add(factors.a[sample], head.a[sample], old.a[sample])
 
     def finish(self) -> None:
-        for version, comparison in self._comparisons.items():
-            if comparison.leaning() > RESUMED_LEANING:
-                raise Refused(
-                    f"the factors descend from version {version}, not from version {self.version}, so an old update "
-                    "would count again. A Trainer does this when it resumes an earlier round's checkpoint. Train "
-                    "again from the pulled adapter, with an empty output_dir",
-                    "wrong_start",
-                )
+        older = {version: it.moved for version, it in self._comparisons.items() if it.leaning() > RESUMED_LEANING}
+        if older:
+            raise Refused(
+                f"the factors descend from version {min(older, key=older.__getitem__)} or earlier, not from version "
+                f"{self.version}, so an old update would count again. A Trainer does this when it resumes an earlier "
+                "round's checkpoint. Train again from the pulled adapter, with an empty output_dir",
+                "wrong_start",
+            )
         if not (self._moved or self.vouched):
             raise Refused(
                 "the adapter did not move from its start, so it would only dilute the other sites' updates. Check "

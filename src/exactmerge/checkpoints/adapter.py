@@ -1,5 +1,6 @@
 """Reading a PEFT adapter's folder. Every tensor in it is used, checked or refused."""
 
+import math
 import re
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
@@ -8,7 +9,8 @@ from pathlib import Path
 import numpy as np
 
 from exactmerge import limits
-from exactmerge.arithmetic.types import FLOATS, Array, Factors
+from exactmerge.arithmetic.ancestry import multiplies_its_start
+from exactmerge.arithmetic.types import FLOATS, Array, Factors, Head
 from exactmerge.checkpoints import mlx
 from exactmerge.checkpoints.names import Names, parameter_name
 from exactmerge.checkpoints.options import Options, read_mergeable_options, read_options
@@ -51,12 +53,13 @@ def read_adapter(
     base_tensor: Callable[[str], Array],
     assume_start: bool = False,
     learnt: Collection[int] = (),
+    head: Callable[[int], Head] | None = None,
 ) -> Adapter:
-    """The adapter's factors, as views of its file. Their values are not looked at.
+    """The adapter's factors, as views of its file. Their values are not validated.
 
     `stamp` is the start that the site claims. With None, the folder is checked alone, as a fresh adapter.
     `base_matrix` gives an (out, in) matrix as the site trained on it, and `base_tensor` any other tensor by its key.
-    `learnt` are the matrices whose head is not zero.
+    `learnt` are the matrices whose `head` is not zero.
     """
     folder = Path(folder)
     options = read_mergeable_options(folder, layout)
@@ -69,9 +72,10 @@ def read_adapter(
     if any(pair.module == layout.matrices[matrix].alias for matrix, pair in pairs.items()):
         learnt = [matrix for matrix in learnt if layout.matrices[matrix].alias]  # The text model has no other layers.
     # Before the copies: those of an adapter from another version differ too, but that is not the cause.
-    stamped = stamp is not None and _check_stamp(
-        Stamp.parse(options.revision), stamp, records, layout, assume_start, learnt
-    )
+    found = Stamp.parse(options.revision) if stamp else None
+    stamped = stamp is not None and _check_stamp(found, stamp, records, layout, assume_start, learnt)
+    if found and found.scale and head and not assume_start:
+        _check_scale(found.scale, records, layout, head)
     for base_key, keys in copies.items():
         matrix = names.matrices.get(base_key, -1)
         base = base_tensor(base_key) if matrix < 0 else base_matrix(matrix)
@@ -79,7 +83,7 @@ def read_adapter(
         # PEFT also saves the frozen original of a module that it trains whole.
         if names.is_whole(base_key) and (trained := [key for key in keys if ".original_module." not in key]):
             records[matrix] = _whole_change(file, trained, layout.matrices[matrix], base, assume_start)
-        elif changed := [key for key in keys if not _same_values(file.floats(key), base)]:
+        elif changed := [key for key in keys if not same_values(file.floats(key), base)]:
             raise Refused(
                 f"{quote(_clean(changed[0]))} differs from the base: the site trained on another base, or changed a "
                 "tensor that is not among the model's extras"
@@ -254,7 +258,25 @@ def _check_stamp(
     return found == start and not vouched
 
 
-def _same_values(copy: Array, base: Array) -> bool:
+def _check_scale(pulled: float, records: list[Factors | None], layout: Layout, head: Callable[[int], Head]) -> None:
+    changed = {
+        matrix: factors
+        for matrix, factors in enumerate(records)
+        if factors and factors.start_rank and not math.isclose(factors.scale, pulled, rel_tol=1e-4)
+    }
+    with np.errstate(all="ignore"):
+        wrong = [matrix for matrix, factors in changed.items() if multiplies_its_start(factors, head(matrix), pulled)]
+    if 2 * len(wrong) > len(changed):
+        now = changed[wrong[0]].scale
+        raise Refused(
+            f"{layout.matrices[wrong[0]].module}: the adapter was pulled with a scale of {pulled:g} and saved with "
+            f"{now:g}, which would multiply what earlier rounds taught by {now / pulled:.3g}. Leave lora_alpha and "
+            "use_rslora as they were pulled; to choose them, pull with --alpha or --rslora, and train again",
+            "wrong_start",
+        )
+
+
+def same_values(copy: Array, base: Array) -> bool:
     """Whether it is the base, or the base as cast to a dtype that a site may have loaded it in."""
     copy, base = np.atleast_1d(copy, base)
     rows = max(1, COMPARED_ENTRIES * len(copy) // copy.size)  # An embedding can be large.

@@ -1,13 +1,14 @@
 """The stamp: where an adapter began, kept in its config's `revision`, which PEFT carries through load and save.
 
-    exactmerge.MODELID.v7.r16.t223-7-44.MANIFEST
+    exactmerge.MODELID.v7.r16.t223-7-44.MANIFEST.s2
 
 `t` gives the matrices as a row of bits: its length, its period, and one period in hex. Every layer of a model has the
-same targets, so the period is short. A stamp is also a valid name for a git branch, as a `revision` must be.
+same targets, so the period is short. `s`, which may be absent, is the scale that the pulled factors were made for.
+A stamp is also a valid name for a git branch, as a `revision` must be.
 """
 
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 from exactmerge import limits
@@ -16,7 +17,8 @@ from exactmerge.formats.layout import Layout
 
 PREFIX = "exactmerge."
 PATTERN = re.compile(
-    r"exactmerge\.([\w-]{1,64})\.v(\d{1,18})\.r(\d{1,3})\.t(\d{1,4})-([1-9]\d{0,3})-([0-9a-f]{1,1024})\.(\w{1,64})",
+    r"exactmerge\.([\w-]{1,64})\.v(\d{1,18})\.r(\d{1,3})\.t(\d{1,4})-([1-9]\d{0,3})-([0-9a-f]{1,1024})\.(\w{1,64})"
+    r"(?:\.s(\d{1,9}(?:\.\d{1,12})?(?:e[+-]\d\d)?))?",
     re.ASCII,
 )
 
@@ -28,6 +30,7 @@ class Stamp:
     manifest: str  # the digest of that version's manifest
     rank: int
     matrices: tuple[int, ...]  # those that the site trains; the others are frozen whole
+    scale: float | None = field(default=None, compare=False)
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "matrices", tuple(sorted(set(self.matrices))))
@@ -48,7 +51,8 @@ class Stamp:
         bits = "".join("01"[matrix in self._trained] for matrix in range(max(self.matrices, default=0) + 1))
         period = next(size for size in range(1, len(bits) + 1) if bits.startswith(bits[size:]))
         targets = f"{len(bits)}-{period}-{int(bits[:period], 2):x}"
-        return f"{PREFIX}{self.model_id}.v{self.version}.r{self.rank}.t{targets}.{self.manifest}"
+        scale = f".s{self.scale:.6g}" if self.scale else ""
+        return f"{PREFIX}{self.model_id}.v{self.version}.r{self.rank}.t{targets}.{self.manifest}{scale}"
 
     @classmethod
     def parse(cls, revision: str | None) -> "Stamp | None":
@@ -58,10 +62,10 @@ class Stamp:
         match = PATTERN.fullmatch(revision)
         if not match or int(match[3]) > limits.RANK or int(match[4]) > limits.MATRICES:
             raise Refused(f"the stamp in the adapter's `revision` is damaged: {quote(revision)}", "wrong_start")
-        model_id, version, rank, length, period, mask, manifest = match.groups()
+        model_id, version, rank, length, period, mask, manifest, scale = match.groups()
         bits = f"{int(mask, 16):0{period}b}"
         matrices = tuple(matrix for matrix in range(int(length)) if bits[matrix % len(bits)] == "1")
-        return cls(model_id, int(version), manifest, int(rank), matrices)
+        return cls(model_id, int(version), manifest, int(rank), matrices, float(scale) if scale else None)
 
 
 def check_start(found: Stamp | None, start: Stamp, assume_start: bool) -> None:

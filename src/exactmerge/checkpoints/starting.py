@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 from exactmerge import limits
@@ -40,7 +41,7 @@ def adapter_config(layout: Layout, stamp: Stamp, alpha: float, rslora: bool, bas
         "auto_mapping": layout.model_class
         and {"base_model_class": layout.model_class, "parent_library": "transformers"},
         "base_model_name_or_path": base_path,
-        "revision": stamp.text(),
+        "revision": replace(stamp, scale=scale(stamp.rank, alpha, rslora)).text(),
         "r": stamp.rank,
         "lora_alpha": int(alpha) if alpha == int(alpha) else alpha,
         "use_rslora": rslora,

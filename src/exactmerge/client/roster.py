@@ -27,9 +27,16 @@ CAP_HEADING = re.compile(
     r"(max(imum)?((number|num|no|nr)(of)?)?(training)?examples?|examples?(cap|limit|max(imum)?)|(weight)?caps?)"
     r"(per(round|site))?"
 )
-MAYBE_CAP = re.compile(r"\bm[aá]x|\bcaps?\b|l[ií]mit|quota|ceiling|ample|weight|grenze|höchst|plafond|上限", re.I)
+MAYBE_CAP = re.compile(
+    r"m[aá]x|\bcap(s|ped)?\b|l[ií]mit|quota|ceiling|ample|weight|bound|allow|at most|grenze|höchst|plafond|上限", re.I
+)
 NO_CAPS = "none"
-TOTAL = re.compile(r"((sub|grand)[ -]?)?(totals?|sum|summe|gesamt)( sites| clinics)?\W*(: ?\d+)?", re.I)
+TOTAL = re.compile(
+    r"((sub|grand)[ -]?)?(totals?|sum|summe|gesamt|all|overall|average|mean|median|count)"
+    r"(\W+(of|all|for|\d+|sites?|clinics?|hospitals?|examples|records|rows|caps?))*\W*",
+    re.I,
+)
+WORD_BREAK = re.compile(r"_|(?<=[a-z])(?=[A-Z])")
 # What reports print above, within and below a table.
 REMARK = re.compile(
     r"^(#|//|\*|©|(exported|generated|printed|created|prepared|downloaded|(last )?updated|confidential|end of)\b"
@@ -121,7 +128,7 @@ def _cap_column(header: list[str], name_at: int, chosen: str | None) -> int | No
     else:
         found = [at for at, heading in headings.items() if CAP_HEADING.fullmatch(heading)]
         for at in () if found else headings:
-            if MAYBE_CAP.search(header[at].replace("_", " ")) or get_close_matches(
+            if MAYBE_CAP.search(WORD_BREAK.sub(" ", header[at])) or get_close_matches(
                 headings[at], ["maxexamples"], 1, 0.7
             ):
                 raise Refused(

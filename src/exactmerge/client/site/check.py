@@ -14,6 +14,7 @@ from msgspec import Struct
 from exactmerge.arithmetic.ancestry import Ancestry
 from exactmerge.arithmetic.bounds import check_factors, check_update
 from exactmerge.checkpoints.adapter import read_adapter, stamp_of
+from exactmerge.checkpoints.model_card import check_loaded_base
 from exactmerge.checkpoints.tokenizer import check_tokenizer
 from exactmerge.client import files
 from exactmerge.client.http.addresses import Urls, parse_urls
@@ -170,7 +171,10 @@ def _adapter(
             pulled.tensor,
             False,
             version.manifest.learnt,
+            pulled.head,
         ).records
+        check_loaded_base(folder, space.base, layout, version.manifest.learnt, lambda at: pulled.folded(at, seen))
+        space.earlier.check(records, pulled, seen)
         check_tokenizer(folder, space.base)
         ancestry = Ancestry(version.number, vouched=False)
         last = now.receipt.round - 1 if now.receipt else -1

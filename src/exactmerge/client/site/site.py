@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 import time
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.adapter import read_adapter, weights_path
+from exactmerge.checkpoints.model_card import check_loaded_base
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tokenizer import check_tokenizer
 from exactmerge.client.files import disk_errors
@@ -154,6 +156,7 @@ class Site(Client):
                 folding = Folding(folder, version.layout, stamp, scaling)
                 downloaded_bytes = self._update(version, kept, folding)
                 folding.finish(self.workspace.base)
+                self.workspace.earlier.note(version, stamp)
             adapter = self.workspace.adapter if rank else None
             return Start(version.version, self.workspace.base, adapter, stamp, downloaded_bytes)
 
@@ -206,20 +209,15 @@ class Site(Client):
                 "wrong_start",
             )
         version = self._started_from(stamp)
-        read = read_adapter(
-            folder,
-            version.layout,
-            stamp,
-            lambda matrix: version.folded(matrix, stamp),
-            version.tensor,
-            assume_start,
-            version.published.manifest.learnt,
-        )
+        learnt, folded = version.published.manifest.learnt, functools.partial(version.folded, stamp=stamp)
+        read = read_adapter(folder, version.layout, stamp, folded, version.tensor, assume_start, learnt, version.head)
         check_tokenizer(folder, self.workspace.base)
+        if not assume_start:
+            check_loaded_base(folder, self.workspace.base, version.layout, learnt, folded)
         if not (read.stamped or assume_start):
             self.workspace.history().check_saved_at(weights_path(folder).stat().st_mtime_ns, stamp.version)
         cover = Cover(self.name, stamp.version, stamp.manifest, examples, read.stamped, assume_start)
-        return self._send(cover, read.records, version, metrics, exact)
+        return self._send(cover, read.records, version, stamp, metrics, exact)
 
     def push_factors(
         self,
@@ -235,7 +233,7 @@ class Site(Client):
         cover = Cover(
             self.name, stamp.version, stamp.manifest, whole_number(examples, "examples", 1), True, assume_start
         )
-        return self._send(cover, records, self._started_from(stamp), checked_metrics(metrics), exact)
+        return self._send(cover, records, self._started_from(stamp), stamp, checked_metrics(metrics), exact)
 
     def _published(self, number: int, manifest: str) -> Unfolded:
         pieces = self.workspace.pieces
@@ -261,7 +259,13 @@ class Site(Client):
         )
 
     def _send(
-        self, cover: Cover, records: Sequence[Factors | None], start: Unfolded, metrics: Metrics, exact: bool
+        self,
+        cover: Cover,
+        records: Sequence[Factors | None],
+        start: Unfolded,
+        stamp: Stamp,
+        metrics: Metrics,
+        exact: bool,
     ) -> Receipt:
         round, outbox = cover.version + 1, self.workspace.outbox
 
@@ -289,6 +293,8 @@ class Site(Client):
             tolerance = 0.0 if exact else self.run(get_latest(self.transport, self.model)).upload_tolerance
             try:
                 header, buffers = draft.code(start.head, tolerance)
+                self.workspace.earlier.note(start, stamp)
+                self.workspace.earlier.check(records, start, stamp)
             except Refused as refusal:
                 raise _long_past(cover.version) if refusal.code == "not_found" else refusal from None
             tried_before = outbox.has(round, header.name)

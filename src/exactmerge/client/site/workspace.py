@@ -2,7 +2,7 @@
 
     base -> .exactmerge/current/base          adapter -> .exactmerge/current/adapter
     .exactmerge/current -> starts/NAME        the one link whose replacement switches both
-    .exactmerge/pieces, uploads, history.json
+    .exactmerge/pieces, uploads, earlier, history.json
     set-aside/NAME/                           files that the user put under base or adapter
 
 A start's files are never written again, so a trainer that has mapped them keeps what it loaded.
@@ -20,6 +20,7 @@ from typing import TypeVar
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client import files
 from exactmerge.client.files import Listing
+from exactmerge.client.site.earlier import EarlierStarts
 from exactmerge.client.site.folding import ADAPTER, BASE
 from exactmerge.client.site.history import History
 from exactmerge.client.site.outbox import Outbox
@@ -55,6 +56,7 @@ class Workspace:
         self._current, self._starts = self._private / "current", self._private / "starts"
         self.pieces = Pieces(self._private / "pieces")
         self.outbox = Outbox(self._private / "uploads")
+        self.earlier = EarlierStarts(self._private / "earlier")
 
     def create(self) -> None:
         for folder in (self._starts, self.pieces.folder, self.outbox.folder):

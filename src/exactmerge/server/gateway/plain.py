@@ -17,7 +17,7 @@ from msgspec import Meta, Struct
 from exactmerge import limits
 from exactmerge.arithmetic.grid import Shared
 from exactmerge.arithmetic.rounding import start
-from exactmerge.arithmetic.types import FLOATS, Array
+from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.adapter import read_adapter, stamp_of
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
@@ -174,6 +174,9 @@ async def push_adapter(call: Call) -> Receipt:
         return asyncio.run_coroutine_threadsafe(work, loop).result(limits.IDLE_S)
 
     def convert(start: Stamp) -> tuple[Header, list[Buffer]]:
+        def head(matrix: int) -> Head:
+            return fetch(services.heads.get(services.catalog, call.model, start.version, matrix))
+
         adapter = read_adapter(
             folder,
             layout,
@@ -182,14 +185,13 @@ async def push_adapter(call: Call) -> Receipt:
             lambda key: fetch(_fixed_tensor(call, layout, key)),
             asked.assume_start,
             fetch(services.catalog.manifest(call.model, start.version)).learnt,
+            head,
         )
         cover = upload.Cover(
             call.site or "", start.version, start.manifest, asked.examples, adapter.stamped, asked.assume_start
         )
         # Never rounded: that would save nothing on the site's link.
-        return Draft(cover, adapter.records, layout).code(
-            lambda matrix: fetch(services.heads.get(services.catalog, call.model, start.version, matrix))
-        )
+        return Draft(cover, adapter.records, layout).code(head)
 
     async with (
         services.admission.slot(size, buffer_bytes(layout, size)),

@@ -1,0 +1,70 @@
+"""A sample of each start that a site has had, since a checkpoint that its trainer resumes began at one of them.
+
+The cluster compares an upload with two older versions at most, and only while it keeps them.
+"""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+from msgspec import DecodeError, msgpack
+
+from exactmerge.arithmetic.ancestry import SAMPLED_COLUMNS, SAMPLED_VALUES, Ancestry
+from exactmerge.arithmetic.types import Factors, Head
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.client.files import write_whole
+from exactmerge.client.site.unfolded import Unfolded
+
+STARTS_KEPT = 64
+Sample = dict[int, bytes]  # by matrix, a corner of the head's A in float32
+
+
+class EarlierStarts:
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+
+    def note(self, version: Unfolded, stamp: Stamp) -> None:
+        sample: Sample = {}
+        for matrix in stamp.matrices if stamp.rank else ():
+            if sum(map(len, sample.values())) >= 4 * SAMPLED_VALUES:
+                break
+            if rank := stamp.start_rank(version.layout, matrix):
+                sample[matrix] = version.head(matrix).a[:rank, :SAMPLED_COLUMNS].astype("<f4").tobytes()
+        if sample:
+            self._folder.mkdir(exist_ok=True)
+            write_whole(self._folder / f"{stamp.model_id}.r{stamp.rank}.{stamp.version}", [msgpack.encode(sample)])
+            own = [path for _, path in self._listed(f"{stamp.model_id}.*")][-STARTS_KEPT:]
+            for path in {path for _, path in self._listed("*")}.difference(own):
+                path.unlink(missing_ok=True)
+
+    def check(self, records: Sequence[Factors | None], version: Unfolded, stamp: Stamp) -> None:
+        """Refuse factors that descend from an earlier start of the same rank."""
+        by_matrix: dict[int, dict[int, bytes]] = {}
+        for number, sample in self._before(stamp):
+            for matrix, data in sample.items():
+                by_matrix.setdefault(matrix, {})[number] = data
+        ancestry = Ancestry(stamp.version, vouched=True)
+        for matrix, factors in enumerate(records):
+            if factors and factors.rank >= factors.start_rank > 0 and matrix in by_matrix:
+                head = version.head(matrix)
+                corner = head.a[: factors.start_rank, :SAMPLED_COLUMNS]
+                older = {
+                    number: Head(head.b, np.frombuffer(data, "<f4").reshape(corner.shape))
+                    for number, data in by_matrix[matrix].items()
+                    if len(data) == 4 * corner.size
+                }
+                with np.errstate(all="ignore"):  # The cluster names values that are not finite.
+                    ancestry.compare(factors, head, older)
+        ancestry.finish()
+
+    def _listed(self, prefix: str) -> list[tuple[int, Path]]:
+        paths = self._folder.glob(f"{prefix}.*")
+        return sorted((int(path.suffix[1:]), path) for path in paths if path.suffix[1:].isdecimal())
+
+    def _before(self, stamp: Stamp) -> Iterator[tuple[int, Sample]]:
+        for number, path in self._listed(f"{stamp.model_id}.r{stamp.rank}"):
+            try:
+                if number < stamp.version:
+                    yield number, msgpack.decode(path.read_bytes(), type=Sample)
+            except (FileNotFoundError, DecodeError):
+                continue
