@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     from tests.faults.workload import Workload
 
 NAME = "archivist"
-FAIR_REFUSALS = {"create": {"conflict"}, "side pull": {"restored"}, "restore": {"not_found"}}
+FAIR_REFUSALS = {"create": {"conflict"}, "side pull": {"restored"}, "look": {"not_found", "conflict"}}
 
 
 class Stopped(Exception):
@@ -146,8 +146,8 @@ class Archivist:
         )
         self.insist("restore", restore, self.admin, self.folder / "backup", [self.id])
         found = None
-        if self.model in [status.name for status in self.insist("status", self.admin.status).models]:
-            latest, sites = (self.insist("status", ask, self.model) for ask in (self.admin.latest, self.admin.sites))
+        if latest := self.insist("look", self.admin.latest, self.model):
+            sites = self.insist("status", self.admin.sites, self.model)
             receipts = [site.receipt for site in sites if site.receipt and site.receipt.round > latest.version]
             uploads = frozenset((receipt.site, receipt.upload) for receipt in receipts)
             found = Saved(self.model, latest.version, latest.manifest, uploads)

@@ -11,6 +11,7 @@ import numpy as np
 from tests.independent import oracle
 from tests.independent.tensors import FIXED
 
+TOO_EARLY = ("too_few_sites", "exposed_update")  # to close a round
 RECOVERY_S = 90
 MIN_SITES = 3
 
@@ -170,7 +171,7 @@ def honest_errors(seen):
     wrong = [
         e
         for e in failed
-        if e["crashed"] or (e["outcome"] == "refused" and e["kind"] != "push" and e["code"] != "too_few_sites")
+        if e["crashed"] or (e["outcome"] == "refused" and e["kind"] != "push" and e["code"] not in TOO_EARLY)
     ]
     return [f"{e['who']} {e['kind']} at {e['began']:.2f}: {e['error']}" for e in wrong], len(failed), "failed calls"
 

@@ -181,7 +181,7 @@ class Load:
     def push(self, who, site, start, examples):
         with self.call("push", who, examples=examples) as event:
             receipt = site.push(self.folder / f"{who}-trained", examples=examples, start=start)
-            event["receipt"] = {key: getattr(receipt, key) for key in ("model", "site", "round", "upload", "examples")}
+            event["receipt"] = {key: getattr(receipt, key) for key in receipt.__struct_fields__}
         return event["outcome"]
 
     def site(self, number, name, token):

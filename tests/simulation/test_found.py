@@ -2,6 +2,7 @@
 
 import time
 
+from exactmerge import Admin
 from exactmerge.client.admin.backup import back_up, restore
 from tests.faults.workload import Shape, Trainer
 from tests.simulation.nemesis import BLOBS
@@ -31,3 +32,18 @@ def restore_without_an_upload(cluster):
 
 def test_an_upload_that_a_restored_backup_lacks_is_asked_for_again():
     assert simulate(restore_without_an_upload) == ({"notes": ["site0"]}, 1, [])
+
+
+def restore_through_a_node_that_is_behind(cluster):
+    behind = cluster.add_nodes(3)[0]
+    load, admin = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16)), Admin(cluster.urls[1], cluster.token)
+    load.create()
+    back_up(admin, cluster.folder / "backup")
+    time.sleep(1)
+    cluster.ledger.lag_s[behind.machine] = 6.0
+    admin.delete_model("notes", admin.model_status("notes").id)
+    return restore(Admin(behind.url, cluster.token), cluster.folder / "backup").restored
+
+
+def test_a_restore_does_not_take_a_deleted_model_for_present():
+    assert simulate(restore_through_a_node_that_is_behind) == ("notes",)

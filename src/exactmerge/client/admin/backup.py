@@ -236,6 +236,16 @@ def _chosen(backup: Backup, name: str) -> SavedModel:
     raise Refused(f"the backup has no model {quote(name)}; it has {held}", "not_found")
 
 
+def _present(admin: Admin, name: str) -> ModelStatus | None:
+    """Not from the cluster's status, which a node that is behind the ledger gives all the same."""
+    try:
+        return admin.model_status(name)
+    except Refused as refusal:
+        if refusal.code != "not_found":
+            raise
+        return None
+
+
 def _is_there(saved: SavedModel, present: ModelStatus | None) -> bool:
     """Whether the cluster has this very model, and has not gone back on it. Refuses if its name is taken otherwise."""
     if present is None or present.version is None:
@@ -265,14 +275,13 @@ def restore(admin: Admin, source: str | Path, models: Sequence[str] = ()) -> Sum
     `models` chooses some, by name or id. A model that was deleted before the last backup comes back only if chosen.
     """
     folder, transport, moved_bytes = Path(source).expanduser().resolve(), admin.transport, 0
-    present = {model.name: model for model in admin.status().models}
     with files.disk_errors(folder, "the restore"):
         backup = _read_index(folder)
         picked = {model.round.model_id: model for model in (_chosen(backup, name) for name in models)}
         chosen = list(picked.values()) or backup.models
         if len({model.name for model in chosen}) < len(chosen):
             raise Refused("two of those models have the same name, and a cluster can hold only one of them")
-        lacking = [model for model in chosen if not _is_there(model, present.get(model.name))]
+        lacking = [model for model in chosen if not _is_there(model, _present(admin, model.name))]
         _check_blobs(folder, lacking)
 
     def begin(model: SavedModel) -> list[SavedBlob]:
