@@ -60,6 +60,9 @@ def test_published_gpt2_has_its_prefix_restored_and_is_tied_without_saying_so():
     skipped = checkpoint.skipped(["c_attn", "wte", "lm_head", "ln_f", "q_proj"])
     causes = ["tied", "tied", "not a linear layer", "matches no layer"]
     assert all(cause in sentence for cause, sentence in zip(causes, skipped, strict=True))
+    assert [(spec.module, spec.kind) for spec in checkpoint.layout(["wpe"]).matrices] == [
+        ("transformer.wpe", "embedding")
+    ]
 
 
 @pytest.mark.parametrize(("targets", "cause"), [(["lm_head"], "tied"), (["proj"], "matches no layer.*q_proj")])

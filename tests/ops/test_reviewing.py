@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from exactmerge import Admin, Refused, Unavailable
 from exactmerge.client.admin.audit import audit
@@ -62,10 +63,15 @@ def test_a_bad_site_is_seen_excluded_from_the_held_version_and_told(cluster, tmp
     assert admin.export(model, tmp_path / "held", held=True).manifest == first.held
 
     command(cluster, "round", "exclude", model, "bad")
+    exported = admin.export(model, tmp_path / "held", held=True)
     second = federation.close()
+    assert exported.manifest == second.held
     assert refusal(admin.approve, model, round=2, manifest=first.held) == "conflict"
     held = weights(federation.export(version=2, dtype="float64"))
-    assert command(cluster, "round", "approve", model, "--manifest", second.held, "--json")["published"]
+    for manifest in (second.held[:12], second.held):  # As the dashboard shows it; and a repeat is harmless.
+        assert command(cluster, "round", "approve", model, "--manifest", manifest, "--json")["round"] == 2
+    assert admin.latest(model).version == 2
+    assert bad.latest().metrics["loss"] > 1 > good["a"][0].latest().metrics["loss"]
     after = weights(federation.export(dtype="float64"))
     for key in after:
         mean = sum(n * good[name][2][key] for name, n in (("a", 100), ("b", 110), ("c", 90))) / 300
@@ -89,6 +95,27 @@ def test_a_bad_site_is_seen_excluded_from_the_held_version_and_told(cluster, tmp
     )
     scraped = request(cluster.url, "GET", "/metrics", cluster.admin_token).body.decode()
     assert f'exactmerge_model_metric{{model="{model}",name="loss"}} 0.518' in scraped
+
+
+def test_an_export_of_the_held_version_waits_for_its_merge(cluster, tmp_path, monkeypatch):
+    federation = Federation(cluster, tmp_path, hold=True)
+    admin, model = federation.admin, federation.model
+    push(federation, "a")
+    manifest = federation.close().held
+    merging = iter([replace(admin.model_status(model), held=None)])
+    with monkeypatch.context() as patched:
+        patched.setattr(admin, "model_status", lambda name, ask=admin.model_status: next(merging, None) or ask(name))
+        assert admin.export(model, tmp_path / "held", held=True).manifest == manifest
+    admin.exclude(model, "a")
+    assert refusal(admin.export, model, tmp_path / "held", held=True) == "too_few_sites"
+
+
+def test_a_setting_can_be_a_list(federation, command):
+    given = ["model", "policy", federation.model, "--json", "--settings", "targets=q_proj,v_proj,steps=3"]
+    assert command(federation.cluster, *given)["settings"] == {"targets": "q_proj,v_proj", "steps": 3}
+    for slip in ("steps=1,000", "steps=1,steps=2", "steps"):
+        with pytest.raises(SystemExit):
+            command(federation.cluster, *given[:-1], slip)
 
 
 def test_a_matrix_that_one_site_alone_trains_holds_the_round(cluster, tmp_path, command):

@@ -23,12 +23,16 @@ def test_an_accept_decided_before_the_close_cannot_land_after_it(toy):
     assert toy.accepting("x", "one") is None
 
 
-def test_an_accept_that_lands_before_a_stale_close_counts(toy, monkeypatch):
-    monkeypatch.setattr(rules, "FEW_UPLOADS", 1)
+@pytest.mark.parametrize("large", [False, True])
+def test_an_accept_that_lands_before_a_stale_close_counts(toy, monkeypatch, large):
+    if large:
+        monkeypatch.setattr(rules, "FEW_UPLOADS", 1)
     assert toy.commit(toy.accepting("x", "one"))
     close = toy.closing()
     assert toy.commit(toy.accepting("y", "two"))
-    assert toy.commit(close)
+    assert bool(toy.commit(close)) == large  # A small round is judged again.
+    assert large or toy.commit(toy.closing())
+    assert not toy.model().round.open
     assert [receipt.site for receipt in toy.model().counted] == ["x", "y"]
 
 

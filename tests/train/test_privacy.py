@@ -73,9 +73,22 @@ def test_a_push_is_paid_for_first_and_the_budget_cannot_be_lost_by_a_slip(federa
     with monkeypatch.context() as patched:
         patched.setattr(Round, "push", crash)
         assert run([*command, *here, *private]) == 3
+    budget = tmp_path / "work" / "privacy.json"
+    (tmp_path / "backup.json").write_bytes(budget.read_bytes())
     assert run([*command, *here, *private]) == 0
     assert "used up" in capsys.readouterr().err
     assert run([*command, *here]) == 3
     assert "trains privately" in capsys.readouterr().err
     assert run([*command, *elsewhere, *private]) == 3
     assert "has pushed before" in capsys.readouterr().err
+    for slip, cause in (
+        ([*here, *private, "--budget", str(tmp_path / "typo.json")], "has pushed before"),
+        ([*here, *private, "--budget", str(tmp_path / "backup.json")], "an old copy"),
+        (elsewhere, "was trained privately"),
+        ([*elsewhere, *private, "--new-records", "--delta", "2"], "a whole record"),
+        ([*elsewhere, *private, "--new-records", "--delta", "1e-30"], "too small"),
+    ):
+        assert run([*command, *slip]) == 3
+        assert cause in capsys.readouterr().err
+    federation.close()
+    assert run([*command, *elsewhere, *private, "--new-records", "--rounds", "1"]) == 0

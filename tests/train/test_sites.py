@@ -86,7 +86,7 @@ def test_a_four_bit_a_two_process_a_private_and_a_plain_site_train_together(clus
     assert lines_of(site("private", *privately)) == []
 
     rows = {row.site: row for row in federation.admin.round_report(federation.model, round=3).sites}
-    assert rows["private"].metrics == {"epsilon": later[-1]["epsilon"]}
+    assert rows["private"].metrics == {"epsilon": later[-1]["epsilon"], "private_rounds": 3}
     assert rows["private"].examples == budget["records"]
     assert rows["plain"].metrics == {name: lines["plain"][-1][name] for name in ("loss", "eval_loss")}
     assert rows["small"].metrics["base_bits"] == 4
@@ -130,3 +130,7 @@ def test_a_sites_own_options_come_before_the_admins_settings(cluster, tiny_model
         assert json.loads(out)["steps"] == count
         assert "batch_size of 'many' is not used" in err
         assert federation.admin.round_report(federation.model, round=number).sites[0].rank == 2
+
+    federation.admin.set_policy(federation.model, settings={"rank": 999, "targets": "qproj", "batch-size": 0})
+    assert run(command) == 0
+    assert capsys.readouterr().err.count("is not used") >= 3

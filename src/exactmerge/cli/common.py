@@ -87,10 +87,17 @@ def assignments(text: str) -> dict[str, Any]:
 
     if text.lstrip().startswith("{"):
         return dict(json.loads(text))
-    pairs = [] if text.lower() in ("", "none") else [item.partition("=") for item in names(text)]
-    if not all(sign for _, sign, _ in pairs):
-        raise argparse.ArgumentTypeError("give NAME=VALUE, or several with commas between")
-    return {name.strip(): value_of(word.strip()) for name, _, word in pairs}
+    found: dict[str, Any] = {}
+    last = ""
+    for item in [] if text.lower() in ("", "none") else names(text):
+        name, sign, word = (part.strip() for part in item.partition("="))
+        if not sign and isinstance(found.get(last), str):  # A list, as in targets=q_proj,v_proj
+            found[last] += f",{name}"
+        elif not sign or name in found:
+            raise argparse.ArgumentTypeError("give NAME=VALUE, or several with commas between, and each name once")
+        else:
+            found[name], last = value_of(word), name
+    return found
 
 
 def login_file() -> Path:

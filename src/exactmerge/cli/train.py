@@ -43,6 +43,7 @@ def register(commands: Commands) -> None:
     add("--epsilon", type=amount, metavar="E", help="the budget, such as 3")
     add("--delta", type=amount, metavar="D", help="far below 1 over the number of records, such as 1e-6")
     add("--budget", type=Path, metavar="FILE", help="where the spent budget is kept (default: privacy.json in --dir)")
+    add("--new-records", action="store_true", help="none of the file's records was in this site's earlier uploads")
 
 
 def run(args: argparse.Namespace) -> None:

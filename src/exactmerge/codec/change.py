@@ -90,8 +90,11 @@ def _squared_distance(b: Array, a: Array) -> float:
 
 
 @np.errstate(all="ignore")
-def update_norm(factors: Factors, head: Head) -> float:
-    """The norm of the update to the components that the factors have, or 0 if it is too small to measure."""
+def repeatable_norm(factors: Factors, head: Head) -> float:
+    """The norm of the update to the components that the factors have, or 0 if it is too small to measure.
+
+    It goes into an upload's bytes. `movement.update_norm` is precise at any size, but its last bits vary by machine.
+    """
     squared = _squared_distance(
         *(_grams(*side, 3)[0] for side in zip(_values(factors), _starts(factors, head), strict=True))
     )

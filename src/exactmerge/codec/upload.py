@@ -52,7 +52,7 @@ class Draft:
             coded, rounded = code_record(factors, head, allowed, self.cover, self._hashes[matrix])
             if rounded:
                 return coded, rounded.error, rounded.update
-            return coded, 0.0, change.update_norm(factors, head) if tolerance else 0.0
+            return coded, 0.0, change.repeatable_norm(factors, head) if tolerance else 0.0
 
         records, errors, updates = zip(*self._spread(one, range(len(self._records))), strict=True)
         error = math.hypot(*errors)

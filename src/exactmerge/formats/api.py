@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 from exactmerge import limits
 from exactmerge.formats.layout import Chunk, Layout
 from exactmerge.formats.manifest import Receipt
-from exactmerge.formats.review import Obstacle, RoundMetrics, Settings
+from exactmerge.formats.review import Metrics, Obstacle, RoundMetrics, Settings
 
 # Sent empty, it asks a node for its own URL and then those of a few others, with commas between.
 NODES_HEADER = "Exactmerge-Nodes"
@@ -120,6 +120,7 @@ class Latest(Struct, frozen=True):
     now: float = 0.0  # by the cluster's clock, which `deadline` is on
     round_s: float | None = None  # from a round's opening to its deadline
     upload_tolerance: float = 0.0
+    metrics: Metrics = {}  # that the calling site sent with its receipt's upload
 
 
 class UploadState(Struct, frozen=True):
@@ -145,7 +146,9 @@ class Drop(Request, frozen=True):
 
 
 class Approval(Request, frozen=True):
-    manifest: Digest | None = None
+    manifest: Annotated[str, Meta(pattern=r"^[0-9a-f]{12,64}\Z")] | None = (
+        None  # or its start, as the dashboard shows it
+    )
 
 
 class Rollback(Request, frozen=True):

@@ -192,7 +192,7 @@ def exclude(view: View, name: str, number: int, sites: Sequence[str], now: float
 
 
 def approve(view: View, name: str, number: int, manifest: str | None, now: float) -> Transaction | None:
-    """Publish the held version, which must have this manifest if one is given."""
+    """Publish the held version, whose manifest must begin like this one, if one is given."""
     model = view.model(name)
     rules.check_round(model, number)
     published = number < model.round.number
@@ -200,13 +200,13 @@ def approve(view: View, name: str, number: int, manifest: str | None, now: float
         raise Refused(f"round {number} was discarded or rolled back, so it has nothing to approve", "conflict")
     if not published:
         if model.round.open:
-            raise Refused(f"round {number} is still open; close it first", "conflict")
+            raise Refused(f"no version is held: round {number} is still open", "conflict")
         obstacles.check(model)
         durable = model.held and rules.is_durable(view, model.blob(model.held.blob))
         if not durable or rules.complete_results(view, model, len(model.results)) is None:
             raise Unavailable(f"version {number} is being merged, and cannot be approved yet", "merging")
     version = model.stored(number)
-    if manifest not in (None, version.manifest):
+    if not version.manifest.startswith(manifest or ""):
         raise Refused(f"version {number} is another merge than that one, with manifest {version.manifest}", "conflict")
     if published:
         return None
@@ -242,7 +242,7 @@ def rollback(view: View, name: str, number: int, version: int, discard: bool, no
     if sites and not discard:
         raise Refused(
             f"round {number} has accepted {len(sites)} uploads, which a rollback would set aside; "
-            "close the round first, or roll back with discard_uploads",
+            "wait until the round is published, or roll back with --discard-uploads (discard_uploads)",
             "conflict",
         )
     changed = replace(

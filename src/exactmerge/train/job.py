@@ -25,6 +25,7 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 
 BUDGET_FILE = "privacy.json"
+PRIVATE_ROUNDS = "private_rounds"  # the metric by which the cluster remembers, for a site whose budget file is lost
 
 
 class Job:
@@ -35,12 +36,12 @@ class Job:
         self._cut_for: tuple[int, bool] | None = None
         self._pieces: list[Piece] = []
         latest = patiently(site.latest)
-        self._check_budget_file(pushed_before=latest.receipt is not None)
-        self._settings = follow(options.settings, latest.settings)
+        self._rounds_charged = 0 if options.new_records else int(latest.metrics.get(PRIVATE_ROUNDS, 0))
+        self._check_budget_file(pushed_before=latest.receipt is not None and not options.new_records)
         self._learner = Learner(
             site,
-            self._settings.rank,
-            targets=self._settings.targets,
+            options.settings.get("rank", 1),  # The admin's settings come later, once the layout can judge them.
+            targets=options.settings.get("targets"),
             load=language_loader(options.device, options.dtype, options.quantize),
             send_losses=options.epsilon is None,
             exact=options.exact,
@@ -51,7 +52,7 @@ class Job:
         if options.gradient_checkpointing:
             with warnings.catch_warnings(action="ignore", category=FutureWarning):  # Its new name is not in 5.0.
                 self._learner.live.model.gradient_checkpointing_enable({"use_reentrant": False})
-        self._follow(self._settings)
+        self._adjust(latest.settings)
 
     def run(self, report: Callable[[dict[str, Any]], None]) -> None:
         options, rounds = self._options, []
@@ -69,7 +70,7 @@ class Job:
             raise Refused(f"this site's work counted in none of its {len(rounds)} rounds", "round_closed")
 
     def _adjust(self, admins: Mapping[str, Any]) -> None:
-        self._follow(follow(self._options.settings, admins))
+        self._follow(follow(self._options.settings, admins, self._learner.layout))
 
     def _follow(self, settings: Settings) -> None:
         learner, self._settings = self._learner, settings
@@ -98,7 +99,7 @@ class Job:
             batches = counting(privacy.poisson_batches(self._pieces, budget.plan.rate, self._group))
             loss = privacy.train(round.model, batches, budget, settings.learning_rate, self._group)
             self._budget = self._group.lead("charge", lambda: privacy.charge(self._budget_path, budget))
-            metrics = {"epsilon": self._budget.spent()}
+            metrics = {"epsilon": self._budget.spent(), PRIVATE_ROUNDS: len(self._budget.rounds)}
         else:
             records = len({piece.record for piece in self._pieces})
             one_pass = math.ceil(len(self._pieces) / settings.batch_size)
@@ -118,10 +119,14 @@ class Job:
         path, options = self._budget_path, self._options
         if options.epsilon is None and path.exists():
             raise Refused(f"{path} shows that this site trains privately; give --epsilon, --delta and --rounds")
-        if options.epsilon is not None and pushed_before and not path.exists() and options.budget is None:
+        unless = "If none of these records was ever trained on, give --new-records"
+        if options.epsilon is None and self._rounds_charged:
             raise Refused(
-                f"this site has pushed before, and {path} has no record of that. Name its budget with --budget FILE. "
-                "Name a new file only if these records were never trained on"
+                f"this site's last upload was trained privately; give --epsilon, --delta and --rounds. {unless}"
+            )
+        if options.epsilon is not None and pushed_before and not path.exists():
+            raise Refused(
+                f"this site has pushed before, and there is no {path}; name its budget with --budget. {unless}"
             )
 
     @contextlib.contextmanager
@@ -133,7 +138,7 @@ class Job:
         from exactmerge.train import privacy
 
         # The admin's settings are left out: a plan that they could change between rounds would not be one plan.
-        own = follow(options.settings, {})
+        own = follow(options.settings, {}, self._learner.layout)
         goal = privacy.Goal(options.epsilon, options.delta, options.rounds, own.batch_size, own.steps)
         with contextlib.ExitStack() as stack:
 
@@ -143,10 +148,10 @@ class Job:
                         stack.enter_context(files.locked(path.with_name(path.name + ".lock"), wait=False))
                     except BlockingIOError:
                         raise Refused(f"another `train` is spending the budget in {path}") from None
-                    return privacy.open_budget(path, goal, len(self._records))
+                    return privacy.open_budget(path, goal, len(self._records), self._rounds_charged)
 
             self._budget = self._group.lead("budget", take)
-            log.info("%d rounds are left, with noise of %.3g", self._budget.rounds_left, self._budget.plan.noise)
+            log.info("rounds left: %d, with noise of %.3g", self._budget.rounds_left, self._budget.plan.noise)
             yield
         if not self._budget.rounds_left:
             log.info("the privacy budget is used up, at an epsilon of %.4g", self._budget.spent())

@@ -82,11 +82,11 @@ class Learner:
         self._loaded: Unfolded | None = None  # in the first process
         self._loads, self._ready = 0, False
         records = read_records(Path(held_out).expanduser()) if isinstance(held_out, str | Path) else None
-        self._layout, self._stamp = self.group.lead("Learner", lambda: patiently(self._write_files))
-        self.live = self._load_model(load or default_loader(self._layout))
+        self.layout, self._stamp = self.group.lead("Learner", lambda: patiently(self._write_files))
+        self.live = self._load_model(load or default_loader(self.layout))
         self.held_out = held_out if callable(held_out) else None
         if records:
-            if self._layout.task_type != "CAUSAL_LM":
+            if self.layout.task_type != "CAUSAL_LM":
                 raise Refused("a held-out file serves causal language models only; give a function of the model")
             pieces = steps.tokenize(records, self.tokenizer, steps.longest(self.live.model, HELD_OUT_LENGTH))
             self.held_out = functools.partial(steps.evaluate, pieces=pieces, batch_size=4, group=self.group)
@@ -171,12 +171,12 @@ class Learner:
     @unthreaded()
     def load_newest(self) -> Stamp:
         """Move the model to the newest version. What was trained and not pushed is dropped."""
-        lora, shape = self._shape(self._layout, self._stamp, self.live.names)
+        lora, shape = self._shape(self.layout, self._stamp, self.live.names)
         spoiled = {matrix for found in self.group.each("load_newest", self.live.spoiled) for matrix in found}
         # A fresh adapter must explore new directions each round, even though a Trainer reseeds torch each time.
         self._loads, self._ready = self._loads + 1, False
         drawn = self.group.each("load_newest", lambda: int(torch.randint(1 << 62, ())) if self.fresh else 0)[0]
-        seed = drawn + (self._stamp.version + self._loads) * len(self._layout.matrices)
+        seed = drawn + (self._stamp.version + self._loads) * len(self.layout.matrices)
         self.live.attach(lora, shape)
 
         def apply(update: Update) -> None:
@@ -195,7 +195,7 @@ class Learner:
 
     def _fetch(self, shape: Stamp, spoiled: Collection[int], apply: Callable[[Update], None]) -> Stamp:
         """Each matrix goes into the model as it arrives, and only its changed entries where that can be done."""
-        live, layout = self.live, self._layout
+        live, layout = self.live, self.layout
 
         def hand_on(update: Update) -> None:
             self.group.tell(update)
@@ -246,7 +246,7 @@ class Learner:
 
     def _upload_bytes(self, latest: Latest) -> float:
         tolerance = 0.0 if self.exact else latest.upload_tolerance
-        return upload_bytes(self._layout, self.rank, self._stamp.matrices, tolerance)
+        return upload_bytes(self.layout, self.rank, self._stamp.matrices, tolerance)
 
     def _let_pass(self, latest: Latest) -> None:
         log.info("round %d ends before a push could arrive; waiting for the next", latest.version + 1)
@@ -277,8 +277,8 @@ class Learner:
             if not any(self._files.glob("*.safetensors")):
                 raise Refused(f"every process must see the same {self._files.parent}; put it on a shared disk")
             model = load(self._files)
-            made.append(LiveModel(model, self._layout))
-            frozen.check_loaded(model, self._files, self._layout, made[0].names)
+            made.append(LiveModel(model, self.layout))
+            frozen.check_loaded(model, self._files, self.layout, made[0].names)
 
         self.group.each("Learner", make)
         # The config and the tokenizer stay, since transformers and PEFT look for them later.

@@ -9,7 +9,11 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta, Struct
 
+from exactmerge.checkpoints.base import select
+from exactmerge.client.site.unfolded import target_list
+from exactmerge.client.units import whole_number
 from exactmerge.errors import Refused, quote
+from exactmerge.formats.layout import Layout
 
 log = logging.getLogger(__name__)
 
@@ -40,20 +44,24 @@ class Options:
     epsilon: float | None
     delta: float | None
     budget: Path | None
+    new_records: bool
 
     def __post_init__(self) -> None:
         if (self.epsilon or self.delta or self.budget) and not (self.epsilon and self.delta and self.rounds):
             raise Refused("private training needs --epsilon, --delta and --rounds, over which the budget is spread")
 
 
-def follow(own: Mapping[str, Any], admins: Mapping[str, Any]) -> Settings:
+def follow(own: Mapping[str, Any], admins: Mapping[str, Any], layout: Layout) -> Settings:
     """The site's own word comes first. Settings of other names are for other programs."""
-    usable = {}
+    usable: dict[str, Any] = {"rank": min(Settings().rank, layout.max_rank)}
     for name, value in admins.items():
+        setting = {name.replace("-", "_"): value}  # as the option is spelled
         try:
-            msgspec.convert({name: value}, Settings, strict=False)
-        except msgspec.ValidationError as error:  # One slip of the admin's must not stop every site.
+            settings = msgspec.convert({"rank": 1, **setting}, Settings, strict=False)
+            whole_number(settings.rank, "the rank", 1, layout.max_rank)
+            select(layout, target_list(settings.targets))
+        except (msgspec.ValidationError, Refused) as error:  # One slip of the admin's must not stop every site.
             log.warning("the admin's %s of %s is not used: %s", name, quote(value), str(error).partition(" - at")[0])
         else:
-            usable[name] = value
+            usable |= setting
     return msgspec.convert({**usable, **own}, Settings, strict=False)

@@ -70,21 +70,33 @@ def epsilon_of(releases: Sequence[Release], goal: Goal) -> float:
     accountant.history = [(noise, rate, count) for (noise, rate), count in merged.items()]
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")  # It takes log(1 - rate) at a rate of 1, and remarks on its first guess.
-        return float(accountant.get_epsilon(goal.delta, eps_error=goal.epsilon / 200))
+        try:
+            return float(accountant.get_epsilon(goal.delta, eps_error=goal.epsilon / 200))
+        except ValueError as error:
+            raise Refused(f"a delta of {goal.delta:g} is too small for the accountant; choose a larger one") from error
 
 
-def open_budget(path: Path, goal: Goal, records: int) -> Budget:
-    """The one in the file, planned anew if the goal has changed. What was spent stays spent."""
+def open_budget(path: Path, goal: Goal, records: int, charged: int = 0) -> Budget:
+    """The one in the file, planned anew if the goal has changed. What was spent stays spent.
+
+    `charged` is how many rounds the site is known to have paid for, which shows up an old copy of the file.
+    """
+    if goal.delta * records >= 1:
+        raise Refused(f"a delta of {goal.delta:g} would allow a whole record to be revealed; choose one far smaller")
     if path.exists():
         old = decode(path.read_bytes(), Budget, f"the privacy budget in {path}")
+        if len(old.rounds) < charged:
+            raise Refused(
+                f"this site has paid for {charged} rounds, and {path} lists {len(old.rounds)}, so it is an old copy or "
+                "another budget; name the newest with --budget",
+                "budget",
+            )
         if old.goal == goal:
             return old
         known, count, rounds = old.records, old.count, old.rounds
     else:
         count = Release(math.sqrt(2 * math.log(1.25 / goal.delta)) / (COUNT_SHARE * goal.epsilon), 1.0, 1)
         known, rounds = max(1, round(random.SystemRandom().normalvariate(records, count.noise))), ()
-    if goal.delta * records >= 1:
-        raise Refused(f"a delta of {goal.delta:g} would allow a whole record to be revealed; choose one far smaller")
     plan = Release(MOST_NOISE, min(1.0, goal.batch_size / known), goal.steps or math.ceil(known / goal.batch_size))
     if (left := goal.rounds - len(rounds)) > 0:
         plan = _least_noise(plan, lambda each: epsilon_of([count, *rounds, *[each] * left], goal), goal.epsilon)

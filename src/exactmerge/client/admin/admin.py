@@ -283,6 +283,8 @@ class Admin(Client):
     def approve(self, model: str, round: int | None = None, manifest: str | None = None) -> api.Closed:
         """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is merged again."""
         request = _request(api.Approval, {"manifest": manifest})
+        if manifest and round is None and (latest := self.latest(model)).open and latest.manifest.startswith(manifest):
+            round = latest.version or None  # A repeat
         with self._round("approve", model, round) as number:
             closed = self._change("POST", _model(model, "rounds", number, "approve"), api.Closed, request)
         self._saw(model, number)
@@ -337,8 +339,8 @@ class Admin(Client):
     ) -> Exported:
         """Write a version, by default the newest, as a Hugging Face folder; with `adapter`, as base/ and adapter/.
 
-        The version that waits for approval is named by its number, or by `held`. `out` must be new,
-        empty, or an earlier export that nobody has changed.
+        The version that waits for approval is named by its number, or by `held`; its merge is waited for.
+        `out` must be new, empty, or an earlier export that nobody has changed.
         """
         from exactmerge.client import files
         from exactmerge.client.admin import exporting
@@ -364,8 +366,11 @@ class Admin(Client):
             status = self.model_status(model)
             if status.held and status.held.version == number:
                 return number, status.held.manifest
-            if status.policy.hold and not status.obstacles:
-                raise Unavailable(f"version {number} is being merged; export it once it is held", "merging")
+            if status.obstacles:
+                raise Refused(f"version {number} waits for {status.waiting_for}", status.obstacles[0].code)
+            if status.policy.hold:
+                self._follow(model, api.Closed(number, None, False), True, math.inf)
+                return self._to_export(model, version, held)
         kept, which = ", ".join(map(str, latest.kept)), "held version" if held else "version"
         raise Refused(f"model {model} has no {which} {number} to export; it keeps {kept}", "not_found")
 

@@ -85,6 +85,7 @@ async def latest(call: Call) -> Latest:
         stalled=stalled,
         settings=model.policy.settings,
         upload_tolerance=model.policy.upload_tolerance,
+        metrics=model.entries[call.site].measures.metrics if call.site in model.entries else {},
     )
 
 
