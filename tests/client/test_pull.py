@@ -85,6 +85,17 @@ def test_a_site_that_follows_fetches_patches_and_seldom_writes_a_grid(cluster, t
     assert held(start) == held(federation.site(folder="new").pull(rank=8))
 
 
+def test_a_workspace_with_every_piece_damaged_is_mended_by_one_pull(cluster, tmp_path):
+    federation = Federation(cluster, tmp_path, width=256, max_rank=8)
+    for _ in range(3):
+        federation.advance(step=2e-4)
+        federation.site().pull(rank=4)
+    federation.advance(step=2e-4)
+    for path in federation.site().workspace.pieces.folder.iterdir():
+        path.write_bytes(path.read_bytes()[:-9] + b"123456789")
+    assert held(federation.site().pull(rank=4)) == held(federation.site(folder="new").pull(rank=4))
+
+
 def test_a_rollback_gives_the_start_that_it_repeats(federation):
     federation.advance(2, step=5e-3)
     before = held(federation.site().pull(rank=4))

@@ -37,6 +37,12 @@ def test_a_refusal_stays_final_after_later_ones_have_pushed_it_out():
     assert len(toy.model().refusals["x"].recent) == refusals.KEPT
     with pytest.raises(Refused, match="refused before"):
         toy.accepting("x", "one")
+    assert toy.accepting("x", "mended")
+    for number in range(refusals.KEPT + refusals.NAMES_KEPT):
+        assert toy.commit(refusing(toy, f"{number}-wrong"))
+    for upload in ("one", "0-wrong", f"{refusals.NAMES_KEPT - 1}-wrong"):
+        with pytest.raises(Refused, match="refused before"):
+            toy.accepting("x", upload)
     assert toy.commit(toy.accepting("y", "other"))
     assert toy.commit(toy.closing())
     toy.finish()

@@ -123,8 +123,9 @@ class Refusals(Struct, frozen=True):
     """Of one site; see refusals.py."""
 
     recent: tuple[Refusal, ...] = ()  # newest first
-    forgotten: int = 0  # the number of the last refusal of an upload that has left `recent`
-    forgotten_round: int = 0  # the highest round of any such upload
+    forgotten: int = 0  # the number of the last refusal of an upload that is in neither `recent` nor `named`
+    forgotten_round: int = 0  # the highest round of any upload that has left `recent`
+    named: dict[str, int] = {}  # such uploads' numbers, by the start of their names
 
     @property
     def count(self) -> int:

@@ -13,6 +13,7 @@ from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
 
 KEPT = 5  # for each site
+NAMES_KEPT, NAME_CHARACTERS = 64, 12  # of those before them. Past that, a site must show that it knows of them all.
 MESSAGE_CHARACTERS = 500
 
 
@@ -34,7 +35,7 @@ def check_not_refused(model: Model, site: str, number: int, upload: str, again: 
     if earlier := next((item for item in known.recent if item.upload == upload), None):
         if earlier.number > again:
             raise Refused(f"this upload was refused before: {earlier.message}", "refused_before")
-    elif known.forgotten > again and number <= known.forgotten_round:
+    elif number <= known.forgotten_round and max(known.forgotten, known.named.get(upload[:NAME_CHARACTERS], 0)) > again:
         raise Refused("this upload may be one of those that were refused before", "refused_before")
 
 
@@ -50,9 +51,14 @@ def refuse(
         cause = (same[0].code, same[0].message)
     fresh = Refusal(now, site, number, upload, *cause, known.count + 1)
     recent = [fresh, *(item for item in known.recent if item not in same)]
-    forgotten, forgotten_round = known.forgotten, known.forgotten_round
+    forgotten, forgotten_round, named = known.forgotten, known.forgotten_round, dict(known.named)
+    if forgotten_round < model.round.number:  # No attempt at an earlier round can be accepted any more.
+        forgotten, named = 0, {}
     if len(recent) > KEPT and (oldest := recent.pop()).round is not None:
-        forgotten, forgotten_round = oldest.number, max(forgotten_round, oldest.round)
+        named[(oldest.upload or "")[:NAME_CHARACTERS]] = oldest.number
+        forgotten_round = max(forgotten_round, oldest.round)
+    if len(named) > NAMES_KEPT:
+        forgotten, named = max(named.values()), {}
     relied_on = (key(model, site), f"entry/{model.name}/{site}", f"site/{model.name}/{site}")
-    write = Put(key(model, site), encode(Refusals(tuple(recent), forgotten, forgotten_round)))
+    write = Put(key(model, site), encode(Refusals(tuple(recent), forgotten, forgotten_round, named)))
     return Transaction(tuple(map(view.unchanged, relied_on)), (write,))

@@ -79,6 +79,13 @@ class Pieces:
             raise Damaged(f"{self.folder / name} does not match its hash")
         return data
 
+    def discard_damaged(self, item: int) -> None:
+        """Check all of one matrix's pieces. A trace has no hash of its own, so only its use can show damage."""
+        for path in self.folder.glob(f"*.{item}.*"):
+            if not path.name.startswith(TRACE):
+                with contextlib.suppress(Damaged):
+                    self.map(path.name)
+
     def write(self, name: str, buffers: Iterable[Buffer]) -> None:
         with contextlib.suppress(FileNotFoundError):  # Another process's pull has tidied the draft away.
             write_whole(self.folder / name, buffers, durable=False)

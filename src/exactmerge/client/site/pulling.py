@@ -80,6 +80,9 @@ class Pull:
                 if not damaged:
                     return
                 log.warning("%d pieces in %s were damaged; fetching them again", damaged, self._pieces.folder)
+                # A pass stops at a matrix's first damaged piece, and there may be more behind it.
+                for matrix in self._matrices_left:
+                    await asyncio.to_thread(self._pieces.discard_damaged, matrix)
         raise ExactMergeError(f"files in {self._pieces.folder} do not read back as they were written; check its disk")
 
     def tidy(self) -> None:
