@@ -59,8 +59,8 @@ async def _read_batch(
             raise Damaged(str(error)) from error
 
     async def one_by_one() -> Slices:
-        """This finds the other copies, and reports a damaged one."""
-        return await all_of(*(store.reader.read(blob, parts, shun=node) for blob in blobs))
+        """This finds the other copies, and reports a damaged one. At once, a backlog would take 1,000 sockets."""
+        return [await store.reader.read(blob, parts, shun=node) for blob in blobs]
 
     async def elsewhere() -> Slices:
         """In batches again, or one late request would become dozens."""
