@@ -1,5 +1,7 @@
 # Rounding weights with a fixed dither
 
+This describes release 0.3.0, and its code runs on that release. [The grid](grid.md) and [a site's state](site-state.md) say what changed since.
+
 ## The problem
 
 A bfloat16 weight of 0.02 has a last place of 1.2e-4, and a round moves it by 1e-6 to 1e-4. Sites train on the rounded

@@ -1,5 +1,7 @@
 # How patches and heads are coded
 
+This describes release 0.3.0, and its code runs on that release. [The grid](grid.md) and [a site's state](site-state.md) say what changed since.
+
 ## The problem
 
 The way back to 2,000 sites is the largest cost of a round, and it is all bytes. At the reference (a residual of 1e-5

@@ -1,5 +1,7 @@
 # How a pull gets a version onto a site's disk
 
+This describes release 0.3.0, and its code runs on that release. [The grid](grid.md) and [a site's state](site-state.md) say what changed since.
+
 At full size a new version is under 600 MB on the wire, but the site must read 7.5 GB of shared base, write it back
 patched, and write 7.5 GB more with the tail folded in. The target is 20 s on 4 cores in 2 GB.
 

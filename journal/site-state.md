@@ -35,4 +35,25 @@ the repository's history and stops them in mid-round, since stored fixtures woul
 
 ## At full size
 
-PULL
+`benchmarks/pull.py` at 100 Mbit/s on 4 cores of an otherwise idle VM, versions 2 to 5 of a model in each of three runs. A version takes
+about 8 s to arrive. The seconds are from the last byte until the site is ready: the median, and the worst.
+
+| | Weights in memory, as a Learner | `pull` |
+|---|---|---|
+| Pieces handed on when their request ends | 2.5 (3.1) | 8.5 (11.5) |
+| **Each piece as soon as it is whole** | 0.7 (2.3) | 6.9 (13.0) |
+| CPU s | 25 to 35 | 39 to 49, and once 71 |
+| Written | 0.61 GB | 8.55 GB |
+
+We had looked for the time in the decoders. Part of it was in the download: four requests of 6 MB share the link, so the cores idled for
+2 s at the start, and got the last sixth of the matrices all at once. That never showed at 535 MB.
+
+`pull` misses the 3 s. Its CPU time alone is 11 s on 4 cores, and it must sync 7.5 GB, which took the same work from 12 to 18 s. It was
+ready about 13 s after the start on an unpaced link in 0.3.0 too: the download has shrunk past it. Folding in blocks straight into the
+file, and following traces while `pull --wait` waits, are the next things to try. Neither helps the disk.
+
+A Learner's time grows by about 2 CPU s a version until it has 5.5 traces a matrix, in version 12. We measured only up to 3, and expect about
+1 s more by then. Its first grid is written whole, 3.8 GB, once.
+
+Applying all of a matrix's traces in one pass over the cells gained a tenth, and was dropped. We had taken that pass for the main cost,
+but decoding the lists and scattering them is most of it.

@@ -1,5 +1,7 @@
 # Making the download smaller still
 
+This describes release 0.3.0, and its code runs on that release. [The grid](grid.md) and [a site's state](site-state.md) say what changed since.
+
 ## The problem
 
 With each step coded given the old exponent, and the head at 10.5 bits a value, a full-size version is about 560 MB,
