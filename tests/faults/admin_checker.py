@@ -29,8 +29,10 @@ def possible(record: Record, subject: tuple, start: float, end: float) -> list:
     """The values that the subject may have had at some time in that span."""
     first = {"min_sites": record.min_sites, "hold": False}.get(subject[0])
     changes = [Change(subject, first, -math.inf, -math.inf, "done"), *tried(record, *subject)]
-    settled = max(change.start for change in changes if change.outcome == "done" and change.end < start)
-    return [change.value for change in changes if change.start <= end and change.end >= settled]
+    done = [change for change in changes if change.outcome == "done" and change.end <= start]
+    last = max(done, key=lambda change: change.start)
+    # On virtual time, one call begins at the very moment that the one before it ends.
+    return [change.value for change in changes if change is last or (change.start <= end and change.end > last.start)]
 
 
 def may_be_set_aside(record: Record, site: str, round: int) -> bool:
@@ -101,7 +103,7 @@ def _version(record: Record, number: int) -> Iterator[Violation]:
     for receipt in version.counted:
         if all(cap and cap < receipt.examples for cap in possible(record, ("cap", receipt.site), *span)):
             yield Violation("over its cap", f"{receipt} counts")
-    least = min(possible(record, ("min_sites",), _published_between(record, number - 1)[0] or 1e-9, span[1]))
+    least = min(possible(record, ("min_sites",), _published_between(record, number - 1)[0], span[1]))
     uploads = [upload for upload in record.uploads if upload.round == number]
     claims = {(receipt.site, receipt.examples) for receipt in version.counted}
     changers = [sum(m in u.delta for u in uploads if (u.site, u.examples) in claims) for m in record.base]

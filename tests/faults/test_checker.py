@@ -99,7 +99,7 @@ def back_up(record, at, model):
 
 def replay_a_cap(record, outcome):
     done(record, ("cap", "c"), 5, 1.0, outcome)
-    done(record, ("cap", "c"), None, 2.0)
+    done(record, ("cap", "c"), None, record.changes[0].end)
     record.readings.append(Reading(("cap", "c"), 5, 3.0, 3.1))
 
 
