@@ -1,3 +1,4 @@
+import re
 import shutil
 from types import SimpleNamespace
 
@@ -9,6 +10,7 @@ from exactmerge.client.http.trial import try_upload
 from exactmerge.client.site.check import check
 from exactmerge.client.site.timing import upload_bytes
 from exactmerge.deploy.ports import take_ports
+from exactmerge.errors import ExactMergeError
 from tests.client.federation import WEIGHTS, Federation
 
 
@@ -49,6 +51,18 @@ def test_it_names_the_address_that_is_down_and_goes_on(federation, tmp_path):
     findings = list(check([dead, federation.urls[0]], federation.tokens["a"], workspace=tmp_path))
     assert [(item.check, dead in item.message) for item in findings if item.state == "failed"] == [("link", True)]
     assert findings[-1].check == "disk"
+
+
+def test_it_asks_for_the_disk_space_that_a_pull_does(federation, tmp_path, monkeypatch):
+    site = federation.site("a")
+    for rank in (4, 8):  # A first pull, and a later one.
+        with monkeypatch.context() as patch:
+            patch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=1000))
+            checked = failures(federation.urls, federation.tokens["a"], workspace=tmp_path / "a")["disk"]
+            with pytest.raises(ExactMergeError) as pulled:
+                site.pull(rank=rank)
+        assert re.search(r"needs \S+ \S+", checked)[0] in str(pulled.value)
+        site.pull(rank=rank)
 
 
 def test_it_finds_a_full_disk_and_a_revoked_token(federation, tmp_path, monkeypatch):

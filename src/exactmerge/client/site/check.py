@@ -16,7 +16,6 @@ from exactmerge.arithmetic.bounds import check_factors, check_update
 from exactmerge.checkpoints.adapter import read_adapter, stamp_of
 from exactmerge.checkpoints.model_card import check_loaded_base
 from exactmerge.checkpoints.tokenizer import check_tokenizer
-from exactmerge.client import files
 from exactmerge.client.http.addresses import Urls, parse_urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import download
@@ -24,6 +23,7 @@ from exactmerge.client.http.links import proxy_for
 from exactmerge.client.http.trial import TRIAL_BYTES, certificate_of, try_upload
 from exactmerge.client.http.versions import Version, get_latest, get_origin, get_version
 from exactmerge.client.site.pieces import Pieces
+from exactmerge.client.site.space import pull_bytes
 from exactmerge.client.site.timing import download_bytes, reserve_s, upload_bytes
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
@@ -134,10 +134,8 @@ def _time(layout: Layout, version: Version, now: Latest, rank: int, down_bytes_s
 
 
 def _disk(folder: Path, origin: Origin) -> Finding:
-    checkpoint = sum(chunk.size for chunk in origin.layout.chunks())
-    used = sum(size for size, _ in files.listing(folder).values())
-    # The shared base, the base to train from, the next one while it is written, and an upload that is kept.
-    needed = max(checkpoint, 3 * checkpoint - used) + largest_upload(origin.layout)
+    is_first = not Workspace(folder).stamp()
+    needed = pull_bytes(origin.layout, is_first)
     existing = next(path for path in (folder, *folder.parents) if path.exists())
     try:
         tempfile.TemporaryFile(dir=existing).close()
@@ -147,6 +145,8 @@ def _disk(folder: Path, origin: Origin) -> Finding:
     text = f"{folder} needs {size_text(needed)} and its disk has {size_text(free)} free"
     if free < needed:
         return Finding("disk", "failed", f"{text}; free some space, or choose a folder on another disk")
+    if is_first and free < (later := needed + pull_bytes(origin.layout, is_first=False)):
+        return Finding("disk", "warning", f"{text}; later pulls keep the last start too, and need {size_text(later)}")
     return Finding("disk", "ok", text)
 
 

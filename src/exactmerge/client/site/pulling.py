@@ -16,6 +16,7 @@ from exactmerge.client.http.versions import Version, fixed_spans, get_document, 
 from exactmerge.client.site.catchup import Ways, plan
 from exactmerge.client.site.pieces import TRACE, Pieces, cells_name, manifest_name, name_of, origin_name
 from exactmerge.client.site.rebuilding import Rebuilder, Rebuilt
+from exactmerge.client.site.space import pull_bytes
 from exactmerge.client.workers import workers
 from exactmerge.errors import Damaged, ExactMergeError, Refused
 from exactmerge.formats.manifest import Origin
@@ -124,9 +125,13 @@ class Pull:
         arrivals = {span: asyncio.Event() for span in spans if name_of(span) not in have}
         size = sum(span.size for span in arrivals)
         grids = sum(self._bases[span.item].size // 2 for span in arrivals if span.kind == "grid")
-        need_space(
-            self._pieces.folder, size + grids + (self._output.size if self._output and first else 0), "this pull"
-        )
+        needed = size + grids
+        if self._output and first:
+            needed = max(
+                needed + self._output.size,
+                pull_bytes(self._layout, is_first=have.isdisjoint(map(name_of, self._bases))),
+            )
+        need_space(self._pieces.folder, needed, "this pull")
 
         async def receive(span: Span, buffers: list[Buffer]) -> None:
             await asyncio.to_thread(self._pieces.write, name_of(span), buffers)
