@@ -197,7 +197,7 @@ def test_a_renewal_keeps_trust_and_a_rotation_shuts_out_all_that_a_host_had(tmp_
 
     def lets_in(config):
         """Whether the node takes that host's peer secret, and whether the ledger takes its certificate."""
-        peer = request(url, "GET", "/peer/paces", config.peer_secret, ca=folder / "ca.pem").status != 401
+        peer = request(url, "GET", "/peer/usage", config.peer_secret, ca=folder / "ca.pem").status != 401
         context = config.tls.client_context()
         context.load_verify_locations(folder / "ca.pem")
         with closing(HTTPSConnection(urlsplit(config.etcd[0]).netloc, timeout=10, context=context)) as ledger:

@@ -10,8 +10,7 @@ and a reader can check one part without reading the others.
 
 import struct
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
-from functools import cached_property
+from dataclasses import dataclass, field
 from itertools import accumulate
 
 from blake3 import blake3
@@ -54,9 +53,18 @@ def header_size(prefix: Buffer) -> int:
     return int(PREFIX.size + count * ROW.size)
 
 
-@dataclass(frozen=True)
+@dataclass(unsafe_hash=True)
 class Header:
     raw: bytes
+    name: str = field(init=False, compare=False)
+    sizes: list[int] = field(init=False, compare=False)
+    offsets: list[int] = field(init=False, compare=False)  # where each part starts in the pack, and last where it ends
+
+    def __post_init__(self) -> None:
+        # Not cached properties: under Python 3.11 all threads would queue for one lock to compute them.
+        self.name = digest(self.raw)
+        self.sizes = [size for size, _ in ROW.iter_unpack(self.raw[PREFIX.size :])]
+        self.offsets = list(accumulate(self.sizes, initial=len(self.raw)))
 
     @classmethod
     def build(cls, rows: Iterable[tuple[int, str]]) -> "Header":
@@ -72,25 +80,12 @@ class Header:
     def parse(cls, data: Buffer, name: str) -> "Header":
         """The header at the start of `data`, which must be that of the pack called `name`."""
         try:
-            header = cls(bytes(data[: header_size(data)]))
+            size = header_size(data)
         except Refused as error:
             raise Damaged(f"blob {name} is damaged: {error}") from error
-        if header.name != name or len(header.raw) != header_size(data):
+        if len(data) < size or (header := cls(bytes(data[:size]))).name != name:
             raise Damaged(f"the header of blob {name} does not match its hash")
         return header
-
-    @cached_property
-    def name(self) -> str:
-        return digest(self.raw)
-
-    @cached_property
-    def sizes(self) -> list[int]:
-        return [size for size, _ in ROW.iter_unpack(self.raw[PREFIX.size :])]
-
-    @cached_property
-    def offsets(self) -> list[int]:
-        """Where each part starts in the pack, and last where the pack ends."""
-        return list(accumulate(self.sizes, initial=len(self.raw)))
 
     @property
     def total_size(self) -> int:
