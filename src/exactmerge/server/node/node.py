@@ -58,6 +58,7 @@ class Node:
         self._tools = Tools.create(self.store, catalog, config.threads or host.cores, memory, host.threads)
         self._membership = Membership(config, self.store, memory.total)
         self.store.health.merge_backlog = self._tools.backlog_bytes
+        self.store.health.is_finishing = lambda: self._tools.finishing.lent > 0
         checkers = host.threads(min(self._tools.threads.count, MOST_CHECKERS), "check", CHECK_NICENESS)
         admission = Admission(memory.transfers, mirror, meters, self.store.health, checkers)
         bulk = Budget(memory.transfers, "large requests", 1000)

@@ -27,6 +27,7 @@ class Health:
         self._node, self._mirror, self._disk, self._peers, self._meters = node, mirror, disk, peers, meters
         self.has_queue = False  # of uploads
         self.merge_backlog: Callable[[], float] = float  # in bytes
+        self.is_finishing: Callable[[], bool] = bool  # results, which moves no bytes until they are made
         self.degraded_until = 0.0
         self._capacity, self._intake_until = Capacity(), 0.0
         self._flops: deque[float] = deque(maxlen=SAMPLES)
@@ -81,7 +82,9 @@ class Health:
             await asyncio.sleep(TICK_S)
 
     def is_working(self) -> bool:
-        return bool(self._meters.for_sites.rate.per_s or self._disk.arriving or self.merge_backlog())
+        return bool(
+            self._meters.for_sites.rate.per_s or self._disk.arriving or self.is_finishing() or self.merge_backlog()
+        )
 
     def load(self) -> Load:
         received, sent, written = self._meters.received.rate, self._meters.sent.rate, self._meters.written

@@ -50,7 +50,7 @@ class Budget:
     """Lends out a fixed amount, by priority and then in turn. A claim larger than all of it takes all of it."""
 
     def __init__(self, total: int, what: str, most_waiting: int = 20_000) -> None:
-        self._total, self._lent = total, 0
+        self._total, self.lent = total, 0
         self._what, self._most_waiting = what, most_waiting
         self._queue: deque[_Claim] = deque()
 
@@ -81,7 +81,7 @@ class Budget:
             yield
         finally:
             if not granted.cancel() and not granted.cancelled():
-                self._lent -= amount
+                self.lent -= amount
             elif claim in self._queue:
                 self._queue.remove(claim)
             self._grant()
@@ -90,13 +90,13 @@ class Budget:
         return Unavailable(f"the node has no room for more {self._what} just now", "busy")
 
     def _fits(self, amount: int) -> bool:
-        return not self._lent or self._lent + amount <= self._total
+        return not self.lent or self.lent + amount <= self._total
 
     def _grant(self) -> None:
         while self._queue and (self._queue[0].granted.cancelled() or self._fits(self._queue[0].amount)):
             amount, granted, _ = self._queue.popleft()
             if not granted.cancelled():
-                self._lent += amount
+                self.lent += amount
                 granted.set_result(None)
 
 
