@@ -66,11 +66,12 @@ def test_a_nodes_share_of_the_clinics_does_not_wait_and_four_times_as_many_hardl
 
 
 @pytest.mark.parametrize("sign", [{"queueing_s": 0.8}, {"waits_for_cores": True}])
-def test_an_overloaded_node_whose_intake_falls_takes_in_fewer(sign):
-    window = Window(450 * MIB)
-    for tick in range(10):
-        window.observe(IntakeSample(window.size, True, 1e8 / 2**tick, 3e8 / 2**tick, **sign), 1.0)
-    assert window.size // BUFFER == 12
+def test_an_overloaded_node_whose_intake_falls_takes_in_fewer_but_never_queues_its_share_of_clinics(narrowed, sign):
+    for window, least in ((narrowed, 12), (Window(450 * MIB), 40)):
+        window.size = 200 * BUFFER
+        for tick in range(12):
+            window.observe(IntakeSample(window.size, True, 1e8 / 2**tick, 3e8 / 2**tick, **sign), 1.0)
+        assert window.size // BUFFER == least
 
 
 @pytest.mark.parametrize("noise", [0, 0.1])

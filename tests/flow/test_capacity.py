@@ -43,8 +43,18 @@ def test_only_a_node_that_waits_long_and_moves_little_is_slow(own, others, slow)
     assert is_slow(Load(IDLE, own, 0), [Load(IDLE, others, 0)] * 3) == slow
 
 
-def test_three_quarters_of_the_nodes_stay_and_enough_for_all_copies():
-    assert can_spare_one(48, 64, 3) and not can_spare_one(47, 64, 3) and not can_spare_one(2, 3, 3)
+def test_a_node_that_answers_late_because_its_cores_are_at_work_is_not_slow():
+    """As 13 of 64 were with rounded uploads, which are few bytes and much work."""
+    late, quick = Channel(17e6, 101e6, 0.79), Channel(87e6, 240e6, 0.008)
+    others = [Load(quick, IDLE, 0, 160e9, 0.5)] * 3
+    assert not is_slow(Load(late, IDLE, 0, 36e9, 0.4), others)
+    assert is_slow(Load(late, IDLE, 0, 160e9, 0.1), others)
+    assert is_slow(Load(quick, IDLE, 0, 16e9, 1.0), others)
+
+
+def test_few_nodes_may_be_degraded_and_enough_stay_for_all_copies():
+    assert can_spare_one(60, 64, 3) and not can_spare_one(59, 64, 3)
+    assert can_spare_one(7, 8, 3) and not can_spare_one(6, 8, 3) and not can_spare_one(2, 3, 3)
 
 
 def test_a_spare_copy_waits_for_room_until_its_deadline_and_a_needed_one_does_not_wait():

@@ -86,6 +86,7 @@ class Server:
             memory_bytes=machine.hardware.memory_bytes // world.scale,
             threads=lambda *pool: Threads(process, *pool),
             core_flops=lambda: CORE_FLOPS * machine.hardware.speed,
+            cpu_s=lambda: machine.computed_s + process.spent_s,
             ambient=Ambient(time.monotonic, time.time, world.random_for(f"{self.name} {world.now}")),
         )
         config = NodeConfig(

@@ -13,8 +13,10 @@ from exactmerge import limits
 from exactmerge.flow.constants import (
     BACK_OFF,
     CONGESTED_S,
+    FAST_PER_S,
     FIRST_WINDOW_BYTES,
     LEAST_GAIN,
+    LEAST_SLOT_BYTES,
     LEAST_WINDOW_BYTES,
     OVERLOADED_S,
     REDIRECT_S,
@@ -53,6 +55,7 @@ class Window:
     def __init__(self, memory_bytes: int) -> None:
         self._most, self.size = memory_bytes, min(memory_bytes, FIRST_WINDOW_BYTES)
         self._trying: IntakeSample | None = None  # the tick before the window was doubled
+        self._has_fast_senders = False  # in this burst or the last
         self._is_climbing = False  # whether the last try gained
         self._plateau = 0.0  # the intake that more uploads did not raise
         self._ticks_since_try = self._ticks_off_plateau = 0
@@ -70,7 +73,9 @@ class Window:
 
     def observe(self, sample: IntakeSample, weight: float) -> None:
         self._best_uploads, self._most_held = max(self._best_uploads, sample.uploads), max(self._most_held, sample.held)
-        self._best_speed = max(self._best_speed, sample.speed)
+        if sample.held >= LEAST_SLOT_BYTES:  # Less than a stream for a tick shows only socket buffers.
+            self._best_speed = max(self._best_speed, sample.speed)
+        self._has_fast_senders = self._has_fast_senders or self._best_speed > FAST_PER_S
         if BACK_OFF * sample.intake > (self.capacity or sample.intake):
             self._saturated.clear()  # The node has become quicker.
         before, self._trying = self._trying, None
@@ -119,13 +124,15 @@ class Window:
     def settle(self, weight: float) -> None:
         """A burst has ended. The next begins with twice what it took to reach the best intake at the best speed."""
         if self._most_held >= LEAST_WINDOW_BYTES and self._best_speed:
+            self._has_fast_senders = self._best_speed > FAST_PER_S
             self._resize(min(FIRST_WINDOW_BYTES, 2 * self._best_uploads / self._best_speed), weight)
         self.size, self._plateau = min(self.size, FIRST_WINDOW_BYTES), 0.0
         self._trying, self._is_climbing, self._best_speed, self._most_held = None, False, 0.0, 0.0
         self._ticks_since_try = self._ticks_off_plateau = 0
 
     def _resize(self, size: float, weight: float) -> None:
-        self.size = int(min(self._most, max(size, weight * LEAST_WINDOW_BYTES)))
+        least = weight * LEAST_WINDOW_BYTES if self._has_fast_senders else FIRST_WINDOW_BYTES
+        self.size = int(min(self._most, max(size, least)))
 
 
 def redirect_after_s(waiting: int, nodes: int) -> float:

@@ -46,6 +46,7 @@ class Load(Struct, frozen=True):
     disk: Channel
     backlog_bytes: float  # still to take in: the rest of what is arriving, and slices of accepted uploads
     core_flops: float | None = None  # just now
+    busy_share: float = 0.0  # of its cores
 
 
 def least_loaded(loads: Mapping[str, Load], weight_of: Mapping[str, float], size: int) -> str | None:
@@ -65,12 +66,17 @@ def _lags(own: Channel, others: Sequence[Channel]) -> bool:
 
 
 def is_slow(own: Load, others: Collection[Load]) -> bool:
+    busy = [other.busy_share for other in others]
     speeds = [other.core_flops for other in others if other.core_flops]
-    # Cores that are so many times slower both wait and fall short by that much.
-    if own.core_flops and len(speeds) >= 2 and (statistics.median(speeds) / own.core_flops) ** 2 > SLOW_TIMES:
+    # Busy machines differ fourfold from moment to moment.
+    if own.core_flops and len(speeds) >= 2 and statistics.median(speeds) > SLOW_TIMES / 3 * own.core_flops:
         return True
+    # A node whose cores are at work answers late and may move few bytes, and it is getting on all the same.
+    if own.busy_share > SPARE_SHARE and 2 * own.busy_share > statistics.median(busy or [0]):
+        return False
     return _lags(own.link, [other.link for other in others]) or _lags(own.disk, [other.disk for other in others])
 
 
-def can_spare_one(others_fit: int, live: int, copies: int) -> bool:
-    return others_fit >= max(copies, (1 - MOST_DEGRADED) * live)
+def can_spare_one(others_fit: int, serving: int, copies: int) -> bool:
+    """`serving` counts the nodes that are live and not draining."""
+    return others_fit >= max(copies, serving - max(1, MOST_DEGRADED * serving))

@@ -15,11 +15,11 @@ LARGE_BYTES = 16 * MIB  # From here on, asking where a copy should go costs litt
 
 # Faults
 PROBE_BYTES = 256 << 10  # timed from a few peers each tick while there is work; a smaller one would show only latency
-SLOW_S = 0.1  # A node whose probes and syncs take less holds nothing up, however quick the others are.
+SLOW_S = 0.2  # A node whose probes and syncs take less holds nothing up, however quick the others are.
 SLOW_TIMES = 16  # (its delay over theirs) x (their rate over its own). Half the speed makes 4, and a tenth 30 or more.
 SLOW_TICKS = 3  # in a row; healthy nodes were once put out of service on single samples
 DEGRADED_S = 60.0  # A node cannot tell whether it has recovered while it has no work, so it tries again after this.
-MOST_DEGRADED = 0.25  # of the nodes; if more are slow, slow is normal
+MOST_DEGRADED = 1 / 16  # of the nodes, or one. Each loads the rest with its sums, which could start a cascade.
 
 # Admission
 LEAST_WINDOW_BYTES = (
@@ -29,6 +29,7 @@ FIRST_WINDOW_BYTES = 84 * MIB  # forty: a node's share of the clinics. A rush of
 CONGESTED_S = 0.05  # added to a probe's best time. Queues in the link or the loop then show that more would not help.
 OVERLOADED_S = 0.5  # The same, from which the window shrinks: sites give a node up after five times this.
 LEAST_SLOT_BYTES = MIB  # However small an upload is, it takes two connections and a file.
+FAST_PER_S = 8  # times that a stream fills its buffer, or 16 MB/s. Only such senders are worth queueing.
 LEAST_GAIN = 0.3  # of the intake that doubling the window should add; a saturated node gains nothing
 BACK_OFF = 0.75  # The window shrinks to this after a try that gained nothing. Intake below this of its best has room.
 RETRY_TICKS = 4  # between tries at a saturated node, in case it only seemed so

@@ -58,7 +58,7 @@ class HedgeBudget:
 
 def is_singled_out(avoided: int, peers: int) -> bool:
     """Whether being avoided says something of a peer. When many are, the fault is more likely this node's."""
-    return avoided <= max(1, MOST_DEGRADED / 2 * peers)
+    return avoided <= max(1, 2 * MOST_DEGRADED * peers)
 
 
 class MergeWatch:

@@ -11,10 +11,10 @@ class Rate:
 
     def __init__(self) -> None:
         self.per_s = 0.0  # over the last two ticks
-        self._readings: deque[tuple[float, int]] = deque(maxlen=3)
+        self._readings: deque[tuple[float, float]] = deque(maxlen=3)
         self._peaks: deque[tuple[float, float]] = deque()  # each lower and later than the one before
 
-    def observe(self, now: float, count: int) -> None:
+    def observe(self, now: float, count: float) -> None:
         self._readings.append((now, count))
         then, before = self._readings[0]
         self.per_s = (count - before) / max(now - then, TICK_S)
@@ -24,7 +24,7 @@ class Rate:
         while self._peaks[0][0] < now - MEMORY_S:
             self._peaks.popleft()
 
-    def so_far(self, count: int) -> float:
+    def so_far(self, count: float) -> float:
         """At least `per_s`, and more if a burst has begun since the last tick."""
         return max(self.per_s, (count - self._readings[-1][1]) / TICK_S) if self._readings else 0.0
 

@@ -75,6 +75,7 @@ class Host:
     memory_bytes: int
     threads: Pool = Threads
     core_flops: Callable[[], float] = core_flops
+    cpu_s: Callable[[], float] = time.process_time
     ambient: Ambient = field(default_factory=Ambient)
 
     def enter(self) -> None:

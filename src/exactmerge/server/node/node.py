@@ -83,6 +83,7 @@ class Node:
     async def _measure(self) -> None:
         store = self.store
         store.meters.tick()
+        store.health.learn_busy_s(self._host.cpu_s() / self._tools.threads.count)
         if store.health.is_working():  # Idle cores are quicker than busy ones, and it is the busy that count.
             flops = await store.disk.threads.run(self._host.core_flops)
             store.health.learn_flops(flops, self._tools.threads.count)

@@ -13,6 +13,7 @@ from exactmerge.errors import Unavailable
 from exactmerge.flow import background, capacity
 from exactmerge.flow.capacity import Capacity, Channel, Load
 from exactmerge.flow.constants import DEGRADED_S, MEMORY_S, PROBE_BYTES, SAMPLES, SLOW_TICKS, TICK_S
+from exactmerge.flow.rates import Rate
 from exactmerge.server import host
 from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.meter import Meters
@@ -31,6 +32,7 @@ class Health:
         self.degraded_until = 0.0
         self._capacity, self._intake_until = Capacity(), 0.0
         self._flops: deque[float] = deque(maxlen=SAMPLES)
+        self._busy = Rate()
         self._probe_s: float | None = None
         self._best_probe_s = math.inf
         self._slow_ticks = self._unheard_ticks = 0
@@ -49,6 +51,9 @@ class Health:
 
     def learn_intake(self, bytes_per_s: float | None) -> None:
         self._capacity, self._intake_until = replace(self._capacity, intake=bytes_per_s), host.now() + MEMORY_S
+
+    def learn_busy_s(self, each_core_s: float) -> None:
+        self._busy.observe(host.now(), each_core_s)
 
     def learn_flops(self, core_flops: float, cores: int) -> None:
         self._flops.append(core_flops)
@@ -92,7 +97,7 @@ class Health:
         link = Channel(max(received.per_s, sent.per_s), received.peak, self._probe_s)
         disk = Channel(written.rate.per_s, written.rate.peak, written.delays.median_s(host.now()))
         core_flops = self._flops[-1] if self._flops else None
-        return Load(link, disk, self._disk.awaited_bytes + self.merge_backlog(), core_flops)
+        return Load(link, disk, self._disk.awaited_bytes + self.merge_backlog(), core_flops, self._busy.per_s)
 
     async def compare(self) -> None:
         """With a few peers. Only the node itself can do this: a site cannot tell it from its own slow link."""
@@ -102,7 +107,9 @@ class Health:
         if not others or not (is_new or self.is_working() or self._unheard_ticks or self._peers.is_avoiding_any()):
             self._probe_s, self._slow_ticks, self._unheard_ticks = None, 0, 0
             return
-        can_be_spared = capacity.can_spare_one(len(view.fit - {self._node}), len(view.live), view.copies)
+        can_be_spared = capacity.can_spare_one(
+            len(view.fit - {self._node}), len(view.live - view.draining), view.copies
+        )
         poll = await self._peers.poll(others, PROBE_BYTES)
         self._unheard_ticks = self._unheard_ticks + 1 if poll.is_cut_off else 0
         self._probe_s = statistics.median(poll.delays_s) if poll.delays_s else None
