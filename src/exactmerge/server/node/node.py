@@ -12,6 +12,7 @@ from exactmerge.flow.constants import TICK_S
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.formats.names import token_hash
 from exactmerge.rounds.facts import Life
+from exactmerge.rounds.view import Model
 from exactmerge.rounds.witness import Witness
 from exactmerge.server.gateway.app import build_app
 from exactmerge.server.gateway.dashboard import keep_history
@@ -129,6 +130,16 @@ async def _work(membership: Membership, tools: Tools, services: Services, accept
     )
 
 
+async def _read_heads(services: Services, model: Model, version: int) -> None:
+    """While the sites train. Otherwise the first uploads would wait for every head to be fetched and decoded."""
+    await asyncio.sleep(2 * TICK_S)  # for the downloads to begin, which come first
+    for matrix in range(len((await services.catalog.layout(model)).matrices)):
+        await services.store.health.wait_for_room(lambda: model.accepted or model.version != version)
+        if model.accepted or model.version != version:
+            return
+        await services.heads.get(services.catalog, model, version, matrix)
+
+
 async def _tend_models(tools: Tools, services: Services) -> None:
     """Gives each model its scheduler and driver, and fills the cache with each new version."""
     store, catalog, versions = tools.store, tools.catalog, dict[str, int]()
@@ -150,6 +161,7 @@ async def _tend_models(tools: Tools, services: Services) -> None:
                     ]
                 elif model.version > versions.get(name, 0) and not store.health.is_degraded():
                     spawn(warm(catalog, model))
+                    spawn(_read_heads(services, model, model.version))
                 if model.version >= 0:
                     versions[name] = model.version
             catalog.bases.forget(lambda blob: blob not in view.blobs)  # noqa: B023
