@@ -5,6 +5,9 @@ import ast
 import sys
 from collections import Counter
 from contextlib import suppress
+from functools import partial
+from itertools import product, starmap
+from random import Random
 
 from tests.faults.workload import ADMINS
 from tests.simulation import scenarios
@@ -24,6 +27,24 @@ def time(args: argparse.Namespace) -> bool:
     options = {name: literal(value) for name, value in (option.split("=") for option in args.options)}
     for timing in simulate(getattr(scenarios, args.scenario), seed=args.seed, scale=args.scale, **options):
         print(timing)
+    return True
+
+
+def spread(args: argparse.Namespace) -> bool:
+    """Print what one failed node adds to a round. Its sites have rank 64, so 500 send as much as the usual 2,000."""
+    moments = {"start": (3.0, 15.0), "close": (0.0, 0.5)}
+    kinds = [("none", "start"), *product(args.faults, moments)]
+    cases = list(product(range(args.first, args.first + args.count), args.links, kinds))
+
+    def run(seed: int, links: str, kind: tuple[str, str]) -> Run:
+        after_s = Random(f"{seed} {kind}").uniform(*moments[kind[1]])
+        return Run(partial(scenarios.one_fault, sites=args.sites, links=links, rank=64), (*kind, after_s), seed, 256)
+
+    for (seed, links, kind), (_, timing) in zip(cases, simulate_each(starmap(run, cases), args.processes), strict=True):
+        if kind[0] == "none":
+            healthy = timing
+        added_s, later_s = timing.turnaround_s - healthy.turnaround_s, timing.published_s - healthy.published_s
+        print(f"seed {seed}, {links}, {kind}: {added_s:+.1f} s, the publish {later_s:+.1f} s; {timing}", flush=True)
     return True
 
 
@@ -59,7 +80,10 @@ def main() -> int:
     seeded.add_argument("--bug", help="a function of tests/faults/patches.py, to plant in the nodes")
     seeded.add_argument("--faults", nargs="+", default=(), choices=FAULTS, help="instead of those that are drawn")
     seeded.add_argument("--admins", nargs="+", default=(), choices=ADMINS, help="likewise")
-    timed = add(time, seed=0, scale=1024)
+    spreading = add(spread, first=0, count=1, sites=500, processes=4)
+    spreading.add_argument("--links", nargs="+", default=["rush", "clinic"], choices=scenarios.LINKS)
+    spreading.add_argument("--faults", nargs="+", default=["lost", "paused", "slow"], help="see `one_fault`")
+    timed = add(time, seed=0, scale=256)
     timed.add_argument("scenario")
     timed.add_argument("options", nargs="*")
     args = parser.parse_args()

@@ -3,6 +3,7 @@
 import time
 from dataclasses import replace
 
+from exactmerge.bench.workload import RANKS
 from tests.simulation import timing
 from tests.simulation.cluster import Cluster
 from tests.simulation.substitutes import CORE_FLOPS
@@ -39,11 +40,12 @@ def benchmark(
 
 
 def one_fault(
-    cluster: Cluster, fault="lost", at="close", after_s=0.2, nodes=8, sites=100, matrices=28, links="rush"
+    cluster: Cluster, fault="lost", at="close", after_s=0.2, nodes=8, sites=100, matrices=28, links="rush", rank=None
 ) -> list[Timing]:
-    """Two healthy rounds, then one in which a node is lost, paused or slowed, `after_s` from the start or the close."""
+    """A healthy round, then one in which a node is lost, paused or slowed, `after_s` from the start or the close."""
     victim = cluster.world.random.choice(cluster.add_nodes(nodes))
     strike = {
+        "none": lambda: None,
         "lost": lambda: victim.kill(loses_power=True),
         "killed": victim.kill,
         "paused": victim.pause,
@@ -52,9 +54,8 @@ def one_fault(
         "slow-cores": lambda: victim.slow_down(cores=0.1),
         "slow-disk": lambda: victim.slow_down(disk=0.05),
     }[fault]
-    federation = Federation(cluster, sites, matrices, LINKS[links])
-    timings = [federation.round(), federation.round()]
-    return [*timings, federation.round(**{f"at_{at}": lambda: (time.sleep(after_s), strike())})]
+    federation = Federation(cluster, sites, matrices, LINKS[links], [rank] if rank else RANKS)
+    return [federation.round(), federation.round(**{f"at_{at}": lambda: (time.sleep(after_s), strike())})]
 
 
 def half_speed_node(cluster: Cluster, nodes=8, sites=100, matrices=28, links="rush", rounds=3) -> list[Timing]:

@@ -12,7 +12,7 @@ from safetensors.numpy import save_file
 
 from exactmerge import Site, Unavailable
 from exactmerge.arithmetic.types import Factors, Head
-from exactmerge.bench.workload import RANKS
+from exactmerge.bench.workload import RANKS, REFERENCE_RESIDUAL, ROW_MOVE
 from exactmerge.client.http.download import download
 from exactmerge.client.http.versions import get_version, wait_for_version
 from tests.simulation.cluster import Cluster
@@ -21,7 +21,6 @@ from tests.simulation.world import Hardware, Process
 MBIT = 1e6 / 8
 PAYLOAD = 0.95  # of a link, after TCP's and TLS's headers
 FULL_WIDTH, FULL_RANK = 4096, 64
-STEP_RMS = 1e-4  # by which a site moves the weights
 
 
 def link(down_mbit: float, up_mbit: float, round_trip_s: float = 0.05) -> Hardware:
@@ -156,11 +155,13 @@ class Federation:
     def _train(self, heads: list[Head], full_rank: int) -> list[Factors | None]:
         """A rank that would be below 1 trains that share of the matrices."""
         rank, every = max(1, full_rank // self._shrink), max(1, self._shrink // full_rank)
+        # What the head cannot take up is the mean product of the two factors' noise.
+        step_rms = REFERENCE_RESIDUAL * math.sqrt(len(self.members)) / ROW_MOVE
         records: list[Factors | None] = [None] * len(heads)
         for matrix in range(self._numbers.integers(min(every, len(heads))), len(heads), every):
             b, a = heads[matrix].b[:, :rank].astype(np.float32), heads[matrix].a[:rank].astype(np.float32)
-            b += STEP_RMS * math.sqrt(a.shape[1] / rank) * self._numbers.standard_normal(b.shape, np.float32)
-            a += 0.1 / math.sqrt(a.shape[1]) * self._numbers.standard_normal(a.shape, np.float32)
+            b += step_rms * math.sqrt(a.shape[1] / rank) * self._numbers.standard_normal(b.shape, np.float32)
+            a += ROW_MOVE / math.sqrt(a.shape[1]) * self._numbers.standard_normal(a.shape, np.float32)
             records[matrix] = Factors(np.ascontiguousarray(b), a, 1.0, rank)
         return records
 
