@@ -26,6 +26,29 @@ faster way here. A GPU and a large model were not measured.
 **Choice.** The `Learner` stays in memory all the same, for reasons other than speed: the tail is not rounded, the site
 keeps no second copy of the base on disk, and the user's model object, with its device and hooks, lives on.
 
+**Following the change.** The `Learner` first copied every changed matrix whole, after the download. It now takes each matrix
+on the pull's threads as it arrives, and puts in only the entries that moved. Milliseconds of CPU for a bfloat16 matrix of
+4096 x 4096, at a download of 110 MB at full size, on 4 cores of a busy machine:
+
+| | Getting the values | Putting them in | The whole load, decoding included |
+| --- | --- | --- | --- |
+| Whole matrices | 21 to 30 | 13 to 41 | |
+| Moved entries | 12 | 5 | 250 to 300 |
+| The same, with torch held to one thread | 12 | 5 | 134 to 187 |
+
+The last row was a surprise. Each small torch operation woke torch's own threads, which then spun on the cores that the decoder
+needed. A site that holds a narrower dtype than the one served takes whole matrices, since the dither depends on the position. So
+does a quantized one, which on a CPU costs 0.9 s a matrix.
+
+`python -m journal.code.training_gpu FOLDER 2` runs real rounds on 14 such matrices. A rank-64 site wrote 26 MB in a pull and
+21 MB in a push, which is 0.75 GB at full size. Its first patch also writes a byte for each weight, once.
+
+**Quantized bases.** Of a random residual of 1e-5 on weights of 0.02, NF4 keeps 100% along its direction if it is made anew from
+the unquantized sum, and 0.05% if the residual is added to the 4-bit weights. At 1e-4 it is 99% and 0.9%.
+
+**Not measured.** No GPU could be had. `journal/code/training_gpu.py` times a version's arrival there, and
+`training_tail_gpu.py` times four ways to apply the tail. Until one has run, the tail stays as three plain operations.
+
 **A slip.** Fresh adapters first took their seed from torch's generator alone. A `Trainer` reseeds that every round, so
 each round could have begun from the same `A` and explored the same few directions. The version is now part of the seed.
 The published comparison ran before this change, and seeded torch differently for each site and round.

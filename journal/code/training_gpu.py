@@ -5,6 +5,7 @@
 32 layers of width 4096 are the full size: 224 matrices of 4096 x 4096. The weights and the tokens are random.
 """
 
+import contextlib
 import functools
 import os
 import shutil
@@ -95,7 +96,8 @@ def main(folder, layers=32, width=4096, rounds=2):
             say(f"{name}: loaded")
         cores = sorted(os.sched_getaffinity(0))[-4:]
         for thread in psutil.Process().threads():  # From here on, a site has 4 cores.
-            os.sched_setaffinity(thread.id, cores)
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(thread.id, cores)
         torch.set_num_threads(4)
         for number in range(rounds + 1):
             for name, learner in learners.items():
@@ -104,7 +106,7 @@ def main(folder, layers=32, width=4096, rounds=2):
                     say(f"{name}: a step of 8 x {LENGTH} tokens takes {step_ms(round.model, batch()):.0f} ms")
                     continue
                 began = time.monotonic()
-                loss = steps.train(round.model, iter(functools.partial(batch), None), 4, 1e-4)
+                loss = steps.train(round.model, iter(functools.partial(batch), None), 2, 2e-4)
                 trained, written = time.monotonic(), written_bytes()
                 round.push(100)
                 pushed = f"push {time.monotonic() - trained:.1f} s, wrote {(written_bytes() - written) / 1e6:.0f} MB"
