@@ -1,7 +1,7 @@
 # Stopping in time for the deadline
 
 **Problem.** A site that is a moment late never counts, and it is late again in the next round, since its work and its link are
-the same. The admin cannot fix that with one number of steps: at 25/5 a rank-64 push takes over half of a round, and at 1000/1000
+the same. The admin cannot fix that with one number of steps: at 25/5 a rank-64 push takes half of a round, and at 1000/1000
 a few seconds.
 
 `python -m examples.deadline` is the measure: 20 real sites on paced mixed links, with time and links scaled together by 30. The
