@@ -171,6 +171,15 @@ def test_a_whole_tensor_that_is_not_the_pulled_one_trained_is_refused(cluster, t
             site.push(out, examples=1)
 
 
+def test_a_learner_may_undo_a_bias_but_not_draw_a_head_anew(cluster, tmp_path, encoder):
+    start, other = np.random.default_rng(0).normal(size=(2, 256)).astype(np.float32)
+    assert whole_factors(Matrix("b", "b", "whole", "F32", 16, 16), other, start)
+    round = next(Federation(cluster, tmp_path, encoder, **TASK).learner("a", rank=4).rounds())
+    torch.nn.init.normal_(round.model.base_model.model.pre_classifier.modules_to_save.default.weight, std=0.02)
+    with pytest.raises(Refused, match="initialised anew"):
+        round.push(examples=1)
+
+
 def test_a_change_keeps_digits_that_float32_lacks():
     start, trained = np.float32([1e-4, 1, 2, 3]) / 3, np.float32([1, 1, 2, 3]) / 3
     factors = whole_factors(Matrix("w", "w", "whole", "F32", 2, 2), trained, start)

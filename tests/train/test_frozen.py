@@ -4,9 +4,11 @@ import copy
 
 import pytest
 import torch
+from peft import prepare_model_for_kbit_training
 from transformers import (
     AutoModelForCausalLM,
     AutoModelForSequenceClassification,
+    BitsAndBytesConfig,
     LevitConfig,
     LevitForImageClassification,
 )
@@ -35,6 +37,19 @@ def test_a_model_that_is_not_the_checkpoint_is_refused_before_any_training(feder
             federation.learner("site", load=load)
     for dtype in (torch.bfloat16, torch.float16):
         federation.learner("site", load=lambda folder, to=dtype: AutoModelForCausalLM.from_pretrained(folder, dtype=to))
+
+
+def test_the_usual_qlora_recipe_trains_round_after_round(federation):
+    def load(folder):
+        config = BitsAndBytesConfig(load_in_4bit=True, bnb_4bit_quant_type="nf4")
+        model = AutoModelForCausalLM.from_pretrained(folder, quantization_config=config, dtype=torch.bfloat16)
+        return prepare_model_for_kbit_training(model, use_gradient_checkpointing=False)
+
+    learner = federation.learner("site", load=load)
+    for round in learner.rounds(2):
+        train(learner, round, count=1)
+        assert round.push(5)
+        federation.close()
 
 
 def test_a_change_during_a_round_is_refused_at_the_push(federation):

@@ -18,7 +18,7 @@ from exactmerge.checkpoints.patterns import Patterns
 from exactmerge.checkpoints.stamp import Stamp, check_start
 from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS, KEY_PREFIX, scale
 from exactmerge.checkpoints.tensorfile import TensorFile
-from exactmerge.checkpoints.whole import was_drawn_anew, whole_factors
+from exactmerge.checkpoints.whole import whole_factors
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Matrix
 
@@ -100,13 +100,7 @@ def _whole_change(file: TensorFile, keys: list[str], spec: Matrix, start: Array,
     trained = file.floats(keys[0])
     if any(file.floats(key).tobytes() != trained.tobytes() for key in keys[1:]):
         raise Refused(f"the file holds {spec.module} twice, with different values; save one adapter only")
-    if not assume_start and was_drawn_anew(trained, start):
-        raise Refused(
-            f"{spec.module} holds nothing of the tensor that was pulled, so it was initialised anew. Load the pulled "
-            "base as it is, and train again",
-            "wrong_start",
-        )
-    return whole_factors(spec, trained, start)
+    return whole_factors(spec, trained, start, assume_start)
 
 
 def _checked_weights(folder: Path) -> Path:

@@ -44,19 +44,30 @@ def _whole_matrix(tensor: Tensor, name: str, alias: str | None) -> Matrix:
     return Matrix(tensor.key, name, "whole", tensor.dtype, entries // columns, columns, alias)  # type: ignore[arg-type]
 
 
-def was_drawn_anew(trained: Array, start: Array) -> bool:
-    """Whether a tensor is as large as its start and yet holds none of it, which training does not bring about."""
+def _was_drawn_anew(trained: Array, start: Array) -> bool:
+    """Whether a weight is as large as its start and yet holds none of it, which training does not bring about.
+
+    A bias is not judged. It may have begun at zero, and then one site's round can undo all that it holds.
+    """
+    if trained.ndim < 2:
+        return False
     after, before = (values.astype(np.float64).reshape(-1) for values in (trained, start))
     size = float(before @ before)
     return before.size >= 256 and size / 4 < float(after @ after) < 4 * size and abs(float(after @ before)) < size / 4
 
 
 @np.errstate(all="ignore")  # Values that are not finite are refused with the rest of the upload's.
-def whole_factors(spec: Matrix, trained: Array, start: Array) -> Factors | None:
+def whole_factors(spec: Matrix, trained: Array, start: Array, assume_start: bool = False) -> Factors | None:
     """Factors whose product is `trained - start`, or None if that is zero. `start` is the tensor as it was pulled.
 
     A site that holds the tensor in another dtype began from the start as cast to it, and the cast is no change.
     """
+    if not assume_start and _was_drawn_anew(trained, start):
+        raise Refused(
+            f"{spec.module} holds nothing of the tensor that was pulled, so it was initialised anew. Load the pulled "
+            "base as it is, and train again",
+            "wrong_start",
+        )
     after, before = (values.reshape(spec.rows, spec.columns) for values in (trained, start.astype(trained.dtype)))
     change = after.astype(np.float64) - before.astype(np.float64)
     if not change.any():

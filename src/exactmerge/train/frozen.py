@@ -148,6 +148,9 @@ def _agree(old: torch.Tensor, new: torch.Tensor) -> bool:
         return True
     if not (old.is_floating_point() and new.is_floating_point()):
         return False
+    # QLoRA loads in half precision, and then widens what it does not quantize.
+    if any(torch.equal(old.to(half).to(new.dtype), new) for half in (torch.bfloat16, torch.float16)):
+        return True
     coarser = max(torch.finfo(old.dtype), torch.finfo(new.dtype), key=lambda info: info.eps)
     old, new = (values.double().nan_to_num(0.0, 0.0, 0.0) for values in (old, new))
     # A cast rounds once. Merging an adapter and taking it out again rounds twice, at the size of the sum.
