@@ -15,14 +15,14 @@ from exactmerge.flow.constants import (
     CONGESTED_S,
     FAST_PER_S,
     FIRST_WINDOW_BYTES,
+    HEDGE_S,
     LEAST_GAIN,
     LEAST_SLOT_BYTES,
     LEAST_WINDOW_BYTES,
-    OVERLOADED_S,
-    REDIRECT_S,
     REDIRECTS_PER_S,
     RETRY_TICKS,
     SAMPLES,
+    TICK_S,
 )
 
 
@@ -43,7 +43,7 @@ class IntakeSample(NamedTuple):
 
     @property
     def is_overloaded(self) -> bool:
-        return self.waits_for_cores or self.queueing_s > OVERLOADED_S
+        return self.waits_for_cores or self.queueing_s > TICK_S
 
     @property
     def speed(self) -> float:
@@ -137,4 +137,4 @@ class Window:
 
 def redirect_after_s(waiting: int, nodes: int) -> float:
     """How long an upload waits at a saturated node before it is told to try another."""
-    return min(limits.QUEUE_S, max(REDIRECT_S, waiting / REDIRECTS_PER_S)) if nodes > 1 else limits.QUEUE_S
+    return min(limits.QUEUE_S, max(HEDGE_S, waiting / REDIRECTS_PER_S)) if nodes > 1 else limits.QUEUE_S

@@ -22,33 +22,28 @@ DEGRADED_S = 60.0  # A node cannot tell whether it has recovered while it has no
 MOST_DEGRADED = 1 / 16  # of the nodes, or one. Each loads the rest with its sums, which could start a cascade.
 
 # Admission
-LEAST_WINDOW_BYTES = (
-    25 * MIB
-)  # twelve uploads' buffers. With six, a busy node waited for its own loop and took in half.
+LEAST_WINDOW_BYTES = 25 * MIB  # twelve uploads' buffers. With six, a busy node waited for its loop and took in half.
 FIRST_WINDOW_BYTES = 84 * MIB  # forty: a node's share of the clinics. A rush of 200 at once collapses a node.
-CONGESTED_S = 0.05  # added to a probe's best time. Queues in the link or the loop then show that more would not help.
-OVERLOADED_S = 0.5  # The same, from which the window shrinks: sites give a node up after five times this.
+CONGESTED_S = 0.05  # added to a probe's best time: queues have formed. A whole tick of it shrinks the window.
 LEAST_SLOT_BYTES = MIB  # However small an upload is, it takes two connections and a file.
 FAST_PER_S = 8  # times that a stream fills its buffer, or 16 MB/s. Only such senders are worth queueing.
 LEAST_GAIN = 0.3  # of the intake that doubling the window should add; a saturated node gains nothing
 BACK_OFF = 0.75  # The window shrinks to this after a try that gained nothing. Intake below this of its best has room.
 RETRY_TICKS = 4  # between tries at a saturated node, in case it only seemed so
-REDIRECT_S = 1.0  # in a saturated node's queue, after which another may be idle...
-REDIRECTS_PER_S = 10  # ...but no more than this, since each costs a handshake
+REDIRECTS_PER_S = 10  # at most, from a saturated node's queue to other nodes, since each costs a handshake
 
 # Hedging
 STEP_BYTES = 4 * MIB  # Transfers are timed in such steps. Small slices share a request up to this size too.
-HEDGE_S = 1.0  # The least wait for a step that is late. It covers a lost packet or two.
+HEDGE_S = 1.0  # The least wait, for a step or in a queue, before trying elsewhere. It covers a lost packet or two.
 HEDGE_TIMES = 4  # of the usual step with other nodes. Under load all are slow, and none is late.
 HEDGE_SHARE = 0.02  # of a twin is earned by each transfer that ends by itself. So hedging cannot feed an overload.
 HEDGE_BURST = 3  # twins can be saved up; one that is won shows the node to avoid, so few are needed
-AVOID_S = 10.0  # for a peer that failed or lost to a twin; by then its lease or its own verdict has told
+RETURN_S = 10.0  # for a failed node to come back, while it is avoided and its copies wait; by then its lease has told
 OVERDUE_S = 6.0  # with no new result in a closed round, after which idle nodes repeat the work; twice a lease
 
 # Background
 SPARE_SHARE = 0.25  # Below this share of its peak rate, a node is as good as idle.
 DEADLINE_S = 120.0  # the longest that a copy beyond a quorum waits for idle nodes
-RETURN_S = 10.0  # for a node to come back, or to make the copy that is its turn, before another does it
 
 # Work in flight
 LANES = 16  # results, or reads of the previous version, at once. It hides the syncs, and leaves time for heartbeats.

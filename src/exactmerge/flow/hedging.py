@@ -6,13 +6,13 @@ from enum import Enum, auto
 
 from exactmerge import limits
 from exactmerge.flow.constants import (
-    AVOID_S,
     HEDGE_BURST,
     HEDGE_S,
     HEDGE_SHARE,
     HEDGE_TIMES,
     MOST_DEGRADED,
     OVERDUE_S,
+    RETURN_S,
     SAMPLES,
 )
 
@@ -49,7 +49,7 @@ class HedgeBudget:
 
     def spend(self, now: float) -> bool:
         """Time earns a little too, for a node that makes few transfers."""
-        self._twins, self._at = min(HEDGE_BURST, self._twins + (now - self._at) / AVOID_S), now
+        self._twins, self._at = min(HEDGE_BURST, self._twins + (now - self._at) / RETURN_S), now
         if self._twins < 1:
             return False
         self._twins -= 1

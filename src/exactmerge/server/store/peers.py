@@ -13,7 +13,7 @@ from exactmerge import limits
 from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.flow import hedging
 from exactmerge.flow.capacity import Load
-from exactmerge.flow.constants import AVOID_S, PEERS_ASKED, SAMPLES, TICK_S
+from exactmerge.flow.constants import PEERS_ASKED, RETURN_S, SAMPLES, TICK_S
 from exactmerge.flow.hedging import Verdict
 from exactmerge.formats.api import Problem
 from exactmerge.formats.documents import decode
@@ -115,7 +115,7 @@ class Peers:
         return Poll(2 * heard < len(asked), dict(poll.loads), list(poll.delays_s))
 
     def avoid(self, node: str) -> None:
-        self._avoid_until[node] = host.now() + AVOID_S
+        self._avoid_until[node] = host.now() + RETURN_S
 
     def _avoided(self) -> list[str]:
         now, live = host.now(), self._mirror.view.live
