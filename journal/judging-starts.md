@@ -63,3 +63,7 @@ A tiny Llama with plain PEFT and Trainer got three more wrong starts accepted.
 
 A resumed checkpoint at rank 0, unless it is the same bytes or was saved before the pull. A resumed one that neither the cluster
 nor the workspace has the start of, or after training so hard that its rows are far from both heads. One fresh matrix among right ones is missed up to a quarter of the time at a rate of 3e-3.
+
+One right upload was refused in about 170 pushes of a run with rollbacks: rank 1, width 64, a rate of 1e-2, from the site that dominated the
+merge, in the round after a rollback. The likely cause is that training from a restored version retraces the rounds that were undone, and so
+leans toward them. Those versions are still compared, since resuming from one would bring back the update that the admin removed.

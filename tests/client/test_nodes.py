@@ -1,5 +1,8 @@
 """Which node a client asks next."""
 
+import pytest
+
+from exactmerge import Admin, Unavailable
 from exactmerge.client.http.nodes import DOWN_FOR_S, FIRST_PENALTY_S, Nodes
 
 URLS = ["http://a", "http://b", "http://c"]
@@ -25,3 +28,9 @@ def test_a_node_that_the_cluster_says_is_down_is_asked_last():
     assert nodes.pick(0, ["http://b", "http://c"], 1) == "http://a"
     nodes.avoid("http://a", 1)
     assert picked(nodes, DOWN_FOR_S + 1) == set(URLS)
+
+
+def test_a_url_that_lacks_its_https_is_named_as_a_cause(start_cluster):
+    cluster = start_cluster(nodes=1, tls=True)
+    with pytest.raises(Unavailable, match="begin with https://"):
+        Admin(cluster.url.replace("https", "http"), cluster.admin_token, patience_s=1).status()

@@ -69,6 +69,8 @@ def _summary(folder: Path, backup: Backup, moved_bytes: int) -> Summary:
 
 
 def _read_index(folder: Path) -> Backup:
+    if folder.is_file():
+        raise Refused(f"{folder} is a file; give the backup's folder")
     if not (folder / INDEX).is_file():
         raise Refused(f"{folder} holds no finished backup: it has no {INDEX}", "not_found")
     index = decode((folder / INDEX).read_bytes(), _Index, str(folder / INDEX))

@@ -134,7 +134,7 @@ class Transport:
                     raise (in_doubt(refusal) if unsure else refusal) from None
                 failure: ExactMergeError = Unusable(str(refusal))  # A spare's address may be another cluster's by now.
             except (Unavailable, Unusable, aiohttp.ClientError, OSError) as error:
-                failure = _explain(error)
+                failure = _explain(error, url)
                 unsent = isinstance(error, UNCONNECTED) or failure.code in WITHOUT_EFFECT
                 unsure = unsure or (writes and not unsent)
                 if isinstance(error, TimeoutError):  # If every node seems silent, the link or the load is the cause.
@@ -194,7 +194,7 @@ class Transport:
         return await self.call(action, writes=True, hold_s=hold_s)
 
 
-def _explain(error: Exception) -> ExactMergeError:
+def _explain(error: Exception, url: str) -> ExactMergeError:
     if isinstance(error, ExactMergeError):
         return error
     if isinstance(error, aiohttp.ClientHttpProxyError):
@@ -217,4 +217,5 @@ def _explain(error: Exception) -> ExactMergeError:
     if isinstance(error, TimeoutError):
         return Unavailable("the node does not answer")
     # Some of aiohttp's errors print the request, and with it the token.
-    return Unavailable(f"the connection was cut ({type(error).__name__})")
+    advice = "; if that always happens, the URL may need to begin with https://" if url.startswith("http:") else ""
+    return Unavailable(f"the connection was cut ({type(error).__name__}){advice}")
