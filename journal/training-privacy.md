@@ -22,6 +22,12 @@ admin who changed it after seeing uploads would make it adaptive.
 
 With several processes, each draws from its own part of the records and adds noise of 1/sqrt(n) the size, before the sum.
 
+A file alone proved too easy to lose. In a trial as a careless user, a mistyped `--budget` began a new budget without a word, and
+leaving the options out trained without noise, since the only sign of privacy was the file. An old copy from a backup would give
+rounds back. A note in the site's folder would be lost along with the folder, so each push carries the number of rounds paid for, and
+the cluster hands it back. A lying cluster can only make `train` refuse, or fail to. A round that was paid for and never accepted
+is still known to the file alone.
+
 **Check.** The tests compare the epsilon with Google's `dp-accounting`, after a kill and a restart, to within 1%. Opacus's is the
 larger, since it adds its own error bound: 7.995 against 7.955 in one run. That checks the accounting. Another test measures the
 clipped step of a record of many pieces, and the noise's deviation.
