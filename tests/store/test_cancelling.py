@@ -16,7 +16,7 @@ from exactmerge.server.store.meter import Meters
 async def test_a_cancelled_write_leaves_no_unknown_file(tmp_path, monkeypatch, step):
     files = Files()
     disk, reached, go_on = (
-        Disk(tmp_path, None, Meters().written, files, Threads(4, "disk")),
+        Disk(tmp_path, None, Meters().written, files, *[Threads(4, "disk")] * 2),
         threading.Event(),
         threading.Event(),
     )

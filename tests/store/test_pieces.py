@@ -53,7 +53,7 @@ async def test_a_source_gives_exact_amounts_and_holds_what_came_before_a_cut():
 @pytest.mark.parametrize("arrived", [1000, disk.STEP_BYTES + 1000])
 async def test_what_is_kept_of_a_cut_copy_is_its_true_start(tmp_path, files, arrived):
     data = os.urandom(2 * disk.STEP_BYTES)
-    header, store = Header.of([data]), disk.Disk(tmp_path, None, Meter(), files, Threads(1, "disk"))
+    header, store = Header.of([data]), disk.Disk(tmp_path, None, Meter(), files, *[Threads(1, "disk")] * 2)
 
     async def chunks():
         yield data[:arrived]
@@ -90,7 +90,7 @@ async def test_only_the_newest_blobs_stay_cached_and_all_read_back_whole(tmp_pat
     monkeypatch.setattr(disk, "WARM_BYTES", 500)
     let_go = []
     monkeypatch.setattr(File, "uncache", lambda file: let_go.append(os.fstat(file.fd).st_ino))
-    store, blobs = disk.Disk(tmp_path, None, Meter(), files, Threads(4, "disk")), []
+    store, blobs = disk.Disk(tmp_path, None, Meter(), files, *[Threads(4, "disk")] * 2), []
     for number in range(4):
         parts = [bytes([number]) * 40, b"", b"other"]
         header = Header.of(parts)
@@ -109,7 +109,10 @@ async def test_a_cold_blob_leaves_the_cache_as_it_is_written(tmp_path, monkeypat
     monkeypatch.setattr(disk, "COLD_SYNC_BYTES", 100)
     let_go = []
     monkeypatch.setattr(File, "uncache", lambda file: let_go.append(os.fstat(file.fd).st_size))
-    store, parts = disk.Disk(tmp_path, None, Meter(), files, Threads(4, "disk")), [os.urandom(950), b"", b"other"]
+    store, parts = (
+        disk.Disk(tmp_path, None, Meter(), files, *[Threads(4, "disk")] * 2),
+        [os.urandom(950), b"", b"other"],
+    )
     header = Header.of(parts)
     partial = await store.begin(BlobId("m", 1, header.name), header.total_size, 0, is_cold=True)
     await partial.extend([header.raw, *parts])

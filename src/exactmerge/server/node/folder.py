@@ -38,7 +38,7 @@ def _load(disk: Disk, name: str, kind: type[T]) -> T | None:
 
 async def _save(store: Store, name: str, value: object) -> None:
     text = encode(value)
-    await store.disk.run(
+    await store.disk.wait_for(
         partial(store.disk.files.write_whole, store.disk.folder / name, text + b"\n" + digest(text).encode())
     )
 

@@ -36,7 +36,9 @@ from exactmerge.server.store.upkeep import Upkeep
 from exactmerge.server.store.waiting import Budget, all_of, cancel_spawned, forever, persist, spawn
 
 STOP_S = 3.0  # for requests under way to finish; a cut upload resumes elsewhere
-DISK_THREADS = 48  # Many, because most of them are waiting for a sync.
+WAITING_THREADS = 48  # Many, because most of them are waiting for a sync.
+# For reading, writing and hashing. Each one more that wants the interpreter makes the loop wait longer for its turns.
+FEWEST_MOVERS, MOST_MOVERS = 4, 8
 MOST_CHECKERS = 6  # Checks of small records hold the interpreter, and more of them would keep the loop from it.
 CHECK_NICENESS = 2  # Below the loop and the sockets, and above the products, which no site waits for yet.
 
@@ -49,7 +51,9 @@ class Node:
     def __init__(self, config: NodeConfig, host: Host, accept_ledger: bool = False) -> None:
         host.enter()
         self._host, self._accept_ledger, meters = host, accept_ledger, Meters()
-        disk = Disk(config.dir, config.disk_bytes, meters.written, host.files, host.threads(DISK_THREADS, "disk", 0))
+        movers = host.threads(max(FEWEST_MOVERS, min(MOST_MOVERS, config.threads or host.cores)), "disk", 0)
+        waiters = host.threads(WAITING_THREADS, "sync", 0)
+        disk = Disk(config.dir, config.disk_bytes, meters.written, host.files, movers, waiters)
         mirror = Mirror(host.ledger, config.name, Witness() if accept_ledger else load_witness(disk))
         self.store = Store(
             config.name, mirror, disk, Peers(config.name, mirror, config.peer_secret, host.connector), meters
@@ -86,7 +90,7 @@ class Node:
         store.meters.tick()
         store.health.learn_busy_s(self._host.cpu_s() / self._tools.threads.count)
         if store.health.is_working():  # Idle cores are quicker than busy ones, and it is the busy that count.
-            flops = await store.disk.threads.run(self._host.core_flops)
+            flops = await store.disk.waiters.run(self._host.core_flops)
             store.health.learn_flops(flops, self._tools.threads.count)
 
     async def run(self, stop: "asyncio.Future[Any]", stop_listening: Callable[[], object]) -> None:

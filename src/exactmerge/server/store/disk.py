@@ -58,9 +58,12 @@ def _neighbours(parts: Sequence[int]) -> list[list[int]]:
 
 
 class Disk:
-    def __init__(self, folder: Path, limit_bytes: int | None, meter: Meter, files: Files, threads: Threads) -> None:
+    def __init__(
+        self, folder: Path, limit_bytes: int | None, meter: Meter, files: Files, threads: Threads, waiters: Threads
+    ) -> None:
+        """Bytes move on the few `threads`. The many `waiters` do what mostly waits, such as syncs."""
         self.folder, self.meter, self._limit = folder, meter, limit_bytes
-        self.files, self.threads = files, threads
+        self.files, self.threads, self.waiters = files, threads, waiters
         self.blobs: dict[BlobId, int] = {}
         self.arriving: set[Partial] = set()
         self._warm: dict[BlobId, int] = {}  # oldest first
@@ -94,7 +97,7 @@ class Disk:
             return set(self.files.names(self.folder / "blobs")) if has_folders else None
 
         known = list(self.blobs)
-        present = await self.run(names)
+        present = await self.wait_for(names)
         missing = [blob for blob in known if blob in self.blobs and str(blob) not in (present or ())]
         if present is None:
             missing = await self.run(lambda: [blob for blob in missing if not self.files.exists(self.path(blob))])
@@ -136,6 +139,9 @@ class Disk:
             code = "disk_full" if error.errno in (errno.ENOSPC, errno.EDQUOT) else None
             raise Unavailable(f"a node's disk failed: {error.strerror}", code) from error
 
+    async def wait_for(self, work: Callable[[], T]) -> T:
+        return await self.run(work, self.waiters.run)
+
     @property
     def used_bytes(self) -> int:
         pending = sum(partial.size for partial in self.arriving) + sum(size for _, size in self.cut.values())
@@ -169,7 +175,7 @@ class Disk:
         self._warm[blob] = size
         while self._warm_bytes > WARM_BYTES and (oldest := next(iter(self._warm))) != blob:
             self._warm_bytes -= self._warm.pop(oldest)
-            self.threads.submit(lambda blob: self.open(blob).uncache(), oldest)
+            self.waiters.submit(lambda blob: self.open(blob).uncache(), oldest)
 
     def _unlist(self, blob: BlobId) -> None:
         self._stored_bytes -= self.blobs.pop(blob, 0)
@@ -177,14 +183,14 @@ class Disk:
 
     async def delete(self, blob: BlobId) -> None:
         self._unlist(blob)
-        await self.run(lambda: self.files.remove(self.path(blob)))
+        await self.wait_for(lambda: self.files.remove(self.path(blob)))
 
     async def discard_cut(self, unwanted: Callable[[BlobId], bool]) -> None:
         paths = [path for path, (blob, _) in self.cut.items() if unwanted(blob)]
         for path in paths:
             del self.cut[path]
         for path in paths:
-            await self.run(functools.partial(self.files.remove, path))
+            await self.wait_for(functools.partial(self.files.remove, path))
 
     def longest_start(self, blob: BlobId) -> tuple[int, Path | None]:
         """The most that this disk has of a blob, checked or not."""
@@ -254,7 +260,7 @@ class Partial:
             then()
 
         with self._disk.meter.timing():
-            await self._disk.run(work)
+            await self._disk.wait_for(work)
         self._disk.meter.bytes += self.written - self._synced
         self._synced = self.written
 
@@ -284,7 +290,7 @@ class Partial:
         if keep:
             self._disk.cut[self.path] = (self.blob, self.written)
         else:
-            self._disk.threads.submit(self._disk.files.remove, self.path)
+            self._disk.waiters.submit(self._disk.files.remove, self.path)
 
     async def follow(self) -> AsyncIterator[bytes]:
         """The whole blob, as fast as it arrives."""

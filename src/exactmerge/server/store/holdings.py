@@ -53,7 +53,7 @@ class Holdings:
 
     async def _check(self, blob: BlobId) -> bool:
         if blob in self._disk.blobs:
-            if await self._disk.run(lambda: self._is_whole(blob)):
+            if await self._disk.wait_for(lambda: self._is_whole(blob)):
                 return True
             log.warning("this node's copy of blob %s is damaged", blob)
             await self._disk.delete(blob)
