@@ -13,10 +13,12 @@ from pathlib import Path
 
 from tests.drivers.programs import ISOLATE
 from tests.independent import judge
-from tests.independent.load import Load
-from tests.independent.steering import hold, note_faults
+from tests.independent.governed import LOADS
+from tests.independent.steering import hold, note_faults, read
 from tests.independent.storm import storm
 from tests.independent.walk import walk
+
+PARTS = [*LOADS, "walk"]
 
 
 def report(events):
@@ -26,9 +28,8 @@ def report(events):
 
 
 def remote(args):
-    load = Load(args.dir, args.url.split(","), args.token, args.ca, args.sites, args.seed)
-
-    load.on_phase = partial(hold, load)
+    load = LOADS[args.model](args.dir, args.url.split(","), args.token, args.ca, args.sites, args.seed)
+    load.on_phase, load.awaited = partial(hold, load), partial(read, args.dir / "hold")
     load.start()
     threading.Thread(target=note_faults, args=(load,), daemon=True).start()
     load.until((args.dir / "stop").exists, args.seconds)
@@ -43,7 +44,7 @@ def local(args):
     paths = [environment.get("PYTHONPATH"), str(Path(__file__).parent / "strict")]
     environment["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
     processes = []
-    for part in [args.only] if args.only else ["faults", "walk"]:
+    for part in [args.only] if args.only else PARTS:
         command = [sys.executable, "-m", "tests.independent", "inside", part, "--seed", str(args.seed)]
         # The shell is process 1 there, and reaps the orphans that a kill leaves.
         shell = ["sh", "-c", '"$@"; exit $?', "sh"]
@@ -54,7 +55,7 @@ def local(args):
 
 
 def inside(args):
-    return report(storm(args.dir, args.seed)) if args.part == "faults" else walk(args.dir)
+    return walk(args.dir) if args.part == "walk" else report(storm(args.dir, LOADS[args.part], args.seed))
 
 
 def again(args):
@@ -78,11 +79,12 @@ def main():
     command.add_argument("--url", required=True, help="the nodes, with commas between")
     command.add_argument("--token", required=True, help="the admin's")
     command.add_argument("--ca")
+    command.add_argument("--model", choices=LOADS, default="plain", help="run both side by side to try every promise")
     command.add_argument("--sites", type=int, default=12)
     command.add_argument("--seconds", type=float, default=120)
     command = add(local, "as root: build hosts here, break them under load, and follow the deployment page")
-    command.add_argument("--only", choices=["faults", "walk"])
-    add(inside, "one part of `local`, which starts it").add_argument("part", choices=["faults", "walk"])
+    command.add_argument("--only", choices=PARTS)
+    add(inside, "one part of `local`, which starts it").add_argument("part", choices=PARTS)
     add(again, "judge the record that an earlier run of yours left in DIR")
     args = parser.parse_args()
     args.dir = args.dir or Path(tempfile.mkdtemp(prefix="exactmerge-check-"))

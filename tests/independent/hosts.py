@@ -37,25 +37,17 @@ class Host:
         for device in ("lo", "eth0"):
             run("ip", "-n", letter, "link", "set", "dev", device, "up")
         # So that transfers and merges last long enough for a fault to land inside them.
-        run(
-            "tc",
-            "qdisc",
-            "add",
-            "dev",
-            f"to-{letter}",
-            "root",
-            "tbf",
-            "rate",
-            "100mbit",
-            "burst",
-            "32k",
-            "latency",
-            "1s",
-        )
+        self.pace()
         # Unlike `ip netns exec`, this takes no copy of the mounts, which would keep other hosts' disks attached.
         self.enter = ["nsenter", f"--net=/run/netns/{letter}"]
         self.firewall = Firewall(self.enter)
         threading.Thread(target=self.supervise, daemon=True).start()
+
+    def pace(self, rate="100mbit"):
+        """Of the link, each way."""
+        limit = ["root", "tbf", "rate", rate, "burst", "32k", "latency", "1s"]
+        run("tc", "qdisc", "replace", "dev", f"to-{self.letter}", *limit)
+        run("tc", "-n", self.letter, "qdisc", "replace", "dev", "eth0", *limit)
 
     def supervise(self):
         while True:
@@ -75,9 +67,9 @@ class Host:
                 self.programs[name] = Program(command, self.folder / f"{name}.log", start_new_session=True)
                 self.programs[name].start(*options)
 
-    def kill_node(self):
+    def kill_program(self, name):
         with self.lock:
-            self.programs.pop("node").kill()
+            self.programs.pop(name).kill()
 
     def kill(self):
         with self.lock:

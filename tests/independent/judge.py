@@ -1,55 +1,19 @@
-"""Holds a record against each promise. No I/O.
+"""Holds a record against the promises that every model makes. No I/O."""
 
-A record is a list of events. Each has a `kind`, the times `began` and `ended` on one clock, and an `outcome`: done,
-refused or unknown. No two uploads claim the same number of examples, so that number names an upload.
-"""
-
-from collections import Counter, defaultdict
+from collections import Counter
 
 import numpy as np
 
-from tests.independent import oracle
+from tests.independent import decisions, oracle, rounding
+from tests.independent.evidence import MIN_SITES, RECOVERY_S, Evidence, disagreements
 from tests.independent.tensors import FIXED
-
-TOO_EARLY = ("too_few_sites", "exposed_update")  # to close a round
-RECOVERY_S = 90
-MIN_SITES = 3
-
-
-class Evidence:
-    def __init__(self, events):
-        self.events = events
-        self.base = self.done("model")[0]["base"]
-        self.uploads = {e["examples"]: e for e in self.done("trained")}
-        self.pushes = [e for e in events if e["kind"] == "push"]
-        self.counted = {e["version"]: e["counted"] for e in self.done("receipts")}
-        self.counts = Counter(r["examples"] for receipts in self.counted.values() for r in receipts)
-        self.sightings = self.done("latest") + self.done("pull")
-        self.first_push = {}
-        for push in sorted(self.pushes, key=lambda e: e["began"]):
-            self.first_push.setdefault(push["examples"], push["began"])
-        self.exact = [oracle.first(self.base)]
-        while (receipts := self.counted.get(len(self.exact))) and all(r["examples"] in self.uploads for r in receipts):
-            self.exact.append(oracle.advance(self.exact[-1], [self.uploads[r["examples"]] for r in receipts]))
-
-    def done(self, kind):
-        return [e for e in self.events if e["kind"] == kind and e["outcome"] == "done"]
-
-    def newest_by(self, time):
-        return max((e["version"] for e in self.sightings if e["ended"] < time), default=0)
-
-
-def _disagreements(pairs):
-    values = defaultdict(set)
-    for key, value in pairs:
-        values[key].add(value)
-    return [f"{key} was given as {sorted(seen)}" for key, seen in values.items() if len(seen) > 1]
 
 
 def durable(seen):
     """1 An acknowledged upload is never lost"""
     receipts = {e["examples"]: e["receipt"] for e in seen.done("push")}
-    lost = [f"lost: {r}" for r in receipts.values() if r not in seen.counted.get(r["round"], [])]
+    owed = [r for r in receipts.values() if not seen.was_set_aside(r["site"], r["round"])]
+    lost = [f"lost: {r}" for r in owed if r not in seen.counted.get(r["round"], [])]
     return lost, len(receipts), "acknowledged uploads, none sent again before its version"
 
 
@@ -59,7 +23,7 @@ def once(seen):
     for version, receipts in seen.counted.items():
         sites = Counter(r["site"] for r in receipts)
         faults += [f"{site} counted {n} times in round {version}" for site, n in sites.items() if n > 1]
-        if len(sites) < MIN_SITES:
+        if len(sites) < MIN_SITES and version not in seen.restores:
             faults.append(f"round {version} closed with {len(sites)} sites")
         for receipt in receipts:
             upload = seen.uploads.get(receipt["examples"])
@@ -72,7 +36,7 @@ def refusals(seen):
     """2 A refused upload never counts, and a repeat gets the same receipt"""
     refused = {e["examples"]: e for e in seen.pushes if e["outcome"] == "refused"}
     faults = [f"upload {key} counted, yet was refused: {e['error']}" for key, e in refused.items() if seen.counts[key]]
-    faults += _disagreements((e["examples"], str(e["receipt"])) for e in seen.done("push"))
+    faults += disagreements((e["examples"], str(e["receipt"])) for e in seen.done("push"))
     codes = dict(Counter(e["code"] for e in refused.values()))
     return faults, len(refused), f"refused uploads {codes}"
 
@@ -93,7 +57,7 @@ def one_chain(seen):
     """3 All clients see one chain of manifests"""
     names = [(e["version"], e["manifest"]) for e in seen.sightings + seen.done("export")]
     parents = [(e["version"] - 1, e["parent"]) for e in seen.done("manifest") if e["version"]]
-    return _disagreements(names + parents), len(parents), "links"
+    return disagreements(names + parents), len(parents), "links"
 
 
 def exact(seen):
@@ -112,9 +76,10 @@ def closed(seen):
     """5 A close freezes the accepted set"""
     faults = []
     for close in seen.done("close"):
-        receipts = seen.counted.get(close["round"], [])
-        if close["sites"] != len(receipts):
-            faults.append(f"round {close['round']} closed with {close['sites']} sites and counted {len(receipts)}")
+        counted = seen.counted.get(close["round"], [])
+        receipts = counted + seen.dropped.get(close["round"], [])
+        if not len(counted) <= close["sites"] <= len(receipts):
+            faults.append(f"round {close['round']} closed with {close['sites']} sites and counted {len(counted)}")
         faults += [f"late: {r}" for r in receipts if seen.first_push.get(r["examples"], 0) > close["ended"]]
     return faults, len(seen.done("close")), "closes"
 
@@ -128,7 +93,7 @@ def quorum(seen):
         tried += len(fresh)
         acknowledged = [e for e in seen.done("push") if e["examples"] in fresh and e["ended"] < end]
         faults += [f"{fault['name']}: acknowledged {e['receipt']}" for e in acknowledged]
-        asked = [e["round"] for e in seen.events if e["kind"] == "close" and e["began"] < start]
+        asked = [e["round"] for e in seen.events if e["kind"] in ("close", "rollback") and e["began"] < start]
         if seen.newest_by(end) > max(asked, default=0):
             faults.append(f"{fault['name']}: version {seen.newest_by(end)} was closed and published")
     return faults, tried, "uploads begun without a quorum"
@@ -139,7 +104,7 @@ def identical(seen):
     files = [((e["version"], e["file"]), e["digest"]) for e in seen.done("file")]
     pulls = [((e["version"], e["settings"]), e["digest"]) for e in seen.done("pull")]
     repeats = len(files + pulls) - len(dict(files + pulls))
-    return _disagreements(files + pulls), repeats, "comparisons"
+    return disagreements(files + pulls), repeats, "comparisons"
 
 
 def whole_start(seen):
@@ -147,20 +112,22 @@ def whole_start(seen):
     faults, errors = [], []
     for pull in {(e["version"], e["digest"]): e for e in seen.done("pull")}.values():
         if pull["version"] < len(seen.exact):
-            errors.append(oracle.start_error(seen.exact[pull["version"]], pull["base"], pull["adapter"]))
-            if not errors[-1] <= 1 or pull["base"][FIXED].tobytes() != seen.base[FIXED].tobytes():
+            base, dtype = pull["base"], seen.site_dtype
+            errors.append(oracle.start_error(seen.exact[pull["version"]], base, pull["adapter"], dtype))
+            cast = all(tensor.dtype == dtype for tensor in base.values())
+            if not (errors[-1] <= 1 and cast and base[FIXED].tobytes() == seen.base[FIXED].astype(dtype).tobytes()):
                 faults.append(f"{pull['who']} holds a wrong version {pull['version']}: {errors[-1]:.2f} units")
     return faults, len(errors), f"distinct pulls, worst {max(errors, default=0):.2f}"
 
 
 def guarded(seen):
-    """Bad uploads are never accepted, and good ones are refused only as late or duplicate"""
+    """Bad uploads are never accepted, and good ones are refused only as late, as duplicate or by an admin's rule"""
     bad = {key: e["flaw"] for key, e in seen.uploads.items() if e["flaw"]}
     taken = {e["examples"] for e in seen.done("push")} | set(seen.counts)
     faults = [f"accepted upload {key}: {flaw}" for key, flaw in bad.items() if key in taken]
     for push in seen.pushes:
         usual = push["examples"] in bad or push.get("code") in ("round_closed", "duplicate")
-        if push["outcome"] == "refused" and not usual:
+        if push["outcome"] == "refused" and not usual and not decisions.explains(seen, push):
             faults.append(f"{push['who']} was refused: {push['error']}")
     return faults, len(bad), f"bad uploads {dict(Counter(bad.values()))}"
 
@@ -168,11 +135,8 @@ def guarded(seen):
 def honest_errors(seen):
     """A fault shows as Unavailable, never as a refusal or a crash"""
     failed = [e for e in seen.events if e["outcome"] != "done"]
-    wrong = [
-        e
-        for e in failed
-        if e["crashed"] or (e["outcome"] == "refused" and e["kind"] != "push" and e["code"] not in TOO_EARLY)
-    ]
+    refused = [e for e in failed if e["outcome"] == "refused" and e["kind"] != "push"]
+    wrong = [e for e in failed if e["crashed"]] + [e for e in refused if e["code"] not in e.get("may", ())]
     return [f"{e['who']} {e['kind']} at {e['began']:.2f}: {e['error']}" for e in wrong], len(failed), "failed calls"
 
 
@@ -201,6 +165,8 @@ def repaired(seen):
 PROMISES = [
     *(durable, once, refusals, forward, one_chain, exact, closed, quorum, identical, whole_start, repaired),
     *(guarded, honest_errors, live),
+    *rounding.PROMISES,
+    *decisions.PROMISES,
 ]
 
 

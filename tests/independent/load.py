@@ -12,15 +12,18 @@ import ssl
 import threading
 import time
 import traceback
+from functools import partial
 from urllib.parse import urlsplit
 
 import numpy as np
 
 from exactmerge import Admin, ExactMergeError, Refused, Site
 from tests.independent import tensors
-from tests.independent.judge import MIN_SITES, RECOVERY_S
+from tests.independent.evidence import MIN_SITES, RECOVERY_S
 
 PATIENCE_S = 8
+RECEIPT = ("model", "site", "round", "upload", "examples", "rounding_error")
+ROW = ("site", "examples", "share", "update_norm", "metrics", "excluded")
 PULLS = [
     {"rank": 0},
     {"rank": 2},
@@ -29,7 +32,9 @@ PULLS = [
     {"rank": 16, "alpha": 16, "rslora": True},
     {"rank": 32},
 ]
-FLAWS = ["nan", "huge", "unstamped", "stale", "revoked"]
+FLAWS = ["nan", "huge", "unstamped", "stale", "revoked", "unmoved", "afresh"]
+SHORT = ("too_few_sites", "exposed_update")
+VERSION_FILES = ("manifest", "head", "base", "residual", "receipts", "patch", "grid", "head_patch")
 
 
 class Line:
@@ -44,15 +49,15 @@ class Line:
         else:
             self.connection = http.client.HTTPConnection(address.netloc, timeout=timeout)
 
-    def ask(self, path, method="GET"):
+    def ask(self, path, method="GET", body=None, headers=None):
         try:
-            self.connection.request(method, path, headers=self.headers)
+            self.connection.request(method, path, body, self.headers | (headers or {}))
             response = self.connection.getresponse()
             body = response.read()
         except (OSError, http.client.HTTPException) as error:
             self.connection.close()
             raise NoAnswer(repr(error)) from error
-        if response.status != 200:
+        if response.status not in (200, 204):
             raise (Denied if 400 <= response.status < 500 else NoAnswer)(f"{response.status} {path} {body[:300]}")
         return body
 
@@ -66,18 +71,23 @@ class Denied(Exception):
 
 
 class Load:
+    """A bfloat16 model with lossless uploads, whose admin only closes rounds."""
+
+    name = "plain"
+
     def __init__(self, folder, urls, token, ca, sites=12, seed=0):
         self.folder, self.urls, self.token, self.ca, self.sites, self.seed = folder, urls, token, ca, sites, seed
-        self.model = f"check-{secrets.token_hex(4)}"
+        self.model = f"{self.name}-{secrets.token_hex(4)}"
         self.path = f"/v1/models/{self.model}"
         self.admin = Admin(urls, token, ca=ca, patience_s=PATIENCE_S, progress=False)
         self.events, self.threads, self.held = [], [], {}
         self.newest = self.closed = self.examined = 0
-        self.acknowledged = {}
+        self.acknowledged, self.origin = {}, time.monotonic()
+        self.lines = itertools.cycle([Line(url, token, ca) for url in urls])
         self.serial = itertools.count(1)
         self.stopping, self.stopped = threading.Event(), threading.Event()
         self.on_phase = lambda phase: None
-        self.origin = time.monotonic()
+        self.awaited = lambda: None  # the phase at which the next fault is aimed
 
     def now(self):
         return time.monotonic() - self.origin
@@ -106,18 +116,24 @@ class Load:
             pass
         return condition()
 
-    def start(self):
-        base = tensors.make_base(self.folder / "base", np.random.default_rng(self.seed))
-        self.admin.create_model(
-            self.model, base=self.folder / "base", targets=list(tensors.SHAPES), max_rank=32, min_sites=MIN_SITES
-        )
-        self.note("model", base=base)
+    def create(self, dtype="BF16", **options):
+        folder, rng = self.folder / "base", np.random.default_rng(self.seed)
+        base = tensors.make_base(folder, rng, tensors.DTYPES[dtype], extras="extras" in options)
+        options |= {"targets": list(tensors.SHAPES), "max_rank": 32, "min_sites": MIN_SITES}
+        self.admin.create_model(self.model, base=folder, **options)
+        self.note("model", base=base, site_dtype="BF16" if options.get("site_dtype") else dtype)
+
+    def jobs(self):
         names = [f"site-{i}" for i in range(self.sites)]
-        tokens = self.admin.add_sites(self.model, [*names, "careless"])
+        tokens = self.admin.add_sites(self.model, [*names, "careless", "lagging"])
         # The first two sites each run twice at once, with different uploads.
         jobs = [(self.site, i, name, tokens[name]) for i, name in enumerate(names + names[:2])]
         jobs += [(self.careless_site, tokens["careless"]), (self.closer,), *((self.reader, url) for url in self.urls)]
-        self.threads = [threading.Thread(target=self.work, args=job, daemon=True) for job in jobs]
+        return [*jobs, (self.lagging_site, "lagging", tokens["lagging"])]
+
+    def start(self):
+        self.create()
+        self.threads = [threading.Thread(target=self.work, args=job, daemon=True) for job in self.jobs()]
         for thread in self.threads:
             thread.start()
 
@@ -142,6 +158,9 @@ class Load:
                 time.sleep(0.5)
             line = Line(self.admin_url(), self.token, self.ca, timeout=30)
             event.update(short=short, copies=json.loads(line.ask(f"{self.path}/versions/{self.newest}/check", "POST")))
+        return self.save_record()
+
+    def save_record(self):
         events = list(self.events)
         (self.folder / "record.pickle").write_bytes(pickle.dumps(events))
         arrays = ("base", "adapter", "start", "tensors")
@@ -164,6 +183,7 @@ class Load:
         with self.call("pull", who, settings=str(settings)) as event:
             start = site.pull(**settings)
             event.update(ended=self.now(), version=start.version, manifest=start.stamp.manifest)
+            event["bytes"] = start.downloaded_bytes
             files = [start.base / "model.safetensors"]
             files += [start.adapter / "adapter_model.safetensors"] if start.adapter else []
             digest = hashlib.sha256(b"".join(file.read_bytes() for file in files)).hexdigest()
@@ -178,10 +198,10 @@ class Load:
         self.note("trained", examples=examples, **facts)
         return examples
 
-    def push(self, who, site, start, examples):
-        with self.call("push", who, examples=examples) as event:
-            receipt = site.push(self.folder / f"{who}-trained", examples=examples, start=start)
-            event["receipt"] = {key: getattr(receipt, key) for key in receipt.__struct_fields__}
+    def push(self, who, site, start, examples, **options):
+        with self.call("push", who, examples=examples, **options) as event:
+            receipt = site.push(self.folder / f"{who}-trained", examples=examples, start=start, **options)
+            event["receipt"] = {key: getattr(receipt, key) for key in RECEIPT}
         return event["outcome"]
 
     def site(self, number, name, token):
@@ -196,6 +216,17 @@ class Load:
             start, pulled = self.pull(who, site, settings)
             if start:
                 self.take_part(who, name, site, start, pulled, rng)
+
+    def lagging_site(self, name, token):
+        """Misses ever more rounds, until the patches that it would need have expired."""
+        rng, site = np.random.default_rng([self.seed, 99]), self.connect(name, token)
+        for lag in itertools.cycle((2, 3, 5, 11)):
+            start, pulled = self.pull(name, site, {"rank": 8})
+            if start:
+                self.take_part(name, name, site, start, pulled, rng)
+                self.until(lambda goal=start.version + lag: self.newest >= goal or self.stopping.is_set())
+            if self.stopping.is_set():
+                return
 
     def take_part(self, who, name, site, start, pulled, rng):
         trained = tensors.train(pulled, rng, tensors.BF16 if rng.random() < 0.2 else np.float32)
@@ -217,10 +248,17 @@ class Load:
                 self.on_phase("half uploaded")
             # The client is left alone until the version is out: it would send a lost upload again, and hide the loss.
             self.until(lambda: self.newest > start.version)
+            self.after_the_publish(who, site)
             if rng.random() < 0.3 and not self.stopping.is_set():
                 self.push(who, site, start, examples)
         elif outcome == "refused":
             self.until(lambda: self.newest > start.version, 5)
+
+    def after_the_publish(self, who, site):
+        with self.call("standing", who) as event:
+            latest = site.latest()
+            event.update(version=latest.version, set_aside=latest.set_aside, settings=latest.settings)
+            event["examples"] = latest.receipt and latest.receipt.examples
 
     def careless_site(self, token):
         who, rng, older = "careless", np.random.default_rng(self.seed), None
@@ -242,6 +280,11 @@ class Load:
                     if older[0] == start.version:
                         continue
                     adapter = older[1]
+                elif flaw == "unmoved":
+                    adapter = pulled
+                elif flaw == "afresh":
+                    fresh = tensors.train(None, rng)["factors"]
+                    adapter["factors"] = {module: (b[:, :4], a[:4]) for module, (b, a) in fresh.items()}
                 else:
                     self.insist("revoke", lambda event: self.admin.revoke_token(self.model, who))
                 self.push(who, site, start, self.save(who, who, start, pulled, adapter, rng, flaw))
@@ -250,28 +293,48 @@ class Load:
                 self.insist("rotate", lambda _, to=answer: to.update(token=self.admin.rotate_token(self.model, who)))
                 token = answer.get("token", token)
 
-    def insist(self, kind, action, **facts):
-        while not self.stopped.is_set():
-            with self.call(kind, "admin", **facts) as event:
+    def insist(self, kind, action, may=(), **facts):
+        """Repeats the call until it is done, or is refused with one of the codes that it `may` get."""
+        while True:
+            with self.call(kind, "admin", may=may, **facts) as event:
                 action(event)
-            if event["outcome"] == "done":
-                return
-            time.sleep(0.2)
+            if event["outcome"] == "done" or event["code"] in may or self.stopped.wait(0.2):
+                return event
+
+    def close(self, number, wait, may=SHORT):
+        def close(event):
+            closed = self.admin.close_round(self.model, round=number, wait=wait)
+            event.update(sites=closed.sites, held=closed.held)
+
+        return self.insist("close", close, may, round=number, wait=wait)
+
+    def decide(self, number):
+        while self.close(number, wait=False)["outcome"] != "done" and not self.stopped.wait(0.2):
+            pass
+        self.closed = number
+        self.on_phase("merging")
+        self.close(number, wait=True, may=())
+
+    def export(self, event, **which):
+        out = self.folder / "export"
+        event["manifest"] = self.admin.export(self.model, out, dtype="float64", **which).manifest
+        event["tensors"] = tensors.read(out / "model.safetensors")
+
+    def examine(self, number):
+        def receipts(event):
+            event.update(json.loads(next(self.lines).ask(f"{self.path}/versions/{event['version']}/receipts")))
+
+        def report(event):
+            found = self.admin.round_report(self.model, round=number)
+            event.update(means=found.means, rows=[{key: getattr(row, key) for key in ROW} for row in found.sites])
+            versions = self.admin.model_status(self.model).versions
+            event["rounding_error"] = next(v.rounding_error for v in versions if v.version == number)
+
+        self.insist("receipts", receipts, version=number)
+        self.insist("export", partial(self.export, version=number), version=number)
+        self.insist("report", report, version=number)
 
     def closer(self):
-        lines = itertools.cycle([Line(url, self.token, self.ca) for url in self.urls])
-
-        def close(event):
-            event["sites"] = self.admin.close_round(self.model, round=event["round"], wait=event["wait"]).sites
-
-        def receipts(event):
-            event.update(json.loads(next(lines).ask(f"{self.path}/versions/{event['version']}/receipts")))
-
-        def export(event):
-            out = self.folder / "export"
-            event["manifest"] = self.admin.export(self.model, out, version=event["version"], dtype="float64").manifest
-            event["tensors"] = tensors.read(out / "model.safetensors")
-
         while not self.stopped.is_set():
             number = self.examined + 1
             self.until(lambda n=number: len(self.acknowledged.get(n, ())) >= MIN_SITES or self.stopping.is_set())
@@ -281,25 +344,25 @@ class Load:
             if last:
                 # The last round needs its minimum, so that what it has acknowledged is counted.
                 self.fill_round()
-            self.insist("close", close, round=number, wait=False)
-            self.closed = number
-            self.on_phase("merging")
-            self.insist("close", close, round=number, wait=True)
+            self.decide(number)
             self.on_phase("published")
-            self.insist("receipts", receipts, version=number)
-            self.insist("export", export, version=number)
+            self.examine(number)
             self.examined = number
             if last:
                 self.until(lambda: self.newest >= self.examined, 10)
                 self.stopped.set()
 
     def fill_round(self):
-        rng = np.random.default_rng(self.seed)
         for name, token in self.admin.add_sites(self.model, [f"last-{i}" for i in range(MIN_SITES)]).items():
-            with self.connect(name, token) as site:
-                start, pulled = self.pull(name, site, {"rank": 4})
-                if start:
-                    self.push(name, site, start, self.save(name, name, start, pulled, tensors.train(pulled, rng), rng))
+            self.visit(name, token)
+
+    def visit(self, name, token):
+        """A new site pulls and pushes once."""
+        rng = np.random.default_rng([self.seed, next(self.serial)])
+        with self.connect(name, token) as site:
+            start, pulled = self.pull(name, site, {"rank": 4})
+            if start:
+                self.push(name, site, start, self.save(name, name, start, pulled, tensors.train(pulled, rng), rng))
 
     def reader(self, url):
         line, fetched = Line(url, self.token, self.ca), -1
@@ -311,8 +374,7 @@ class Load:
                 continue
             fetched = event["version"]
             self.newest = max(self.newest, fetched)
-            files = ("manifest", "head", "base", "residual", "receipts", "patch", "grid", "head_patch")
-            for file in files[: None if fetched else 3]:
+            for file in VERSION_FILES[: None if fetched else 3]:
                 with self.call("file", url, version=fetched, file=file) as event:
                     body = line.ask(f"{self.path}/versions/{fetched}/{file}")
                     event["digest"] = hashlib.sha256(body).hexdigest()

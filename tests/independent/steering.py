@@ -1,13 +1,17 @@
 """Two files in the record's folder, by which whoever breaks a real cluster aims a fault and has it judged.
 
 hold     "uploading" keeps the round open with about half its uploads. "published" stops just after a publish.
+         "held" and "excluded" stop the governed model with a held version, and just after an exclusion from one.
 fault    "tolerated NAME" or "outage NAME". Write it once the fault is in force, and remove it before the healing.
          Rounds must go on during the first kind. Nothing may be acknowledged or closed during the second.
 """
 
 import time
 
-STOPS = {"uploading": ("rest to upload", "about to close"), "published": ("published",)}
+STOPS = {
+    "uploading": ("rest to upload", "about to close"),
+    **{phase: (phase,) for phase in ("published", "held", "excluded")},
+}
 
 
 def read(path):

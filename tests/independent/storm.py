@@ -2,13 +2,16 @@
 
 import contextlib
 import random
+import shutil
 import threading
 import time
+from functools import partial
 
-from tests.drivers.programs import paused
+from tests.drivers.programs import paused, run
+from tests.independent.evidence import RECOVERY_S
+from tests.independent.governed import Governed
 from tests.independent.hosts import build, cut_power, programs_of
-from tests.independent.judge import RECOVERY_S
-from tests.independent.load import Line, Load, NoAnswer
+from tests.independent.load import Line, NoAnswer
 
 PHASES = ("uploading", "merging", "published")
 
@@ -56,15 +59,53 @@ def kill(hosts):
         host.start_all()
 
 
-def kill_nodes(hosts):
+def kill_programs(hosts, name):
     for host in hosts:
-        host.kill_node()
+        host.kill_program(name)
     yield
     for host in hosts:
-        host.start("node")
+        host.start(name)
 
 
-def plan(hosts, rng):
+def freeze(hosts, load):
+    """The host that the admin is about to send changes to. It wakes with them in hand, and believes them wanted."""
+    host = next(host for host in hosts if host.url == load.aimed_at)
+    with host.firewall.frozen(programs_of([host]), ["ip saddr 192.0.2.0/24"]):
+        yield
+
+
+def slow(hosts):
+    for host in hosts:
+        host.pace("500kbit")
+    yield
+    for host in hosts:
+        host.pace()
+
+
+def empty_folder(hosts):
+    """Under a node that keeps running."""
+    for host in hosts:
+        for path in (host.disk.mount / "node").iterdir():
+            shutil.rmtree(path, ignore_errors=True) if path.is_dir() else path.unlink(missing_ok=True)
+    yield
+
+
+def roll_back_member(hosts):
+    """Its data goes back to a copy that is two rounds old."""
+    (host,) = hosts
+    data, copy = host.disk.mount / "ledger", host.disk.mount / "ledger-copy"
+    host.kill_program("ledger")
+    shutil.copytree(data, copy)
+    host.start("ledger")
+    yield
+    host.kill_program("ledger")
+    shutil.rmtree(data)
+    copy.rename(data)
+    run("sync", "-f", data)
+    host.start("ledger")
+
+
+def plan(hosts, load, rng):
     """Each step is (name, phase, fault, seconds without a quorum). With 0 seconds, rounds must go on meanwhile."""
     members = [host for host in hosts if (host.settings / "ledger.toml").exists()]
 
@@ -75,24 +116,50 @@ def plan(hosts, rng):
     def rest(victims):
         return [host for host in hosts if host not in victims]
 
-    steps = [("power cut of all", phase, power(hosts), 1) for phase in PHASES]
-    steps += [one("power cut of", power, phase=phase) for phase in PHASES]
-    steps += [
-        one("two-way partition of", lambda victims: partition(victims, rest(victims), True), members),
-        one("one-way partition of", lambda victims: partition(victims, rest(victims), False)),
-        one("pause of", pause, members),
-        one("kill of", kill),
-        ("pause of two ledger hosts", "uploading", pause(rng.sample(members, 2)), 4),
-        ("kill of four nodes", "uploading", kill_nodes(rng.sample(hosts, 4)), 4),
-    ]
+    def cut_off(victims, both_ways=True):
+        return partition(victims, rest(victims), both_ways)
+
+    def destroy(victims):
+        return power(victims, victims)
+
+    victim = rng.choice(members)
+    worst = f"power cut of all, and destruction of {victim.letter}", "half uploaded", power(hosts, [victim]), 1
+    if isinstance(load, Governed):
+        steps = [("power cut of all", phase, power(hosts), 1) for phase in ("held", "excluded", "changed", "merging")]
+        steps += [("freeze of the admin's host", "about to change", freeze(hosts, load), 0) for _ in range(2)]
+        steps += [
+            one("two-way partition of", cut_off, members, "excluded"),
+            one("kill of", kill, phase="held"),
+            one("slow link of", slow),
+            ("kill of all ledger members", "uploading", kill_programs(members, "ledger"), 4),
+        ]
+        losses = [
+            one("emptied folder of", empty_folder, phase="held"),
+            one("rolled-back ledger member of", roll_back_member, members),
+            worst,
+        ]
+    else:
+        steps = [("power cut of all", phase, power(hosts), 1) for phase in PHASES]
+        steps += [one("power cut of", power, phase=phase) for phase in PHASES]
+        steps += [
+            one("two-way partition of", cut_off, members),
+            one("one-way partition of", partial(cut_off, both_ways=False)),
+            one("pause of", pause, members),
+            one("kill of", kill),
+            one("slow link of", slow),
+            ("pause of two ledger hosts", "uploading", pause(rng.sample(members, 2)), 4),
+            ("kill of four nodes", "uploading", kill_programs(rng.sample(hosts, 4), "node"), 4),
+        ]
+        losses = [
+            one("destruction of", destroy, members, "uploading"),
+            worst,
+            one("emptied folder of", empty_folder, phase="half uploaded"),
+            one("destruction of", destroy, rest(members), "published"),
+        ]
     rng.shuffle(steps)
     # Far apart, since the promise is for one lost disk at a time.
-    steps.insert(1, one("destruction of", lambda victims: power(victims, victims), members, "uploading"))
-    victim = rng.choice(members)
-    steps.insert(
-        7, (f"power cut of all, and destruction of {victim.letter}", "half uploaded", power(hosts, [victim]), 1)
-    )
-    steps.append(one("destruction of", lambda victims: power(victims, victims), rest(members), "published"))
+    for number, loss in enumerate(losses):
+        steps.insert(1 + 5 * number, loss)
     return steps
 
 
@@ -106,7 +173,7 @@ def strike(load, name, phase, fault, outage_s):
             next(fault)
             struck.set()
 
-    load.on_phase = on_phase
+    load.on_phase, load.awaited = on_phase, lambda: None if struck.is_set() else phase
     if not struck.wait(RECOVERY_S):
         load.stuck(f"no round reached the phase '{phase}'")
         return False
@@ -121,20 +188,20 @@ def strike(load, name, phase, fault, outage_s):
     next(fault, None)
     going = going and load.until(lambda: load.newest > version, RECOVERY_S)
     times = f"held {ended - began:.1f} s, next version {load.now() - ended:.1f} s later"
-    print(f"{began:6.1f} s  {name} ({phase}): {times}", flush=True)
+    print(f"{began:6.1f} s  {load.model}: {name} ({phase}): {times}", flush=True)
     return going
 
 
-def storm(folder, seed):
+def storm(folder, kind, seed):
     hosts, cluster = build(folder, "abcde")
     for host in hosts:
         host.boot()
     urls, ca = [host.url for host in hosts], str(cluster / "ca.pem")
     wait_until_ready(urls, ca)
-    load = Load(folder / "load", urls, (cluster / "admin-token").read_text().strip(), ca, seed=seed)
+    load = kind(folder / "load", urls, (cluster / "admin-token").read_text().strip(), ca, seed=seed)
     load.start()
     load.until(lambda: load.newest >= 1, RECOVERY_S)
-    for step in plan(hosts, random.Random(seed)):
+    for step in plan(hosts, load, random.Random(seed)):
         if not strike(load, *step):
             break
     events = load.finish()

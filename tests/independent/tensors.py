@@ -11,6 +11,8 @@ DTYPES = {"BF16": BF16, "F16": np.dtype("f2"), "F32": np.dtype("f4"), "F64": np.
 SHAPES = {"q_proj": (96, 64), "k_proj": (24, 64), "v_proj": (40, 200), "o_proj": (512, 32)}
 MODULES = {f"model.layers.{i}.self_attn.{name}": shape for i in range(2) for name, shape in SHAPES.items()}
 FIXED = "model.norm.weight"
+EXTRAS = {"classifier.weight": (5, 64), "classifier.bias": (5,)}
+PREFIX = "base_model.model."
 
 
 def write(path, tensors):
@@ -35,31 +37,34 @@ def read(path):
     return tensors
 
 
-def make_base(folder, rng):
+def make_base(folder, rng, dtype=BF16, extras=False):
     folder.mkdir(parents=True)
-    tensors = {f"{module}.weight": rng.normal(0, 0.02, shape).astype(BF16) for module, shape in MODULES.items()}
-    tensors[FIXED] = rng.normal(1, 0.1, 64).astype(BF16)
+    tensors = {f"{module}.weight": rng.normal(0, 0.02, shape).astype(dtype) for module, shape in MODULES.items()}
+    tensors[FIXED] = rng.normal(1, 0.1, 64).astype(dtype)
+    if extras:  # As a new head is drawn: small weights and a bias of zeros.
+        tensors |= {key: rng.normal(0, 0.02 * (len(shape) - 1), shape).astype(dtype) for key, shape in EXTRAS.items()}
     write(folder / "model.safetensors", tensors)
     (folder / "config.json").write_text('{"tie_word_embeddings": false}')
     return tensors
 
 
 def _key(module, factor):
-    return f"base_model.model.{module}.lora_{factor}.weight"
+    return f"{PREFIX}{module}.lora_{factor}.weight"
 
 
 def read_adapter(folder):
-    """An adapter is its config, and (B, A) by module."""
+    """An adapter is its config, (B, A) by module, and the tensors that it trains whole."""
     tensors = read(folder / "adapter_model.safetensors")
     factors = {m: (tensors[_key(m, "B")], tensors[_key(m, "A")]) for m in MODULES if _key(m, "A") in tensors}
-    return {"config": json.loads((folder / "adapter_config.json").read_text()), "factors": factors}
+    whole = {key: tensors[PREFIX + key] for key in EXTRAS if PREFIX + key in tensors}
+    return {"config": json.loads((folder / "adapter_config.json").read_text()), "factors": factors, "whole": whole}
 
 
 def write_adapter(folder, adapter):
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "adapter_config.json").write_text(json.dumps(adapter["config"]))
     tensors = {_key(m, f): x for m, pair in adapter["factors"].items() for f, x in zip("BA", pair, strict=True)}
-    write(folder / "adapter_model.safetensors", tensors)
+    write(folder / "adapter_model.safetensors", tensors | {PREFIX + key: x for key, x in adapter["whole"].items()})
 
 
 def scale(adapter):
@@ -72,10 +77,11 @@ def train(start, rng, dtype=np.float32):
     if start is None:
         config = {"peft_type": "LORA", "r": 6, "lora_alpha": 9, "use_rslora": False, "target_modules": list(SHAPES)}
         factors = {m: (np.zeros((rows, 6)), rng.normal(0, 0.1, (6, columns))) for m, (rows, columns) in MODULES.items()}
-        start = {"config": config, "factors": factors}
+        start = {"config": config, "factors": factors, "whole": {}}
     step = 4e-3 / scale(start)
     factors = {
         module: ((b + rng.normal(0, step, b.shape)).astype(dtype), (a + rng.normal(0, 2e-3, a.shape)).astype(dtype))
         for module, (b, a) in start["factors"].items()
     }
-    return {"config": start["config"], "factors": factors}
+    whole = {key: (x + rng.normal(0, 2e-3, x.shape)).astype(dtype) for key, x in start["whole"].items()}
+    return {"config": start["config"], "factors": factors, "whole": whole}

@@ -6,33 +6,38 @@ import json
 import numpy as np
 import pytest
 
-from tests.independent import judge, tensors
+from tests.drivers.programs import wait_until
+from tests.independent import decisions, judge, misdeeds
+from tests.independent.evidence import Evidence
+from tests.independent.governed import LOADS
 from tests.independent.hosts import EXACTMERGE, run
-from tests.independent.load import Load
+from tests.independent.misdeeds import KEY, counted, find
 
-KEY = f"{next(iter(tensors.MODULES))}.weight"
+
+def has_every_case(load):
+    """But those of faults, and those that are gathered at the end."""
+    seen = Evidence(list(load.events))
+    promises = set(misdeeds.CORRUPTIONS) - {decisions.restored}
+    return seen.done("approve") and all(promise(seen)[1] for promise in promises)
 
 
 @pytest.fixture(scope="module")
-def true_record(tmp_path_factory):
+def true_records(tmp_path_factory):
     folder = tmp_path_factory.mktemp("independent")
     cluster = json.loads(run(*EXACTMERGE, "up", "--dir", folder / "cluster", "--nodes", 3, "--json"))
     try:
-        load = Load(folder / "load", [node["url"] for node in cluster["nodes"]], cluster["admin_token"], None, sites=6)
-        load.start()
-        assert load.until(lambda: load.newest >= 1 and any(e.get("flaw") for e in load.events), 120)
-        return load.finish()
+        urls = [node["url"] for node in cluster["nodes"]]
+        plain, governed = (
+            kind(folder / name, urls, cluster["admin_token"], None, 8, 1) for name, kind in LOADS.items()
+        )
+        plain.start()
+        assert plain.until(lambda: plain.newest >= 1 and any(e.get("flaw") for e in plain.events), 120)
+        records = {"plain": plain.finish()}
+        governed.start()
+        assert wait_until(lambda: has_every_case(governed), 300, 1)
+        return records | {"governed": governed.finish()}
     finally:
         run(*EXACTMERGE, "down", "--dir", folder / "cluster")
-
-
-def find(events, kind, **facts):
-    wanted = {"kind": kind, "outcome": "done", **facts}.items()
-    return next(e for e in events if all(e.get(key) == value for key, value in wanted))
-
-
-def counted(events, version):
-    return find(events, "receipts", version=version)["counted"]
 
 
 def first_push(events):
@@ -163,13 +168,15 @@ CORRUPTIONS = {
 }
 
 
-def test_a_true_record_passes_and_each_corruption_of_it_is_caught(true_record):
+def test_a_true_record_passes_and_each_corruption_of_it_is_caught(true_records):
     # One test, so that parallel workers do not each start a cluster.
-    verdicts = judge.judge(true_record)
-    assert not any(faults for faults, _, _ in verdicts.values()), "\n".join(judge.lines(verdicts))
-    for promise in judge.PROMISES:
-        for corrupt in CORRUPTIONS[promise]:
-            events = copy.deepcopy(true_record)
-            corrupt(events)
-            faults, _, _ = promise(judge.Evidence(events))
-            assert faults, f"{promise.__name__} did not notice {corrupt.__name__}"
+    assert {*CORRUPTIONS, *misdeeds.CORRUPTIONS} == set(judge.PROMISES)
+    for name, corruptions in (("plain", CORRUPTIONS), ("governed", misdeeds.CORRUPTIONS)):
+        verdicts = judge.judge(true_records[name])
+        assert not any(faults for faults, _, _ in verdicts.values()), "\n".join(judge.lines(verdicts))
+        for promise, ways in corruptions.items():
+            for corrupt in ways:
+                events = copy.deepcopy(true_records[name])
+                corrupt(events)
+                faults, _, _ = promise(Evidence(events))
+                assert faults, f"{promise.__name__} did not notice {corrupt.__name__}"
