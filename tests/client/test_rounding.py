@@ -1,5 +1,7 @@
 """Coded and rounded uploads, on a running cluster."""
 
+import shutil
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -53,6 +55,29 @@ def test_a_repeat_is_the_same_upload_from_any_folder_and_after_the_tolerance_cha
     assert federation.site(folder="elsewhere").push(trained, examples=5, start=start) == receipt
     federation.admin.set_policy(federation.model, upload_tolerance=0)
     assert site.push(trained, examples=5) == receipt
+
+
+def test_a_repeat_that_is_coded_otherwise_gets_the_receipt_of_the_upload_that_counts(cluster, tmp_path):
+    federation = Federation(cluster, tmp_path, upload_tolerance=0.1)
+    site, admin, model = federation.site(), federation.admin, federation.model
+    start = site.pull(rank=4)
+    trained = shutil.copytree(federation.train(start), tmp_path / "first")
+    receipt = site.push(trained, examples=5)
+    assert site.push(trained, examples=5, exact=True) == receipt
+    admin.set_policy(model, upload_tolerance=0.3)
+    assert federation.site(folder="elsewhere").push(trained, examples=5, start=start) == receipt
+    with pytest.raises(Refused) as refusal:
+        site.push(trained, examples=6)
+    assert refusal.value.code == "duplicate"
+
+    admin.close_round(model, wait=True)
+    second = site.pull(rank=4)
+    assert site.push(trained, examples=5, start=start) == receipt
+    site.push(federation.train(second), examples=5)
+    assert site.push(trained, examples=5, start=start) == receipt
+    with pytest.raises(Refused) as refusal:
+        site.push(trained, examples=6, start=start)
+    assert refusal.value.code == "round_closed"
 
 
 def test_an_upload_that_was_rounded_too_far_for_a_new_policy_is_coded_again(cluster, tmp_path, monkeypatch):

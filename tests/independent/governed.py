@@ -53,7 +53,10 @@ class Governed(Load):
         return examples
 
     def push(self, who, site, start, examples):
-        return super().push(who, site, start, examples, **self.choices[examples])
+        outcome = super().push(who, site, start, examples, **self.choices[examples])
+        if outcome == "done":  # A repeat is the same upload, whether or not it would be rounded.
+            self.choices[examples]["exact"] = self.rng.random() < 0.5
+        return outcome
 
     def read_state(self, event):
         event["state"] = archive.state_of(self.admin, self.model)

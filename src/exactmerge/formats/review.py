@@ -28,6 +28,7 @@ class Measures(Struct, frozen=True, omit_defaults=True):
     metrics: Metrics = {}
     rounding_error: float = 0.0  # these two as in the upload's cover
     rounding_norm: float = 0.0
+    factors: str = ""  # the digest of the exact factors, by which a repeat is known
 
 
 class Obstacle(Struct, frozen=True):

@@ -115,6 +115,11 @@ def factors_digest(header: Header, cover: Cover) -> str:
     return cover.factors or adapter_digest(map(header.hash_of, range(1, len(header.sizes))))
 
 
+def adapter_name(factors: str, examples: int) -> str:
+    """Equal for two pushes of the same adapter with the same weight, however each was coded or rounded."""
+    return f"{factors}.{examples}"
+
+
 def check_shapes(records: Sequence[Factors | None], layout: Layout) -> None:
     if len(records) != len(layout.matrices):
         raise Refused(f"the upload has {len(records)} records and the model has {len(layout.matrices)} matrices")

@@ -28,10 +28,12 @@ async def send_upload(
     tried_before: bool = False,
     progress: Progress | None = None,
     metrics: Metrics | None = None,
+    adapter: str = "",
 ) -> Receipt:
     """Send the pack called `name`, or learn that it is already accepted.
 
-    `tried_before` says that an earlier call may have sent some or all of it.
+    `tried_before` says that an earlier call may have sent some or all of it. With the `adapter_name` of what it holds,
+    the receipt may be that of an earlier pack of the same adapter.
     """
     path = route("models", model, "rounds", round, "uploads", name)
     body = Body(buffers, progress, name)
@@ -42,7 +44,7 @@ async def send_upload(
         nonlocal known_offset
         offset = again = 0
         if tried_before or refused_before or body.furthest:
-            state = parse(await attempt.read("GET", path), UploadState)
+            state = parse(await attempt.read("GET", f"{path}?adapter={adapter}"), UploadState)
             if state.receipt is not None:
                 return state.receipt
             again = state.again
@@ -50,7 +52,7 @@ async def send_upload(
             # Socket buffers take bytes long before a node does, so this can advance while `furthest` cannot.
             attempt.touch(advanced=offset > known_offset)
             known_offset = max(known_offset, offset)
-        query = f"offset={offset}&again={again}&waited={time.monotonic() - began:.3f}"
+        query = f"offset={offset}&again={again}&waited={time.monotonic() - began:.3f}&adapter={adapter}"
         return parse(await body.send(attempt, "PUT", f"{path}?{query}", headers, offset, expects=True), Receipt)
 
     unsure = tried_before

@@ -41,7 +41,7 @@ from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.names import named_in
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.review import Metrics, Refusal, Setting
-from exactmerge.formats.upload import Cover
+from exactmerge.formats.upload import Cover, adapter_name
 
 log = logging.getLogger(__name__)
 
@@ -271,18 +271,21 @@ class Site(Client):
 
         def send(name: str, buffers: Sequence[Buffer], tried_before: bool) -> Receipt:
             try:
-                receipt = self._send_pack(round, name, buffers, tried_before, metrics)
+                receipt = self._send_pack(round, name, buffers, tried_before, metrics, adapter)
             except Refused as refusal:
                 outbox.discard(round, name)
                 if refusal.code == "duplicate":  # The round may be waiting for the upload that did count.
                     with contextlib.suppress(ExactMergeError):
                         self.latest()
                 raise
+            if receipt.upload != name:  # The same adapter is accepted already, in another coding.
+                outbox.discard(round, name)
             self.workspace.remember(lambda history: history.saw(cover.version))
             return receipt
 
         with disk_errors(self.workspace.folder, "this push"), ThreadPoolExecutor(jobs_at_once(1), "code") as pool:
             draft = Draft(cover, records, start.layout, pool.map)
+            adapter = adapter_name(draft.cover.factors, cover.examples)
             # An earlier attempt may have counted, so it goes first even if the tolerance has changed since.
             if kept := outbox.find(draft.cover, exact):
                 try:
@@ -302,7 +305,13 @@ class Site(Client):
             return send(header.name, buffers, tried_before)
 
     def _send_pack(
-        self, round: int, name: str, buffers: Sequence[Buffer], tried_before: bool, metrics: Metrics | None = None
+        self,
+        round: int,
+        name: str,
+        buffers: Sequence[Buffer],
+        tried_before: bool,
+        metrics: Metrics | None = None,
+        adapter: str = "",
     ) -> Receipt:
         with self.progress_bar("upload", sum(map(len, buffers))) as bar:
             return self.run(
@@ -315,6 +324,7 @@ class Site(Client):
                     tried_before=tried_before,
                     progress=bar,
                     metrics=metrics,
+                    adapter=adapter,
                 )
             )
 

@@ -41,6 +41,7 @@ class Incoming:
     name: str
     again: int  # the number of the last refusal that its sender knew of
     metrics: Metrics
+    adapter: str  # its `adapter_name`, if its sender gave that
 
     def __post_init__(self) -> None:
         self.call.upload = (self.round, self.name)
@@ -54,24 +55,36 @@ class Incoming:
         services = self.call.services
         latest = self.model.receipt(self.site)
         if latest is None or latest.round <= self.round:
-            await services.mirror.check(lambda _: rules.earlier_receipt(self.model, self.site, self.round, self.name))
-            if rules.wanted_again(services.view, self.model, self.site):
+            await services.mirror.check(lambda _: self._latest_receipt())
+            receipt = self._latest_receipt()
+            if receipt and receipt.upload == self.name and rules.wanted_again(services.view, self.model, self.site):
                 return None
-            return rules.earlier_receipt(self.model, self.site, self.round, self.name)
+            return receipt
         if self.round not in self.model.versions:
             raise ExactMergeError(
                 f"round {self.round} is too long ago to tell whether this upload counted", "forgotten"
             )
         receipts = await services.catalog.receipts(self.model, self.round)
+        factors = receipts.measures.get(self.site, Measures()).factors
         for receipt in (*receipts.counted, *receipts.dropped):
-            if (receipt.site, receipt.upload) == (self.site, self.name):
+            if receipt.site == self.site and (receipt.upload == self.name or self._repeats(factors, receipt.examples)):
                 if receipt in receipts.dropped:
                     raise rules.set_aside(self.site, self.round)
                 return receipt
         raise Refused(f"round {self.round} is over, and this upload was not part of it", "round_closed")
 
+    def _repeats(self, factors: str, examples: int) -> bool:
+        """An adapter has other bytes once the tolerance has changed, or by another route. It is still one upload."""
+        return self.adapter == upload.adapter_name(factors, examples)
+
+    def _latest_receipt(self) -> Receipt | None:
+        entry = self.model.entries.get(self.site)
+        name = entry.upload if entry and self._repeats(entry.recent[0], entry.examples) else self.name
+        return rules.earlier_receipt(self.model, self.site, self.round, name)
+
     async def accept(self, source: Source, size: int) -> Receipt:
         try:
+            self._check_wanted()
             return await self._accept(source, size)
         except Refused:
             # A refusal must come from a current view, in which no twin attempt has won.
@@ -100,7 +113,12 @@ class Incoming:
             hashed,
             model.policy.max_update,
             self.again,
-            Measures(metrics=self.metrics, rounding_error=cover.rounding_error, rounding_norm=cover.rounding_norm),
+            Measures(
+                metrics=self.metrics,
+                rounding_error=cover.rounding_error,
+                rounding_norm=cover.rounding_norm,
+                factors=factors,
+            ),
         )
 
     async def _accept(self, source: Source, size: int) -> Receipt:
@@ -164,10 +182,10 @@ class Incoming:
             await partial.append(functools.partial(prepare, parts, chunks, heads), self.call.services.admission.compute)
             if inspection:
                 await inspection.compare()
-            self.check_wanted()
+            self._check_wanted()
         if inspection:
             inspection.finish()
 
-    def check_wanted(self) -> None:
+    def _check_wanted(self) -> None:
         """Stop early if the upload can no longer count."""
         rules.earlier_receipt(self.model, self.site, self.round, self.name)

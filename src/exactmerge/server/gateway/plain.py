@@ -173,7 +173,7 @@ async def push_adapter(call: Call) -> Receipt:
     def fetch(work: Coroutine[Any, Any, T]) -> T:
         return asyncio.run_coroutine_threadsafe(work, loop).result(limits.IDLE_S)
 
-    def convert(start: Stamp) -> tuple[Header, list[Buffer]]:
+    def convert(start: Stamp) -> tuple[str, Header, list[Buffer]]:
         def head(matrix: int) -> Head:
             return fetch(services.heads.get(services.catalog, call.model, start.version, matrix))
 
@@ -191,7 +191,8 @@ async def push_adapter(call: Call) -> Receipt:
             call.site or "", start.version, start.manifest, asked.examples, adapter.stamped, asked.assume_start
         )
         # Never rounded: that would save nothing on the site's link.
-        return Draft(cover, adapter.records, layout).code(head)
+        draft = Draft(cover, adapter.records, layout)
+        return upload.adapter_name(draft.cover.factors, cover.examples), *draft.code(head)
 
     async with (
         services.admission.slot(size, buffer_bytes(layout, size)),
@@ -200,8 +201,10 @@ async def push_adapter(call: Call) -> Receipt:
         await _spool(call, folder, room)
         # Not on the disk's threads, which the conversion itself waits for.
         start = _start(call, asked, layout, await asyncio.to_thread(stamp_of, folder, layout))
-        header, buffers = await asyncio.to_thread(convert, start)
-        incoming = Incoming(call, call.site or "", start.version + 1, header.name, asked.again, metrics_in(call))
+        adapter, header, buffers = await asyncio.to_thread(convert, start)
+        incoming = Incoming(
+            call, call.site or "", start.version + 1, header.name, asked.again, metrics_in(call), adapter
+        )
         if receipt := await incoming.receipt():
             return receipt
         room.size = room.written  # The upload now claims the rest for itself.

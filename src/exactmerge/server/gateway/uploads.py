@@ -38,7 +38,11 @@ REQUEST_BYTES = 64 << 10  # what any request holds, however small its body
 routes = Routes()
 
 
-class OffsetQuery(Struct):
+class AdapterQuery(Struct):
+    adapter: str = ""  # FACTORS.EXAMPLES as in the cover. With it, a repeat that is coded otherwise gets its receipt
+
+
+class OffsetQuery(AdapterQuery):
     offset: Number = 0  # of the body within the pack
     waited: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # seconds since the site's first attempt, for the dashboard
     again: Number = 0  # the number of the site's last refusal, to send an upload that was refused before
@@ -55,7 +59,8 @@ def buffer_bytes(layout: Layout, size: int) -> int:
 def _incoming(call: Call, again: int = 0) -> Incoming:
     if len(call.path("name")) != 64:
         raise Refused("an upload's name is the 64 hex digits of its header's BLAKE3")
-    return Incoming(call, call.site or "", call.number("round"), call.path("name"), again, metrics_in(call))
+    adapter = call.query(AdapterQuery).adapter
+    return Incoming(call, call.site or "", call.number("round"), call.path("name"), again, metrics_in(call), adapter)
 
 
 async def _starts(store: Store, blob: BlobId) -> dict[str, int]:
@@ -99,20 +104,21 @@ async def put_upload(call: Call) -> Receipt:
     size = offset + call.length(upload.largest_upload(layout))
     blob = call.model.blob(incoming.name, incoming.round)
     services.store.writer.check_quorum()
-    async with services.admission.slot(size, buffer_bytes(layout, size)):
-        incoming.check_wanted()
-        async with aclosing(_resumed(call, blob, offset)) as chunks:
-            try:
-                return await incoming.accept(Source(chunks), size)
-            except (Damaged, BadPrefix) as error:
-                if not offset:
-                    raise
-                # A start that was never synced can come back wrong after a power cut.
-                await services.store.peers.ask_all("DELETE", f"starts/{blob}", bool, services.view.live)
-                raise Unavailable(f"the upload must start over: {error}", "resume") from error
+    async with (
+        services.admission.slot(size, buffer_bytes(layout, size)),
+        aclosing(_resumed(call, blob, offset)) as chunks,
+    ):
+        try:
+            return await incoming.accept(Source(chunks), size)
+        except (Damaged, BadPrefix) as error:
+            if not offset:
+                raise
+            # A start that was never synced can come back wrong after a power cut.
+            await services.store.peers.ask_all("DELETE", f"starts/{blob}", bool, services.view.live)
+            raise Unavailable(f"the upload must start over: {error}", "resume") from error
 
 
-@routes.add("GET", UPLOAD, Access.SITE, answer=UploadState)
+@routes.add("GET", UPLOAD, Access.SITE, query=AdapterQuery, answer=UploadState)
 @refusing.final
 async def upload_state(call: Call) -> UploadState:
     """After a cut: the receipt if the upload was accepted, or else the offset from which to go on."""
