@@ -17,7 +17,9 @@ from typing import Any, ParamSpec, TypeVar
 
 import aiohttp
 import numpy as np
+import psutil
 
+from exactmerge.flow.constants import TICK_S
 from exactmerge.rounds.ledger import Ledger
 from exactmerge.server.files import Files
 
@@ -45,13 +47,25 @@ class Threads(ThreadPoolExecutor):
 Pool = Callable[[int, str, int], Threads]  # from a count, a name and a niceness
 
 
-def core_flops() -> float:
+class CoreMeter:
     """What one core does just now, from about a millisecond of work."""
-    square = np.ones((320, 320), np.float32)
-    product = square @ square  # Untimed, since it pays for the pages.
-    started = time.thread_time()
-    np.matmul(square, square, out=product)
-    return 2 * len(square) ** 3 / max(1e-6, time.thread_time() - started)
+
+    def __init__(self) -> None:
+        self._times = psutil.cpu_times()
+
+    def __call__(self) -> float:
+        square = np.ones((320, 320), np.float32)
+        product = square @ square  # Untimed, since it pays for the pages.
+        started = time.thread_time()
+        np.matmul(square, square, out=product)
+        return 2 * len(square) ** 3 / max(1e-6, time.thread_time() - started) * self._granted_share()
+
+    def _granted_share(self) -> float:
+        """Of the time that this machine wanted since the last call. A thread's own clock misses what a host steals."""
+        before, now = self._times, psutil.cpu_times()
+        self._times = now
+        ran_s = max(TICK_S, now.user + now.nice + now.system - before.user - before.nice - before.system)
+        return float(ran_s / (ran_s + max(0.0, now.steal - before.steal)))
 
 
 @dataclass(frozen=True)
@@ -74,7 +88,7 @@ class Host:
     cores: int
     memory_bytes: int
     threads: Pool = Threads
-    core_flops: Callable[[], float] = core_flops
+    core_flops: Callable[[], float] = field(default_factory=CoreMeter)
     cpu_s: Callable[[], float] = time.process_time
     ambient: Ambient = field(default_factory=Ambient)
 

@@ -179,7 +179,8 @@ class Incoming:
         for parts in intake.runs_of_parts(header, 1):
             heads = {part: await inspection.head(part - 1) for part in parts if inspection and header.sizes[part]}
             chunks = await source.take(header.offsets[parts.stop] - header.offsets[parts.start])
-            await partial.append(functools.partial(prepare, parts, chunks, heads), self.call.services.admission.compute)
+            on = functools.partial(self.call.services.admission.compute, partial.size - partial.written)
+            await partial.append(functools.partial(prepare, parts, chunks, heads), on)
             if inspection:
                 await inspection.compare()
             self._check_wanted()

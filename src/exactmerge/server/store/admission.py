@@ -22,6 +22,7 @@ T = TypeVar("T")
 class Admission:
     def __init__(self, memory_bytes: int, mirror: Mirror, meters: Meters, health: Health, checkers: Threads) -> None:
         self._checkers, self._computing, self._least_computing = checkers, 0, 0
+        self._checking = Budget(2 * checkers.count, "checks")  # Each thread has its next one at hand.
         self._mirror, self._meters, self._health = mirror, meters, health
         self._window, self._budget = Window(memory_bytes), Budget(memory_bytes, "uploads")
         self._under_way: dict[asyncio.Timeout, None] = {}
@@ -47,11 +48,15 @@ class Admission:
                 raise self._health.degraded() from None
             raise
 
-    async def compute(self, work: Callable[[], T]) -> T:
-        """Checks take a thread a core, however many uploads are in. More would starve the loop, and cost the lease."""
+    async def compute(self, left_bytes: int, work: Callable[[], T]) -> T:
+        """Checks take a thread a core, however many uploads are in. More would starve the loop, and cost the lease.
+
+        The upload with most left to send goes first: its link cannot make up for a wait, and the round ends with it.
+        """
         self._computing += 1
         try:
-            return await self._checkers.run(work)
+            async with self._checking.claim(1, None, priority=left_bytes):
+                return await self._checkers.run(work)
         finally:
             self._computing -= 1
             self._least_computing = min(self._least_computing, self._computing)

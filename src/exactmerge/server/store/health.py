@@ -80,7 +80,8 @@ class Health:
     def has_room(self) -> bool:
         """For work that no site waits for."""
         meter = self._meters.for_sites
-        return background.has_room(meter.rate.so_far(meter.bytes), meter.rate.peak, self.has_queue)
+        is_behind = self.has_queue or self.merge_backlog() > 0  # Rounded uploads fill the cores long before the link.
+        return background.has_room(meter.rate.so_far(meter.bytes), meter.rate.peak, is_behind)
 
     async def wait_for_room(self, is_due: Callable[[], object] = bool) -> None:
         while not (is_due() or self.has_room()):
