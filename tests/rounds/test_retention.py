@@ -1,8 +1,8 @@
-"""The admin log stays bounded."""
+"""The admin log and the outcomes of requests stay bounded."""
 
-from exactmerge.rounds import admin, retention
+from exactmerge.rounds import admin, intents, retention
 from exactmerge.rounds.ledger import Transaction
-from exactmerge.rounds.retention import AT_ONCE, LOG_LINES
+from exactmerge.rounds.retention import AT_ONCE, CLOSING, LOG_LINES
 from tests.rounds.toy import Toy
 
 
@@ -25,3 +25,20 @@ def test_the_log_is_cut_to_its_newest_lines_in_small_transactions():
         assert toy.commit(trim)
     assert retention.trim_log(toy.view()) is None
     assert set(toy.keys) == others | set(newest)
+
+
+def test_the_outcome_of_a_close_goes_once_its_round_is_published():
+    toy = Toy()
+
+    def ask(request):
+        assert toy.commit(
+            intents.once(toy.view(), intents.Intent("m", "round/", toy.revision, request), lambda _: None)
+        )
+
+    ask("exclusion")
+    ask(f"{CLOSING}first")
+    assert retention.forget_closes(toy.view()) is None
+    toy.round()
+    ask(f"{CLOSING}second")
+    assert toy.commit(retention.forget_closes(toy.view()))
+    assert set(toy.view().outcomes) == {"m/round/exclusion", f"m/round/{CLOSING}second"}

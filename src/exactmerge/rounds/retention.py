@@ -11,6 +11,7 @@ from exactmerge.rounds.ledger import Delete, Guard, Is, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
 
 LOG_LINES = 10_000
+CLOSING = "close-"  # marks the outcome of a request to close a round
 AT_ONCE = 30  # rounds or blobs in one transaction, to stay within etcd's limit
 
 
@@ -79,6 +80,18 @@ def trim_log(view: View) -> Transaction | None:
             oldest = sorted((f"{table}/{name}" for name in names), key=view.revision_of)[:-LOG_LINES]
             return Transaction((), tuple(map(Delete, oldest[:AT_ONCE])))
     return None
+
+
+def forget_closes(view: View) -> Transaction | None:
+    """Every round may be closed by command. Once it is published, a repeat is answered without the outcome."""
+
+    def is_spent(name: str) -> bool:
+        model = view.models.get(name.partition("/")[0])
+        newest = view.revision_of(f"version/{model.name}/{model.version}") if model else 0
+        return view.revision_of(f"outcome/{name}") < newest
+
+    spent = [f"outcome/{name}" for name in view.outcomes if f"/{CLOSING}" in name and is_spent(name)]
+    return Transaction((), tuple(map(Delete, spent[:AT_ONCE]))) if spent else None
 
 
 def is_settled(view: View, blob: BlobId) -> bool:

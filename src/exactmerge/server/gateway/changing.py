@@ -28,12 +28,12 @@ def about(kind: str, name: object) -> str:
 
 
 async def change(
-    call: Call, subject: str, decide: Decide, content: object = None, step: str = "", once: bool = True
+    call: Call, subject: str, decide: Decide, content: object = None, step: str = "", once: bool = True, mark: str = ""
 ) -> None:
     """Requests with the same key, route and content are one request, whichever nodes they reach."""
     request, stated = call.request, call.query(ChangeQuery).revision
     key = request.headers.get(REQUEST_HEADER) or secrets.token_hex(16)
-    name = digest(encode([ascii(key), request.method, ascii(request.path), content]))[:32]
+    name = mark + digest(encode([ascii(key), request.method, ascii(request.path), content]))[:32]
     intent = Intent(request.match_info.get("model"), subject, call.revision if stated is None else stated, name)
 
     def while_wanted(view: View) -> Transaction | None:

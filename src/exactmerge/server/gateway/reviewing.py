@@ -10,6 +10,7 @@ from exactmerge.formats.names import check_site_name
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, metrics_csv
 from exactmerge.rounds import admin, refusals, report, rules
 from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.retention import CLOSING
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes, Wait
@@ -57,7 +58,8 @@ async def close_round(call: Call) -> api.Closed:
         now = host.wall()
         return admin.logged(rules.close(view, name, number, now), now, "close", f"{name}: round {number}")
 
-    await change(call, ROUND, decide, step="close")
+    if not 0 < number <= call.model.version:
+        await change(call, ROUND, decide, step="close", mark=CLOSING)
     return await _closed(call, number, wait_s)
 
 

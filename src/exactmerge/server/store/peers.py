@@ -143,20 +143,22 @@ class Peers:
         return host.random().choices(idle, [weights.get(node, 1.0) for node in idle])[0]
 
     async def first_of(
-        self, choose: Callable[[Collection[str]], Awaitable[str | None]], kind: StepKind, attempt: Attempt[T]
+        self,
+        choose: Callable[[Collection[str]], Awaitable[str | None]],
+        kind: StepKind,
+        attempt: Attempt[T],
+        tried: tuple[str, ...] = (),
     ) -> tuple[str, T]:
         """Run `attempt` with one node after another, hedged, until it succeeds. `choose` is told which were tried."""
 
         async def named(transfer: Transfer) -> tuple[str, T]:
             return transfer.node, await attempt(transfer)
 
-        async def after(tried: tuple[str, ...]) -> tuple[str, T]:
-            node = await choose(tried) if len(tried) < MOST_TRIED else None
-            if node is None:
-                raise NoneLeft("too few nodes are up")
-            return await self.hedged(node, kind, named, lambda: after((*tried, node)))
-
-        return await after(())
+        node = await choose(tried) if len(tried) < MOST_TRIED else None
+        if node is None:
+            raise NoneLeft("too few nodes are up")
+        # An inner function that called itself would be a cycle, and hold the blob's buffers until a collection.
+        return await self.hedged(node, kind, named, lambda: self.first_of(choose, kind, attempt, (*tried, node)))
 
     async def hedged(
         self, node: str, kind: StepKind, attempt: Attempt[T], instead: Callable[[], Coroutine[Any, Any, T]]

@@ -43,7 +43,7 @@ class Upkeep:
         if self._mirror.problem or view.revision == self._collected:
             return
         revision = view.revision
-        rules: list[Callable[[View], Transaction | None]] = [retention.trim_log]
+        rules: list[Callable[[View], Transaction | None]] = [retention.trim_log, retention.forget_closes]
         rules += [partial(retention.collect, name=name) for name in retention.with_expired(view)]
         for rule in rules:
             if rule(self._mirror.view):
