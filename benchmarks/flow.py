@@ -53,22 +53,27 @@ def cpu_s(cluster: LocalCluster) -> float:
 
 async def upload_all(
     cluster: LocalCluster, admin: Admin, tokens: dict[str, str], shape: tuple[int, int, int], link: SiteLink | None
-) -> tuple[float, int]:
-    """Through the first node. Returns the seconds until the last receipt, and an upload's size."""
+) -> tuple[float, int, float]:
+    """Through the first node. Returns the seconds until the last receipt, an upload's size, and the longest wait."""
     (matrices, width, rank), latest = shape, await asyncio.to_thread(admin.latest, "m")
     b, a = random.normal(0, 1e-3, (2, matrices, width, rank)).astype(np.float32)
     records = [Factors(b[n], np.ascontiguousarray(a[n].T), 1.0, 0) for n in range(matrices)]
     packs = {site: upload_buffers(Cover(site, latest.version, latest.manifest, 10, True), records) for site in tokens}
 
+    began: dict[str, float] = {}
+
     async def send(site: str) -> None:
+        def moved(_: int) -> None:
+            began.setdefault(site, time.monotonic() - started)
+
         async with Transport(cluster.nodes[0].url, tokens[site], cluster.ca) as transport:
             transport.nodes.asking = False  # as behind a proxy, where it learns of no other node
             transport.traces += [pacing(link)] if link else []
-            await send_upload(transport, "m", latest.version + 1, packs[site][0].name, packs[site][1])
+            await send_upload(transport, "m", latest.version + 1, packs[site][0].name, packs[site][1], progress=moved)
 
     started = time.monotonic()
     await asyncio.gather(*map(send, tokens))
-    return time.monotonic() - started, next(iter(packs.values()))[0].total_size
+    return time.monotonic() - started, next(iter(packs.values()))[0].total_size, max(began.values())
 
 
 def senders(args: argparse.Namespace) -> None:
@@ -76,9 +81,12 @@ def senders(args: argparse.Namespace) -> None:
     with model(*shape[:2], args.nodes, tls=True) as (cluster, admin):
         tokens = admin.add_sites("m", [f"site{n}" for n in range(args.sites)])
         for link in [None] * args.after_rush + [CLINIC] * args.rounds:
-            seconds, size = asyncio.run(upload_all(cluster, admin, tokens, shape, link))
+            seconds, size, wait_s = asyncio.run(upload_all(cluster, admin, tokens, shape, link))
             against = f"{seconds / link.upload_s(size):.2f} times what the links need" if link else "a rush"
-            print(f"{args.sites} uploads of {size / 1e6:.0f} MB in {seconds:.1f} s: {against}", flush=True)
+            print(
+                f"{args.sites} uploads of {size / 1e6:.0f} MB in {seconds:.1f} s: {against}; the last began after {wait_s:.1f} s",
+                flush=True,
+            )
             admin.close_round("m", wait=True)
 
 
