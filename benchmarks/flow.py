@@ -83,10 +83,8 @@ def senders(args: argparse.Namespace) -> None:
         for link in [None] * args.after_rush + [CLINIC] * args.rounds:
             seconds, size, wait_s = asyncio.run(upload_all(cluster, admin, tokens, shape, link))
             against = f"{seconds / link.upload_s(size):.2f} times what the links need" if link else "a rush"
-            print(
-                f"{args.sites} uploads of {size / 1e6:.0f} MB in {seconds:.1f} s: {against}; the last began after {wait_s:.1f} s",
-                flush=True,
-            )
+            print(f"{args.sites} uploads of {size / 1e6:.0f} MB in {seconds:.1f} s: {against}")
+            print(f"  the last began after {wait_s:.1f} s", flush=True)
             admin.close_round("m", wait=True)
 
 

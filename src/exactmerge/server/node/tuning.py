@@ -4,7 +4,6 @@ import ctypes
 import gc
 import platform
 import resource
-import sys
 from pathlib import Path
 
 import psutil
@@ -34,7 +33,6 @@ def memory_limit() -> int:
 def tune_process() -> None:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    sys.setswitchinterval(0.0005)  # Threads need the interpreter only for moments, between long native calls.
     gc.set_threshold(20_000, 20, 50)
     gc.freeze()  # What is imported stays, so no collection need look through it again.
     if platform.libc_ver()[0] == "glibc":
