@@ -162,9 +162,11 @@ async def follow(site, action, server, url, args):
             began = time.monotonic()
             before, after = await asyncio.to_thread(site.apply, action, (url, Path(folder), args))
             lags.append(time.monotonic() - server.last_byte_at)
+            link = Path(folder, ".exactmerge/current")
+            tidying = f" ({time.time() - link.lstat().st_mtime:.2f} s since the switch)" if action is pull else ""
             print(
                 f"{action.__name__} {server.version}: {time.monotonic() - began:.2f} s, "
-                f"{lags[-1]:.2f} s after the last byte, "
+                f"{lags[-1]:.2f} s after the last byte{tidying}, "
                 f"{after.ru_utime - before.ru_utime:.1f} s user, {after.ru_stime - before.ru_stime:.1f} s system, "
                 f"{after.ru_maxrss / 1024:.0f} MiB peak, "
                 f"{512e-6 * (after.ru_oublock - before.ru_oublock):.0f} MB written",
@@ -181,7 +183,7 @@ async def main(args):
         runner = web.ServerRunner(web.Server(server.answer, access_log=None))
         await runner.setup()
         await web.TCPSite(runner, "127.0.0.1", 0).start()
-        for action in (pull, fetch):
+        for action in map({"pull": pull, "fetch": fetch}.get, args.sites):
             await follow(site, action, server, f"http://127.0.0.1:{runner.addresses[0][1]}", args)
         await runner.cleanup()
 
@@ -189,6 +191,7 @@ async def main(args):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--dir", help="for the site's workspace")
+    parser.add_argument("--sites", nargs="+", choices=["pull", "fetch"], default=["pull", "fetch"])
     parser.add_argument("--matrices", type=int, default=28)
     parser.add_argument("--width", type=int, default=4096)
     parser.add_argument("--rms", type=float, default=1e-5, help="of each round's residual, on weights of 0.02")

@@ -55,6 +55,21 @@ TARGET static double OWN(squares)(const char *values, Kind kind, Size count) {
     return OWN(sum_of)(sums[0] + sums[1] + sums[2] + sums[3]);
 }
 
+/* What `dithered` gives, in half its steps, if every sum is a normal bfloat16 below 2^127. Returns whether that held. */
+TARGET INLINE int OWN(narrow_normal)(const double *restrict values, const AnyDouble *restrict plus, int count,
+                                     uint32_t key, uint32_t entry, AnyU16 *restrict out) {
+    const uint32_t rebias = (1023 - 127) << 20, least_normal = 1 << 20, span = 253 << 20;
+    uint32_t furthest = 0;
+    for (int i = 0; i < count; i++) {
+        const uint64_t sum = bits_of_double(values[i] + plus[i]);
+        const uint32_t upper = (uint32_t)(sum >> 32), cut = upper << 19 | (uint32_t)sum >> 13;
+        const uint32_t size = (upper & INT32_MAX) - rebias, above = size - least_normal;
+        furthest = furthest > above ? furthest : above;
+        out[i] = (uint16_t)(((size >> 13) + (dither_at(key, entry + i) > ~cut)) | (upper >> 16 & 0x8000));
+    }
+    return furthest < span;
+}
+
 /* Entries first to first + count of the job, plus as many float64 values at `change` unless that is NULL.
    Returns whether a finite value was too large for the new kind, and so was clipped. */
 TARGET INLINE int OWN(narrow_run)(const Narrowing *job, const char *change, Size first, Size count) {
@@ -72,6 +87,7 @@ TARGET INLINE int OWN(narrow_run)(const Narrowing *job, const char *change, Size
         /* A fold takes runs from eight rows in turn, which the processor does not foresee. */
         prefetch(values + RUN * ITEM_BYTES[job->kind], length / 16 * 16 * ITEM_BYTES[job->kind]);
         prefetch(out + RUN * ITEM_BYTES[job->out_kind], length / 16 * 16 * ITEM_BYTES[job->out_kind]);
+        if (job->out_kind == BF16 && OWN(narrow_normal)(wide, plus, length, key, entry, (AnyU16 *)out)) continue;
         for (int i = 0; i < length; i++) clipped |= (fabs(wide[i] + plus[i]) >= beyond) & (fabs(wide[i]) < INFINITY);
         if (job->out_kind == BF16) {
             for (int i = 0; i < length; i++)

@@ -16,7 +16,7 @@ from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.blocks import row_blocks
 from exactmerge.arithmetic.grid import Shared
 from exactmerge.arithmetic.panels import KINDS, empty_panels, head_panels
-from exactmerge.arithmetic.types import Array, Float64Matrix, Head
+from exactmerge.arithmetic.types import Array, Empty, Float64Matrix, Head
 from exactmerge.errors import Refused, quote
 
 _NO_GRID = (None, None, None, False)
@@ -47,24 +47,34 @@ def dense_base(original: Array, residual: Float64Matrix | None, matrix: int) -> 
         return out
 
 
-def fold_tail(shared: Shared, head: Head | None, start_rank: int, dtype: np.dtype[Any], matrix: int) -> Array:
+def fold_tail(
+    shared: Shared, head: Head | None, start_rank: int, dtype: np.dtype[Any], matrix: int, empty: Empty = np.empty
+) -> Array:
     """The shared base plus the head's components from `start_rank` on, rounded once, alike on every processor."""
     (rows, columns), base, grid = shared.base.shape, np.ascontiguousarray(shared.base), shared.grid
     tail = empty_panels(rows, columns, 0)
     if head is not None and head.b[:, start_rank:].view(np.uint16).any():
         tail = head_panels(head, start_rank, np.float64 if dtype.itemsize > 2 else np.float32)
-    out = np.empty(base.shape, dtype)
+    out = empty(base.shape, dtype)
     steps = grid.for_kernels() if grid else _NO_GRID
     _kernels.fold(tail, steps, base, KINDS[base.dtype], out, KINDS[dtype], matrix)
     return out
 
 
-def start(shared: Shared, head: Head | None, start_rank: int, dtype: np.dtype[Any], matrix: int, module: str) -> Array:
+def start(
+    shared: Shared,
+    head: Head | None,
+    start_rank: int,
+    dtype: np.dtype[Any],
+    matrix: int,
+    module: str,
+    empty: Empty = np.empty,
+) -> Array:
     """The frozen weights that a site of this rank trains from. With no head, the shared base alone."""
     with in_range(module, dtype, _START_ADVICE):
         if shared.grid is None and shared.base.dtype == np.float16 and np.isinf(shared.base).any():
             raise OverflowError
-        return fold_tail(shared, head, start_rank, dtype, matrix)
+        return fold_tail(shared, head, start_rank, dtype, matrix, empty)
 
 
 def start_at(shared: Shared, positions: Array, dtype: np.dtype[Any], matrix: int, module: str) -> Array:

@@ -1,5 +1,6 @@
 """The arrays that the arithmetic works on. Every matrix is (out, in), whatever its layout in the checkpoint."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 
 Array = NDArray[Any]
 Float64Matrix = NDArray[np.float64]
+Empty = Callable[[tuple[int, ...], np.dtype[Any]], Array]  # like `np.empty`
 
 BFLOAT16: np.dtype[Any] = np.dtype(ml_dtypes.bfloat16)
 # Keyed by the names that safetensors uses.

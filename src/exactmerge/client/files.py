@@ -6,6 +6,8 @@ import fcntl
 import os
 import secrets
 import shutil
+import subprocess
+import sys
 import threading
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -35,6 +37,31 @@ def listing(folder: Path) -> Listing:
 def strangers(folder: Path, ours: Listing) -> list[str]:
     """The files that were added or changed since `ours` was taken."""
     return sorted(name for name, state in listing(folder).items() if ours.get(name) != state)
+
+
+def uncache(path: Path, offset: int, size: int) -> None:
+    """Give back the memory that caches this part of a file, if it is there. Pages that are mapped stay."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
+            os.posix_fadvise(file.fileno(), offset, size, os.POSIX_FADV_DONTNEED)
+
+
+@contextlib.contextmanager
+def freed_afterwards(paths: Iterable[Path]) -> Iterator[None]:
+    """Deleting these files in the block is instant, where freeing gigabytes can take seconds.
+
+    Whoever closes a deleted file last waits for that. Here it is a process that does nothing else and may outlive ours.
+    """
+    holder = None
+    with contextlib.suppress(OSError), contextlib.ExitStack() as opened:
+        if held := [opened.enter_context(open(path, "rb")).fileno() for path in paths]:
+            command, nowhere = [sys.executable, "-ISc", "import os; os.read(0, 1)"], subprocess.DEVNULL
+            holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=nowhere, stderr=nowhere, pass_fds=held)
+    try:
+        yield
+    finally:
+        if holder:
+            threading.Thread(target=holder.communicate, name="freeing", daemon=True).start()
 
 
 def sync_tree(folder: Path) -> None:

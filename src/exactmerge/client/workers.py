@@ -2,14 +2,34 @@
 
 import asyncio
 import contextlib
+import math
 import os
+import threading
 from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
+import numpy as np
+
+from exactmerge.arithmetic.types import Array
 from exactmerge.limits import MIB
 
 MEMORY_BYTES = 1024 * MIB
 MOST_THREADS = 8
+
+
+class Scratch(threading.local):
+    """Memory that each thread uses for one matrix after another. Fresh pages cost more than the work done in them."""
+
+    def __init__(self) -> None:
+        self._held: dict[np.dtype[Any], Array] = {}
+
+    def empty(self, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Array:
+        """Like `np.empty`, but the thread's last array of this dtype may have the same memory."""
+        size = math.prod(shape)
+        if dtype not in self._held or len(self._held[dtype]) < size:
+            self._held[dtype] = np.empty(size, dtype)
+        return self._held[dtype][:size].reshape(shape)
 
 
 def jobs_at_once(bytes_per_job: int) -> int:

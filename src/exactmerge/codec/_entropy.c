@@ -77,19 +77,21 @@ static PyObject *py_decode_moves(PyObject *module, PyObject *args) {
     return result;
 }
 
-static PyObject *py_age_cells(PyObject *module, PyObject *args) {
-    Py_buffer old, new;
-    Py_ssize_t entries;
+static PyObject *py_replay_moves(PyObject *module, PyObject *args) {
+    Py_buffer lists, old, new;
+    Py_ssize_t count, entries;
     Moves moves;
-    if (!PyArg_ParseTuple(args, "y*w*n", &old, &new, &entries)) return NULL;
-    bool fits = set_cells(&moves, &old, &new, entries, 0);
-    if (fits) {
+    if (!PyArg_ParseTuple(args, "w*ny*w*n", &lists, &count, &old, &new, &entries)) return NULL;
+    PyObject *result = NULL;
+    if (set_shape(&(Model){0}, &lists, 2, count, 4) && set_cells(&moves, &old, &new, entries, 0)) {
+        moves.count = count, moves.positions = lists.buf, moves.values = (int32_t *)lists.buf + count;
         PyThreadState *thread = PyEval_SaveThread();
-        age_cells(&moves);
+        bool whole = replay_moves(&moves);
         PyEval_RestoreThread(thread);
+        result = PyBool_FromLong(whole);
     }
-    PyBuffer_Release(&old), PyBuffer_Release(&new);
-    return fits ? Py_NewRef(Py_None) : NULL;
+    PyBuffer_Release(&lists), PyBuffer_Release(&old), PyBuffer_Release(&new);
+    return result;
 }
 
 static PyObject *py_encode_integers(PyObject *module, PyObject *args) {
@@ -200,7 +202,7 @@ static PyMethodDef methods[] = {
     {"unpack_values", py_unpack_values, METH_VARARGS, NULL},
     {"encode_moves", py_encode_moves, METH_VARARGS, NULL},
     {"decode_moves", py_decode_moves, METH_VARARGS, NULL},
-    {"age_cells", py_age_cells, METH_VARARGS, NULL},
+    {"replay_moves", py_replay_moves, METH_VARARGS, NULL},
     {"encode_integers", py_encode_integers, METH_VARARGS, NULL},
     {"decode_integers", py_decode_integers, METH_VARARGS, NULL},
     {"encode_factor", py_encode_factor, METH_VARARGS, NULL},

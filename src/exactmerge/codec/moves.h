@@ -28,7 +28,7 @@ typedef struct {
     uint32_t *positions; /* These three have an item for each move. */
     uint8_t *contexts;
     int32_t *values;
-    int32_t frequencies[CONTEXTS]; /* Of a move, in SLOTS. */
+    uint16_t frequencies[CONTEXTS]; /* Of a move, in SLOTS. */
 } Moves;
 
 typedef struct {
@@ -50,10 +50,38 @@ WIDE void classify_cells(const Moves *moves, size_t first, Stretch *restrict at)
     }
 }
 
+#ifdef WIDE_CLONES
+#include <immintrin.h>
+
+/* The whole table fits in eight registers. Returns how many cells are done. */
+__attribute__((target("avx512bw"))) static size_t look_up_by_32(const uint16_t *restrict table, Stretch *restrict at) {
+    __m512i parts[8], found[4];
+    memcpy(parts, table, sizeof parts);
+    size_t i = 0;
+    for (; i + 32 <= at->count; i += 32) {
+        const __m512i contexts = _mm512_cvtepu8_epi16(_mm256_loadu_si256((const __m256i *)(at->contexts + i)));
+        const __mmask32 odd = _mm512_test_epi16_mask(contexts, _mm512_set1_epi16(64));
+        const __mmask32 upper = _mm512_test_epi16_mask(contexts, _mm512_set1_epi16(128));
+        for (int k = 0; k < 4; k++) found[k] = _mm512_permutex2var_epi16(parts[2 * k], contexts, parts[2 * k + 1]);
+        const __m512i all = _mm512_mask_blend_epi16(upper, _mm512_mask_blend_epi16(odd, found[0], found[1]),
+                                                    _mm512_mask_blend_epi16(odd, found[2], found[3]));
+        __m256i halves[2];
+        memcpy(halves, &all, sizeof all);
+        _mm512_storeu_si512(at->frequencies + i, _mm512_cvtepu16_epi32(halves[0]));
+        _mm512_storeu_si512(at->frequencies + i + 16, _mm512_cvtepu16_epi32(halves[1]));
+    }
+    return i;
+}
+#endif
+
 /* The last stretch is filled up with cells that stay. */
 static void look_up_frequencies(const Moves *restrict moves, Stretch *restrict at) {
+    size_t done = 0;
+#ifdef WIDE_CLONES
+    if (__builtin_cpu_supports("x86-64-v4")) done = look_up_by_32(moves->frequencies, at);
+#endif
 #pragma GCC unroll 8
-    for (size_t i = 0; i < at->count; i++) at->frequencies[i] = moves->frequencies[at->contexts[i]];
+    for (size_t i = done; i < at->count; i++) at->frequencies[i] = moves->frequencies[at->contexts[i]];
     for (size_t i = at->count; i % FLAG_LANES; i++) at->frequencies[i] = 1;
 }
 
@@ -118,17 +146,33 @@ WIDE void flag_moves(const Moves *moves, Stretch *restrict at) {
     for (size_t i = 0; i < count; i++) at->flags[i] = (new[i] ^ at->cells[i]) >> ignored != 0;
 }
 
-WIDE void store_aged(Cells new, size_t first, size_t count, int32_t *restrict cells) {
+/* At most a block. The new cells may be the old ones themselves, since ageing changes nothing that a move depends on. */
+WIDE void age_cells(Cells old, Cells new, size_t first, size_t count) {
+    if (old.values && old.width == 1 && new.width == 1) {
+        const int8_t *from = (const int8_t *)old.values + first;
+        int8_t *to = (int8_t *)new.values + first;
+#pragma GCC ivdep
+        for (size_t i = 0; i < count; i++) to[i] = (int8_t)aged(from[i]);
+        return;
+    }
+    int32_t cells[BLOCK];
+    load_cells(old, first, count, cells);
     for (size_t i = 0; i < count; i++) cells[i] = aged(cells[i]);
     store_cells(new, first, count, cells);
 }
 
-WIDE void age_cells(const Moves *moves) {
-    int32_t cells[BLOCK];
+/* Ages the cells and sets the listed ones, a block at a time. The positions come as gaps, and are summed in place. */
+static bool replay_moves(const Moves *moves) {
+    size_t next = 0, position = 0;
     for (size_t first = 0; first < moves->entries; first += BLOCK) {
         const size_t count = MIN(BLOCK, moves->entries - first);
-        load_cells(moves->old, first, count, cells), store_aged(moves->new, first, count, cells);
+        age_cells(moves->old, moves->new, first, count);
+        for (; next < moves->count && position + moves->positions[next] < first + count; next++) {
+            moves->positions[next] = (uint32_t)(position += moves->positions[next]);
+            store_cells(moves->new, position, 1, moves->values + next);
+        }
     }
+    return next == moves->count;
 }
 
 /* Codes from the last flag to the first, writes words downwards from `words`, and returns the lowest. */
@@ -248,7 +292,7 @@ static bool pop_moves(Moves *moves, Reader *reader, size_t size, size_t count) {
     for (size_t first = 0; first < moves->entries; first += BLOCK) {
         classify_cells(moves, first, &at), look_up_frequencies(moves, &at);
         if ((used = pop_flags(states, reader->data + start, used, words, &at)) > words) return false;
-        list_moves(moves, &at), store_aged(moves->new, first, at.count, at.cells);
+        list_moves(moves, &at), age_cells(moves->old, moves->new, first, at.count);
         if (moves->count > count) return false;
     }
     /* A whole stream is used up exactly, and leaves the states where the encoder began. */

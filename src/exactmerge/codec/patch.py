@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from exactmerge.arithmetic.grid import CELLS, SCALES, Grid, Steps
-from exactmerge.arithmetic.types import Array, raw_bytes
+from exactmerge.arithmetic.types import Array, Empty, raw_bytes
 from exactmerge.codec import _entropy
 from exactmerge.codec.framing import split_header
 from exactmerge.codec.integers import decode_integers, encode_integers
@@ -39,29 +39,29 @@ def apply_patch(old: Grid, patch: Buffer, matrix: int) -> Grid:
     return follow_patch(old, patch, matrix).grid
 
 
-def follow_patch(old: Grid, patch: Buffer, matrix: int) -> Patched:
-    return _decode(patch, old.steps, old.cells, matrix)
+def follow_patch(old: Grid, patch: Buffer, matrix: int, empty: Empty = np.empty) -> Patched:
+    """`empty` gives the new cells their memory. That may be the old cells' own, if their dtype is the same."""
+    return _decode(patch, old.steps, old.cells, matrix, empty)
 
 
 def encode_trace(patched: Patched) -> bytes:
     """A patch as a site keeps it: half as long again, and several times quicker to apply, since it has no contexts."""
     grid, moved = patched
     header = _TRACE.pack(VERSION, grid.cells.itemsize, grid.centred, len(moved))
-    values = np.append(np.diff(moved, prepend=0), grid.cells.reshape(-1)[moved])
+    gaps, cells = values = np.empty((2, len(moved)), np.int32)
+    gaps[:1], cells[:] = moved[:1], grid.cells.reshape(-1).take(moved)
+    np.subtract(moved[1:], moved[:-1], out=gaps[1:])
     return header + (encode_integers(values, _sides(len(moved), len(moved))) if len(moved) else b"")
 
 
-def follow_trace(old: Grid, trace: Buffer) -> Patched:
+def follow_trace(old: Grid, trace: Buffer, empty: Empty = np.empty) -> Patched:
     (width, centred, count), stream = split_header(trace, _TRACE, VERSION, "trace")
     if not (count or len(stream)):
         return Patched(Grid(old.steps, old.cells, bool(centred)), np.empty(0, np.intp))
     if width in _WIDTHS and 0 < count <= old.cells.size:
-        gaps, values = decode_integers(stream, _sides(count, count), "trace").reshape(2, count)
-        moved, cells = gaps.view(np.uint32).cumsum(dtype=np.intp), np.empty(old.cells.shape, _WIDTHS[width])
-        if moved[-1] < cells.size:
-            _entropy.age_cells(old.cells, cells, cells.size)
-            cells.reshape(-1)[moved] = values
-            return Patched(Grid(old.steps, cells, bool(centred)), moved)
+        lists, cells = decode_integers(stream, _sides(count, count), "trace"), empty(old.cells.shape, _WIDTHS[width])
+        if _entropy.replay_moves(lists, count, old.cells, cells, cells.size):
+            return Patched(Grid(old.steps, cells, bool(centred)), lists[:count].astype(np.intp))
     raise Damaged("The trace of a patch is damaged.")
 
 
@@ -98,12 +98,12 @@ def _encode(old: Array | None, new: Grid, matrix: int) -> bytes:
     return b"".join([_PATCH.pack(VERSION, new.cells.itemsize, new.centred, len(flags)), flags, values])
 
 
-def _decode(data: Buffer, steps: Steps, old: Array | None, matrix: int) -> Patched:
+def _decode(data: Buffer, steps: Steps, old: Array | None, matrix: int, empty: Empty = np.empty) -> Patched:
     (width, centred, flag_bytes), streams = split_header(data, _PATCH, VERSION, "patch")
     if old is not None and (width, flag_bytes, len(streams)) == (old.itemsize, 0, 0):
         return Patched(Grid(steps, old, bool(centred)), np.empty(0, np.intp))
     if width in _WIDTHS and flag_bytes <= len(streams):
-        cells = np.empty((len(steps.row_scales), len(steps.column_scales)), _WIDTHS[width])
+        cells = empty((len(steps.row_scales), len(steps.column_scales)), _WIDTHS[width])
         moved = _entropy.decode_moves(streams[:flag_bytes], streams[flag_bytes:], old, cells, cells.size, matrix)
         if moved is not None:
             return Patched(Grid(steps, cells, bool(centred)), np.frombuffer(moved, np.uint32).astype(np.intp))

@@ -12,7 +12,9 @@ from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.writer import CheckpointWriter
+from exactmerge.client.files import uncache
 from exactmerge.client.site.rebuilding import Rebuilt
+from exactmerge.client.workers import Scratch
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer
@@ -46,7 +48,7 @@ class AdapterWriter:
     def add(self, matrix: int, head: Head, values: Array) -> None:
         """`values` is the matrix as the base beside this adapter has it."""
         if matrix in self._saved_whole:
-            self._whole[matrix] = values
+            self._whole[matrix] = values.copy()
         if self._stamp.trains(matrix):
             scale = starting.scale(self._stamp.rank, self._alpha, self._rslora)
             self._factors[matrix] = starting_factors(head, self._stamp.rank, scale, matrix)
@@ -60,11 +62,11 @@ class AdapterWriter:
 
 
 class Folding:
-    """The output of a pull."""
+    """The output of a pull. `base` is where the base will be, and where the last one is until then."""
 
-    def __init__(self, folder: Path, layout: Layout, stamp: Stamp, scaling: Scaling) -> None:
-        self._folder, self._layout, self._stamp = folder, layout, stamp
-        self._chunks = layout.fixed_chunks()
+    def __init__(self, folder: Path, base: Path, layout: Layout, stamp: Stamp, scaling: Scaling) -> None:
+        self._folder, self._base, self._layout, self._stamp = folder, base, layout, stamp
+        self._chunks, self._scratch = layout.fixed_chunks(), Scratch()
         self._writer = CheckpointWriter(folder / BASE, layout, layout.site_dtype)
         self._adapter = AdapterWriter(layout, stamp, scaling) if stamp.rank else None
         self.size = sum(file.size for file in self._writer.plan.files) + (self._adapter.size if self._adapter else 0)
@@ -72,7 +74,10 @@ class Folding:
     def matrix(self, matrix: int, rebuilt: Rebuilt) -> None:
         head, dtype = rebuilt.head, FLOATS[self._layout.start_dtype(matrix)]
         start_rank, module = self._stamp.start_rank(self._layout, matrix), self._layout.matrices[matrix].module
-        values = start(rebuilt.shared, head, start_rank, dtype, matrix, module)
+        values = start(rebuilt.shared, head, start_rank, dtype, matrix, module, self._scratch.empty)
+        # The new matrix gets the old one's pages, so the cache holds one start and keeps the original weights.
+        position = self._writer.plan.positions[self._layout.matrices[matrix].key]
+        uncache(self._base / position.file, position.offset, values.nbytes)
         self._writer.write_matrix(matrix, values)
         if self._adapter:
             self._adapter.add(matrix, head, values)
@@ -80,8 +85,7 @@ class Folding:
     def fixed(self, chunk: int, read: Callable[[], Buffer]) -> None:
         self._writer.write_fixed(self._chunks[chunk], read())
 
-    def finish(self, base: Path) -> None:
-        """`base` is where the base will be, for the adapter's config."""
+    def finish(self) -> None:
         self._writer.close(sync=False)
         if self._adapter:
-            self._adapter.write(self._folder / ADAPTER, base)
+            self._adapter.write(self._folder / ADAPTER, self._base)

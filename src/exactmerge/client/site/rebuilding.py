@@ -7,10 +7,11 @@ from typing import NamedTuple
 import numpy as np
 
 from exactmerge.arithmetic.grid import Grid, Shared
-from exactmerge.arithmetic.types import FLOATS, Array, Head
+from exactmerge.arithmetic.types import FLOATS, Array, Empty, Head
 from exactmerge.client.http.versions import Version
 from exactmerge.client.site.catchup import Way, Ways
 from exactmerge.client.site.pieces import TRACE, Pieces, cells_name, name_of, trace_of
+from exactmerge.client.workers import Scratch
 from exactmerge.codec.head import decode_head, encode_head
 from exactmerge.codec.head_patch import apply_head_patch
 from exactmerge.codec.patch import decode_grid, encode_trace, follow_patch, follow_trace, parse_plain_grid, plain_grid
@@ -45,6 +46,8 @@ class Rebuilder:
 
     def __init__(self, pieces: Pieces, layout: Layout, version: Version, folding: bool = False) -> None:
         self._period = WRITE_EVERY_FOLDING if folding else WRITE_EVERY
+        # A fold is done with a grid before its thread takes the next. A trainer may keep one.
+        self._empty: Empty = Scratch().empty if folding else np.empty
         self._pieces, self._layout, self._version = pieces, layout, version
 
     def matrix(self, matrix: int, ways: Ways) -> Rebuilt:
@@ -80,7 +83,11 @@ class Rebuilder:
             grid = decode_grid(data, *shape, matrix) if whole else parse_plain_grid(data, *shape)
             for span in way.patches:
                 data = self._pieces.read(name_of(span), check=False)
-                patched = follow_trace(grid, data) if span.kind == TRACE else follow_patch(grid, data, matrix)
+                patched = (
+                    follow_trace(grid, data, self._empty)
+                    if span.kind == TRACE
+                    else follow_patch(grid, data, matrix, self._empty)
+                )
                 if span.kind != TRACE and not writes:
                     traces[span] = encode_trace(patched)
                 grid, moved = patched.grid, patched.moved if patched.grid.centred == grid.centred else None

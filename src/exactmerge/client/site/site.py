@@ -153,9 +153,9 @@ class Site(Client):
         def fold(version: Unfolded, kept: Sequence[int]) -> Start:
             stamp = version.stamp(rank, targets)
             with self.workspace.new_start(stamp) as folder:
-                folding = Folding(folder, version.layout, stamp, scaling)
+                folding = Folding(folder, self.workspace.base, version.layout, stamp, scaling)
                 downloaded_bytes = self._update(version, kept, folding)
-                folding.finish(self.workspace.base)
+                folding.finish()
                 self.workspace.earlier.note(version, stamp)
             adapter = self.workspace.adapter if rank else None
             return Start(version.version, self.workspace.base, adapter, stamp, downloaded_bytes)

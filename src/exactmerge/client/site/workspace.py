@@ -106,9 +106,12 @@ class Workspace:
                 (draft / RECORD).write_bytes(encode(StartRecord(stamp=stamp, files=files.listing(draft))))
             draft.rename(start)
             files.sync(self._starts)
-            self._switch(start, with_adapter=stamp.rank > 0)
-        finally:
+            with files.freed_afterwards(self.base.glob("*.safetensors")):
+                self._switch(start, with_adapter=stamp.rank > 0)
+                self._sweep()
+        except BaseException:
             self._sweep()
+            raise
 
     def _switch(self, start: Path, with_adapter: bool) -> None:
         for link in (self.base, self.adapter) if with_adapter else (self.base,):
