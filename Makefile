@@ -39,11 +39,12 @@ dist: $(VENV)/.installed
 	$(BIN)/auditwheel repair --exclude 'libssl.so.*' --exclude 'libcrypto.so.*' --wheel-dir dist dist/*-linux_*.whl
 	rm dist/*-linux_*.whl
 
-test-wheel: test-programs dist $(PYTHONS:%=build/python%/bin/python)
+test-wheel: $(PYTHONS:%=build/python%/bin/python) test-programs dist
 	for version in $(PYTHONS); do tests/try_wheel.sh build/python$$version/bin/python dist/*.whl || exit; done
 
 build/python%/bin/python:
-	@command -v micromamba >/dev/null || { echo Installing micromamba; $(APT) micromamba; }
+	@command -v micromamba >/dev/null || { echo >&2 "test-wheel needs micromamba, to get Python $* from conda-forge." \
+		"Debian 12 has no package of it: put its program on PATH, and run this again."; exit 1; }
 	micromamba create --yes --quiet --prefix $(abspath build/python$*) --override-channels --channel conda-forge python=$*
 
 # The tests of the native modules, on a build that stops at a bad access or undefined behaviour. Python itself leaks.
