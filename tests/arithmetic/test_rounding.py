@@ -31,6 +31,13 @@ def test_narrowing_matches_its_definition_from_subnormals_to_overflow(instructio
         narrow(np.append(values, -(2.0**info.maxexp)), dtype, 7)
 
 
+@pytest.mark.parametrize("exponent", [-128, -127, -126, -125, -7, 0, 125, 126, 127])
+def test_values_of_one_size_match_the_definition_on_either_side_of_the_quick_loop(instruction_set, exponent):
+    rng = np.random.default_rng(1)
+    values = rng.choice([-1.0, 1.0], 50_001) * np.ldexp(rng.uniform(1, 2, 50_001), exponent)
+    assert narrow(values, BFLOAT16, 7).tobytes() == twin.dithered(values, BFLOAT16, 7).tobytes()
+
+
 @every_dtype
 @pytest.mark.filterwarnings("ignore:invalid value")
 def test_every_value_that_the_dtype_holds_stays_as_it_is(instruction_set, dtype):

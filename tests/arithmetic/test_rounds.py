@@ -37,4 +37,6 @@ def test_errors_stay_within_the_promises_for_500_rounds(dtype):
         b, a = starting_factors(head, rank, 2.0, number)
         held = wide(fold_tail(Shared(original, grid), head, rank, dtype, 0)) + 2 * wide(b) @ wide(a)
         site_errors.append(units_off(held, merged(original, residual, head, np.dtype(np.float64), 0), dtype))
-    assert max(site_errors) <= 1
+    # The promise is 1 unit, the grid aims at 0.95, and the error must not grow with the rounds.
+    assert max(site_errors) <= 0.95
+    assert max(site_errors[50:]) <= 1.03 * max(site_errors[:50])

@@ -5,8 +5,10 @@ import shutil
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 
 from exactmerge import ExactMergeError, Refused, Site, Unavailable
@@ -180,6 +182,17 @@ def test_a_pull_leaves_mapped_files_as_they_are(federation):
     federation.advance()
     assert (site.pull(rank=4).base / "model.safetensors").read_bytes() != before
     assert bytes(mapped) == before
+
+
+def test_no_process_keeps_the_last_start(federation):
+    site = federation.site()
+    site.pull(rank=4)
+    federation.advance()
+    before = set(psutil.Process().children())
+    site.pull(rank=4)
+    assert not psutil.wait_procs(set(psutil.Process().children()) - before, timeout=60)[1]
+    held_open = map(os.path.realpath, Path("/proc/self/fd").iterdir())
+    assert not [path for path in held_open if path.startswith(str(site.workspace.folder))]
 
 
 def test_a_users_files_survive(federation):

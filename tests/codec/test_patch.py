@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from exactmerge.arithmetic.types import BFLOAT16, Head
+from exactmerge.client.workers import Scratch
 from exactmerge.codec.head import encode_head
 from exactmerge.codec.head_patch import apply_head_patch, encode_head_patch
 from exactmerge.codec.integers import decode_integers, encode_integers
@@ -34,6 +35,22 @@ def test_a_grid_survives_every_form(dtype, shape, rms):
             for grid, moved in (patched, follow_trace(old, encode_trace(patched))):
                 assert plain(grid) == plain(new)
                 assert np.array_equal(moved, np.flatnonzero(old.cells >> 4 != new.cells >> 4))
+
+
+@pytest.mark.parametrize("traces", [False, True])
+@pytest.mark.parametrize(("rms", "widths"), [(1e-5, {1}), (2e-4, {1, 2})])
+def test_patches_can_overwrite_the_cells_that_they_start_from(traces, rms, widths):
+    found, scratch = grids((61, 203), rms=rms, rounds=12), Scratch()
+    assert {grid.cells.itemsize for grid in found} == widths
+    held = found[0]
+    for old, new in pairwise(found):
+        patch = encode_patch(old, new, MATRIX)
+        trace, last = encode_trace(follow_patch(old, patch, MATRIX)), held
+        held, _ = (
+            follow_trace(last, trace, scratch.empty) if traces else follow_patch(last, patch, MATRIX, scratch.empty)
+        )
+        assert plain(held) == plain(new)
+    assert np.shares_memory(held.cells, last.cells)
 
 
 def test_a_patch_can_widen_the_cells():

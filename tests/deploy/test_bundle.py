@@ -7,13 +7,14 @@ import ssl
 import subprocess
 import sys
 import urllib.request
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from http.client import HTTPSConnection
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 
 from exactmerge import Admin
 from exactmerge.cli.main import run
@@ -197,7 +198,8 @@ def test_a_renewal_keeps_trust_and_a_rotation_shuts_out_all_that_a_host_had(tmp_
 
     def lets_in(config):
         """Whether the node takes that host's peer secret, and whether the ledger takes its certificate."""
-        peer = request(url, "GET", "/peer/usage", config.peer_secret, ca=folder / "ca.pem").status != 401
+        status = request(url, "GET", "/peer/usage", config.peer_secret, ca=folder / "ca.pem").status
+        peer = {200: True, 401: False}[status]
         context = config.tls.client_context()
         context.load_verify_locations(folder / "ca.pem")
         with closing(HTTPSConnection(urlsplit(config.etcd[0]).netloc, timeout=10, context=context)) as ledger:
@@ -207,12 +209,23 @@ def test_a_renewal_keeps_trust_and_a_rotation_shuts_out_all_that_a_host_had(tmp_
             except OSError:
                 return peer, False
 
+    def passes_for_the_cluster(host):
+        """To a site that has today's ca.pem."""
+        certificate = x509.load_pem_x509_certificate((host / "certificate.pem").read_bytes())
+        for authority in x509.load_pem_x509_certificates((folder / "ca.pem").read_bytes()):
+            with suppress(InvalidSignature, ValueError):
+                certificate.verify_directly_issued_by(authority)
+                return True
+        return False
+
     assert run(["cluster", "renew", "--dir", str(folder)]) == 0
     assert all((folder / name).read_bytes() != (old / name).read_bytes() for name in ("ca.pem", "hosts/a/key.pem"))
     with serving(old / "ca.pem") as admin:
         admin.create_model("kept", make_base(tmp_path / "base"))
         assert lets_in(stolen) == (True, True)
+    assert passes_for_the_cluster(old / "hosts/a")
     assert run(["cluster", "rotate", "--dir", str(folder)]) == 0
+    assert passes_for_the_cluster(folder / "hosts/a") and not passes_for_the_cluster(old / "hosts/a")
     with serving(folder / bundle.BOTH_AUTHORITIES) as admin:
         assert admin.latest("kept").version == 0
         assert lets_in(stolen) == (False, False)
