@@ -1,24 +1,22 @@
 """Merge LoRA adapters of mixed rank, exactly, on a cluster that survives failures."""
 
+from importlib import import_module
 from typing import TYPE_CHECKING
 
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 
 if TYPE_CHECKING:
+    from exactmerge.arithmetic.types import Factors
     from exactmerge.client.admin.admin import Admin
     from exactmerge.client.site.site import Site
 
-__all__ = ["Admin", "ExactMergeError", "Refused", "Site", "Unavailable"]
+__all__ = ["Admin", "ExactMergeError", "Factors", "Refused", "Site", "Unavailable"]
+
+# These load numpy and aiohttp, which `exactmerge --help` should not wait for.
+_LAZY = {"Admin": "client.admin.admin", "Factors": "arithmetic.types", "Site": "client.site.site"}
 
 
 def __getattr__(name: str) -> object:
-    # The clients load numpy and aiohttp, which `exactmerge --help` should not wait for.
-    if name == "Admin":
-        from exactmerge.client.admin.admin import Admin
-
-        return Admin
-    if name == "Site":
-        from exactmerge.client.site.site import Site
-
-        return Site
-    raise AttributeError(f"module 'exactmerge' has no attribute {name!r}")
+    if name not in _LAZY:
+        raise AttributeError(f"module 'exactmerge' has no attribute {name!r}")
+    return getattr(import_module(f"exactmerge.{_LAZY[name]}"), name)
