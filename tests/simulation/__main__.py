@@ -31,14 +31,14 @@ def time(args: argparse.Namespace) -> bool:
 
 
 def spread(args: argparse.Namespace) -> bool:
-    """Print what one failed node adds to a round. Its sites have rank 64, so 500 send as much as the usual 2,000."""
+    """Print what one failed node adds to a round."""
     moments = {"start": (3.0, 15.0), "close": (0.0, 0.5)}
     kinds = [("none", "start"), *product(args.faults, moments)]
     cases = list(product(range(args.first, args.first + args.count), args.links, kinds))
 
     def run(seed: int, links: str, kind: tuple[str, str]) -> Run:
         after_s = Random(f"{seed} {kind}").uniform(*moments[kind[1]])
-        return Run(partial(scenarios.one_fault, sites=args.sites, links=links, rank=64), (*kind, after_s), seed, 256)
+        return Run(partial(scenarios.one_fault, sites=args.sites, links=links), (*kind, after_s), seed, 256)
 
     for (seed, links, kind), (_, timing) in zip(cases, simulate_each(starmap(run, cases), args.processes), strict=True):
         if kind[0] == "none":
@@ -80,7 +80,7 @@ def main() -> int:
     seeded.add_argument("--bug", help="a function of tests/faults/patches.py, to plant in the nodes")
     seeded.add_argument("--faults", nargs="+", default=(), choices=FAULTS, help="instead of those that are drawn")
     seeded.add_argument("--admins", nargs="+", default=(), choices=ADMINS, help="likewise")
-    spreading = add(spread, first=0, count=1, sites=500, processes=4)
+    spreading = add(spread, first=0, count=1, sites=2000, processes=4)
     spreading.add_argument("--links", nargs="+", default=["rush", "clinic"], choices=scenarios.LINKS)
     spreading.add_argument("--faults", nargs="+", default=["lost", "paused", "slow"], help="see `one_fault`")
     timed = add(time, seed=0, scale=256)

@@ -3,7 +3,6 @@
 import time
 from dataclasses import replace
 
-from exactmerge.bench.workload import RANKS
 from tests.simulation import timing
 from tests.simulation.cluster import Cluster
 from tests.simulation.substitutes import CORE_FLOPS
@@ -40,7 +39,7 @@ def benchmark(
 
 
 def one_fault(
-    cluster: Cluster, fault="lost", at="close", after_s=0.2, nodes=8, sites=100, matrices=28, links="rush", rank=None
+    cluster: Cluster, fault="lost", at="close", after_s=0.2, nodes=8, sites=100, matrices=28, links="rush"
 ) -> list[Timing]:
     """A healthy round, then one in which a node is lost, paused or slowed, `after_s` from the start or the close."""
     victim = cluster.world.random.choice(cluster.add_nodes(nodes))
@@ -54,7 +53,7 @@ def one_fault(
         "slow-cores": lambda: victim.slow_down(cores=0.1),
         "slow-disk": lambda: victim.slow_down(disk=0.05),
     }[fault]
-    federation = Federation(cluster, sites, matrices, LINKS[links], [rank] if rank else RANKS)
+    federation = Federation(cluster, sites, matrices, LINKS[links])
     return [federation.round(), federation.round(**{f"at_{at}": lambda: (time.sleep(after_s), strike())})]
 
 

@@ -58,4 +58,6 @@ def test_a_node_of_half_the_speed_stays_and_is_dealt_half():
 def test_a_rush_makes_no_healthy_node_seem_slow_and_loads_all_alike():
     weights, degraded, rounds = simulate(deal_after_a_rush, 1.0, scale=SCALE)
     assert (weights, degraded) == ({}, set())
-    assert max(rounds[-1].node_in_bytes) < 1.3 * sum(rounds[-1].node_in_bytes) / 6
+    # Five uploads are a fifth of a round's bytes, so one round alone is uneven by chance.
+    received = [sum(sizes) for sizes in zip(*(round.node_in_bytes for round in rounds), strict=True)]
+    assert max(received) < 1.3 * sum(received) / 6
