@@ -1,4 +1,7 @@
-"""Ways to round a growing residual into bfloat16 weights: python -m journal.code.dither"""
+"""Ways to round a growing residual into bfloat16 weights: python -m journal.code.dither
+
+It runs on release 0.3.0, commit b617721.
+"""
 
 import numpy as np
 

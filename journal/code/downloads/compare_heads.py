@@ -1,6 +1,8 @@
 """What each way to round or code the head costs, with the patch that goes with it.
 
 python journal/code/downloads/compare_heads.py ROUNDS [FOLDER of train_updates.py]
+
+It runs on release 0.3.0, commit b617721.
 """
 
 import sys

@@ -1,6 +1,8 @@
 """What each context is worth to the patch, in bits a weight, and what a base that may lag would save.
 
 python journal/code/downloads/compare_patches.py ROUNDS [FOLDER of train_updates.py]
+
+It runs on release 0.3.0, commit b617721.
 """
 
 import sys

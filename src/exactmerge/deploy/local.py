@@ -36,6 +36,7 @@ from exactmerge.deploy.member_config import require_etcd
 from exactmerge.deploy.ports import is_listening
 from exactmerge.durable import write_private
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
+from exactmerge.formats.api import Problem
 from exactmerge.server.ledger.etcd_wire import Failure
 from exactmerge.server.node.config import Tls
 
@@ -257,9 +258,11 @@ def _trouble(service: _Service, tls: ssl.SSLContext | None) -> str | None:
         response = connection.getresponse()
         if response.status == 200:
             return None
-        trouble = msgspec.json.decode(response.read(), type=Failure).message
+        if not service.is_node:
+            return msgspec.json.decode(response.read(), type=Failure).message
+        problem = msgspec.json.decode(response.read(), type=Problem)
         # A drained node is working, and stays out of service until an admin says otherwise.
-        return None if "draining" in trouble else trouble
+        return None if problem.code == "draining" else problem.message
     return "it does not answer"
 
 

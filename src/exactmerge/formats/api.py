@@ -47,10 +47,17 @@ class Policy(Request, frozen=True):
     max_examples: Positive | None = None  # the most weight that a site may claim
     keep_versions: Positive = 8
     keep_uploads: Annotated[int, Meta(ge=0, le=10**6)] = 2  # published rounds whose uploads stay, for audits
-    hold: bool = False  # a merged version waits for approval
-    refuse_outliers: bool = False  # refuse an update that the round's report would flag as too large
+    # A merged version waits for approval, so that a bad update never reaches a site. Off, since every site idles until
+    # someone approves. Turn it on where each version is evaluated first. See journal/reviewing-rounds.md.
+    hold: bool = False
+    # Refuses an update that the round's report would flag as too large. Off, since a site that rightly trains harder
+    # looks the same. Turn it on where all train alike and nobody reads the reports. See journal/reviewing-rounds.md.
+    refuse_outliers: bool = False
     settings: Settings = {}
-    upload_tolerance: Annotated[float, Meta(ge=0, le=0.5)] = 0.0  # how far a site may round its update, relative to it
+    # How far a site may round its update, relative to its norm. At 0.1 a float32 upload is about an eighth of the
+    # lossless one. Off, since the merge is then exact only for what was sent. Turn it on where the sites' uplinks set
+    # the turnaround. See journal/upload-coding.md.
+    upload_tolerance: Annotated[float, Meta(ge=0, le=0.5)] = 0.0
 
 
 class NewModel(Request, frozen=True):

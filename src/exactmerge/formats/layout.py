@@ -98,7 +98,9 @@ class Layout(Document, frozen=True):
     partial_classes: tuple[tuple[Key, Key], ...] = ()  # each class that would draw a weight at random, and the weight
     extras: tuple[Key, ...] = ()  # modules that are trained whole: PEFT's modules_to_save
     biases: bool = False  # whether every bias is trained
-    site_dtype: Literal["F32", "F16", "BF16"] | None = None  # of all that sites pull; by default the checkpoint's
+    # Of all that sites pull. With BF16, a float16 checkpoint's rounds are a quarter of the download. By default it is
+    # the checkpoint's, since starts would otherwise lose bits. Set it if sites train in bfloat16. See journal/grid.md.
+    site_dtype: Literal["F32", "F16", "BF16"] | None = None
 
     def largest_rank(self, matrix: int) -> int:
         """Of an upload's record. The change of a whole tensor is sent as a product with one or two identities."""

@@ -1,4 +1,4 @@
-"""A site's life: wait for a version, load it, let the user train, push, and again."""
+"""A site's loop: wait for a version, load it, let the user train, push, and again."""
 
 import contextlib
 import dataclasses
@@ -69,6 +69,8 @@ class Learner:
         targets: Sequence[str] | None = None,
         *,
         dropout: float = 0.0,
+        # Turn it on for code that must start its own adapter. Off, since it learnt no better than going on from
+        # the head. See journal/training-comparison.md.
         fresh: bool = False,
         load: Load | None = None,
         held_out: str | Path | Callable[[Any], float] | None = None,

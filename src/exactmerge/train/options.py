@@ -27,6 +27,8 @@ class Settings(Struct, frozen=True):
     batch_size: Count = 8
     length: Annotated[int, Meta(ge=2)] = 512
     learning_rate: Annotated[float, Meta(gt=0)] = 2e-4
+    # Spends the updates on the answers alone. Off, so that all of a record's text is learnt. Turn it on where the
+    # prompts are boilerplate. See journal/training-state.md.
     completions_only: bool = False
 
 
@@ -37,10 +39,15 @@ class Options:
     until: int | None
     device: str | None
     dtype: str | None
+    # Holds a 16-bit base in a half or a quarter of the memory. Off, since the start is then no longer within a unit in
+    # the last place. Turn it on if the model does not fit the GPU. See journal/training-tail.md.
     quantize: str | None
+    # Saves the activations' memory. Off, since it costs a second forward pass. Turn it on if a batch does not fit.
     gradient_checkpointing: bool
     exact: bool
     seed: int
+    # Bounds what the uploads show of any one record. Off, since the noise slows learning and only the site can choose a
+    # budget. Turn it on if the servers or the model's users are not trusted. See journal/training-privacy.md.
     epsilon: float | None
     delta: float | None
     budget: Path | None

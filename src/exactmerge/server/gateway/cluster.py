@@ -24,11 +24,12 @@ async def live(call: Call) -> str:
 async def ready(call: Call) -> str:
     """Whether the node is part of a working quorum and is not draining. Send traffic only to nodes that pass."""
     services = call.services
-    problem = services.problem()
-    if problem is None and services.store.node not in services.view.fit:
-        problem = f"the node is {'draining' if services.store.node in services.view.draining else 'slow'}"
-    if problem:
+    if problem := services.problem():
         raise Unavailable(problem, "not_ready")
+    if services.store.node in services.view.draining:
+        raise Unavailable("the node is draining", "draining")
+    if services.store.node not in services.view.fit:
+        raise Unavailable("the node is slow", "not_ready")
     return "ready"
 
 

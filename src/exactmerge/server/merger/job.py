@@ -25,7 +25,7 @@ from exactmerge.server.host import Pool, Threads
 from exactmerge.server.merger import results
 from exactmerge.server.merger.following import Slice, follow
 from exactmerge.server.merger.reserving import SumMemory
-from exactmerge.server.merger.results import Held, Made, Weights
+from exactmerge.server.merger.results import PackedResult, SiteState, Weights
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.waiting import Budget, all_of, persist, spawn
@@ -34,8 +34,8 @@ from exactmerge.server.store.waiting import Budget, all_of, persist, spawn
 MOST_FINISHERS = 8
 NICENESS = 5  # Products can catch up in any idle moment, and a link that waits for a core cannot.
 
-Earlier = tuple[Weights, Held]
-Make = Callable[[Weights, Held, int], Made | None]
+Earlier = tuple[Weights, SiteState]
+Make = Callable[[Weights, SiteState, int], PackedResult | None]
 
 log = logging.getLogger(__name__)
 
@@ -208,7 +208,7 @@ class Job:
         sums, uploads = await self._sum(matrices, precise)
         number, weight, doubtful = self.round.number, sum(receipt.examples for receipt in uploads), set()
 
-        def make(weights: Weights, held: Held, matrix: int) -> Made | None:
+        def make(weights: Weights, held: SiteState, matrix: int) -> PackedResult | None:
             mean = sums.pop(matrix).mean(weight, self._spread(len(matrices)))
             if mean.trusted or precise:
                 return results.next_version(weights, held, mean, number, matrix)
@@ -253,9 +253,9 @@ class Job:
             head, grid = await catalog.head(model, parent, matrix), await catalog.grid(model, parent, matrix)
         first, last = [(await catalog.manifest(model, number)).matrices[matrix].base for number in (0, parent)]
         dtype = FLOATS[self._layout.start_dtype(matrix)]
-        return weights, Held(await catalog.base(model, 0, matrix), first, last, head, grid, dtype)
+        return weights, SiteState(await catalog.base(model, 0, matrix), first, last, head, grid, dtype)
 
-    async def _record(self, matrix: int, made: Made, inputs: str) -> None:
+    async def _record(self, matrix: int, made: PackedResult, inputs: str) -> None:
         if matrix not in self.matrices:
             return
         failpoints.reach("before_result")

@@ -22,7 +22,7 @@ from exactmerge.formats.pack import Buffer, Header, digest
 
 
 @dataclass(frozen=True)
-class Made:
+class PackedResult:
     """A result, and the pack that it describes."""
 
     result: Result
@@ -40,7 +40,7 @@ class Weights:
 
 
 @dataclass(frozen=True)
-class Held:
+class SiteState:
     """One matrix as sites hold it now."""
 
     original: Array
@@ -56,19 +56,19 @@ def seed_for(number: int, matrix: int) -> int:
     return zlib.crc32(f"{number}/{matrix}".encode())
 
 
-def _pack(stored: dict[Kind, Buffer], head: Head) -> Made:
+def _pack(stored: dict[Kind, Buffer], head: Head) -> PackedResult:
     parts = [stored.get(kind, b"") for kind in KINDS]
     header = Header.of(parts)
     pieces: dict[str, Any] = {kind: Piece(header.sizes[at], header.hash_of(at)) for at, kind in enumerate(KINDS)}
-    return Made(Result(blob=header.name, head_norm=norm_bound(head), **pieces), header, parts)
+    return PackedResult(Result(blob=header.name, head_norm=norm_bound(head), **pieces), header, parts)
 
 
-def first_version(original: Array, rank: int, matrix: int) -> Made:
+def first_version(original: Array, rank: int, matrix: int) -> PackedResult:
     head = first_head(original.shape[0], original.shape[1], rank, seed_for(0, matrix))
     return _pack({"head": encode_head(head), "base": raw_bytes(original)}, head)
 
 
-def _shared(head: Head, residual: Float64Matrix, last: Grid | None, held: Held, matrix: int) -> Shared:
+def _shared(head: Head, residual: Float64Matrix, last: Grid | None, held: SiteState, matrix: int) -> Shared:
     """A residual of more steps than a cell can count goes into a base of its own, and the grid holds the remainder."""
     if grid := share(held.original, residual, head, last, held.dtype, matrix):
         return Shared(held.original, grid)
@@ -77,7 +77,9 @@ def _shared(head: Head, residual: Float64Matrix, last: Grid | None, held: Held, 
     return Shared(base, share(base, remainder, head, None, held.dtype, matrix) if np.isfinite(base).all() else None)
 
 
-def _made(head: Head, residual: Float64Matrix | None, last: Grid | None, held: Held, matrix: int) -> Made:
+def _packed_result(
+    head: Head, residual: Float64Matrix | None, last: Grid | None, held: SiteState, matrix: int
+) -> PackedResult:
     """`last` is the grid whose steps and history this one should go on from."""
     stored: dict[Kind, Buffer] = {"head": encode_head(head)}
     if (patch := encode_head_patch(held.head, head)) and len(patch) < len(stored["head"]):
@@ -102,21 +104,21 @@ def _made(head: Head, residual: Float64Matrix | None, last: Grid | None, held: H
     update: list[Kind] = ["head_patch" if "head_patch" in stored else "head"]
     update += ["base"] if result.base != held.base_piece else []
     update += ["patch"] if "patch" in stored else ["grid"] if "grid" in stored else []
-    return Made(replace(result, update=tuple(update)), made.header, made.parts)
+    return PackedResult(replace(result, update=tuple(update)), made.header, made.parts)
 
 
-def same_weights(weights: Weights, held: Held, matrix: int) -> Made:
+def same_weights(weights: Weights, held: SiteState, matrix: int) -> PackedResult:
     """For a rollback. The steps are those of the version that it repeats, so the starts are too."""
     alike = weights.grid and held.grid and weights.grid.steps.equals(held.grid.steps)
-    return _made(weights.head, weights.residual, held.grid if alike else weights.grid, held, matrix)
+    return _packed_result(weights.head, weights.residual, held.grid if alike else weights.grid, held, matrix)
 
 
-def next_version(previous: Weights, held: Held, mean: Mean, number: int, matrix: int) -> Made:
+def next_version(previous: Weights, held: SiteState, mean: Mean, number: int, matrix: int) -> PackedResult:
     head, residual = previous.head, previous.residual
     if mean.norm:
         step, entries = residual_step(mean.norm, mean.update.size), mean.update.size
         scale = Scale(mean.norm, typical_step(norm(held.original), entries, held.dtype))
         head, residual = advance(head, residual, mean.update, seed_for(number, matrix), step, scale)
-    made = _made(head, residual, held.grid, held, matrix)
+    made = _packed_result(head, residual, held.grid, held, matrix)
     result = replace(made.result, update_norm=mean.norm, error=mean.error, precise=mean.precise)
-    return Made(result, made.header, made.parts)
+    return PackedResult(result, made.header, made.parts)
