@@ -32,9 +32,10 @@ def test_a_quantized_site_holds_each_version_as_if_it_were_loaded_anew(kind, bit
     small.site.fetch().write_base(tmp_path / "unquantized")
     first, newest, merged = load(tiny_model(kind)), load(tmp_path / "unquantized"), federation.merged()
     for name in small.live.names.values():
-        held = small.model.get_base_model().get_submodule(name.removesuffix(".weight")).weight
-        assert torch.equal(held, newest.get_parameter(name))
-        assert not torch.equal(held, first.get_parameter(name))
+        module = name.removesuffix(".weight")
+        held = small.model.get_base_model().get_submodule(module).base_layer.state_dict()  # with the scales
+        assert all(torch.equal(held[key], tensor) for key, tensor in newest.get_submodule(module).state_dict().items())
+        assert not torch.equal(held["weight"], first.get_parameter(name))
     assert gap(small.model, merged) < gap(AutoModelForCausalLM.from_pretrained(tiny_model(kind)), merged)
     with pytest.raises(Refused, match="export"):
         small.model.merge_and_unload()
