@@ -86,7 +86,7 @@ static PyObject *py_replay_moves(PyObject *module, PyObject *args) {
     if (set_shape(&(Model){0}, &lists, 2, count, 4) && set_cells(&moves, &old, &new, entries, 0)) {
         moves.count = count, moves.positions = lists.buf, moves.values = (int32_t *)lists.buf + count;
         PyThreadState *thread = PyEval_SaveThread();
-        bool whole = replay_moves(&moves);
+        bool whole = replay_moves(moves);
         PyEval_RestoreThread(thread);
         result = PyBool_FromLong(whole);
     }

@@ -161,18 +161,16 @@ WIDE void age_cells(Cells old, Cells new, size_t first, size_t count) {
     store_cells(new, first, count, cells);
 }
 
-/* Ages the cells and sets the listed ones, a block at a time. The positions come as gaps, and are summed in place. */
-static bool replay_moves(const Moves *moves) {
-    size_t next = 0, position = 0;
-    for (size_t first = 0; first < moves->entries; first += BLOCK) {
-        const size_t count = MIN(BLOCK, moves->entries - first);
-        age_cells(moves->old, moves->new, first, count);
-        for (; next < moves->count && position + moves->positions[next] < first + count; next++) {
-            moves->positions[next] = (uint32_t)(position += moves->positions[next]);
-            store_cells(moves->new, position, 1, moves->values + next);
-        }
+/* Ages the cells and sets the listed ones. The positions come as gaps, and are summed in place. */
+static bool replay_moves(const Moves moves) {
+    for (size_t first = 0; first < moves.entries; first += BLOCK)
+        age_cells(moves.old, moves.new, first, MIN(BLOCK, moves.entries - first));
+    for (size_t i = 0, position = 0; i < moves.count; i++) {
+        if ((position += moves.positions[i]) >= moves.entries) return false;
+        moves.positions[i] = (uint32_t)position;
+        store_cells(moves.new, position, 1, moves.values + i);
     }
-    return next == moves->count;
+    return true;
 }
 
 /* Codes from the last flag to the first, writes words downwards from `words`, and returns the lowest. */

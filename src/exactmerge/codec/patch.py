@@ -48,9 +48,7 @@ def encode_trace(patched: Patched) -> bytes:
     """A patch as a site keeps it: half as long again, and several times quicker to apply, since it has no contexts."""
     grid, moved = patched
     header = _TRACE.pack(VERSION, grid.cells.itemsize, grid.centred, len(moved))
-    gaps, cells = values = np.empty((2, len(moved)), np.int32)
-    gaps[:1], cells[:] = moved[:1], grid.cells.reshape(-1).take(moved)
-    np.subtract(moved[1:], moved[:-1], out=gaps[1:])
+    values = np.append(np.diff(moved, prepend=0), grid.cells.reshape(-1)[moved])
     return header + (encode_integers(values, _sides(len(moved), len(moved))) if len(moved) else b"")
 
 
