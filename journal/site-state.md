@@ -48,12 +48,50 @@ about 8 s to arrive. The seconds are from the last byte until the site is ready:
 We had looked for the time in the decoders. Part of it was in the download: four requests of 6 MB share the link, so the cores idled for
 2 s at the start, and got the last sixth of the matrices all at once. That never showed at 535 MB.
 
-`pull` misses the 3 s. Its CPU time alone is 11 s on 4 cores, and it must sync 7.5 GB, which took the same work from 12 to 18 s. It was
-ready about 13 s after the start on an unpaced link in 0.3.0 too: the download has shrunk past it. Folding in blocks straight into the
-file, and following traces while `pull --wait` waits, are the next things to try. Neither helps the disk.
+`pull` missed the 3 s. Its CPU time alone was 11 s on 4 cores, and it must sync 7.5 GB, which took the same work from 12 to 18 s. It was
+ready about 13 s after the start on an unpaced link in 0.3.0 too: the download has shrunk past it. The next section takes that up.
 
 A Learner's time grows by about 2 CPU s a version until it has 5.5 traces a matrix, in version 12. We measured only up to 3, and expect about
 1 s more by then. Its first grid is written whole, 3.8 GB, once.
 
 Applying all of a matrix's traces in one pass over the cells gained a tenth, and was dropped. We had taken that pass for the main cost,
 but decoding the lists and scattering them is most of it.
+
+## A quicker `pull`
+
+The roofline has three parts, which overlap, and 11.5 s to fit in: 8.5 of download and 3 after it.
+
+| Limit | Needs | So |
+|---|---|---|
+| Cores | About 115 ms a matrix: patch 25, fold 23, head 21, 2.5 old traces 14, copy to the page cache 15, hashes 10, new trace 7 | 6.5 s on 4 cores |
+| Page cache | Originals 7.5 GB, cells 3.8, and 7.5 for each start that is cached | 19 GB with one start, 26 with two |
+| Disk | 7.5 GB synced, and 0.7 more that is not | 0.7 GB/s or more. At 0.5 GB/s no code can meet the target |
+
+We had expected the time in the fold, and meant to fuse its passes. A profile showed 54% in the kernel, mostly at the first touch of
+fresh pages: 22% clearing arrays, and 15% copying into the page cache. A VM that hands free memory back to its host pays twice for each.
+And a trace of system calls showed a cost that no CPU figure had: deleting the old start after the switch took 0.15 s for 0.6 GB,
+so about 2 s at full size, on a disk that is told of freed blocks at once.
+
+Each change by itself, on a busy machine, so in CPU time. Whole pulls are of 18 matrices, and the mean of four versions.
+Parts are of one matrix, and the best of 25.
+
+| Change | Without | With |
+|---|---|---|
+| Drop the old matrix from the page cache just before writing the new one | 3.2 s of system time | 1.35 |
+| Each thread keeps its cells and its folded matrix, and patches in place | 1.6 s of system time; fold 27 ms, trace 7.4 | 1.35; 24, 5.3 |
+| Another process closes the old start's files last | 0.33 s after the switch | 0.11, which does not grow with the shards |
+| A shorter loop for rounding to normal bfloat16 numbers | fold 31 ms | 27 |
+| The patch's table of frequencies in AVX-512 registers | patch 29 ms | 24 |
+| All of them | 3.1 s user and 3.0 system | 2.85 and 1.35 |
+
+Only the first and third are well clear of the noise. Dropping pages changes no file, and mapped ones stay, so a trainer that has the
+old start open loses nothing. The old start's disk space comes back a moment after the pull returns.
+
+What lost:
+
+- Replaying a trace natively gained nothing by itself (7 ms either way). It stays because it needs no array of sums. Writing a trace's
+  lists in place gained nothing either, and was taken out.
+- `O_DIRECT` writes a matrix for 1 CPU ms in place of 18. But the trainer then reads 7.5 GB from the disk, so the pull would look
+  quicker and the site be ready later.
+- Leaving the old start for the next pull to delete needs no second process, but keeps a second folded copy between rounds.
+- Following traces while `pull --wait` waits would save 14 ms a matrix, but needs 3.8 GB of memory or of writes. It was not built.
