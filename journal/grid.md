@@ -63,6 +63,13 @@ measures units and error in every round, in two passes that take 50 ms together,
 - **A float32 sum of the tail is itself a few units off** where the head is as large as the weights, as in a new classifier. Starts in
   float32 now sum it in float64.
 
+## Why `site_dtype` is off
+
+A step is a few units in the last place, so each bit of the sites' dtype halves it. At the reference a patch takes 0.15 bits a weight
+in bfloat16, 0.82 in float16 and 13 in float32 (`benchmarks/codec.py`). Serving every model in bfloat16 would be the cheapest, but a site
+that trains in float32 would then start from weights that have lost 16 bits, and nobody asked it. So `model create` prints the cost and
+names the option.
+
 ## Ways that were not built
 
 These are estimates, not measurements.
