@@ -22,6 +22,8 @@ QUICK_COMPONENTS = 4
 CORNER = 8  # rows of B and columns of A, which nearly always show that training has moved them
 # On a scale from -1, for the claimed start, to 1 for an older one.
 RESUMED_LEANING = 1 / 3
+# So few rows are hardly turned by a round's SVD, so training can carry them to where another version has them.
+FEW_ROWS = 2
 SAMPLED_VALUES, SAMPLED_COLUMNS = 1 << 14, 1024
 
 
@@ -140,7 +142,9 @@ class Ancestry:
 
     version: int  # that the upload claims to have started from
     vouched: bool  # whether the site says that it means to send an adapter that did not move
+    restores: int | None = None  # the version whose weights the claimed one repeats
     _moved: bool = False
+    _rank: int = 0
     _sampled: int = 0
     _comparisons: dict[int, _Comparison] = field(default_factory=dict)
 
@@ -171,20 +175,28 @@ class Ancestry:
 
     def compare(self, factors: Factors, head: Head, older: Mapping[int, Head]) -> None:
         """`older` holds the same matrix's head in some earlier versions."""
-        sample = np.s_[: min(factors.rank, factors.start_rank), :SAMPLED_COLUMNS]
+        rank = min(factors.rank, factors.start_rank)
+        sample, self._rank = np.s_[:rank, :SAMPLED_COLUMNS], max(self._rank, rank)
         for version, old in older.items():
+            if rank <= FEW_ROWS and self.restores is not None and version > self.restores:
+                continue  # Training from restored weights retraces the rounds that were undone.
             comparison = self._comparisons.setdefault(version, _Comparison())
             comparison.add(factors.a[sample], head.a[sample], old.a[sample])
 
-    def finish(self) -> None:
+    def check_descent(self) -> None:
         older = {version: it.moved for version, it in self._comparisons.items() if it.leaning() > RESUMED_LEANING}
-        if older:
+        is_sure = self._rank > FEW_ROWS
+        if older and (is_sure or not self.vouched):
+            way_out = "" if is_sure else ". So low a rank can mislead: if nothing was resumed, push with --assume-start"
             raise Refused(
                 f"the factors descend from version {min(older, key=older.__getitem__)} or earlier, not from version "
                 f"{self.version}, so an old update would count again. A Trainer does this when it resumes an earlier "
-                "round's checkpoint. Train again from the pulled adapter, with an empty output_dir",
+                f"round's checkpoint. Train again from the pulled adapter, with an empty output_dir{way_out}",
                 "wrong_start",
             )
+
+    def finish(self) -> None:
+        self.check_descent()
         if not (self._moved or self.vouched):
             raise Refused(
                 "the adapter did not move from its start, so it would only dilute the other sites' updates. Check "

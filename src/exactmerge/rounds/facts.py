@@ -117,6 +117,7 @@ class Entry(Struct, frozen=True):
     accepted_at: float
     recent: tuple[str, ...]  # digests of its last few adapters, to spot one that comes again
     measures: Measures = Measures()
+    sketch: bytes = b""  # of a fresh adapter, to spot one that is resumed from it
 
 
 class Refusals(Struct, frozen=True):

@@ -46,6 +46,7 @@ class Offer:
     max_update: float  # that its factors were checked against
     again: int = 0  # the number of the last refusal that its sender knew of
     measures: Measures = Measures()  # noqa: RUF009 - it is frozen
+    sketch: bytes = b""
 
 
 def register(view: View, placed: Placed, kind: BlobKind) -> tuple[tuple[Guard, ...], Put]:
@@ -146,7 +147,7 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
     guards, copies = register(view, placed, "upload")
     previous = model.entries.get(site)
     recent = (offer.factors, *(previous.recent if previous else ()))[:RECENT_ADAPTERS]
-    entry = Entry(model.round.number, offer.name, offer.cover.examples, now, recent, offer.measures)
+    entry = Entry(model.round.number, offer.name, offer.cover.examples, now, recent, offer.measures, offer.sketch)
     entry_key = f"entry/{model.name}/{site}"
     relied_on = (f"model/{model.name}", f"policy/{model.name}", f"site/{model.name}/{site}", entry_key)
     guards = (view.unchanged(refusals.key(model, site)), *guards)

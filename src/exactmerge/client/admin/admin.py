@@ -91,13 +91,29 @@ class Admin(Client):
             raise
 
     @contextlib.contextmanager
-    def _round(self, action: str, model: str, round: int | None) -> Iterator[int]:
-        """Fixed before the first attempt, so that no retry can reach the round after."""
+    def _round(
+        self, action: str, model: str, round: int | None, was_done: Callable[[int], bool] = lambda _: False
+    ) -> Iterator[int]:
+        """Fixed before the first attempt, so that no retry can reach the round after.
+
+        What cannot be undone is refused if it `was_done` to the last round, since it may be a repeat.
+        """
+
+        def choose() -> int:
+            last = self.latest(model).version
+            if last and was_done(last):
+                raise Refused(
+                    f"this was already done to round {last}, so nothing was changed. To do it to round {last + 1} "
+                    f"too, name that round: --round {last + 1}",
+                    "conflict",
+                )
+            return last + 1
+
         if round is not None:
             self._unsettled.pop((action, model), None)
             yield whole_number(round, "the round", 1)
             return
-        with self._same_on_repeat((action, model), lambda: self.latest(model).version + 1) as current:
+        with self._same_on_repeat((action, model), choose) as current:
             try:
                 yield current
             except Unavailable as error:
@@ -262,9 +278,12 @@ class Admin(Client):
     ) -> api.Closed:
         """End the open round by publishing the weights of `version` as the next version."""
         request = _request(api.Rollback, {"version": version, "discard_uploads": discard_uploads})
-        with self._round("rollback", model, round) as number:
+        with self._round("rollback", model, round, lambda last: self._restores(model, last) == version) as number:
             path = _model(model, "rounds", number, "rollback")
             return self._follow(model, self._change("POST", path, api.Closed, request), wait, math.inf)
+
+    def _restores(self, model: str, version: int) -> int | None:
+        return self.run(get_version(self.transport, model, version)).manifest.restores
 
     def drop(self, model: str, sites: Sequence[str], round: int | None = None) -> None:
         """Let a round go on without these sites, whose accepted uploads are lost."""
@@ -276,7 +295,12 @@ class Admin(Client):
 
     def _set_aside(self, action: str, model: str, sites: Sequence[str], round: int | None) -> None:
         names = [check_site_name(site) for site in ([sites] if isinstance(sites, str) else sites)]
-        with self._round(action, model, round) as number:
+
+        def was_done(last: int) -> bool:
+            excluded = {row.site for row in self.round_report(model, last).sites if row.excluded}
+            return action == "exclude" and excluded >= set(names)
+
+        with self._round(action, model, round, was_done) as number:
             self._do("POST", _model(model, "rounds", number, action), _request(api.Drop, {"sites": names}))
             self._warn_of(model, "exposed_update", "dominant_site")
 
@@ -292,7 +316,7 @@ class Admin(Client):
 
     def discard_round(self, model: str, round: int | None = None, wait: bool = True) -> api.Closed:
         """Set all of a round's uploads aside. Its version repeats the weights of the one before."""
-        with self._round("discard", model, round) as number:
+        with self._round("discard", model, round, lambda last: self._restores(model, last) == last - 1) as number:
             return self.rollback(model, number - 1, round=number, discard_uploads=True, wait=wait)
 
     def round_report(self, model: str, round: int | None = None) -> RoundReport:

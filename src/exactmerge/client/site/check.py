@@ -174,9 +174,9 @@ def _adapter(
             pulled.head,
         ).records
         check_loaded_base(folder, space.base, layout, version.manifest.learnt, lambda at: pulled.folded(at, seen))
-        space.earlier.check(records, pulled, seen)
+        space.earlier.check(records, pulled, seen, vouched=False)
         check_tokenizer(folder, space.base)
-        ancestry = Ancestry(version.number, vouched=False)
+        ancestry = Ancestry(version.number, vouched=False, restores=version.manifest.restores)
         last = now.receipt.round - 1 if now.receipt else -1
         older = {
             number: Unfolded(

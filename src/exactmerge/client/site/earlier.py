@@ -1,6 +1,6 @@
 """A sample of each start that a site has had, since a checkpoint that its trainer resumes began at one of them.
 
-The cluster compares an upload with two older versions at most, and only while it keeps them.
+The cluster compares a pack with two older versions at most, and only while it keeps them.
 """
 
 from collections.abc import Iterator, Sequence
@@ -37,13 +37,13 @@ class EarlierStarts:
             for path in {path for _, path in self._listed("*")}.difference(own):
                 path.unlink(missing_ok=True)
 
-    def check(self, records: Sequence[Factors | None], version: Unfolded, stamp: Stamp) -> None:
+    def check(self, records: Sequence[Factors | None], version: Unfolded, stamp: Stamp, vouched: bool) -> None:
         """Refuse factors that descend from an earlier start of the same rank."""
         by_matrix: dict[int, dict[int, bytes]] = {}
         for number, sample in self._before(stamp):
             for matrix, data in sample.items():
                 by_matrix.setdefault(matrix, {})[number] = data
-        ancestry = Ancestry(stamp.version, vouched=True)
+        ancestry = Ancestry(stamp.version, vouched, version.published.manifest.restores)
         for matrix, factors in enumerate(records):
             if factors and factors.rank >= factors.start_rank > 0 and matrix in by_matrix:
                 head = version.head(matrix)
@@ -55,7 +55,7 @@ class EarlierStarts:
                 }
                 with np.errstate(all="ignore"):  # The cluster names values that are not finite.
                     ancestry.compare(factors, head, older)
-        ancestry.finish()
+        ancestry.check_descent()
 
     def _listed(self, prefix: str) -> list[tuple[int, Path]]:
         paths = self._folder.glob(f"{prefix}.*")

@@ -297,7 +297,7 @@ class Site(Client):
             try:
                 header, buffers = draft.code(start.head, tolerance)
                 self.workspace.earlier.note(start, stamp)
-                self.workspace.earlier.check(records, start, stamp)
+                self.workspace.earlier.check(records, start, stamp, cover.vouched)
             except Refused as refusal:
                 raise _long_past(cover.version) if refusal.code == "not_found" else refusal from None
             tried_before = outbox.has(round, header.name)

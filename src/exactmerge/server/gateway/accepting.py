@@ -42,6 +42,7 @@ class Incoming:
     again: int  # the number of the last refusal that its sender knew of
     metrics: Metrics
     adapter: str  # its `adapter_name`, if its sender gave that
+    from_form: bool = False  # so no workspace has compared it with the starts that the site had
 
     def __post_init__(self) -> None:
         self.call.upload = (self.round, self.name)
@@ -137,9 +138,8 @@ class Incoming:
         # Bytes that were accepted once are not judged again, whatever the policy has become.
         inspection = None
         if not resent:
-            inspection = Inspection(
-                self.call, origin, await services.catalog.manifest(self.model, self.round - 1), offer
-            )
+            start = await services.catalog.manifest(self.model, self.round - 1)
+            inspection = Inspection(self.call, origin, start, offer, self.from_form)
         blob = self.model.blob(self.name, self.round)
         partial = await store.writer.begin(blob, size, "upload")
         copying = spawn(store.writer.copy_out(blob, size, "upload", partial.follow))
@@ -155,7 +155,7 @@ class Incoming:
             partial.abandon(keep=False)
 
         if inspection:
-            offer = replace(offer, measures=inspection.measures())
+            offer = replace(offer, measures=inspection.measures(), sketch=bytes(inspection.sketch))
 
         def decide(view: View) -> Transaction | None:
             _ = self.model  # Refuses if it was deleted meanwhile, whatever has its name now.

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from exactmerge.arithmetic.ancestry import Ancestry, has_moved
 from exactmerge.arithmetic.bounds import check_factors, check_update
+from exactmerge.arithmetic.sketch import Sketch
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.codec.upload import decoded
 from exactmerge.errors import ExactMergeError, Refused
@@ -19,18 +20,23 @@ from exactmerge.formats.review import Measures
 from exactmerge.rounds.rules import Offer
 from exactmerge.server.gateway.call import Call
 
+VERSIONS_FOR_A_FORM = 16
+
 
 class Inspection:
     """For each run of records: `await head` for each, `check` each on a thread, `await compare`. Then `finish`."""
 
-    def __init__(self, call: Call, origin: Origin, start: Manifest, offer: Offer) -> None:
+    def __init__(self, call: Call, origin: Origin, start: Manifest, offer: Offer, from_form: bool) -> None:
         self._call, self._origin, self._start, self._offer = call, origin, start, offer
-        self._ancestry = Ancestry(start.version, offer.cover.vouched)
+        self._ancestry = Ancestry(start.version, offer.cover.vouched, start.restores)
+        self.sketch = Sketch()
         self._rank, self._square, self._changes = 0, 0.0, [False] * len(origin.layout.matrices)
         self._to_compare: list[tuple[int, Factors, Head]] = []
         # A checkpoint that a trainer resumes is from the last round, or from the last that the site took part in.
-        entry = call.model.entries.get(offer.cover.site)
+        entry = self._last = call.model.entries.get(offer.cover.site)
         older = {start.version - 1, entry.round - 1 if entry else -1}
+        if from_form:
+            older.update(sorted(call.model.versions)[-VERSIONS_FOR_A_FORM:])
         self._older = sorted(older & set(call.model.versions) - {start.version})
 
     async def head(self, matrix: int, version: int | None = None) -> Head:
@@ -51,6 +57,8 @@ class Inspection:
         check_factors(factors, module, largest_update, self._start.matrices[matrix].head_norm)
         norm = check_update(factors, head, module, largest_update)
         self._ancestry.add(factors, head, module, spec.whole)
+        if not (spec.whole or self._offer.cover.stamped):
+            self.sketch.add(factors)
         self._rank = max(self._rank, 0 if spec.whole else factors.rank)
         if has_moved(factors, head):
             self._changes[matrix] = True
@@ -78,6 +86,8 @@ class Inspection:
 
     def finish(self) -> None:
         self._ancestry.finish()
+        if self._last and not self._offer.cover.vouched:
+            self.sketch.check(self._last.sketch, self._last.round)
 
     def measures(self) -> Measures:
         changes = np.packbits(self._changes).tobytes()

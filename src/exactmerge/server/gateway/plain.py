@@ -203,7 +203,14 @@ async def push_adapter(call: Call) -> Receipt:
         start = _start(call, asked, layout, await asyncio.to_thread(stamp_of, folder, layout))
         adapter, header, buffers = await asyncio.to_thread(convert, start)
         incoming = Incoming(
-            call, call.site or "", start.version + 1, header.name, asked.again, metrics_in(call), adapter
+            call,
+            call.site or "",
+            start.version + 1,
+            header.name,
+            asked.again,
+            metrics_in(call),
+            adapter,
+            from_form=True,
         )
         if receipt := await incoming.receipt():
             return receipt

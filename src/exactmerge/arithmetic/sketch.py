@@ -1,0 +1,59 @@
+"""Whether an adapter that claims to be fresh goes on from the site's last one. journal/judging-starts.md has figures.
+
+The same seed gives a fresh adapter the same A, and the same data a like B. A resumed one holds the last B and more.
+"""
+
+import numpy as np
+
+from exactmerge.arithmetic.types import BFLOAT16, Array, Factors
+from exactmerge.errors import Refused
+
+MATRICES, B_VALUES, A_VALUES = 2, 192, 64
+LEAST_COSINE = 0.4
+LEAST_HELD, LEAST_GROWTH = 0.7, 1.15  # of the last B: its coefficient in the new one, and the ratio of their norms
+
+
+def _spread(factor: Array, count: int) -> Array:
+    """The same places for the same shape, in every release."""
+    places = np.arange(count) * 2654435761 % factor.size
+    values: Array = factor[np.unravel_index(places, factor.shape)]
+    return values
+
+
+def _read(sketch: bytes) -> tuple[Array, Array]:
+    values = np.frombuffer(sketch, BFLOAT16).astype(np.float64).reshape(-1, B_VALUES + A_VALUES)
+    return values[:, :B_VALUES], values[:, B_VALUES:]
+
+
+def _are_alike(one: Array, other: Array) -> bool:
+    return bool(np.vdot(one, other) > LEAST_COSINE * np.linalg.norm(one) * np.linalg.norm(other))
+
+
+class Sketch:
+    """1 KB of an upload's first fresh matrices."""
+
+    def __init__(self) -> None:
+        self._rows: list[bytes] = []
+
+    def add(self, factors: Factors) -> None:
+        if not factors.start_rank and len(self._rows) < MATRICES:
+            values = np.hstack([_spread(factors.b, B_VALUES), _spread(factors.a, A_VALUES)])
+            self._rows.append(values.astype(BFLOAT16).tobytes())
+
+    def __bytes__(self) -> bytes:
+        return b"".join(self._rows)
+
+    def check(self, last: bytes, round: int) -> None:
+        if len(last) != len(own := bytes(self)):
+            return
+        (b, a), (last_b, last_a) = _read(own), _read(last)
+        square = np.vdot(last_b, last_b)
+        goes_on = np.vdot(b, last_b) >= LEAST_HELD * square and np.vdot(b, b) >= LEAST_GROWTH**2 * square
+        if goes_on and _are_alike(b, last_b) and _are_alike(a, last_a):
+            raise Refused(
+                f"the factors hold this site's upload of round {round} and more, so that update would count again. "
+                "A Trainer does this when it resumes an earlier round's checkpoint: train again with an empty "
+                "output_dir. Only if nothing was resumed, and a fresh adapter from the same seed was trained longer "
+                "or at a higher rate than in that round, push with --assume-start (assume_start=True)",
+                "wrong_start",
+            )
