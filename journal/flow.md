@@ -29,10 +29,10 @@ There were three causes, and each hid the next.
 | Change | That rush's uploads took |
 |---|---|
 | None | 337 s |
-| Decode and check on one thread a core. They had run on the disk's 48 threads, which left the loop a 49th of the interpreter. And budget twins by rate. | about 115 s, with no lease lost |
+| Decode and check on one thread a core. They had run on the disk's 48 threads, which left the loop a 49th of the interpreter. And budget twins by rate. | not timed; the round took 124 s, with no lease lost |
 | Begin at 40, and take queueing delay as the sign of saturation | 72 s, at a floor of 6 streams |
-FLOOR12
-| Release 0.3.0 on the same machines within minutes | 59 s, with nothing to decode and no start to check |
+| A floor of 12 | 69 s, and 98 s for the round |
+| Release 0.3.0 on the same machines within minutes | 59 s with nothing to decode, and 152 s for the round |
 
 The machines were not the same throughout. Between the first row and the rest the cluster around them grew from 40 to 160, and their tunnels
 came to take 1.4 of 4 cores at 150 MB/s. We spent ten minutes on niceness, the allocator and the interpreter's lock before we ran 0.3.0 beside it
@@ -46,6 +46,10 @@ Backing off at the first 50 ms of delay was too much the other way. A busy loop 
 
 Two smaller lessons came from the fluid model in `tests/flow`. Uploads of one rank begin and end together, so one low tick must not count as room. And
 a window that met the intake of an earlier rush stopped at 84 of 90 slow senders, and the last six waited a whole upload: 42 s against 24.
+
+Holding the window still under delay kept slow senders out of a node that was slow for other reasons: 1.8 times their links' need. It now goes on trying,
+by half as much. And it goes below 40 only for senders that it has seen to be fast, since bursts of decoding had narrowed it on clinic links.
+Where the node really is the limit, slow senders still queue: with three nodes and all ninety senders on the same four cores, they took 2.1 times.
 
 The price of beginning at 40 is that with 16 nodes for 2,000 clinics the smallest uploads wait for two doublings, about 1.5 s. The largest go first.
 
@@ -69,6 +73,26 @@ depend on who is asked. Now the request for a peer's load is padded to 256 KiB a
 | A tenth of link, cores and disk | 28.1 s | 3.0 s |
 | The same on clinic links | 18.5 s | 1.5 s |
 
+That held in the simulator and failed on 64 machines with rounded uploads, which are few bytes and much work. A node that was still merging answered its own
+probes late and moved little, so 13 healthy nodes degraded themselves in one round, and each loaded the rest with its sums. Busy cores now excuse a late probe, and one node in
+sixteen may be degraded where a quarter could. The next such round had none.
+
+## The loop's share of the interpreter
+
+With rounded uploads on eight machines, probes took up to 2.4 s while a quarter of the cores were idle and the loop ran 30% of the time. It was waiting
+for the interpreter, behind dozens of threads that each wanted it between two system calls. One round each, of 2,000 sites and 28 matrices:
+
+| | Turnaround p99 | Uploads ended | CPU a node |
+|---|---|---|---|
+| 48 threads for the disk, and a switch interval of 0.5 ms | about 95 s to the last site; 73 s in an earlier run | 38 s; 32 s | 117 s in the earlier |
+| Bytes move on 4 threads, and the 48 only wait | 65 s | 29 s | 121 s |
+| And Python's own interval of 5 ms (shipped) | 63 s | 31 s | 100 s |
+| The same with the syncs on those 4 threads too | 56 s | 26 s | 95 s |
+
+These differ by little more than runs do. The short interval had been chosen for [one thread beside a busy one](precision.md), so we tried the stand-in as well, with 400 sites on one node,
+in turns on three machines: 22.1, 19.8 and 13.0 s with the long interval against 24.4, 22.5 and 21.5. The pilot was the same or 6% slower.
+Changing the threads' priorities or the allocator's arenas did nothing.
+
 ## Hedging
 
 One rule replaced stalls, rival copies and crawling reads: time each step of 4 MiB, and count only the wait for the peer. The first budget was a share
@@ -83,7 +107,7 @@ batch is batches again, and being avoided counts only while few are. A lapsed le
 | 4,096 matrices, close to publish | over 120 s | 23 s |
 | 400 and 4,000 matrices, upload to publish | | 2.4 and 23.1 s |
 | 200 idle models on three nodes | over 1 core | 0.19 |
-| Ninety slow senders, over what their links need | 2.2 to 3.1 | NINETY |
+| Ninety slow senders, over what their links need | 2.2 to 3.1 | 1.07 to 1.20 on a node alone, in six rounds on three idle machines |
 
 We made three changes together and did not measure them apart: 16 results in flight instead of all, no look through all results in each `record`, and
 signals for each model instead of polls. What is left is flat, at 17 ms of CPU a matrix, half of it in small array calls.
