@@ -44,3 +44,18 @@ A member that was cut off from its peers but not from the client (six tries, in 
 A watch does not move to another member by itself. That would save a snapshot, but a restored ledger could then continue
 a node's history unnoticed. A transaction without writes gets a dummy delete, so that its guards are judged through
 Raft and not by a read.
+
+## As shipped in 0.3.0
+
+On a 32-core AMD EPYC that was overloaded with other work (load average near 40 or more), on loopback without TLS, syncing on.
+Each commit has one guard and a value of 300 bytes. Ranges span three runs of 3 s on SQLite, two on etcd, and ten
+failovers of each kind.
+
+| | Figure | Command |
+|---|---|---|
+| SQLite, 4 processes of 16 writers | 3,900 to 5,100 commits/s, p99 42 to 134 ms | `python -m journal.code.ledger_sqlite` |
+| SQLite, from a commit's start to another process's watch | p50 4 ms when busy, 17 to 26 ms after a pause | the same |
+| SQLite, an idle watch | 1.4 to 1.5% of a core | the same |
+| etcd, 3 members, one client of 64 writers | 1,300 to 1,900 commits/s, p99 92 to 502 ms | `python -m journal.code.ledger_members` |
+| etcd, to the next commit after the client's member is killed | 0.03 to 0.12 s; 1.3 to 1.7 s if it was the leader | the same |
+| etcd, the same after it is paused | 1.6 s; 1.6 to 3.7 s if it was the leader | the same |
