@@ -45,7 +45,7 @@ A watch does not move to another member by itself. That would save a snapshot, b
 a node's history unnoticed. A transaction without writes gets a dummy delete, so that its guards are judged through
 Raft and not by a read.
 
-## As shipped in 0.3.0
+## Both ledgers, as first shipped
 
 On a 32-core AMD EPYC that was overloaded with other work (load average near 40 or more), on loopback without TLS, syncing on.
 Each commit has one guard and a value of 300 bytes. Ranges span three runs of 3 s on SQLite, two on etcd, and ten
