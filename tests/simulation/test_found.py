@@ -47,3 +47,21 @@ def restore_through_a_node_that_is_behind(cluster):
 
 def test_a_restore_does_not_take_a_deleted_model_for_present():
     assert simulate(restore_through_a_node_that_is_behind) == ("notes",)
+
+
+def deletion_left_at_a_frozen_node(cluster):
+    frozen = cluster.add_nodes(3)[0]
+    load, admin = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16)), Admin(frozen.url, cluster.token)
+    load.create()
+    back_up(admin, cluster.folder / "backup")
+    frozen.traps["before_delete"] = lambda: (frozen.process.freeze(stops_clock=True), frozen.pause(whole_machine=True))
+    admin.delete_model("notes", admin.model_status("notes").id)
+    restore(admin, cluster.folder / "backup")
+    cluster.network.cuts[cluster.world.running.machine, frozen.machine] = 1
+    frozen.resume()
+    time.sleep(10)
+    return list(cluster.ledger.view().models)
+
+
+def test_a_late_deletion_spares_the_model_that_was_restored_since():
+    assert simulate(deletion_left_at_a_frozen_node) == ["notes"]

@@ -34,7 +34,8 @@ async def change(
     request, stated = call.request, call.query(ChangeQuery).revision
     key = request.headers.get(REQUEST_HEADER) or secrets.token_hex(16)
     name = mark + digest(encode([ascii(key), request.method, ascii(request.path), content]))[:32]
-    intent = Intent(request.match_info.get("model"), subject, call.revision if stated is None else stated, name)
+    model = None if subject.startswith(NAMES) else request.match_info.get("model")  # A name outlives its models.
+    intent = Intent(model, subject, call.revision if stated is None else stated, name)
 
     def while_wanted(view: View) -> Transaction | None:
         if request.transport is None:

@@ -5,7 +5,6 @@ from functools import partial
 from typing import Any, Literal
 
 import msgspec
-from msgspec import Struct
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable, quote
@@ -17,7 +16,7 @@ from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
-from exactmerge.server.gateway.changing import POLICY, SITES, ChangeQuery, about, change
+from exactmerge.server.gateway.changing import NAMES, POLICY, SITES, ChangeQuery, about, change
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.store.waiting import all_of
 
@@ -28,7 +27,7 @@ CHECKS_AT_ONCE = 4  # on each node, so that it hashes one copy while it reads an
 routes = Routes()
 
 
-class DeleteQuery(Struct):
+class DeleteQuery(ChangeQuery, kw_only=True):
     id: api.ModelId
 
 
@@ -57,7 +56,9 @@ async def delete_model(call: Call) -> None:
     `id` is the one in the model's status. So a repeat is safe, even once another model has the name.
     """
     name, model_id = call.path("model"), call.query(DeleteQuery).id
-    await call.services.mirror.transact(lambda view: admin.delete_model(view, name, model_id, host.wall()), "delete")
+    await change(
+        call, about(NAMES, name), lambda view: admin.delete_model(view, name, model_id, host.wall()), model_id, "delete"
+    )
 
 
 @routes.add("PATCH", MODEL + "/policy", Access.ADMIN, query=ChangeQuery, body=api.Policy, answer=api.Policy)
