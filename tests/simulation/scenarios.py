@@ -29,12 +29,18 @@ def benchmark(
     exchange=365,
     download=562,
     gflops=571,
+    link_share=1.0,
+    tolerance=0.0,
 ) -> list[Timing]:
-    """As `exactmerge bench` runs it, on machines with these floors in MB/s and GFLOPS."""
+    """As `exactmerge bench` runs it, on machines with these floors in MB/s and GFLOPS.
+
+    An eighth of the nodes and matrices stands for the full size if the sites get that share of their links.
+    """
     hardware = Hardware(up=1e6 * download, down=1e6 * exchange, speed=1e9 * gflops / (4 * CORE_FLOPS))
     cluster.add_nodes(nodes, hardware)
     load = [replace(hardware, down=hardware.up, callback_s=hardware.callback_s / 3)] * hosts * (links == "rush")
-    federation = Federation(cluster, sites, matrices, LINKS[links], hosts=load)
+    own = [replace(link, up=link_share * link.up, down=link_share * link.down) for link in LINKS[links]]
+    federation = Federation(cluster, sites, matrices, own, hosts=load, upload_tolerance=tolerance)
     return [federation.round() for _ in range(rounds)]
 
 
