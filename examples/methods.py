@@ -3,7 +3,6 @@
 Those that exactmerge offers go through a real cluster. The others are worked out here, in float64.
 """
 
-import math
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -18,6 +17,7 @@ from exactmerge.arithmetic.head import first_head
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.starting import default_alpha
 from exactmerge.deploy.local import down, up
 from exactmerge.server.merger.results import seed_for
 from exactmerge.train import Learner
@@ -118,11 +118,11 @@ class FreshAdapters(ExactMerge):
     fresh = True
 
 
-class RootScale(ExactMerge):
-    """As rsLoRA: equal training then gives about equal updates at every rank."""
+class ScaleByRank(ExactMerge):
+    """The scale that a pull gives by default, at which equal training makes about equal updates at every rank."""
 
     def scale(self, rank: int) -> float:
-        return SCALE * math.sqrt(16 / rank)
+        return default_alpha(rank, rslora=False) / rank
 
 
 class EqualFactors(ExactMerge):
@@ -201,7 +201,7 @@ METHODS = {
     "exactmerge": ExactMerge,
     "exact-starts": ExactStarts,
     "rounded": RoundedUploads,
-    "root-scale": RootScale,
+    "scale-by-rank": ScaleByRank,
     "equal-factors": EqualFactors,
     "fresh": FreshAdapters,
     "dropped-tail": DroppedTail,

@@ -14,7 +14,7 @@ LABELS = {
     "exactmerge": "exactmerge",
     "exact-starts": "exactmerge, exact starts",
     "rounded": "exactmerge, uploads within 0.1",
-    "root-scale": "exactmerge, scale as rsLoRA",
+    "scale-by-rank": "exactmerge, scale by rank",
     "equal-factors": "exactmerge, factors of equal size",
     "fresh": "Fresh adapters (rank 0, as FLoRA)",
     "dropped-tail": "SVD, tail dropped (HLoRA)",

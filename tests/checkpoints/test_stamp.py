@@ -45,9 +45,10 @@ def test_a_stamp_is_short_and_a_valid_branch_name():
     assert subprocess.run(["git", "check-ref-format", "--allow-onelevel", text]).returncode == 0
 
 
-def test_the_default_scale_is_exactly_two():
+def test_the_default_scale_is_a_power_of_two_that_falls_with_the_root_of_the_rank():
     for rank in range(1, 257):
-        assert {starting.scale(rank, starting.default_alpha(rank, rslora), rslora) for rslora in (False, True)} == {2.0}
+        (scale,) = {starting.scale(rank, starting.default_alpha(rank, rslora), rslora) for rslora in (False, True)}
+        assert scale in (0.5, 1, 2, 4, 8) and 4 < scale * rank**0.5 <= 8
 
 
 @pytest.mark.parametrize(
@@ -118,5 +119,5 @@ def test_peft_loads_what_is_written_and_keeps_the_stamp(base, targets, rslora, t
         spec = layout.matrices[matrix]
         assert adapter.records[matrix].start_rank == min(24, spec.rows, spec.columns)
         weight = merged.get_submodule(spec.module).weight.detach().numpy()
-        expected = checkpoint.matrix(spec).astype(np.float64) + 2 * b.astype(np.float64) @ a
+        expected = checkpoint.matrix(spec).astype(np.float64) + b.astype(np.float64) @ a  # The scale is 1.
         np.testing.assert_allclose(weight.T if spec.transposed else weight, expected, atol=1e-10)

@@ -25,8 +25,12 @@ def scale(rank: int, alpha: float, rslora: bool) -> float:
 
 
 def default_alpha(rank: int, rslora: bool) -> float:
-    """The alpha for a scale of exactly 2. Dividing the head by a power of two rounds nothing."""
-    return 2 * math.sqrt(rank) if rslora else 2 * rank
+    """The alpha for a scale of 8 / sqrt(rank), down to a power of two, since dividing the head by that rounds nothing.
+
+    At one scale for all, equal training moves a site of high rank further. See journal/long-run.md.
+    """
+    power = 2.0 ** math.floor(3 - math.log2(rank) / 2)
+    return power * (math.sqrt(rank) if rslora else rank)
 
 
 def adapter_config(layout: Layout, stamp: Stamp, alpha: float, rslora: bool, base_path: str) -> dict[str, Any]:

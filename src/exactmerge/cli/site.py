@@ -11,7 +11,9 @@ def register(commands: Commands) -> None:
     pull = add_command(commands, "pull", "fetch the newest version, ready to train with PEFT", _pull, connects=True)
     pull.add_argument("--rank", type=int, default=16, help="of the adapter; 0 to start a fresh one (default 16)")
     pull.add_argument("--out", default="work", metavar="FOLDER", help=WORKSPACE_HELP)
-    pull.add_argument("--alpha", type=number, help="PEFT's lora_alpha (by default, what makes the scale 2)")
+    pull.add_argument(
+        "--alpha", type=number, help="PEFT's lora_alpha (by default the scale is 4 at rank 4, 2 at 16, 1 at 64)"
+    )
     pull.add_argument("--rslora", action="store_true", help="scale by the square root of the rank")
     pull.add_argument("--targets", type=names, metavar="A,B", help="train only modules whose names end in these")
     pull.add_argument("--wait", action="store_true", help="wait for the version after the last one pulled or pushed")

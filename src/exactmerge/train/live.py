@@ -33,7 +33,7 @@ class Lora:
 
     rank: int
     matrices: tuple[int, ...]
-    alpha: float | None = None  # by default, what makes the scale 2
+    alpha: float | None = None  # by default, `starting.default_alpha`
     rslora: bool = False
     dropout: float = 0.0
 

@@ -24,7 +24,7 @@ SCALES = (1e-6, 1e6)
 
 
 class Scaling(NamedTuple):
-    alpha: float | None = None  # by default, what makes the scale 2
+    alpha: float | None = None  # by default, `starting.default_alpha`
     rslora: bool = False
 
     def check(self, rank: int) -> None:
