@@ -43,7 +43,7 @@ move of 0.25. At a scale of 2 and weights of 0.02, the default `max_update` refu
   every program that builds its start from the head.
 - **Module names alone.** PEFT may load factors rightly under other names. Names decide only that a pulled layer is missing.
 - **Letting `--assume-start` override these checks.** The refusal for a missing stamp advises that option, and a user whose factors
-  failed to load believes that they did. So it vouches only for what the factors cannot show.
+  failed to load believes that they did. So it vouches only for what the factors cannot show for certain.
 
 ## What careless use found
 
@@ -53,17 +53,42 @@ A tiny Llama with plain PEFT and Trainer got three more wrong starts accepted.
   round: the version before was then no different from the claimed one, and a site that never counted has no last start. Comparing with
   every kept version would multiply the gateway's work and still end after 8 rounds. The checkpoint began at a start that this site
   had, so the workspace keeps 64 KB of each of its last 64, and the site runs the same comparison before it sends.
+  A push with curl has no workspace and is rare, so for it the gateway does compare the kept versions.
 - **`lora_alpha` edited after the pull.** Halving it erased half of the head, and doubling it counted the head twice. The factors alone
   cannot tell, since a second round may rightly double the first. The stamp now carries the pulled scale. Where the saved scale differs,
   the start's coefficient in the product decides whether the factors made up for it.
 - **The original checkpoint under the pulled adapter.** The config still names the pulled base, but PEFT's model card names the one
   that was loaded. A path proves nothing, since sites copy the base elsewhere, so two of its matrices are compared if it is on this machine.
 
-## What is not seen
+## Resuming at rank 0
 
-A resumed checkpoint at rank 0, unless it is the same bytes or was saved before the pull. A resumed one that neither the cluster
-nor the workspace has the start of, or after training so hard that its rows are far from both heads. One fresh matrix among right ones is missed up to a quarter of the time at a rate of 3e-3.
+There is no start to compare with, so the site's entry in the ledger keeps 1 KB of its last fresh adapter (`arithmetic/sketch.py`). That
+covers curl and a lost workspace alike. A does not tell, since the same seed gives the same A. We expected B to tell, and it does only
+in part. A Llama of width 64, random or pretrained for 200 steps, trained at rank 8 for 20 steps of AdamW, at 2e-4, 2e-3 and 1e-2,
+for two rounds from one seed, gave 12 cases of each kind:
+
+| Next adapter | Coefficient of the last B | Ratio of norms | Refused |
+|---|---|---|---|
+| Fresh, the same batches | 0.13 to 0.94 | 0.80 to 1.06 | 0 |
+| Fresh, other batches | 0.05 to 0.89 | 0.82 to 1.16 | 0 |
+| Fresh, 40 steps | 0.19 to 1.78 | 1.17 to 2.07 | 7 |
+| Resumed for 5 steps | 0.84 to 1.21 | 0.97 to 1.23 | 4 |
+| Resumed for 20 steps, other batches | 0.59 to 1.80 | 1.21 to 1.94 | 11 |
+| Resumed for 20 steps, the same batches | 0.77 to 1.85 | 1.23 to 1.95 | 11 |
+
+The limits, 0.7 and 1.15, were chosen on these cases. At a low rate the gradient hardly changes, so resuming for 20 steps and training
+afresh for 40 give the same factors (1.81 and 1.95 against 1.76 and 2.07), and no test can part them. `--assume-start` therefore overrides
+this check. The coefficient alone would have refused a site that runs the same script each round, which is the commonest right use.
+
+## Ranks 1 and 2
 
 One right upload was refused in about 170 pushes of a run with rollbacks: rank 1, width 64, a rate of 1e-2, from the site that dominated the
-merge, in the round after a rollback. The likely cause is that training from a restored version retraces the rounds that were undone, and so
-leans toward them. Those versions are still compared, since resuming from one would bring back the update that the admin removed.
+merge, in the round after a rollback. The likely cause is that training from a restored version retraces the rounds that were undone, and that
+the SVD has no other rows to mix a lone one with. Up to rank 2, a restored version is therefore not compared with the undone ones, and
+`--assume-start` overrides any other leaning. That run was not repeated; a test builds the case instead.
+
+## What is not seen
+
+At rank 0, a checkpoint that was resumed for a few steps or from before the site's last upload, unless it is the same bytes. Above it, one
+that neither the cluster nor the workspace has the start of, or after training so hard that its rows are far from both heads. One fresh
+matrix among right ones is missed up to a quarter of the time at a rate of 3e-3.

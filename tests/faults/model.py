@@ -129,7 +129,8 @@ def shared_hashes(layout, manifest, files) -> frozenset[str]:
     for matrix, (spec, result) in enumerate(zip(layout.matrices, manifest.matrices, strict=True)):
         pieces = {kind: data[: result.piece(kind).size] for kind, data in left.items()}
         left = {kind: data[result.piece(kind).size :] for kind, data in left.items()}
-        if any(data and blake3(data).hexdigest() != result.piece(kind).hash for kind, data in pieces.items()):
+        named = {kind: result.piece(kind).hash for kind in pieces if result.piece(kind).size}
+        if any(blake3(pieces[kind]).hexdigest() != hash for kind, hash in named.items()):
             continue  # Only what the manifest names is published, so a site that holds these bytes is reported.
         base = as_matrix(pieces["base"], spec)
         with suppress(Damaged):  # Then no site's base will match, and the weights are still checked.
