@@ -84,6 +84,8 @@ Parts are of one matrix, and the best of 25.
 | The patch's table of frequencies in AVX-512 registers | patch 29 ms | 24 |
 | All of them | 3.1 s user and 3.0 system | 2.85 and 1.35 |
 
+The whole has not been timed at full size since, so whether `pull` now meets the 3 s is not known.
+
 Only the first and third are well clear of the noise. Dropping pages changes no file, and mapped ones stay, so a trainer that has the
 old start open loses nothing. The old start's disk space comes back a moment after the pull returns.
 
