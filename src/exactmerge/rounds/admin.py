@@ -105,7 +105,7 @@ def delete_model(view: View, name: str, model_id: str, now: float) -> Transactio
         Delete(f"model/{name}"),
         Delete(f"policy/{name}"),
         *leftovers(model),
-        Put(f"deleted/{model_id}", encode(view.life(model).deletions + 1)),
+        Put(f"deleted/{model_id}", encode(view.generation(model).deletions + 1)),
     )
     state = f"at version {model.version}" if model.version >= 0 else "unfinished"
     transaction = Transaction((view.unchanged(f"model/{name}"),), writes)

@@ -166,7 +166,7 @@ class Copies(Struct, frozen=True):
     holders: tuple[str, ...]
 
 
-class Life(NamedTuple):
+class Generation(NamedTuple):
     """Tells a model from any other that has had its name, and from itself before a deletion and a restore."""
 
     model_id: str

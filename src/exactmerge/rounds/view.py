@@ -21,7 +21,7 @@ from exactmerge.rounds.facts import (
     Copies,
     Enrolment,
     Entry,
-    Life,
+    Generation,
     Member,
     Outcome,
     Presence,
@@ -223,8 +223,8 @@ class View:
             raise Refused(f"the base of model {name} is not uploaded yet; finish or repeat its creation", "conflict")
         return model
 
-    def life(self, model: Model) -> Life:
-        return Life(model.round.model_id, self.deletions.get(model.round.model_id, 0))
+    def generation(self, model: Model) -> Generation:
+        return Generation(model.round.model_id, self.deletions.get(model.round.model_id, 0))
 
     def not_deleted(self, model_id: str) -> Is:
         """For a write to a key that may be absent, which would otherwise outlive its model."""

@@ -50,4 +50,4 @@ async def admit(call: Call, route: Route) -> None:
     if route.access is not Access.ANY_TOKEN and claimed.model != call.path("model"):
         raise Refused(f"the token is for model {claimed.model} only", "forbidden")
     call.site = claimed.site
-    call.life = services.view.life(services.view.models[claimed.model])
+    call.generation = services.view.generation(services.view.models[claimed.model])

@@ -25,8 +25,8 @@ from exactmerge.server.gateway import (
     internal,
     metrics,
     models,
+    multipart,
     openapi,
-    plain,
     proxied,
     reviewing,
     uploads,
@@ -38,7 +38,9 @@ from exactmerge.wire.transport import Transport
 
 # The router tries a model's routes in this order, so those of a round come first.
 ROUTES: list[Route] = [
-    route for part in (uploads, archive, downloads, cluster, creating, models, plain, internal) for route in part.routes
+    route
+    for part in (uploads, archive, downloads, cluster, creating, models, multipart, internal)
+    for route in part.routes
 ]
 ROUTES += reviewing.routes
 ROUTES += [*backups.routes, *dashboard.routes, *metrics.routes, *proxied.routes, openapi.route_for(ROUTES)]

@@ -19,7 +19,7 @@ from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.downloads import kept_version
-from exactmerge.server.gateway.plain import stamp_for, starting_matrix
+from exactmerge.server.gateway.multipart import stamp_for, starting_matrix
 from exactmerge.server.store.catalog import Address
 
 routes = Routes()

@@ -16,7 +16,7 @@ from exactmerge.formats.documents import decode
 from exactmerge.formats.names import named_in, token_hash
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.staging import STAGED_HEADER, Staged
-from exactmerge.rounds.facts import Life
+from exactmerge.rounds.facts import Generation
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway.services import Services
@@ -56,7 +56,7 @@ class Call:
         self.token = request.headers.get("Authorization", "").partition(" ")[2].strip()
         self.began = host.wall()
         self.site: str | None = None  # once its token is checked; None for the admin
-        self.life: Life | None = None  # of the model that the token is for, or that the call first saw
+        self.generation: Generation | None = None  # of the model that the token is for, or that the call first saw
         self.revision = 0  # of the ledger, once the caller is admitted
         self.upload: tuple[int, str] | None = None  # the round and name of the upload that it is about, once known
         self.response: web.StreamResponse | None = None  # once its headers have gone out
@@ -89,10 +89,10 @@ class Call:
     @property
     def model(self) -> Model:
         model = self.services.view.model(self.path("model"))
-        life = self.services.view.life(model)
-        if life != (self.life or life):
+        generation = self.services.view.generation(model)
+        if generation != (self.generation or generation):
             raise Refused(f"model {model.name} was deleted during this request", "not_found")
-        self.life = life
+        self.generation = generation
         return model
 
     def invite(self) -> None:

@@ -11,7 +11,7 @@ from exactmerge import limits
 from exactmerge.flow.constants import TICK_S
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.formats.names import token_hash
-from exactmerge.rounds.facts import Life
+from exactmerge.rounds.facts import Generation
 from exactmerge.rounds.view import Model
 from exactmerge.rounds.witness import Witness
 from exactmerge.server.gateway.app import build_app
@@ -147,19 +147,20 @@ async def _read_heads(services: Services, model: Model, version: int) -> None:
 async def _tend_models(tools: Tools, services: Services) -> None:
     """Gives each model its scheduler and driver, and fills the cache with each new version."""
     store, catalog, versions = tools.store, tools.catalog, dict[str, int]()
-    tended: dict[tuple[str, Life], list[asyncio.Task[None]]] = {}
+    tended: dict[tuple[str, Generation], list[asyncio.Task[None]]] = {}
     async with asyncio.TaskGroup() as tasks:
         while True:
             view = store.mirror.view
-            for name, life in tended.keys() - {(name, view.life(model)) for name, model in view.models.items()}:
-                for task in tended.pop((name, life)):
+            current = {(name, view.generation(model)) for name, model in view.models.items()}
+            for name, generation in tended.keys() - current:
+                for task in tended.pop((name, generation)):
                     task.cancel()
                 del versions[name]
                 services.timings.forget(name)
                 catalog.updates.forget(lambda blob: blob not in view.blobs)  # noqa: B023
             for name, model in view.models.items():
                 if name not in versions and model.version >= 0:
-                    tended[name, view.life(model)] = [
+                    tended[name, view.generation(model)] = [
                         tasks.create_task(Scheduler(tools, name).run()),
                         tasks.create_task(forever(Driver(store, catalog, name).step, 0, "moving the round on")),
                     ]
