@@ -69,6 +69,21 @@ Eight probes give an estimate, not a bound. In 5,000 cancelling pairs of sites f
 1.84 times the real error on 64 x 64, 0.31 to 2.06 on 3 x 5, and 0.29 to 1.88 on 1 x 1. None was trusted with an error
 over 1e-6. The worst case is an error of rank one, and it is why the threshold is 3e-7 and not 5e-7.
 
+## The other steps, before the work on pulls
+
+These figures of `benchmarks/arithmetic.py` come from a fast core (Zen 5, AVX-512, about 175 GFLOPS) of a busy machine, and each range spans two
+runs. There, seven matrices of 1024 x 1024 merged in turns, with cold caches, reach 63 to 66% of the product's rate.
+
+| A round of 20 sites | Adding them | Mean | Head and residual | Grid |
+|---|---|---|---|---|
+| 4096 x 4096 | 59 to 95 ms | 80 to 126 ms | 188 to 291 ms | 48 to 64 ms |
+| 576 x 1536 | 4.5 to 7.4 ms | 4.6 to 7.1 ms | 13 to 18 ms | 4.4 ms |
+
+| Other work | Figure |
+|---|---|
+| Folding a rank-4 site's tail into 4096 x 4096 bfloat16 weights | 30 to 43 ms, so 7 to 10 s for 224 matrices |
+| Checking float32 factors | 8 to 14 GB/s |
+
 ## Wrong guesses
 
 - One matrix at a time made stacking look cheap. With 7 matrices of 1024 x 1024 taken in turns, as a merger does, the
