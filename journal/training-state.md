@@ -37,3 +37,5 @@ refused, unless it is a label such as `id`, or is repeated inside the text that 
 Reading a field is not enough, since a chat template skips what it does not know. SmolLM2's writes neither tools nor tool calls.
 Searching the rendered text for each string is fooled by a short one that the question also holds. So each such field is taken
 out and the record rendered again: if nothing changes, the field was dropped.
+
+`--completions-only` is off by default by the same rule: no text of a record goes unlearnt unless someone asks for that.

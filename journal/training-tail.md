@@ -49,6 +49,8 @@ the unquantized sum, and 0.05% if the residual is added to the 4-bit weights. At
 **Not measured.** No GPU could be had. `journal/code/training_gpu.py` times a version's arrival there, and
 `training_tail_gpu.py` times four ways to apply the tail. Until one has run, the tail stays as three plain operations.
 
+**Recomputing activations** is off by default. It costs a second forward pass, and helps only where a batch does not fit. We did not time it.
+
 **A slip.** Fresh adapters first took their seed from torch's generator alone. A `Trainer` reseeds that every round, so
 each round could have begun from the same `A` and explored the same few directions. The version is now part of the seed.
 The published comparison ran before this change, and seeded torch differently for each site and round.

@@ -43,6 +43,7 @@ class Options:
     # the last place. Turn it on if the model does not fit the GPU. See journal/training-tail.md.
     quantize: str | None
     # Saves the activations' memory. Off, since it costs a second forward pass. Turn it on if a batch does not fit.
+    # See journal/training-tail.md.
     gradient_checkpointing: bool
     exact: bool
     seed: int
