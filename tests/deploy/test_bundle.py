@@ -224,7 +224,10 @@ def test_a_renewal_keeps_trust_and_a_rotation_shuts_out_all_that_a_host_had(tmp_
         admin.create_model("kept", make_base(tmp_path / "base"))
         assert lets_in(stolen) == (True, True)
     assert passes_for_the_cluster(old / "hosts/a")
+    in_use = (folder / "ca.pem").read_text()
     assert run(["cluster", "rotate", "--dir", str(folder)]) == 0
+    assert run(["cluster", "rotate", "--dir", str(folder)]) == 3
+    assert in_use in (folder / bundle.BOTH_AUTHORITIES).read_text()
     assert passes_for_the_cluster(folder / "hosts/a") and not passes_for_the_cluster(old / "hosts/a")
     with serving(folder / bundle.BOTH_AUTHORITIES) as admin:
         assert admin.latest("kept").version == 0

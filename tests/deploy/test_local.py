@@ -100,7 +100,7 @@ def test_a_cluster_that_grows_rises_to_three_copies(start_cluster, tmp_path):
     assert up(small.dir) == grown
 
 
-def test_a_lost_ledger_is_refused_until_it_is_accepted(start_cluster):
+def test_a_lost_ledger_is_refused_until_it_is_accepted(start_cluster, capsys):
     cluster = start_cluster(nodes=1)
     witness = Path(cluster.nodes[0].dir, "data", "witness.json")
     eventually(witness.exists)
@@ -109,6 +109,8 @@ def test_a_lost_ledger_is_refused_until_it_is_accepted(start_cluster):
     shutil.rmtree(Path(cluster.dir, "ledger"))
     with pytest.raises(Unavailable, match="--accept-ledger"):
         up(cluster.dir)
+    run(["status", "--url", cluster.url, "--token", cluster.admin_token])
+    assert "--accept-ledger" in (said := capsys.readouterr().out) and "No models" not in said
     up(cluster.dir, accept_ledger=True)
     eventually(lambda: witness.read_bytes() != seen)
     down(cluster.dir)

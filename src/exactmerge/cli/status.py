@@ -82,6 +82,8 @@ def cluster_text(status: "ClusterStatus") -> str:
         use = node.usage
         sizes = map(size_text, (use.memory_bytes, use.disk_bytes, use.disk_free_bytes)) if use else "---"
         rows.append((node.name, node.state, node.zone, node.url, node.blobs, *sizes))
+    if status.problem and not status.nodes:  # The ledger is unread, so nothing is known of models or copies.
+        return "\n".join(lines)
     copies = f"{status.blobs:,} blobs, each to have {status.copies} {'copy' if status.copies == 1 else 'copies'}: "
     if status.blobs_short_of_copies or status.blobs_unreachable:
         copies += f"{status.blobs_short_of_copies:,} have fewer and {status.blobs_unreachable:,} cannot be reached."

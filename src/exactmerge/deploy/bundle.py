@@ -144,6 +144,12 @@ def rotate(dir: Path) -> Written:
     """
     with _reading(dir):
         before, old = _record(dir), (dir / TLS_FILES["ca"]).read_bytes()
+    if (both := dir / BOTH_AUTHORITIES).exists():  # A repeat would drop the CA that the hosts still use from it.
+        raise Refused(
+            f"the secrets were rotated already, so nothing was changed. Once every host runs from its new folder, "
+            f"delete {both}; then they can be rotated again",
+            "conflict",
+        )
     authority = Authority.create(dir)
     write_private(dir / BOTH_AUTHORITIES, old + (dir / TLS_FILES["ca"]).read_bytes())
     (dir / BOTH_AUTHORITIES).chmod(0o644)
