@@ -19,6 +19,7 @@ from aiohttp import web
 
 from exactmerge import failpoints
 from exactmerge.errors import Unavailable
+from exactmerge.server.node.tuning import exec_with_tunables
 
 DURABLE_STEPS = ("blob_sync", "accept", "reply", "close", "result", "record", "manifest", "publish", "collect")
 STEPS = [f"{side}_{step}" for step in DURABLE_STEPS for side in ("before", "after")]
@@ -90,6 +91,7 @@ def mention_transfers() -> None:
 
 
 def main(config: Path, patch: str | None, accept_ledger: bool) -> None:
+    exec_with_tunables()  # as `exactmerge node` does
     folder = config.parent
     skew_clock(folder / "skew")  # before the node's modules can take their own reference to the clock
     failpoints.hooks.append(Trap(folder))

@@ -27,6 +27,7 @@ class Evidence:
         self.excluded = {(e["site"], e["round"]) for e in self.done("exclude")}
         self.counts = Counter(r["examples"] for receipts in self.counted.values() for r in receipts)
         self.sightings = self.done("latest") + self.done("pull")
+        self.starts = self.done("pull") + self.done("archive")
         self.exports = {0: {key: weights for key, (weights, _) in oracle.first(self.base).items()}}
         self.exports |= {e["version"]: e["tensors"] for e in self.done("export")}
         self.first_push = {}

@@ -1,9 +1,11 @@
 """A model whose admin holds, excludes, caps, revokes, rolls back and changes the policy, while sites round."""
 
+import io
 import itertools
 import json
 import random
 import secrets
+import tarfile
 from functools import partial
 
 from tests.independent import archive
@@ -64,6 +66,15 @@ class Governed(Load):
     def examine(self, number):
         super().examine(number)
         self.insist("state", self.read_state)
+        self.pull_an_archive(number)
+
+    def pull_an_archive(self, number):
+        """As a site with only curl would. It must get the bytes that the client makes for itself."""
+        folder, line = self.folder / "onlooker", Line(self.rng.choice(self.urls), self.onlooker, self.ca)
+        with self.call("archive", "onlooker", version=number, settings=str({"rank": 32})) as event:
+            with tarfile.open(fileobj=io.BytesIO(line.ask(f"{self.path}/versions/{number}/pull.tar?rank=32"))) as tar:
+                tar.extractall(folder, filter="data")
+            event.update(self.read_start(folder / "base", folder / "adapter"))
 
     def decide(self, number):
         tolerance, self.rounders = ROUNDING[number // 2 % len(ROUNDING)]
@@ -180,7 +191,8 @@ class Governed(Load):
         self.on_phase("held")
         file = self.rng.choice(("manifest", "head", "patch", "grid", "pull.tar"))
         with self.call("peek", "onlooker", round=number, file=file, may=("http",)):
-            Line(self.rng.choice(self.urls), self.onlooker, self.ca).ask(f"{self.path}/versions/{number}/{file}")
+            line = Line(self.rng.choice(self.urls), self.onlooker, self.ca)
+            line.ask(f"{self.path}/versions/{number}/{file}" + self.rng.choice(("", f"?id={closed['held']}")))
         self.insist("candidate", partial(self.export, held=True))
         return closed["held"]
 

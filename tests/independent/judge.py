@@ -102,7 +102,7 @@ def quorum(seen):
 def identical(seen):
     """6 Nodes and sites hold identical bytes"""
     files = [((e["version"], e["file"]), e["digest"]) for e in seen.done("file")]
-    pulls = [((e["version"], e["settings"]), e["digest"]) for e in seen.done("pull")]
+    pulls = [((e["version"], e["settings"]), e["digest"]) for e in seen.starts]
     repeats = len(files + pulls) - len(dict(files + pulls))
     return disagreements(files + pulls), repeats, "comparisons"
 
@@ -110,7 +110,7 @@ def identical(seen):
 def whole_start(seen):
     """3, 6 A site starts within one unit in the last place of the whole version"""
     faults, errors = [], []
-    for pull in {(e["version"], e["digest"]): e for e in seen.done("pull")}.values():
+    for pull in {(e["version"], e["digest"]): e for e in seen.starts}.values():
         if pull["version"] < len(seen.exact):
             base, dtype = pull["base"], seen.site_dtype
             errors.append(oracle.start_error(seen.exact[pull["version"]], base, pull["adapter"], dtype))

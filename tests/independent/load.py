@@ -183,13 +183,14 @@ class Load:
         with self.call("pull", who, settings=str(settings)) as event:
             start = site.pull(**settings)
             event.update(ended=self.now(), version=start.version, manifest=start.stamp.manifest)
-            event["bytes"] = start.downloaded_bytes
-            files = [start.base / "model.safetensors"]
-            files += [start.adapter / "adapter_model.safetensors"] if start.adapter else []
-            digest = hashlib.sha256(b"".join(file.read_bytes() for file in files)).hexdigest()
-            adapter = start.adapter and tensors.read_adapter(start.adapter)
-            event.update(digest=digest, adapter=adapter, base=self.held.setdefault(digest, tensors.read(files[0])))
-        return (start, adapter) if event["outcome"] == "done" else (None, None)
+            event.update(self.read_start(start.base, start.adapter))
+        return (start, event["adapter"]) if event["outcome"] == "done" else (None, None)
+
+    def read_start(self, base, adapter):
+        files = [base / "model.safetensors", *([adapter / "adapter_model.safetensors"] if adapter else [])]
+        digest = hashlib.sha256(b"".join(file.read_bytes() for file in files)).hexdigest()
+        weights = self.held.setdefault(digest, tensors.read(files[0]))
+        return {"digest": digest, "base": weights, "adapter": adapter and tensors.read_adapter(adapter)}
 
     def save(self, who, name, start, pulled, adapter, rng, flaw=None):
         examples = int(rng.integers(1, 9)) * 1_000_000 + next(self.serial)

@@ -28,7 +28,8 @@ def update(upload, key):
         return product(adapter, key) - product(start, key, head=True)
     if key not in adapter["whole"]:
         return np.zeros(EXTRAS[key])
-    return adapter["whole"][key].astype(np.float64) - start["whole"][key].astype(np.float64)
+    trained = adapter["whole"][key]  # A site that holds it in another dtype began from the start as cast to that.
+    return trained.astype(np.float64) - start["whole"][key].astype(trained.dtype).astype(np.float64)
 
 
 def mean_update(uploads, key):

@@ -163,6 +163,9 @@ def _down(args: argparse.Namespace) -> None:
 
 
 def _node(args: argparse.Namespace) -> None:
+    from exactmerge.server.node.tuning import exec_with_tunables
+
+    exec_with_tunables()
     from exactmerge.deploy.owners import require_same_user
     from exactmerge.server.node.config import load_config
     from exactmerge.server.node.main import run

@@ -2,8 +2,10 @@
 
 import ctypes
 import gc
+import os
 import platform
 import resource
+import sys
 from pathlib import Path
 
 import psutil
@@ -14,6 +16,8 @@ M_TRIM_THRESHOLD, M_TOP_PAD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -2, -3, -8  # f
 # By default each thread has a heap of its own, whose free space no other can use, and large buffers go back to the
 # kernel at once. Mapping and clearing them again is done under the interpreter's lock.
 MALLOC = {M_ARENA_MAX: 1, M_MMAP_THRESHOLD: 32 * MIB, M_TOP_PAD: 16 * MIB, M_TRIM_THRESHOLD: 1024 * MIB}
+# Small blocks that a thread has cached keep their free neighbours from joining, so the heap would grow with the rounds.
+NO_THREAD_CACHE = "glibc.malloc.tcache_count=0"
 CGROUP_LIMITS = {"": "/sys/fs/cgroup{}/memory.max", "memory": "/sys/fs/cgroup/memory{}/memory.limit_in_bytes"}  # v2, v1
 
 
@@ -28,6 +32,14 @@ def memory_limit() -> int:
             if file.exists() and (text := file.read_text().strip()).isdigit():
                 sizes.append(int(text))
     return min(size for size in sizes if size > 0)
+
+
+def exec_with_tunables() -> None:
+    """Starts this program over, since glibc reads its tunables only then. Call it before the slow imports."""
+    tunables = os.environ.get("GLIBC_TUNABLES", "")
+    if NO_THREAD_CACHE not in tunables:
+        merged = f"{NO_THREAD_CACHE}:{tunables}".rstrip(":")  # The operator's own come last, and so win.
+        os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], os.environ | {"GLIBC_TUNABLES": merged})
 
 
 def tune_process() -> None:
