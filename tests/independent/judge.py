@@ -112,8 +112,11 @@ def whole_start(seen):
     faults, errors = [], []
     for pull in {(e["version"], e["digest"]): e for e in seen.starts}.values():
         if pull["version"] < len(seen.exact):
-            base, dtype = pull["base"], seen.site_dtype
-            errors.append(oracle.start_error(seen.exact[pull["version"]], base, pull["adapter"], dtype))
+            base, dtype, exact = pull["base"], seen.site_dtype, seen.exact[pull["version"]]
+            merged = [oracle.first(seen.exports[pull["version"]])] if pull["version"] in seen.exports else []
+            # A unit of float32 can be less than what promise 4 allows between the merged weights and the exact ones.
+            against = merged if merged and dtype == np.float32 else [exact, *merged]
+            errors.append(np.max([oracle.start_error(weights, base, pull["adapter"], dtype) for weights in against]))
             cast = all(tensor.dtype == dtype for tensor in base.values())
             if not (errors[-1] <= 1 and cast and base[FIXED].tobytes() == seen.base[FIXED].astype(dtype).tobytes()):
                 faults.append(f"{pull['who']} holds a wrong version {pull['version']}: {errors[-1]:.2f} units")
