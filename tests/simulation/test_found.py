@@ -65,3 +65,20 @@ def deletion_left_at_a_frozen_node(cluster):
 
 def test_a_late_deletion_spares_the_model_that_was_restored_since():
     assert simulate(deletion_left_at_a_frozen_node) == ["notes"]
+
+
+def repeat_after_the_round_and_a_revocation(cluster):
+    cluster.add_nodes(3)
+    load = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16, policy={"min_sites": 1, "close_at": 1}))
+    site = Trainer(load, *load.create().popitem())
+    site.pull()
+    site.train()
+    site.push()
+    site.client.wait(after=0)
+    cluster.admin().revoke_token("notes", "site0")
+    site.push()
+    return [push.outcome for push in load.record.pushes]
+
+
+def test_an_upload_that_counted_is_not_called_refused_once_its_token_is_revoked():
+    assert simulate(repeat_after_the_round_and_a_revocation) == ["done", "unknown"]

@@ -6,7 +6,7 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -240,8 +240,20 @@ class Site(Client):
         version = self.run(load_version(self.transport, pieces, self.model, number, manifest))
         return Unfolded(self, pieces, self.run(load_origin(self.transport, pieces, version)), version)
 
-    def _started_from(self, stamp: Stamp) -> Unfolded:
+    @contextlib.contextmanager
+    def _pushing(self, stamp: Stamp) -> Iterator[None]:
+        """Once a round is over the outbox forgets its uploads, and only the cluster can tell whether one counted."""
         with disk_errors(self.workspace.folder, "this push"):
+            try:
+                yield
+            except Refused as refusal:
+                if refusal.code != "unauthorized" or (self.workspace.history().seen or 0) <= stamp.version:
+                    raise
+                message = f"{refusal}. This adapter's round is over, and an earlier push of it may have counted"
+                raise ExactMergeError(message, "unknown") from None
+
+    def _started_from(self, stamp: Stamp) -> Unfolded:
+        with self._pushing(stamp):
             self.workspace.create()
             try:
                 version = self._published(stamp.version, stamp.manifest)
@@ -283,7 +295,7 @@ class Site(Client):
             self.workspace.remember(lambda history: history.saw(cover.version))
             return receipt
 
-        with disk_errors(self.workspace.folder, "this push"), ThreadPoolExecutor(jobs_at_once(1), "code") as pool:
+        with self._pushing(stamp), ThreadPoolExecutor(jobs_at_once(1), "code") as pool:
             draft = Draft(cover, records, start.layout, pool.map)
             adapter = adapter_name(draft.cover.factors, cover.examples)
             # An earlier attempt may have counted, so it goes first even if the tolerance has changed since.
