@@ -82,3 +82,28 @@ def repeat_after_the_round_and_a_revocation(cluster):
 
 def test_an_upload_that_counted_is_not_called_refused_once_its_token_is_revoked():
     assert simulate(repeat_after_the_round_and_a_revocation) == ["done", "unknown"]
+
+
+def rot_while_a_merge_is_stuck(cluster):
+    nodes = cluster.add_nodes(5)
+    load = SimulatedWorkload(cluster, Shape(sites=1, layers=2, width=16, policy={"min_sites": 1}))
+    site = Trainer(load, *load.create().popitem())
+    time.sleep(10)  # for version 0 to have three copies
+    site.pull()
+    site.train()
+    site.push()
+    upload = load.record.pushes[0].receipt.upload
+    for node in nodes:
+        if any(name.endswith(upload) for name in node.disk.folders[BLOBS]):
+            node.kill()
+    time.sleep(150)  # for the others to take the matrices over, and make every copy
+    stuck = next(node for node in nodes if node.running and node.node.store.health.merge_backlog())
+    name, file = max(stuck.disk.folders[BLOBS].items())
+    whole = bytes(file.data)
+    file.data[-1] ^= 1
+    time.sleep(60)
+    return bytes(stuck.disk.folders[BLOBS][name].data) == whole
+
+
+def test_a_merge_that_waits_for_a_lost_upload_does_not_stop_the_scrub():
+    assert simulate(rot_while_a_merge_is_stuck)

@@ -1,11 +1,15 @@
-"""A node that finds itself slow sends its uploads elsewhere, before the ledger knows."""
+"""Which work a node does first, and which uploads it sends elsewhere."""
 
 import asyncio
+import threading
+from contextlib import suppress
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
-from exactmerge.errors import Unavailable
+from exactmerge import limits
+from exactmerge.errors import Refused, Unavailable
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.store import admission
@@ -13,12 +17,17 @@ from exactmerge.server.store.health import Health
 from exactmerge.server.store.meter import Meters
 
 
+def gate_for(nodes="abc"):
+    """With room for one upload, and one core."""
+    mirror, meters = SimpleNamespace(view=View(fit=frozenset(nodes))), Meters()
+    health = Health("a", mirror, None, None, meters)
+    return admission.Admission(1, mirror, meters, health, host.Threads(1, "check")), health
+
+
 @pytest.mark.parametrize(("fit", "is_evicted"), [("abc", True), ("ab", False)])
 async def test_uploads_under_way_and_waiting_leave_a_slow_node_unless_it_is_needed(monkeypatch, fit, is_evicted):
     monkeypatch.setattr(admission, "TICK_S", 0.01)
-    mirror, meters = SimpleNamespace(view=View(fit=frozenset(fit))), Meters()
-    health = Health("a", mirror, None, None, meters)
-    gate = admission.Admission(1, mirror, meters, health, host.Threads(1, "check"))
+    gate, health = gate_for(fit)
 
     async def upload():
         async with gate.slot(100, 1):
@@ -27,3 +36,89 @@ async def test_uploads_under_way_and_waiting_leave_a_slow_node_unless_it_is_need
 
     _, *outcomes = await asyncio.gather(gate.pace_a_burst(), upload(), upload(), return_exceptions=True)
     assert [isinstance(one, Unavailable) and one.code for one in outcomes] == ["busy" if is_evicted else False] * 2
+
+
+async def test_the_upload_with_most_left_is_checked_first_and_one_that_is_cut_gives_its_turn_back():
+    (gate, _), go_on, checked = gate_for(), threading.Event(), []
+    at_hand = [asyncio.create_task(gate.compute(0, lambda: go_on.wait(30))) for _ in range(2)]
+    lefts = {"small": 1, "cut": 9, "large": 8, "middle": 5, "as large, later": 8}
+    waiting = {
+        name: asyncio.create_task(gate.compute(left, partial(checked.append, name))) for name, left in lefts.items()
+    }
+    await asyncio.sleep(0)
+    for task in (waiting.pop("cut"), *at_hand):
+        task.cancel()
+    go_on.set()
+    await asyncio.wait_for(asyncio.gather(*waiting.values()), 30)
+    assert checked == ["large", "as large, later", "middle", "small"]
+
+
+async def test_the_largest_waiting_upload_is_let_in_first_and_every_way_out_frees_its_place():
+    (gate, _), entered, go_on = gate_for(), [], asyncio.Event()
+
+    async def upload(size):
+        async with gate.slot(size, 1):
+            entered.append(size)
+            await go_on.wait()
+            if size == 8:
+                raise Refused("it is bad")
+
+    tasks = {size: asyncio.create_task(upload(size)) for size in (2, 1, 9, 8, 5)}
+    await asyncio.sleep(0)
+    assert entered == [2]
+    tasks[9].cancel()
+    tasks[2].cancel()
+    go_on.set()
+    await asyncio.gather(*tasks.values(), return_exceptions=True)
+    await upload(3)
+    assert entered == [2, 8, 5, 1, 3]
+
+
+async def test_a_full_node_tells_an_upload_to_try_again_and_then_takes_it(monkeypatch):
+    monkeypatch.setattr(limits, "QUEUE_S", 0.01)
+    gate, _ = gate_for()
+    async with gate.slot(1, 1):
+        with pytest.raises(Unavailable) as refusal:
+            async with gate.slot(1, 1):
+                pytest.fail("it was let in past the node's memory")
+    async with gate.slot(1, 1 << 40):  # even one whose buffer is larger than the whole window
+        assert refusal.value.code == "busy"
+
+
+@pytest.mark.parametrize(("fit", "refuses"), [("abc", True), ("ab", False)])
+async def test_a_slow_node_turns_new_uploads_away_unless_it_is_needed_and_only_for_a_while(fit, refuses):
+    gate, health = gate_for(fit)
+
+    async def is_refused():
+        with suppress(Unavailable):
+            async with gate.slot(1, 1):
+                return False
+        return True
+
+    assert not await is_refused()
+    health.degraded_until = host.now() + 60
+    assert await is_refused() == refuses
+    health.degraded_until = host.now()
+    assert not await is_refused()
+
+
+@pytest.mark.parametrize(
+    ("backlog", "read_bytes", "busy_s", "has_room"),
+    [
+        pytest.param(0, 1000, 100, True, id="no backlog"),
+        pytest.param(1e6, 1000, 0, False, id="reading"),
+        pytest.param(1e6, 0, 100, False, id="summing"),
+        pytest.param(1e6, 0, 0, True, id="waiting for a lost upload"),
+    ],
+)
+def test_background_work_yields_to_a_merge_that_is_behind_but_not_to_one_that_is_stuck(
+    backlog, read_bytes, busy_s, has_room
+):
+    meters = Meters()
+    health = Health("a", None, None, None, meters)
+    health.merge_backlog = lambda: backlog
+    for step in range(2):
+        meters.for_sites.bytes = step * read_bytes
+        meters.tick()
+        health.learn_busy_s(step * busy_s)
+    assert health.has_room() == has_room

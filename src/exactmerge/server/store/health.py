@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from exactmerge.errors import Unavailable
 from exactmerge.flow import background, capacity
 from exactmerge.flow.capacity import Capacity, Channel, Load
-from exactmerge.flow.constants import DEGRADED_S, MEMORY_S, PROBE_BYTES, SAMPLES, SLOW_TICKS, TICK_S
+from exactmerge.flow.constants import DEGRADED_S, MEMORY_S, PROBE_BYTES, SAMPLES, SLOW_TICKS, SPARE_SHARE, TICK_S
 from exactmerge.flow.rates import Rate
 from exactmerge.server import host
 from exactmerge.server.store.disk import Disk
@@ -80,8 +80,10 @@ class Health:
     def has_room(self) -> bool:
         """For work that no site waits for."""
         meter = self._meters.for_sites
-        is_behind = self.has_queue or self.merge_backlog() > 0  # Rounded uploads fill the cores long before the link.
-        return background.has_room(meter.rate.so_far(meter.bytes), meter.rate.peak, is_behind)
+        rate = meter.rate.so_far(meter.bytes)
+        # Rounded uploads fill the cores long before the link. But a merge that waits for lost data may never catch up.
+        is_behind = (rate > 0 or self._busy.per_s > SPARE_SHARE) and self.merge_backlog() > 0
+        return background.has_room(rate, meter.rate.peak, self.has_queue or is_behind)
 
     async def wait_for_room(self, is_due: Callable[[], object] = bool) -> None:
         while not (is_due() or self.has_room()):
