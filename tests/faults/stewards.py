@@ -88,7 +88,12 @@ class Steward:
             return
         status = self.status()
         is_held_up = status and status.round == round and status.obstacles
-        if is_held_up and (not status.open or status.accepted >= self.load.shape.sites):
+        if not is_held_up or (status.open and status.accepted < self.load.shape.sites):
+            return
+        # If no admin has interfered, only a bug can have closed it short, and discarding it would hide that.
+        record = self.load.record
+        may_be_short = record.drops or any(change.subject[0] != "restores" for change in record.changes)
+        if may_be_short or all(obstacle.code != "too_few_sites" for obstacle in status.obstacles):
             self.roll_back(round, round - 1, discard=True)
 
 

@@ -62,7 +62,7 @@ def test_a_nodes_share_of_the_clinics_does_not_wait_and_four_times_as_many_hardl
     window = Window(450 * MIB)
     for count in (2, sites, 2, sites):
         uploads = [(size / 10, CLINIC) for size, _ in rush(count)]
-        assert play(window, uploads, link=1.5e9).longest_wait_s <= longest_wait_s
+        assert play(window, uploads).longest_wait_s <= longest_wait_s
 
 
 @pytest.mark.parametrize("sign", [{"queueing_s": 0.8}, {"waits_for_cores": True}])
@@ -79,21 +79,22 @@ def test_an_overloaded_node_whose_intake_falls_takes_in_fewer_but_never_queues_i
 def test_slow_senders_soon_get_in_even_after_a_rush_and_sooner_the_next_time(narrowed, noise, sites):
     slow = [(50e6, CLINIC)] * sites
     first, second = (play(narrowed, slow, link=1e9, noise=noise) for _ in range(2))
-    assert first.seconds < 1.2 * 50e6 / CLINIC and second.longest_wait_s <= 2
+    assert first.seconds < 1.2 * 50e6 / CLINIC and second.longest_wait_s < min(2, first.longest_wait_s - TICK_S / 2)
 
 
 @pytest.mark.parametrize("link", [500e6, 250e6])
 def test_a_rush_is_taken_a_few_at_a_time_and_still_fills_the_link(narrowed, link):
     uploads = rush(124)
     burst = play(narrowed, uploads, link, noise=0.1)
-    assert max(burst.streams) < len(uploads) / 2 and sum(burst.streams) / len(burst.streams) < len(uploads) / 3
-    assert burst.seconds < 1.1 * sum(size for size, _ in uploads) / (link / 3)
+    # A window that never adapted would hold forty throughout.
+    assert max(burst.streams) < 36 and sum(burst.streams) / len(burst.streams) < 26
+    assert burst.seconds < 1.03 * sum(size for size, _ in uploads) / (link / 3)
     assert narrowed.capacity == pytest.approx(link, rel=0.1)
 
 
 def test_slow_sites_that_are_left_when_the_quick_have_gone_do_not_keep_the_rest_out(narrowed):
     burst = play(narrowed, [(400e6, NEAR)] * 12 + [(60e6, 0.6e6)] * 80)
-    assert burst.longest_wait_s < 12 * 400e6 / (500e6 / 3) + 8  # where a slow upload holds its place for 100 s
+    assert burst.longest_wait_s < 12 * 400e6 / (500e6 / 3) + 5  # where a slow upload holds its place for 100 s
 
 
 def test_a_node_that_is_slow_to_answer_for_other_reasons_still_lets_slow_senders_in():

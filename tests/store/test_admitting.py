@@ -12,6 +12,7 @@ from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.rounds.view import View
 from exactmerge.server import host
+from exactmerge.server.gateway import internal
 from exactmerge.server.store import admission
 from exactmerge.server.store.health import Health
 from exactmerge.server.store.meter import Meters
@@ -122,3 +123,19 @@ def test_background_work_yields_to_a_merge_that_is_behind_but_not_to_one_that_is
         meters.tick()
         health.learn_busy_s(step * busy_s)
     assert health.has_room() == has_room
+
+
+@pytest.mark.parametrize(
+    ("has_queue", "can_wait", "is_refused"), [(False, True, False), (True, False, False), (True, True, True)]
+)
+async def test_a_busy_node_refuses_only_the_copies_that_can_wait(has_queue, can_wait, is_refused):
+    _, health = gate_for()
+
+    async def reach_the_disk(_):
+        raise EOFError
+
+    services = SimpleNamespace(store=SimpleNamespace(health=health, disk=SimpleNamespace(run=reach_the_disk)))
+    call = SimpleNamespace(services=services, path=lambda _: f"m.1.{0:064x}", query=lambda kind: kind(can_wait))
+    health.has_queue = has_queue
+    with pytest.raises(Unavailable if is_refused else EOFError):
+        await internal.get_blob(call)

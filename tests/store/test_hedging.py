@@ -6,9 +6,11 @@ from types import SimpleNamespace
 import aiohttp
 import pytest
 
+from exactmerge import limits
 from exactmerge.errors import Unavailable
 from exactmerge.flow import hedging
 from exactmerge.flow.constants import STEP_BYTES
+from exactmerge.rounds.facts import Presence
 from exactmerge.server.store import peers as peering
 from exactmerge.server.store import transfers
 from exactmerge.server.store.peers import Peers
@@ -92,6 +94,36 @@ async def test_an_overloaded_node_that_avoids_all_its_peers_gets_no_free_twins(p
         peers.avoid(node)
     await asyncio.gather(*(peers.hedged(node, "read", lambda _: asyncio.sleep(0.7), instead) for node in "bc" * 16))
     assert len(twins) == 3
+
+
+async def test_a_degraded_node_is_left_before_it_is_late_whatever_the_budget(peers, monkeypatch):
+    monkeypatch.setattr(hedging, "HEDGE_S", 60)
+    toy = Toy()
+    toy.put("alive/c", Presence(toy.revision, slow=True))
+    peers._mirror.view = toy.view()
+    answers = await asyncio.wait_for(asyncio.gather(*(read(peers, c=60, b=0) for _ in range(32))), 10)
+    assert set(answers) == {"b"}
+
+
+async def test_a_silent_node_is_left_even_if_no_other_can_take_over(peers, monkeypatch):
+    monkeypatch.setattr(limits, "IDLE_S", 0.2)
+    with pytest.raises(Unavailable, match="stopped answering"):
+        await asyncio.wait_for(read(peers, c=60), 10)
+
+
+async def test_a_late_copy_gets_a_twin_and_the_loser_is_cancelled(peers):
+    sends = {}
+
+    async def send(transfer):
+        sends[transfer.node] = asyncio.current_task()
+        await asyncio.sleep(60 if transfer.node == "c" else 0)
+
+    async def choose(tried):
+        return "b" if tried else "c"
+
+    assert await asyncio.wait_for(peers.first_of(choose, "send", send), 10) == ("b", None)
+    await asyncio.wait(sends.values(), timeout=10)
+    assert sends["c"].cancelled()
 
 
 async def test_a_copy_is_not_late_for_its_sites_sake_and_loses_its_twin_once_it_recovers(peers):
