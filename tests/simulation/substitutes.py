@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import aiohttp
 from aiohttp.http_writer import StreamWriter
+from msgspec.structs import replace
 
 from exactmerge import limits
 from exactmerge.arithmetic.accumulate import Accumulator
@@ -20,6 +21,7 @@ from exactmerge.arithmetic.ancestry import Ancestry
 from exactmerge.client import blas, files
 from exactmerge.client.http import blocking, download
 from exactmerge.server.gateway import app
+from exactmerge.server.gateway.services import Services
 from exactmerge.server.merger import results
 from tests.simulation.network import Connector, Network, Socket
 from tests.simulation.world import EPOCH_S, World
@@ -56,6 +58,9 @@ def substitute(world: World, network: Network) -> None:
     ThreadPoolExecutor.map = staticmethod(map)
     blas.threadpool_limits = lambda *_: contextlib.nullcontext()  # It has one thread already.
     os.fsync = lambda _: None
+
+    usage = Services.usage  # The real memory would set the length of an answer, and so its time.
+    Services.usage = lambda self: replace(usage(self), memory_bytes=0, peak_memory_bytes=0)
 
     _charge_for_arithmetic(world)
     if world.scale > 1:
