@@ -27,22 +27,26 @@ def simulate_each(runs: Iterable["Run"], processes: int) -> Iterator:
     context.set_forkserver_preload(["tests.simulation.preloaded"])
     with mock.patch.dict(os.environ, ENVIRONMENT, PYTHONPATH=os.pathsep.join(sys.path)):
         multiprocessing.forkserver.ensure_running()
-    with context.Pool(processes, maxtasksperchild=1) as pool:
-        yield from pool.imap(Run.here, runs)
+    # Runs that are cut short cannot remove their own folders.
+    with (
+        tempfile.TemporaryDirectory(prefix="simulation", dir="/dev/shm") as scratch,
+        context.Pool(processes, maxtasksperchild=1) as pool,
+    ):
+        yield from pool.imap(partial(Run.here, scratch=scratch), runs)
 
 
 class Run:
     def __init__(self, scenario: Callable, args: tuple = (), seed: int = 0, scale: int = 1) -> None:
         self.scenario, self.args, self.seed, self.scale = scenario, args, seed, scale
 
-    def here(self):
+    def here(self, scratch: str = "/dev/shm"):
         """In this process, which is of no other use afterwards."""
         from tests.simulation.cluster import Cluster
         from tests.simulation.world import World
 
         gc.disable()  # It would end the tasks of dead processes.
         world = World(self.seed, self.scale)
-        with tempfile.TemporaryDirectory(prefix="simulation", dir="/dev/shm") as folder:
+        with tempfile.TemporaryDirectory(dir=scratch) as folder:
             cluster = Cluster(world, Path(folder))
             try:
                 return world.run(lambda: self.scenario(cluster, *self.args), LIMIT_S)
