@@ -38,7 +38,7 @@ from exactmerge.client.admin.audit import audit
 from exactmerge.deploy import local
 from exactmerge.server.node.config import load_config
 
-RANK, SCALE = 32, 2
+RANK = 32
 WEIGHT_RMS, UPDATE_RMS = 0.02, 1e-3  # An update must stand well clear of bfloat16's rounding to be checked.
 PROBE_BYTES = 256 << 20
 WAYS = ("command", "Python", "HTTP")
@@ -77,9 +77,14 @@ def factor_keys(module):
     return [f"base_model.model.{module}.lora_{side}.weight" for side in "BA"]
 
 
+def scale_of(adapter):
+    config = json.loads((adapter / "adapter_config.json").read_text())
+    return config["lora_alpha"] / config["r"]
+
+
 def product(factors, module):
     b, a = (factors[key].astype(np.float64) for key in factor_keys(module))
-    return SCALE * b @ a
+    return b @ a
 
 
 class Truth:
@@ -100,22 +105,23 @@ class Truth:
 
     @threadpool_limits.wrap(1)  # Idle BLAS threads would spin on into the next timing.
     def train(self, start, out):
-        before, after = load_file(start / WEIGHTS), {}
+        before, after, scale = load_file(start / WEIGHTS), {}, scale_of(start)
         for b, a in map(factor_keys, self.trained):
             columns = before[a].shape[1]
-            after[b] = before[b] + self._noise(before[b].shape, UPDATE_RMS / SCALE * (columns / RANK) ** 0.5)
+            after[b] = before[b] + self._noise(before[b].shape, UPDATE_RMS / scale * (columns / RANK) ** 0.5)
             after[a] = before[a] + self._noise(before[a].shape, 0.1 / columns**0.5)
         shutil.copytree(start, out, dirs_exist_ok=True)
         save_file(after, out / WEIGHTS)
         for module, weights in self._weights.items():
-            weights += (product(after, module) - product(before, module)) / len(WAYS)
+            weights += scale * (product(after, module) - product(before, module)) / len(WAYS)
 
     @threadpool_limits.wrap(1)
     def check(self, base, adapter=None):
         factors = adapter and load_file(adapter / WEIGHTS)
         with safe_open(base / "model.safetensors", "numpy") as file:
             for module, weights in self._weights.items():
-                found = file.get_tensor(f"{module}.weight").astype(float) + (product(factors, module) if adapter else 0)
+                found = file.get_tensor(f"{module}.weight").astype(float)
+                found += scale_of(adapter) * product(factors, module) if adapter else 0
                 require(np.linalg.norm(found - weights) < 2**-7 * np.linalg.norm(weights), f"{module} in {base}")
 
 
