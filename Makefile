@@ -24,7 +24,7 @@ demo: $(VENV)/.installed
 	$(BIN)/exactmerge demo
 
 test: test-programs $(VENV)/.installed-for-tests
-	$(BIN)/python -m pytest -n $(WORKERS) $(PYTEST_ARGS)
+	$(BIN)/python -m pytest -n $(WORKERS) --dist worksteal $(PYTEST_ARGS)
 
 lint: $(VENV)/.installed-for-tests
 	$(BIN)/ruff check .

@@ -29,3 +29,13 @@ So the luck of `A` alone moves a run by up to 0.15, which is more than the gap b
 
 **A surprise.** Padded averaging is off by 0.53 in the weights and still trains about as well as the exact merge at 2e-3.
 At 1e-3 it is clearly last. A likely reason, not tested: padding shrinks the high ranks, and so damps the unstable site.
+
+**The result.** This comparison ran on `b617721`, whose `examples/results` has its runs. [A smaller model](long-run.md) has replaced it.
+
+| Method | Loss after six rounds at 2e-3 (range of three seeds) | After five at 1e-3, one seed | Weight error |
+| --- | --- | --- | --- |
+| exactmerge | 1.201 (0.932 to 1.418) | 1.341 | 5.8e-08 |
+| Fresh adapters | 1.267 (1.167 to 1.393) | 1.681 | 6.0e-08 |
+| Tail dropped | 1.398 (1.147 to 1.629) | 1.531 | 0.36 |
+| Padded averaging | 1.262 (1.221 to 1.337) | 2.018 | 0.53 |
+| One site alone | 7.023 (6.625 to 7.416) | | |
