@@ -84,7 +84,8 @@ Parts are of one matrix, and the best of 25.
 | The patch's table of frequencies in AVX-512 registers | patch 29 ms | 24 |
 | All of them | 3.1 s user and 3.0 system | 2.85 and 1.35 |
 
-The whole has not been timed at full size since, so whether `pull` now meets the 3 s is not known.
+At full size, in one run on a quiet machine, versions 2 to 5 were then ready 3.0, 8.7, 2.8 and 4.9 s after their last byte, for
+32 to 37 s of user time and 5 to 6 of system time. The median fell from 6.9 s, measured apart, to 4.0, and still misses the 3 s.
 
 Only the first and third are well clear of the noise. Dropping pages changes no file, and mapped ones stay, so a trainer that has the
 old start open loses nothing. The old start's disk space comes back a moment after the pull returns.
