@@ -27,27 +27,30 @@ Rates, by the loss after 30 rounds on seed 0:
 These ran before the grid. Padded averaging wants a higher rate, as it shrinks the high ranks. At the others' rate it would have come last,
 and tuned it comes second.
 
-## Rank as a hidden weight: mended
+## Rank as a hidden weight: mended for the high ranks
 
-| Scale | Seed 1 | Seed 2 | Seed 3 |
-|---|---|---|---|
-| 2 at every rank | 2.1619 | 2.1559 | 2.1695 |
-| 8 / sqrt(rank), down to a power of two (shipped) | 2.1585 | 2.1537 | 2.1599 |
-| 8 / sqrt(rank) | 2.1528 | 2.1501 | 2.1550 |
+| Scale | Seed 1 | Seed 2 | Seed 3 | Seed 0 at 5e-3 |
+|---|---|---|---|---|
+| 2 at every rank | 2.1619 | 2.1559 | 2.1695 | 2.243 |
+| 8 / sqrt(rank) | 2.1528 | 2.1501 | 2.1550 | 2.177 |
+| That, down to a power of two | 2.1585 | 2.1537 | 2.1599 | |
+| That, and at most 2 (shipped) | 2.1622 | 2.1589 | 2.1667 | 2.174 |
 
-At the best rate the harm is small: 0.005 for the shipped scale, which is inside the seeds' spread, though it has the same sign on each seed.
-It is larger where the rate is too high, 0.066 at 5e-3 for the unrounded scale on one seed, and few users tune a rate. The unrounded scale is better
-still, but dividing the head by it rounds the start, and a cast to bfloat16 then changes the weights. So the default is the power of two.
+At the best rate the harm is 0.009 at most. Where the rate is too high it is 0.07, since the sites of high rank go unstable first, and few
+users tune a rate. The unrounded scale is best, but dividing the head by it rounds the start, and a cast to bfloat16 then changes the weights.
+
+We first shipped the third row, which gives rank 4 a scale of 4. That doubled what a rank-4 script of the last release sent, and one such script
+was then refused for `max_update`. So no rank's scale rises. That gives up the small gain at the best rate, and keeps the large one.
 
 ## Growth of the step in A: no harm found
 
 We expected factors of equal size to win over a long run. They lost on every seed at 30 rounds (2.171 against 2.162), and at each point that we
 looked at in the long run:
 
-| Round | 30 | 100 | 150 |
-|---|---|---|---|
-| Rows of length 1 (kept) | 2.324 | 2.173 | 2.124 |
-| Equal size, from a column norm of 0.25 up | 2.361 | 2.197 | 2.146 |
+| Round | 30 | 100 | 150 | 200 |
+|---|---|---|---|---|
+| Rows of length 1 (kept) | 2.324 | 2.173 | 2.124 | 2.090 |
+| Equal size, from a column norm of 0.25 up | 2.361 | 2.197 | 2.146 | 2.110 |
 
 They also cost 8% more upload, since they are further from the start that an upload is coded against. The download, which follows the residual,
 grew by 7% from round 10 to round 200. The synthetic growth came from sites that move at random and never converge.

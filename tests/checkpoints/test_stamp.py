@@ -48,7 +48,7 @@ def test_a_stamp_is_short_and_a_valid_branch_name():
 def test_the_default_scale_is_a_power_of_two_that_falls_with_the_root_of_the_rank():
     for rank in range(1, 257):
         (scale,) = {starting.scale(rank, starting.default_alpha(rank, rslora), rslora) for rslora in (False, True)}
-        assert scale in (0.5, 1, 2, 4, 8) and 4 < scale * rank**0.5 <= 8
+        assert scale == (2 if rank <= 16 else 1 if rank <= 64 else 0.5)
 
 
 @pytest.mark.parametrize(

@@ -25,11 +25,11 @@ def scale(rank: int, alpha: float, rslora: bool) -> float:
 
 
 def default_alpha(rank: int, rslora: bool) -> float:
-    """The alpha for a scale of 8 / sqrt(rank), down to a power of two, since dividing the head by that rounds nothing.
+    """The alpha for a scale of 8 / sqrt(rank), but 2 at most. It is a power of two, so dividing by it rounds nothing.
 
     At one scale for all, equal training moves a site of high rank further. See journal/long-run.md.
     """
-    power = 2.0 ** math.floor(3 - math.log2(rank) / 2)
+    power = 2.0 ** min(1, math.floor(3 - math.log2(rank) / 2))
     return power * (math.sqrt(rank) if rslora else rank)
 
 

@@ -12,7 +12,7 @@ def register(commands: Commands) -> None:
     pull.add_argument("--rank", type=int, default=16, help="of the adapter; 0 to start a fresh one (default 16)")
     pull.add_argument("--out", default="work", metavar="FOLDER", help=WORKSPACE_HELP)
     pull.add_argument(
-        "--alpha", type=number, help="PEFT's lora_alpha (by default the scale is 4 at rank 4, 2 at 16, 1 at 64)"
+        "--alpha", type=number, help="PEFT's lora_alpha (by default the scale is 2 up to rank 16, then 1 up to 64)"
     )
     pull.add_argument("--rslora", action="store_true", help="scale by the square root of the rank")
     pull.add_argument("--targets", type=names, metavar="A,B", help="train only modules whose names end in these")
