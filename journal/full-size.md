@@ -1,8 +1,8 @@
 # The full size, on separate machines
 
 Servers and load machines are VMs of 4 cores. Their traffic goes through tunnels, which took about 1.2 of a server's
-cores in a rush, and their processors differ by up to a factor of two. Each row below is one round. The figures to quote
-are in `docs/performance.md`.
+cores in a rush, and their processors differ by up to a factor of two. Each row below is one round. This is the work up to
+release 0.3.0; [the round on clinic links](links.md) follows it.
 
 ## Eight servers, each at its full-size load
 
@@ -124,3 +124,99 @@ Six nodes in network namespaces, behind 200 MB/s links, with a healthy round of 
 Our first looser rule applied to links too, and made a healthy node step aside at the end of a rush of downloads. Two more
 did so under the old rules, on a disk's hiccup and on a peak that socket buffers had inflated. Each such mistake is
 costly, since only a quarter of the nodes may step aside, and the truly slow one then could not.
+
+## The figures of release 0.3.0
+
+### The full size
+
+2,000 sites and 224 matrices of 4096 x 4096, with TLS: 235 GB up and 1.1 TB down, in versions of 535 MB. There were 64
+nodes and 64 load machines, each a VM of 4 AMD EPYC cores and 16 GiB, and 3 ledger hosts of 2 cores. Their network is
+tunnelled, which takes about a core of each. With all at work, a node got 522 MB/s both ways at once and 710 MB/s
+towards the sites. It synced 5.9 GB/s and multiplied at 890 GFLOPS. Those are means: the slowest node had under half the
+link and the arithmetic. Such VMs have also given links of about half that speed on another day, so read a time beside its floor.
+
+    exactmerge bench --url URLS --part I/64 --coordinator HOST:7100 --floors floors.json \
+        --preset full --model full --rounds 3 --pulls 0 --processes 3
+
+| A rush | Round 3 | Round 4 | Round 5 | Floor |
+|---|---|---|---|---|
+| **Turnaround p99** | **74 s** | **78 s** | **85 s** | 46 s |
+| Times its floor; the goal is 1.25 | 1.62 | 1.69 | 1.84 | |
+| Turnaround p50 | 66 s | 67 s | 66 s | |
+| Until the publish | 42 s | 44 s | 42 s | 22 s |
+| After it | 32 s | 34 s | 43 s | 23.5 s |
+| After it, on the median load machine | 24.5 s | 24.6 s | 24.5 s | 23.5 s |
+| Acknowledgement p99 | 31 s | 30 s | 30 s | |
+| Close to publish | 8.1 s | 7.2 s | 6.6 s | |
+| The busiest node's bytes, over the mean | 1.09 | 1.10 | 1.09 | |
+| Ledger writes | 8,967 | 9,725 | 9,153 | |
+
+The slowest machines on both sides make most of the gap. Three slow nodes hold the publish back by about 10 s. A load
+machine plays 31 sites, which is over 1% of them, so the slowest one sets the p99 of the downloads.
+[The journal](full-size.md) has the trace.
+
+Sending the dense base instead would take at least 358 s at those rates, which is 4.2 to 4.8 times as long.
+
+No node's memory passed 4.1 GB in 11 rounds, with the faults below. Each ledger member averaged up to a quarter of a core
+and held about 100 MB, with a database of 5 MB. The model kept no uploads after the publish, so they needed no third copy.
+
+| A spread, with `--arrivals spread --spread 180s` | Round 2 | Floor |
+|---|---|---|
+| Turnaround p99 | 40 s | 24 s |
+| Close to publish; the goal is 5 s | 3.5 s | 1.2 s |
+
+#### With a fault
+
+One rush each, in this order, against the healthy medians of 78 s and 42 s. The goal is at most 15 s added. Healthy rounds
+differ by 11 s, mostly in their downloads, so the time until the publish says more. The destroyed machines were not replaced.
+
+| Fault | Turnaround p99 | Added | Until the publish |
+|---|---|---|---|
+| A node stops 0.2 s after the close, and its VM is destroyed | 88 s | 10 s | 46 s |
+| One of the three slow nodes has a tenth of the mean link, from 10 s in | 85 s | 7 s | 42 s |
+| A node is paused from 17 s in | 80 s | 3 s | 38 s |
+| A node's disk is held to 100 MiB/s | 83 s | 6 s | 39 s |
+| The VM of etcd's leader is destroyed 17 s in | 82 s | 5 s | 41 s |
+| Another node's VM is destroyed 17 s in | 81 s | 4 s | 42 s |
+
+All these rounds passed the benchmark's checks, and their 60,000 calls passed
+[those rules of the history checker](../docs/benchmarking.md#the-checks) that a benchmark's records allow.
+
+#### Other sizes on such VMs
+
+| Eight nodes at the same load each: `--matrices 28` | Round 2 | Round 3 | Round 4 | Floor |
+|---|---|---|---|---|
+| Turnaround p99 | 58 s | 51 s | 55 s | 35 s |
+| Until the publish | 30 s | 28 s | 29 s | 18 s |
+| Close to publish | 2.0 s | 2.2 s | 2.2 s | |
+
+By the medians, 64 nodes take 1.40 times as long as 8, and the goal is 1.25. The 8 had faster links, 661 and 960 MB/s, which
+accounts for 1.31 of that. On them the dense base takes 266 s at the floors, and 461 s scaled up from 256 sites that did
+fetch it (`--dense 256`).
+
+With `--preset stand-in --sites 100 --seed 1 --ordered --rounds 3`, clusters of 3 and of 64 VMs made the same bytes in each round.
+
+The stand-in with `--sites 10000` took 30 s on 62 nodes, or 3.2 times its floor, in one round on release 0.2.0 with links of
+326 and 263 MB/s. Close to publish was 5.9 s. The ledger took 16,400 writes, about 540 a second.
+
+### On a clinic's link
+
+Real `exactmerge push` and `pull` commands against one node with TLS and etcd. Each site is a network namespace behind
+100 Mbit/s down, 20 Mbit/s up, 50 ms round trips and 1,500-byte packets, with CUBIC. Shares count payload, so TCP's
+ceiling is 95.6%. The node's data was in memory.
+
+| Rank | Push at full size: median, worst of four | Share of the link | Publish to ready, 224 matrices (462 MB), one pull | Share of the link |
+|---|---|---|---|---|
+| 4 | 29 MB in 13.8 s, 14.0 s | 85%, 84% | 42.7 s | 87% |
+| 16 | 117 MB in 50.7 s, 50.9 s | 93%, 92% | 42.5 s | 87% |
+| 64 | 470 MB in 199 s, 199 s | 94%, 94% | 43.2 s | 86% |
+
+Pushes include the command's start-up, and go to a model of thinner matrices whose factors have the full model's size.
+The pulls are of version 1, one site at a time. A later version has about 550 MB, which at that rate would take 8 s more.
+
+A 470 MB upload on 10 Mbit/s, with the link dead for 20 s halfway, took 421 and 423 s in two runs. It resumed on a new
+connection, and the link carried under 1% more than the upload. Another site's first pull of 462 MB from that node took
+3.5 to 4.1 s meanwhile and 2.9 to 3.9 s just after. Its push of 117 MB took 1.4 to 1.7 s and 0.9 to 1.6 s.
+
+    benchmarks/clinic_link.sh DIR pushes
+    NODE_DIR=/dev/shm/node benchmarks/clinic_link.sh DIR pulls --matrices 224 --repeats 1 --ranks 16
