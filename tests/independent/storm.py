@@ -204,6 +204,10 @@ def storm(folder, kind, seed):
     for step in plan(hosts, load, random.Random(seed)):
         if not strike(load, *step):
             break
+        # Until then the ledger is one member short, and the next fault would be a second failure.
+        if not load.until(lambda: not any(host.is_rejoining() for host in hosts), RECOVERY_S):
+            load.stuck(f"a ledger member did not vote again after {step[0]}")
+            break
     events = load.finish()
     for host in hosts:
         for text in host.exits:
