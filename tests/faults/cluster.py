@@ -158,9 +158,11 @@ class Cluster:
         entries = self.ledger_entries(table)
         return None if entries is None else [len(key + value) for key, value in entries.items()]
 
-    def listed_hashes(self) -> set[str] | None:
+    def listed_blobs(self) -> set[str] | None:
+        """By their files' names. Two models can have a blob of the same hash."""
         entries = self.ledger_entries("blob/")
-        return None if entries is None else {key.rpartition(b"/")[2].decode() for key in entries}
+        keys = (key.decode().split("/")[-3:] for key in entries or ())
+        return None if entries is None else {f"{model_and_round}.{name}" for model_and_round, _, name in keys}
 
     def leader(self) -> Server:
         deadline = time.monotonic() + START_S

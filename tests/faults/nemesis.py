@@ -98,8 +98,8 @@ class Nemesis:
 
     def repaired(self) -> bool:
         """Judged from the disks and from etcd, not from what the nodes say. A blob with no copy was collected."""
-        if (listed := self.cluster.listed_hashes()) is not None:  # A creation that was given up leaves others behind.
-            self.harmed_blobs = {blob for blob in self.harmed_blobs if blob.rpartition(".")[2] in listed}
+        if (listed := self.cluster.listed_blobs()) is not None:  # A creation that was given up leaves others behind.
+            self.harmed_blobs &= listed
         self.harmed_blobs = {blob for blob in self.harmed_blobs if 0 < self.cluster.whole_copies(blob) < 3}
         if not self.harmed_blobs:
             self.harmed_node = None
