@@ -6,7 +6,7 @@ The fault tests were written beside the code, so they could share its blind spot
 keeps the page cache, so none of them can tell whether `fsync` is called. `tests/independent/` was written from the
 design and the manual alone, and run once, before its author read any source.
 
-    python -m tests.independent local                                # as root, about 3 minutes
+    python -m tests.independent local                                # as root, about 6 minutes
     python -m tests.independent remote --url URL1,URL2,URL3 --token ADMIN_TOKEN --ca ca.pem --seconds 300
 
 ## What is promised
@@ -84,7 +84,7 @@ These are not separate machines. They share a kernel and a clock, and their disk
 | Seed 1, with nodes that never sync | 18 | 164 | 17 | 1.4e-7 | 0.60 | broken, as it must be |
 | The same, at 468b6eb | 19 | 176 | 27 | 1.5e-7 | 0.60 | broken, as it must be |
 
-The last two are `PYTHONPATH=journal/code/unsynced python -m tests.independent local --only faults`. Each lost an acknowledged
+The last two are `PYTHONPATH=journal/code/unsynced python -m tests.independent local --only plain`. Each lost an acknowledged
 upload at the first cut of all hosts. In seed 2 every pull and export once stood still for 18 s and then ended together,
 while the nodes answered at once. The clients' shared disk is the likely cause, but that was not shown.
 
@@ -314,6 +314,129 @@ Memory grew 1.053 times.
 
 Slow reads are given up again: 18 with large blobs, each while a link was slowed. With the host at 40 Mbit/s, the two rounds took
 10 and 9 s from close to publish. They held 6 and 7 uploads, where those of 34 and 22 s held 9 each.
+
+### As the manual of 0.3.0 gave them
+
+Over seeds 100 to 111, 12,365 pulls and 35,090 downloads were checked, and two more versions came a median of 2.2 s after each of 360
+healings, and 9.4 s at worst. Under one lasting fault they came within 2 to 9 s, and in 31 s with one of three nodes at 8 kB/s. Over 500
+rounds the worst start was 0.61 units, and memory, disk and ledger grew 1.05, 1.00 and 1.06 times.
+
+## Release 0.4.0
+
+The check was extended from the design and the manual alone, and run before its author read any of the package's source. It had one
+lossless bfloat16 model whose admin only closed rounds, and so tried none of what this release adds.
+
+### What is newly promised
+
+The last column names a function in `judge.py`, `rounding.py` or `decisions.py`. Number 38 above no longer holds: this release is
+installed with all nodes stopped.
+
+| | Promise | Page in `docs/` | Checked by |
+|---|---|---|---|
+| 47 | Only an admin's logged action sets an upload aside. It then does not count, and the receipts list it | promises, reviewing | `set_aside`, `durable` |
+| 48 | Its site is told, and a repeat of its push is refused | reviewing | `told` |
+| 49 | After an exclusion at any moment, the version is the exact mean of the rest | reviewing | `exact`, `steps` |
+| 50 | No site can fetch a held version. An approval publishes the merge that it names, as it was exported | reviewing | `held` |
+| 51 | A rollback or a discard publishes an earlier version's very weights | operating, reviewing | `rolled_back` |
+| 52 | `min_sites` holds for each tensor that a round changes, also after an exclusion | reviewing | `covered`, `once` |
+| 53 | A cap refuses a larger claim, and holds a round that has accepted one | reviewing | `capped` |
+| 54 | A frozen node cannot repeat a change after a later one, and a change survives a power cut | http, architecture | `last_word` |
+| 55 | An accepted upload still counts after its site is revoked, and a new site counts at once | operating | `durable` |
+| 56 | A rounded update is within the tolerance in each matrix. `exact`, a tolerance of 0 and extras are never rounded | uploads | `steps` |
+| 57 | Promise 4 holds for what was sent, and a receipt states the true error | uploads | `sole_rounder`, `audited` |
+| 58 | Rounding has no bias, and a version states its combined error | uploads | `unbiased`, `stated` |
+| 59 | The same adapter gets the same receipt, whatever the tolerance has become | sites, uploads | `refusals` |
+| 60 | Extras are averaged with the same weights and promises, and one that is left out does not change | adapters | `exact`, `steps`, `whole_start` |
+| 61 | With `site_dtype`, every tensor comes in that dtype, within one of its units | operating, arithmetic | `whole_start` |
+| 62 | Patches, whole grids and `pull.tar` give the same bytes, at any lag | patches, http | `identical` |
+| 63 | A report has the true shares, norms, metrics and means, and sites get the newest settings | reviewing | `reported`, `last_word` |
+| 64 | A backup is one moment, with all that was acknowledged before it, and its round goes on after a restore | operating | `restored`, walk |
+| 65 | An adapter that did not move, or was made afresh, is refused | adapters | `guarded` |
+| 66 | A running node whose folder is emptied stops counting as a holder | architecture | `durable`, `repaired` |
+| 67 | A refusal is final, even against a paused node | http | `refusals`, but no fault is aimed at it |
+| 68 | No site dominates a round, and outliers are flagged or refused | reviewing | - |
+| 69 | A site is told when a restore gives a version's number to other weights | operating | - |
+| 70 | Data of earlier releases opens, and earlier clients are refused clearly | changelog | - |
+| 71 | Proxies, limits on memory, rotation of secrets, deadlines, quantized bases and differential privacy | sites, security, training | - |
+
+### Judging rounded uploads without their decoder
+
+Only the product's decoder can say what a rounded upload holds, and an oracle that used it would share its faults. So the step between
+two float64 exports is judged instead. Where one site alone rounds, the step less the others' exact updates is what that site sent. Its
+distance from the exact update must be the receipt's figure to 0.1%. With the start added it must also have the site's rank, so its
+singular values beyond that rank are the merge's own error, and must be within 1e-6. Noise of 2e-6 hidden under a rounding of 10% is
+caught that way. Where many round, only the bound, the stated size and the bias are judged, and later rounds go on from the export.
+
+### What it found
+
+| Fault | Evidence | Cause | Mend |
+|---|---|---|---|
+| A push that counted was refused when repeated | 6 times in 13 rounds, with no fault | An upload was known by its bytes. The site dropped those at the publish, and coded the adapter anew under another tolerance. | The cluster knows a repeat by the exact factors and the examples, on every route. |
+| The ledger grew with the rounds | 1.83 times over 500 rounds, where 1.2 is allowed | Every close now left an outcome, kept until there were 10,000. | A close's outcome goes once its round is published: 1.03. |
+| Buffers outlived their transfers | In 15 s, 88 cycles of closures, which held blobs' buffers | `Peers.first_of` had an inner function that called itself, and a node collects cycles only every 20,000 objects. | It calls the method. |
+| A node's memory grew | 1.106 times over 500 rounds, where 1.1 is allowed | The heap fragments, as in [0.3.0](#why-memory-grew). Coded uploads and patches have new sizes in every round. | Nodes start without malloc's thread caches: 1.03. |
+| A frozen node deleted a model during its restore | Once, in `schedules --admins`. The log shows a second deletion, of the unfinished model, as the node woke. A second restore worked. | The client sent the ledger's revision with every change but a deletion. | None yet. |
+| `from exactmerge import Factors` failed | The design names it | It was never exported. | It is. |
+
+For the memory, each row is one run of `rounds` with a probe in the node. All have the cycle mended.
+
+| Nodes | Free inside the heap after 150 s, MB | After 400 s, near round 190 | Resident then |
+|---|---|---|---|
+| As they were | 7.6 | 12.7 | 98 |
+| With `malloc` in place of `aligned_alloc`, which was my guess at the cause | 9.8 | stopped | |
+| With `tcache_count=0` | 4.6 | 4.8 | 90 |
+
+glibc reads that setting only as a program starts, so a node replaces itself once, before its slow imports. Setting it in the service
+file and in `up` would have missed every other way to start one. On 200 sites and 3 TLS nodes of a busy machine, four rounds cost the
+nodes 34 to 38 s of CPU each with the caches and 36 to 38 s without, and the turnaround was 6.6 to 7.3 s against 6.8 to 7.4 s. That does not
+rule out a cost of a few percent. Peak memory was 3 to 7% lower. It was not compared at full size.
+
+Twice the oracle was wrong, and was changed:
+
+| Verdict | Why it was no fault | Now |
+|---|---|---|
+| An extra was off by 1.4%, with a float16 model and a site that saved in bfloat16 | The product takes the start as cast to the site's dtype, so that a cast is no update. The manual did not say so. | The manual says it, and the oracle does it. |
+| A float32 start was 3 units off, in a bias that began at zero | It was held against the exact mean. That may be 1e-6 from the merged weights, which is many units of float32. Against those it was 0.83. | Every start is held against the export, and one of 16 bits against the exact mean too. |
+
+Both models first ran in one process, on one cluster. Its 135 threads then spent half their time handing over the interpreter's lock,
+and a round took 20 s. Each model now has its own process and hosts.
+
+### The manual of 0.3.0 against this release
+
+A script ran the examples of its README and of its pages on Python, HTTP, sites, training, operating and patches against both releases,
+with a small Llama and real PEFT, and the commands that write a cluster's settings. It compared every option, signature, route, metric
+and field of `--json`. None has gone. One example fails: `encode_patch` and `apply_patch` now take grids. The changelog did not name
+them, and now does. The HTTP example had to train its adapter first, since one that did not move is refused; the changelog has that.
+The steps under systemd and the benchmarks' commands were not run.
+
+### Runs
+
+All on one machine of 32 cores, at load averages of 20 to 100. Nothing was run on separate machines, and no upload was over 100 kB.
+"Final" is 09332b4. A cap on the default scale followed, and the runs were not repeated on it.
+
+| Run | Source | Faults | Versions | Acknowledged | Verdict |
+|---|---|---|---|---|---|
+| `governed`, float16 served in bfloat16 | bdf09a3 | 13 | 33 | | broken: the repeated push |
+| `rounds` | bdf09a3 | 41 | 500 | 2,591 | failed on memory and on the ledger |
+| `governed` by `remote`, float16 | after the mends of those two | 0 | 10 | 99 | held, by the corrected oracle |
+| `governed`, float32 | the same | 13 | 32 | 343 | held, by the corrected oracle |
+| `rounds` | a068626 | 41 | 500 | 2,487 | held; memory 1.035 |
+| `plain`, and the walk | final | 17 | 46 | 421 | held |
+| `governed`, seed 1 | final | 13 | 30 | 319 | the six promises held, and rounds stopped under one fault: see below |
+| The same, with the schedule mended | final | 13 | 33 | 360 | held |
+| `governed`, float32 served in bfloat16 | final | 13 | 32 | 359 | held |
+| `plain`, with nodes that never sync | final | 4 | 10 | 106 | broken, as it must be |
+| `schedules --admins`, seeds 100 to 103 | final | | | | three held, and one waited for a repair in vain: see below |
+| The same, with that wait mended | final | 232 | 181 | 486 | three held; in one a late deletion ended a restore: see above |
+| `schedules --lasting`, seeds 4 and 5 | final | 18 | | | held |
+| `rounds` | final | 41 | 500 | 2,525 | held; memory 1.045, so it still creeps |
+
+Two runs failed by faults of their harness. Each was mended and repeated with the same seeds, which do not fix the timing.
+
+| Failure | Evidence | Mend |
+|---|---|---|
+| No round for 98 s while one ledger host was cut off | Another member had been emptied, and had begun to rejoin 8 s before. It could not vote yet, so two of three were away. Rounds went on at the healing. Why that rejoin took over 8 s, and another 1 s, was not found. | The schedule waits for `serving as voter`, as the manual asks, and fails if that takes 90 s. |
+| A blob did not regain its copies in 90 s | No site ever had its model's id, and a creation was under way as the ledger lost its quorum, so it was taken for one that had been started over. The harness meant to skip such blobs, but knew them by hash, and a live model had the same one. | It knows a blob by model, round and hash. |
 
 ## Tests that their authors changed
 
