@@ -375,7 +375,7 @@ caught that way. Where many round, only the bound, the stated size and the bias 
 | The ledger grew with the rounds | 1.83 times over 500 rounds, where 1.2 is allowed | Every close now left an outcome, kept until there were 10,000. | A close's outcome goes once its round is published: 1.03. |
 | Buffers outlived their transfers | In 15 s, 88 cycles of closures, which held blobs' buffers | `Peers.first_of` had an inner function that called itself, and a node collects cycles only every 20,000 objects. | It calls the method. |
 | A node's memory grew | 1.106 times over 500 rounds, where 1.1 is allowed | The heap fragments, as in [0.3.0](#why-memory-grew). Coded uploads and patches have new sizes in every round. | Nodes start without malloc's thread caches: 1.03. |
-| A frozen node deleted a model during its restore | Once, in `schedules --admins`. The log shows a second deletion, of the unfinished model, as the node woke. A second restore worked. | The client sent the ledger's revision with every change but a deletion. | None yet. |
+| A frozen node deleted a model during its restore | Once, in `schedules --admins`. The log shows a second deletion, of the unfinished model, as the node woke. A second restore worked. | The client sent the ledger's revision with every change but a deletion. | It sends it. |
 | `from exactmerge import Factors` failed | The design names it | It was never exported. | It is. |
 
 For the memory, each row is one run of `rounds` with a probe in the node. All have the cycle mended.
@@ -412,7 +412,7 @@ The steps under systemd and the benchmarks' commands were not run.
 ### Runs
 
 All on one machine of 32 cores, at load averages of 20 to 100. Nothing was run on separate machines, and no upload was over 100 kB.
-"Final" is 09332b4. A cap on the default scale followed, and the runs were not repeated on it.
+"Final" is 09332b4. Two changes followed, and the runs were not repeated on them: a cap on the default scale, and the deletion's mend.
 
 | Run | Source | Faults | Versions | Acknowledged | Verdict |
 |---|---|---|---|---|---|

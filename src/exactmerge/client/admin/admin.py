@@ -189,7 +189,7 @@ class Admin(Client):
 
         A repeat does nothing, even once another model has the name.
         """
-        self._ask("DELETE", _model(model, id=id), object)
+        self._do("DELETE", _model(model, id=id))
         if self._ids.get(model, id) == id:
             self._seen.pop(model, None)
 
