@@ -412,7 +412,7 @@ The steps under systemd and the benchmarks' commands were not run.
 ### Runs
 
 All on one machine of 32 cores, at load averages of 20 to 100. Nothing was run on separate machines, and no upload was over 100 kB.
-"Final" is 09332b4. Two changes followed, and the runs were not repeated on them: a cap on the default scale, and the deletion's mend.
+"Final" is 09332b4. Two changes followed: a cap on the default scale, and the deletion's mend. Only the last three runs have them.
 
 | Run | Source | Faults | Versions | Acknowledged | Verdict |
 |---|---|---|---|---|---|
@@ -430,6 +430,11 @@ All on one machine of 32 cores, at load averages of 20 to 100. Nothing was run o
 | The same, with that wait mended | final | 232 | 181 | 486 | three held; in one a late deletion ended a restore: see above |
 | `schedules --lasting`, seeds 4 and 5 | final | 18 | | | held |
 | `rounds` | final | 41 | 500 | 2,525 | held; memory 1.045, so it still creeps |
+| `plain`, and the walk, seed 47 | 8691b8e | 17 | 45 | 427 | held |
+| `governed`, float16, seed 47 | 8691b8e | 13 | 37 | 408 | held |
+| `schedules --admins`, seed 101 | 8691b8e | 58 | 46 | 126 | held, with 13 restores |
+
+Those three were each run once. A seed does not fix the timing, so the evidence for the deletion's mend is `test_late_deletion.py`.
 
 Two runs failed by faults of their harness. Each was mended and repeated with the same seeds, which do not fix the timing.
 
@@ -447,4 +452,9 @@ Two runs failed by faults of their harness. Each was mended and repeated with th
 | Five kinds of fault count only if they act, and so may be absent from a schedule | The counts are more honest, but the test would pass if those five never acted. A new test demands that each does. |
 | The ledger's growth is judged without the admin log | Fair only if the log is trimmed, which no test showed. One does now. |
 | Sizes in `test_residual.py` are taken without trailing zeros, and shape (4, 5) became (4, 7) | Yes, since 306a452. Two bounds that had been loosened by 1 and 8 bytes are tight again. At 52 bits the old shape pads to exactly the plain size and must stay unpacked, and a test now fails if it is packed. |
+| The storm waits for a rejoining member to vote | For the stated limits, yes, and a rejoin must now end in 90 s. It no longer strikes during a rejoin. At seed 47 four rejoins took 0.5 to 7.3 s, and the slow one is still unexplained. |
+| A harmed blob is known by model, round and hash | Yes. The name made from the ledger's key is the file's name, so every listed blob must still regain its copies. |
+| An extra's start is cast to the dtype that it was saved in | The tolerance is the same, but the definition now follows the product. The old oracle fails all 37 versions of seed 47, by up to 0.84%, so the case is well exercised. |
+| A float32 start is judged against the export | Looser for float32 alone, and it is what promise 6 says. Every export is still held to promise 4. Starts of 16 bits are judged more strictly. Seed 47 has no float32 start. |
+| An empty served file is held to the manifest's hash | Stricter. The manifest's size, not the served bytes, now decides whether a piece is hashed. |
 | Other edits to `tests/faults/` before this check | Additions, or mends of the harness. No limit, seed or deadline was eased. |
