@@ -151,3 +151,9 @@ HTTP is `curl`: a multipart push, and `pull.tar` saved but not unpacked. It has 
 
 `exactmerge --help` takes 0.12 s (0.12) and `from exactmerge import Site` 0.76 s (0.84), where Python alone starts in 0.02 s.
 The Python rows leave that import out.
+
+## One step of the slowdown, by itself
+
+`b02086f` began to measure every upload's norm and to make refusals final. With `bench --sites 200 --nodes 4 --pulls 0 --rounds 3` over loopback, in turns on an
+idle machine, its parent took 5.2, 5.0 and 5.1 s, and it took 9.1, 7.6 and 7.6 s. The norm was then in numpy and has since become one native call, and we have
+not measured again. So it is not shown that reviewing costs under 2% when it is off, and the work for each record at the gateway is the first place to look.
