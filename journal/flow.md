@@ -117,3 +117,9 @@ signals for each model instead of polls. What is left is flat, at 17 ms of CPU a
 When all sites finish training together, those of rank 64 end together too, with a fifth of the round's work. Their records arrive in matrix order, so a
 merger could add most of them minutes earlier. It would then have to take back those that are never accepted, and its sums would no longer follow
 the ledger's order, so two mergers would make different bytes. Real sites do not end together, and the gain is 2% of a lossless round on 64 nodes.
+
+## A drain under steady uploads
+
+Once third copies waited for a merge that is behind, a drain under nine uploads a second timed out after 90 s, in one run of the suite in three. The new node
+still lacked 11 of the drained node's 67 blobs. Those copies waited for room like any other, and each new upload, with its two copies, went before them.
+An admin waits for a drain, so its copies are now foreground work, and go first after those that lack a quorum.

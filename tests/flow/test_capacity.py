@@ -70,3 +70,8 @@ def test_more_nodes_help_a_merge_the_longer_it_stands_still():
     watch = MergeWatch(0)
     looks = [(14, 0), (14.5, 1), (20, 1), (21, 1), (22, 2), (27, 2)]
     assert [watch.helpers(*look) for look in looks] == [0, 0, 0, 1, 1, 2]
+
+
+def test_the_copies_of_a_draining_node_do_not_wait_for_room():
+    assert copy_priority(0, True, False, is_calm=False) is Priority.LATER
+    assert copy_priority(0, True, False, is_calm=False, is_draining=True) is Priority.FOREGROUND

@@ -17,6 +17,10 @@ from exactmerge.server.store.waiting import spawn
 BLIP_S = 2 * HEDGE_S  # After a stall many nodes lose their leases, and are back within this.
 
 
+def _is_draining(view: View, blob: BlobId) -> bool:
+    return not view.draining.isdisjoint(view.blobs[blob].holders)
+
+
 class Repair:
     def __init__(self, store: Store) -> None:
         self._store, self._mirror, self._disk, self._node = store, store.mirror, store.disk, store.node
@@ -34,7 +38,8 @@ class Repair:
         reachable, now = len(view.live_holders(blob)), host.now()
         holder_is_down = reachable < len(view.blobs[blob].holders)
         short_for_s = now - self._short_since.get(blob, now)
-        return background.copy_priority(short_for_s, reachable >= view.quorum, holder_is_down, is_calm)
+        has_quorum, is_draining = reachable >= view.quorum, _is_draining(view, blob)
+        return background.copy_priority(short_for_s, has_quorum, holder_is_down, is_calm, is_draining)
 
     def _due(self, view: View, now: float) -> list[BlobId]:
         """The copies that this node should make now, the most urgent first."""
@@ -58,7 +63,9 @@ class Repair:
             unlisted = blob in self._disk.blobs and self._node not in (*copies.holders, *view.draining)
             is_my_turn = self._node in placement.next_holders(view, blob, holders)[:depth] if reachable else unlisted
             if is_my_turn:
-                mine.append((reachable, copies.kind == "upload", blob))
+                # A drained node's blobs go before new uploads, of which there may always be more.
+                urgency = (min(reachable, view.quorum), not _is_draining(view, blob), reachable)
+                mine.append((urgency, copies.kind == "upload", blob))
         self._short_since, self._due_since = short, due
         self._retry_at = {blob: at for blob, at in self._retry_at.items() if at > now}
         return [blob for *_, blob in sorted(mine) if blob not in self._retry_at]
