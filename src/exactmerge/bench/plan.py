@@ -114,6 +114,7 @@ class Plan(Struct, frozen=True, kw_only=True):
             min_sites=1,
             close_at=self.sites if self.arrivals == "rush" else None,
             max_update=workload.max_update,
+            max_examples=int(workload.examples.max()),  # Some seeds give one site most of the weight.
             upload_tolerance=self.upload_tolerance,
             keep_versions=2,
             keep_uploads=self.keep_uploads,
