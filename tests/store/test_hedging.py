@@ -6,7 +6,6 @@ from types import SimpleNamespace
 import aiohttp
 import pytest
 
-from exactmerge import limits
 from exactmerge.errors import Unavailable
 from exactmerge.flow import hedging
 from exactmerge.flow.constants import STEP_BYTES
@@ -21,7 +20,8 @@ from tests.rounds.toy import Toy
 async def peers(monkeypatch):
     monkeypatch.setattr(hedging, "HEDGE_S", 0.1)
     monkeypatch.setattr(transfers, "HEDGE_S", 0.1)
-    monkeypatch.setattr(peering, "TICK_S", 0.05)
+    monkeypatch.setattr(peering, "LOOK_S", 0.025)
+    monkeypatch.setattr(hedging, "LAPSED_SILENCE_S", 0.2)
     peers = Peers("a", SimpleNamespace(view=Toy().view()), "secret", aiohttp.TCPConnector())
     yield peers
     await peers.close()
@@ -106,7 +106,7 @@ async def test_a_degraded_node_is_left_before_it_is_late_whatever_the_budget(pee
 
 
 async def test_a_silent_node_is_left_even_if_no_other_can_take_over(peers, monkeypatch):
-    monkeypatch.setattr(limits, "IDLE_S", 0.2)
+    monkeypatch.setattr(hedging, "SILENCE_S", 0.1)
     with pytest.raises(Unavailable, match="stopped answering"):
         await asyncio.wait_for(read(peers, c=60), 10)
 

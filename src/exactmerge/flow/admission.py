@@ -12,12 +12,16 @@ from typing import NamedTuple
 from exactmerge import limits
 from exactmerge.flow.constants import (
     BACK_OFF,
+    CONGESTED_GROWTH,
     CONGESTED_S,
     FAST_PER_S,
+    FEWEST_SAMPLES,
     FIRST_WINDOW_BYTES,
+    GROWTH,
     HEDGE_S,
     LEAST_GAIN,
     LEAST_SLOT_BYTES,
+    LEAST_TRY,
     LEAST_WINDOW_BYTES,
     REDIRECTS_PER_S,
     RETRY_TICKS,
@@ -69,7 +73,7 @@ class Window:
     @property
     def capacity(self) -> float | None:
         """The intake while uploads had to wait. Without a queue, intake shows only what sites asked for."""
-        return statistics.median(self._saturated) if len(self._saturated) >= SAMPLES // 8 else None
+        return statistics.median(self._saturated) if len(self._saturated) >= FEWEST_SAMPLES else None
 
     def observe(self, sample: IntakeSample, weight: float) -> None:
         self._best_uploads, self._most_held = max(self._best_uploads, sample.uploads), max(self._most_held, sample.held)
@@ -92,7 +96,7 @@ class Window:
             # On the plateau, a gain must be over its best, or every dip would pass for one.
             baseline = max(sample.intake, self._plateau) if self._is_on_plateau(sample) else sample.intake
             self._trying, self._ticks_since_try = sample._replace(intake=baseline), 0
-            self._resize((1.5 if sample.is_congested else 2) * sample.held, weight)
+            self._resize((CONGESTED_GROWTH if sample.is_congested else GROWTH) * sample.held, weight)
         else:
             self._saturated.append(sample.intake)
 
@@ -106,9 +110,7 @@ class Window:
             return False
         added = self.size / max(1.0, before.held) - 1
         is_stalled = not after.uploads  # Senders that send nothing must not keep the others out.
-        return is_stalled or (
-            added > 1 - BACK_OFF and after.intake - before.intake > LEAST_GAIN * added * before.uploads
-        )
+        return is_stalled or (added > LEAST_TRY and after.intake - before.intake > LEAST_GAIN * added * before.uploads)
 
     def _is_on_plateau(self, sample: IntakeSample) -> bool:
         return BACK_OFF * self._plateau < sample.intake < self._plateau / BACK_OFF
@@ -125,7 +127,7 @@ class Window:
         """A burst has ended. The next begins with twice what it took to reach the best intake at the best speed."""
         if self._most_held >= LEAST_WINDOW_BYTES and self._best_speed:
             self._has_fast_senders = self._best_speed > FAST_PER_S
-            self._resize(min(FIRST_WINDOW_BYTES, 2 * self._best_uploads / self._best_speed), weight)
+            self._resize(min(FIRST_WINDOW_BYTES, GROWTH * self._best_uploads / self._best_speed), weight)
         self.size, self._plateau = min(self.size, FIRST_WINDOW_BYTES), 0.0
         self._trying, self._is_climbing, self._best_speed, self._most_held = None, False, 0.0, 0.0
         self._ticks_since_try = self._ticks_off_plateau = 0

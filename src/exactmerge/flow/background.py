@@ -2,7 +2,7 @@
 
 from enum import Enum, auto
 
-from exactmerge.flow.constants import DEADLINE_S, RETURN_S, SPARE_SHARE, STEP_BYTES, TICK_S
+from exactmerge.flow.constants import DEADLINE_S, IDLE_BYTES_PER_S, RETURN_S, SPARE_SHARE
 
 
 class Priority(Enum):
@@ -12,8 +12,7 @@ class Priority(Enum):
 
 
 def has_room(foreground_bytes_per_s: float, peak_bytes_per_s: float, has_queue: bool) -> bool:
-    """A peak says little until the node has been busy, so a step a tick always counts as idle."""
-    return not has_queue and foreground_bytes_per_s < max(STEP_BYTES / TICK_S, SPARE_SHARE * peak_bytes_per_s)
+    return not has_queue and foreground_bytes_per_s < max(IDLE_BYTES_PER_S, SPARE_SHARE * peak_bytes_per_s)
 
 
 def copy_priority(

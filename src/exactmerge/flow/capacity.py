@@ -5,7 +5,16 @@ from collections.abc import Collection, Mapping, Sequence
 
 from msgspec import Struct
 
-from exactmerge.flow.constants import HEAVIEST, MOST_DEGRADED, SLOW_S, SLOW_TIMES, SPARE_SHARE, WEIGHT_STEP
+from exactmerge.flow.constants import (
+    HEAVIEST,
+    MOST_DEGRADED,
+    NEWS_SHARE,
+    SLOW_CORES_TIMES,
+    SLOW_S,
+    SLOW_TIMES,
+    SPARE_SHARE,
+    WEIGHT_STEP,
+)
 
 
 class Capacity(Struct, frozen=True, omit_defaults=True):
@@ -17,7 +26,7 @@ class Capacity(Struct, frozen=True, omit_defaults=True):
     def differs_from(self, other: "Capacity") -> bool:
         """By enough to be worth a write to the ledger."""
         pairs = ((self.flops, other.flops), (self.intake, other.intake))
-        return any(abs((new or 0) - (old or 0)) > WEIGHT_STEP / 2 * (old or 0) for new, old in pairs)
+        return any(abs((new or 0) - (old or 0)) > NEWS_SHARE * (old or 0) for new, old in pairs)
 
 
 def weights(capacities: Mapping[str, Capacity]) -> dict[str, float]:
@@ -68,8 +77,7 @@ def _lags(own: Channel, others: Sequence[Channel]) -> bool:
 def is_slow(own: Load, others: Collection[Load]) -> bool:
     busy = [other.busy_share for other in others]
     speeds = [other.core_flops for other in others if other.core_flops]
-    # Busy machines differ fourfold from moment to moment.
-    if own.core_flops and len(speeds) >= 2 and statistics.median(speeds) > SLOW_TIMES / 3 * own.core_flops:
+    if own.core_flops and len(speeds) >= 2 and statistics.median(speeds) > SLOW_CORES_TIMES * own.core_flops:
         return True
     # A node whose cores are at work answers late and may move few bytes, and it is getting on all the same.
     if own.busy_share > SPARE_SHARE and 2 * own.busy_share > statistics.median(busy or [0]):

@@ -6,9 +6,13 @@ from exactmerge.limits import MIB
 TICK_S = 0.5  # over which a rate is taken; a new stream on a far link needs most of this to get up to speed
 MEMORY_S = 3600.0  # for which a peak or a capacity is believed: a few rounds
 SAMPLES = 64  # kept for a median; enough that one slow peer does not move it
+FEWEST_SAMPLES = 8  # before a median is believed
+LATELY_S = 2.0  # for which a sync's delay counts as the present one
+LOOK_S = 0.25  # between looks at whether a transfer or a closed round is late; short beside the least patience
 
 # Capacity
 WEIGHT_STEP = 0.25  # Weights are multiples of this, so that noise moves no matrix. It is also the least weight.
+NEWS_SHARE = 0.125  # A capacity that changes by less is not worth a write to the ledger: it is half a step of weight.
 HEAVIEST = 2.0  # A node that is faster still would take too much with it when it fails.
 PEERS_ASKED = 4  # for their load. The last to answer is not waited for, and the best of three is nearly the best.
 LARGE_BYTES = 16 * MIB  # From here on, asking where a copy should go costs little beside sending it.
@@ -17,6 +21,8 @@ LARGE_BYTES = 16 * MIB  # From here on, asking where a copy should go costs litt
 PROBE_BYTES = 256 << 10  # timed from a few peers each tick while there is work; a smaller one would show only latency
 SLOW_S = 0.2  # A node whose probes and syncs take less holds nothing up, however quick the others are.
 SLOW_TIMES = 16  # (its delay over theirs) x (their rate over its own). Half the speed makes 4, and a tenth 30 or more.
+SLOW_CORES_TIMES = 16 / 3  # Busy machines' cores differ fourfold from moment to moment.
+UNHEARD_TICKS = 2  # in a row in which most peers answered nothing, after which a node says that it is cut off
 SLOW_TICKS = 3  # in a row; healthy nodes were once put out of service on single samples
 DEGRADED_S = 60.0  # A node cannot tell whether it has recovered while it has no work, so it tries again after this.
 MOST_DEGRADED = 1 / 16  # of the nodes, or one. Each loads the rest with its sums, which could start a cascade.
@@ -27,6 +33,8 @@ FIRST_WINDOW_BYTES = 84 * MIB  # forty: a node's share of the clinics. A rush of
 CONGESTED_S = 0.05  # added to a probe's best time: queues have formed. A whole tick of it shrinks the window.
 LEAST_SLOT_BYTES = MIB  # However small an upload is, it takes two connections and a file.
 FAST_PER_S = 8  # times that a stream fills its buffer, or 16 MB/s. Only such senders are worth queueing.
+GROWTH, CONGESTED_GROWTH = 2.0, 1.5  # of the window in one try
+LEAST_TRY = 0.25  # of the window. A try that added less, for want of memory, shows no gain.
 LEAST_GAIN = 0.3  # of the intake that doubling the window should add; a saturated node gains nothing
 BACK_OFF = 0.75  # The window shrinks to this after a try that gained nothing. Intake below this of its best has room.
 RETRY_TICKS = 4  # between tries at a saturated node, in case it only seemed so
@@ -38,14 +46,30 @@ HEDGE_S = 1.0  # The least wait, for a step or in a queue, before trying elsewhe
 HEDGE_TIMES = 4  # of the usual step with other nodes. Under load all are slow, and none is late.
 HEDGE_SHARE = 0.02  # of a twin is earned by each transfer that ends by itself. So hedging cannot feed an overload.
 HEDGE_BURST = 3  # twins can be saved up; one that is won shows the node to avoid, so few are needed
+SILENCE_S = 15.0  # after which a transfer is given up, well before its connection is closed as idle
+LAPSED_SILENCE_S = 2.0  # the same once the peer's lease has ended
+MOST_AVOIDED = 1 / 8  # of the peers, or one. If a node finds more at fault, the fault is more likely its own.
 RETURN_S = 10.0  # for a failed node to come back, while it is avoided and its copies wait; by then its lease has told
 OVERDUE_S = 6.0  # with no new result in a closed round, after which idle nodes repeat the work; twice a lease
+FIRST_OVERDUE_S = 15.0  # the same before the first result, when there is no sign of how long one takes
 
 # Background
 SPARE_SHARE = 0.25  # Below this share of its peak rate, a node is as good as idle.
+IDLE_BYTES_PER_S = 8 * MIB  # So is it below this, since a peak says little until the node has been busy.
+DOWNLOADS_FIRST_S = 1.0  # after a publish, for the downloads to begin before background work looks for room
 DEADLINE_S = 120.0  # the longest that a copy beyond a quorum waits for idle nodes
+
+# Repair
+COPIES_AT_ONCE = 4  # on one node
+BLIP_S = 2.0  # After a stall many nodes lose their leases, and are back within this.
+FEW_DUE = 8  # copies for each node. While more are due, one is late because its node is busy, and gets no stand-in.
+PLAN_S = 2.0  # for which a list of copies to make is followed before it is drawn up again
+COPY_RETRY_S = 1.0  # after a copy has failed
+YIELD_S = 2.0  # without background copies, after a source has said that it is busy
 
 # Work in flight
 LANES = 16  # results, or reads of the previous version, at once. It hides the syncs, and leaves time for heartbeats.
 WAVES = 5  # of slices that are read ahead, so that one slow holder does not idle the cores
 GATHER_S = 0.25  # for more uploads to join a wave while the round is open, since a request costs more than a slice
+WAVE_LOOK_S = 0.0625  # between looks for uploads that could start a further wave
+LEAST_GATHER_S = 0.025  # so that the wait for a wave never spins

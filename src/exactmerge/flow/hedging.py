@@ -4,16 +4,18 @@ import statistics
 from collections.abc import Collection
 from enum import Enum, auto
 
-from exactmerge import limits
 from exactmerge.flow.constants import (
+    FEWEST_SAMPLES,
+    FIRST_OVERDUE_S,
     HEDGE_BURST,
     HEDGE_S,
     HEDGE_SHARE,
     HEDGE_TIMES,
-    MOST_DEGRADED,
+    LAPSED_SILENCE_S,
+    MOST_AVOIDED,
     OVERDUE_S,
     RETURN_S,
-    SAMPLES,
+    SILENCE_S,
 )
 
 
@@ -26,14 +28,14 @@ class Verdict(Enum):
 
 def patience_s(others_s: Collection[float]) -> float:
     """For one step, given what like steps took with other nodes."""
-    usual_s = statistics.median(others_s) if len(others_s) >= SAMPLES // 8 else HEDGE_S
+    usual_s = statistics.median(others_s) if len(others_s) >= FEWEST_SAMPLES else HEDGE_S
     return max(HEDGE_S, HEDGE_TIMES * usual_s)
 
 
 def judge(step_s: float, silent_s: float, others_s: Collection[float], is_live: bool, is_degraded: bool) -> Verdict:
     """`step_s` is how long the peer has kept the transfer waiting, in this step or the last."""
     # Under overload leases lapse while transfers go on, so a lapse only shortens the silence that is borne.
-    if silent_s > (limits.IDLE_S / 2 if is_live else 2 * HEDGE_S):
+    if silent_s > (SILENCE_S if is_live else LAPSED_SILENCE_S):
         return Verdict.LOST
     if is_degraded:
         return Verdict.FAILING
@@ -58,15 +60,14 @@ class HedgeBudget:
 
 def is_singled_out(avoided: int, peers: int) -> bool:
     """Whether being avoided says something of a peer. When many are, the fault is more likely this node's."""
-    return avoided <= max(1, 2 * MOST_DEGRADED * peers)
+    return avoided <= max(1, MOST_AVOIDED * peers)
 
 
 class MergeWatch:
     """The same for a closed round's matrices, whose merger may hold its lease and still get nowhere."""
 
     def __init__(self, now: float) -> None:
-        # Until the first result there is no sign of how long one takes.
-        self._overdue_at, self._results = now + 2.5 * OVERDUE_S, 0
+        self._overdue_at, self._results = now + FIRST_OVERDUE_S, 0
 
     def helpers(self, now: float, results: int) -> int:
         """How many other nodes should repeat each missing matrix. Their own results do not start the wait afresh."""

@@ -3,7 +3,7 @@
 import statistics
 from collections import deque
 
-from exactmerge.flow.constants import MEMORY_S, SAMPLES, TICK_S
+from exactmerge.flow.constants import LATELY_S, MEMORY_S, SAMPLES, TICK_S
 
 
 class Rate:
@@ -49,6 +49,6 @@ class Delays:
 
     def median_s(self, now: float) -> float | None:
         """Lately, if there were a few."""
-        delays = [delay for at, delay in self._ended if at > now - 4 * TICK_S]
+        delays = [delay for at, delay in self._ended if at > now - LATELY_S]
         delays += [now - began for began in self._began if began < now - TICK_S]
         return statistics.median(delays) if len(delays) >= 3 else None

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import AsyncGenerator, Callable, Collection
 from dataclasses import dataclass
 
-from exactmerge.flow.constants import GATHER_S, WAVES
+from exactmerge.flow.constants import GATHER_S, LEAST_GATHER_S, WAVE_LOOK_S, WAVES
 from exactmerge.formats.manifest import Receipt
 from exactmerge.rounds.facts import BlobId
 from exactmerge.server import host
@@ -67,8 +67,8 @@ async def follow(
             if not waves and started == len(mirror.view.model(name).counted):
                 await signals.changed.wait(None)
             elif not waves:
-                await signals.milestone.wait(max(next_wave_at - host.now(), GATHER_S / 10))
-            elif (await asyncio.wait([waves[0]], timeout=GATHER_S / 4))[0]:
+                await signals.milestone.wait(max(next_wave_at - host.now(), LEAST_GATHER_S))
+            elif (await asyncio.wait([waves[0]], timeout=WAVE_LOOK_S))[0]:
                 wave = waves.popleft().result()
                 start_waves()
                 yield wave

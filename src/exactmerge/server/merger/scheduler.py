@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Iterator
 
-from exactmerge.flow.constants import TICK_S
+from exactmerge.flow.constants import LOOK_S
 from exactmerge.flow.hedging import MergeWatch
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.formats.layout import Layout
@@ -78,7 +78,7 @@ class Scheduler:
         for group in _groups(layout, wanted.difference(*(job.matrices for job in self._jobs)), self._tools.memory):
             job = Job(self._tools, model, layout, group)
             self._jobs[job] = spawn(job.run())
-        await self._mirror.signals(self._name).milestone.wait(RESTART_S if model.round.open else TICK_S / 2)
+        await self._mirror.signals(self._name).milestone.wait(RESTART_S if model.round.open else LOOK_S)
 
     def _overdue(self, view: View, model: Model, missing: set[int]) -> set[int]:
         """For a merger that holds its lease and still gets nowhere, such as one that is cut off from the blobs."""

@@ -8,7 +8,7 @@ from typing import Any, cast
 from aiohttp import web
 
 from exactmerge import limits
-from exactmerge.flow.constants import TICK_S
+from exactmerge.flow.constants import DOWNLOADS_FIRST_S, TICK_S
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.formats.names import token_hash
 from exactmerge.rounds.facts import Generation
@@ -136,7 +136,7 @@ async def _work(membership: Membership, tools: Tools, services: Services, accept
 
 async def _read_heads(services: Services, model: Model, version: int) -> None:
     """While the sites train. Otherwise the first uploads would wait for every head to be fetched and decoded."""
-    await asyncio.sleep(2 * TICK_S)  # for the downloads to begin, which come first
+    await asyncio.sleep(DOWNLOADS_FIRST_S)
     for matrix in range(len((await services.catalog.layout(model)).matrices)):
         await services.store.health.wait_for_room(lambda: model.accepted or model.version != version)
         if model.accepted or model.version != version:

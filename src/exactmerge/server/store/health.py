@@ -12,7 +12,17 @@ from msgspec.structs import replace
 from exactmerge.errors import Unavailable
 from exactmerge.flow import background, capacity
 from exactmerge.flow.capacity import Capacity, Channel, Load
-from exactmerge.flow.constants import DEGRADED_S, MEMORY_S, PROBE_BYTES, SAMPLES, SLOW_TICKS, SPARE_SHARE, TICK_S
+from exactmerge.flow.constants import (
+    DEGRADED_S,
+    FEWEST_SAMPLES,
+    MEMORY_S,
+    PROBE_BYTES,
+    SAMPLES,
+    SLOW_TICKS,
+    SPARE_SHARE,
+    TICK_S,
+    UNHEARD_TICKS,
+)
 from exactmerge.flow.rates import Rate
 from exactmerge.server import host
 from exactmerge.server.store.disk import Disk
@@ -57,12 +67,12 @@ class Health:
 
     def learn_flops(self, core_flops: float, cores: int) -> None:
         self._flops.append(core_flops)
-        if len(self._flops) >= SAMPLES // 8:
+        if len(self._flops) >= FEWEST_SAMPLES:
             self._capacity = replace(self._capacity, flops=cores * statistics.median(self._flops))
 
     def is_failing(self) -> bool:
         """This node's own verdict, which it tells the ledger."""
-        return host.now() < self.degraded_until or self._unheard_ticks >= SLOW_TICKS - 1
+        return host.now() < self.degraded_until or self._unheard_ticks >= UNHEARD_TICKS
 
     def is_degraded(self) -> bool:
         """By its own verdict too: a slow link may carry no word to or from the ledger until it is relieved."""

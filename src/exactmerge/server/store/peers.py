@@ -13,7 +13,7 @@ from exactmerge import limits
 from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.flow import hedging
 from exactmerge.flow.capacity import Load
-from exactmerge.flow.constants import PEERS_ASKED, RETURN_S, SAMPLES, TICK_S
+from exactmerge.flow.constants import LOOK_S, PEERS_ASKED, RETURN_S, SAMPLES
 from exactmerge.flow.hedging import Verdict
 from exactmerge.formats.api import Problem
 from exactmerge.formats.documents import decode
@@ -171,7 +171,7 @@ class Peers:
         try:
             while True:
                 racing = [first, twin] if twin else [first]
-                await asyncio.wait(racing, timeout=TICK_S / 2, return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait(racing, timeout=LOOK_S, return_when=asyncio.FIRST_COMPLETED)
                 if first.done():
                     if not isinstance(error := first.exception(), Unavailable):
                         return first.result()

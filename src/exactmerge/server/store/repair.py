@@ -5,7 +5,7 @@ import asyncio
 from exactmerge.errors import Unavailable
 from exactmerge.flow import background
 from exactmerge.flow.background import Priority
-from exactmerge.flow.constants import HEDGE_S, LANES, RETURN_S, TICK_S
+from exactmerge.flow.constants import BLIP_S, COPIES_AT_ONCE, COPY_RETRY_S, FEW_DUE, PLAN_S, RETURN_S, YIELD_S
 from exactmerge.rounds import placement, retention
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.view import View
@@ -13,8 +13,6 @@ from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.transfers import Transfer
 from exactmerge.server.store.waiting import spawn
-
-BLIP_S = 2 * HEDGE_S  # After a stall many nodes lose their leases, and are back within this.
 
 
 def _is_draining(view: View, blob: BlobId) -> bool:
@@ -57,8 +55,7 @@ class Repair:
             if self._mirror.just_left(copies.holders, BLIP_S):
                 continue
             due[blob], reachable = self._due_since.get(blob, now), len(view.live_holders(blob))
-            # While much is due, a copy is late because its node is busy, and not because that has failed.
-            depth = 1 + int((now - due[blob]) / RETURN_S) if len(due) <= LANES // 2 * len(view.live) else 1
+            depth = 1 + int((now - due[blob]) / RETURN_S) if len(due) <= FEW_DUE * len(view.live) else 1
             # A copy that is already here, but that the ledger does not list, is the cheapest of all.
             unlisted = blob in self._disk.blobs and self._node not in (*copies.holders, *view.draining)
             is_my_turn = self._node in placement.next_holders(view, blob, holders)[:depth] if reachable else unlisted
@@ -78,9 +75,9 @@ class Repair:
             return
         self._looked_at, due = view.revision, self._due(view, started)
         await asyncio.sleep(20 * (host.now() - started))  # A large table is looked through less often.
-        until = host.now() + 4 * TICK_S
+        until = host.now() + PLAN_S
         for blob in due:
-            while len(self._copying) >= LANES // 4:
+            while len(self._copying) >= COPIES_AT_ONCE:
                 await asyncio.wait(self._copying.values(), return_when=asyncio.FIRST_COMPLETED)
             if blob not in self._copying:
                 self._copying[blob] = spawn(self._copy(blob))
@@ -98,9 +95,9 @@ class Repair:
                 if priority is not Priority.LATER:
                     await self._copy_here(blob, priority)
         except Unavailable as error:
-            self._retry_at[blob] = host.now() + 2 * TICK_S
+            self._retry_at[blob] = host.now() + COPY_RETRY_S
             if error.code == "busy":  # A node that has ended its share of a rush must not load those that have not.
-                self._calm_at = host.now() + 4 * TICK_S
+                self._calm_at = host.now() + YIELD_S
         finally:
             del self._copying[blob]
 
