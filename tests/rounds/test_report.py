@@ -57,3 +57,11 @@ def test_means_are_weighted_over_the_counted_sites_that_sent_them_and_outlive_th
     toy.round()
     assert toy.model().metrics == [RoundMetrics(1, 2, 4, {"loss": 2.5, "round": 7})]
     assert metrics_csv(toy.model().metrics) == "round,sites,examples,loss,mean round\n1,2,4,2.5,7.0\n"
+
+
+def test_an_upload_of_extras_alone_is_compared_with_no_other():
+    toy = Toy(sites="wxyz", refuse_outliers=True)
+    for site in "xyz":
+        assert toy.commit(toy.accepting(site, site, rank=8, update_norm=1.0))
+    assert toy.commit(toy.accepting("w", "w", rank=0, update_norm=50.0))
+    assert [row.flags for row in report.under_way(toy.model()).sites] == [[]] * 4

@@ -51,7 +51,7 @@ def norm_ratio(usuals: Sequence[UsualNorm], upload: Measures) -> float | None:
     A norm grows with the rank, by at most its square root. An outlier is one at both ends of that range.
     """
     rank, norm = upload.rank, upload.update_norm
-    if not usuals or rank is None or norm is None:
+    if not usuals or not rank or norm is None:  # An upload of extras alone has rank 0, and none is like it.
         return None
     like = min(usuals, key=lambda item: abs(math.log(item.rank / rank)))
     both = ((norm / like.plain.median, like.plain), (norm / math.sqrt(rank) / like.scaled.median, like.scaled))

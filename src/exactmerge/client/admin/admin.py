@@ -280,7 +280,15 @@ class Admin(Client):
         request = _request(api.Rollback, {"version": version, "discard_uploads": discard_uploads})
         with self._round("rollback", model, round, lambda last: self._restores(model, last) == version) as number:
             path = _model(model, "rounds", number, "rollback")
-            return self._follow(model, self._change("POST", path, api.Closed, request), wait, math.inf)
+            closed = self._change("POST", path, api.Closed, request)
+            if version < number - 1:
+                log.warning(
+                    "sites keep the versions that they have pulled. If the round after this one repeats round %d with "
+                    "one site more or less, the two versions give away that site's update; see `round report` before "
+                    "it closes",
+                    version + 1,
+                )
+            return self._follow(model, closed, wait, math.inf)
 
     def _restores(self, model: str, version: int) -> int | None:
         return self.run(get_version(self.transport, model, version)).manifest.restores

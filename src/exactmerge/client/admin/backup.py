@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import mmap
 import os
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
@@ -26,6 +27,8 @@ from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.rounds import superseding
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
 from exactmerge.rounds.facts import BlobId
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -271,6 +274,21 @@ def _is_there(saved: SavedModel, present: ModelStatus | None) -> bool:
     return True
 
 
+def _warn_of_restore(model: SavedModel) -> None:
+    """The cluster cannot know what came after the backup, so only the admin can judge these."""
+    log.warning(
+        "tokens of %s that were revoked or rotated since the backup work again; revoke or rotate them once more",
+        model.name,
+    )
+    log.warning(
+        "if sites have already pulled a version %d of %s, making it anew with one site more or less will give away "
+        "that site's update to them; have the same sites push again, or discard round %d",
+        model.round.number,
+        model.name,
+        model.round.number,
+    )
+
+
 def restore(admin: Admin, source: str | Path, models: Sequence[str] = ()) -> Summary:
     """Put those of a backup's models on the cluster that it lacks. A restore that was cut goes on where it was.
 
@@ -300,6 +318,7 @@ def restore(admin: Admin, source: str | Path, models: Sequence[str] = ()) -> Sum
             admin.run(_send(transport, folder, model, wanted, bar))
         admin.run(transport.ask("POST", route("restore", "models", "finish"), object, model, WORK_S))
         moved_bytes += sum(blob.size for blob in wanted)
+        _warn_of_restore(model)
     left_out = tuple(model for model in backup.deleted_models if model.round.model_id not in picked)
     summary = _summary(folder, replace(backup, models=chosen, deleted_models=left_out), moved_bytes)
     return replace(summary, restored=tuple(model.name for model in lacking))

@@ -1,5 +1,6 @@
 """Prometheus metrics. Each node reports its own, from memory, so a scrape works without a quorum."""
 
+import logging
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
@@ -18,6 +19,7 @@ from exactmerge.server.gateway.dashboard import round_figures
 from exactmerge.server.gateway.services import Services
 
 MODEL_GAUGES = {
+    "figures_failed": "1 if the model's other gauges could not be worked out; the node's log says why.",
     "version": "The newest version.",
     "round_open": "1 while the round takes uploads, 0 while it is merged.",
     "round_state_seconds": "How long the round has been open, or closed.",
@@ -33,6 +35,7 @@ MODEL_GAUGES = {
     "turnaround_p99_seconds": "The latest measured turnaround.",
 }
 
+log = logging.getLogger(__name__)
 routes = Routes()
 
 
@@ -96,6 +99,15 @@ def _of_model(view: View, model: Model) -> dict[str, float]:
     return values
 
 
+def gauges_of(view: View, model: Model) -> dict[str, float]:
+    """A scrape that failed over one model's data would silence the alerts of all."""
+    try:
+        return _of_model(view, model) | {"figures_failed": False}
+    except Exception:
+        log.exception("the gauges of model %s cannot be worked out", model.name)
+        return {"figures_failed": True}
+
+
 def _means(view: View) -> Metric:
     help = "The weighted mean of a metric that sites send, in the newest published round that had any."
     family = GaugeMetricFamily("exactmerge_model_metric", help, labels=["model", "name"])
@@ -113,7 +125,7 @@ async def metrics(call: Call) -> web.Response:
     if "Authorization" in call.request.headers:
         await access.admit(call, replace(routes[0], access=Access.ADMIN, current=False))
         view = services.view
-        models = {name: _of_model(view, model) for name, model in view.models.items() if model.version >= 0}
+        models = {name: gauges_of(view, model) for name, model in view.models.items() if model.version >= 0}
         for gauge, help in MODEL_GAUGES.items():
             values = ((name, model[gauge]) for name, model in models.items() if gauge in model)
             found.append(_labelled(f"model_{gauge}", help, "model", values))
