@@ -6,8 +6,11 @@ BIN := $(VENV)/bin
 PIP := $(BIN)/python -m pip install --quiet --disable-pip-version-check
 # Most tests start a cluster of three nodes.
 WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 3 ? 1 : cores / 3)))
-# The oldest Python that we allow, and the newest that there is. Both come from conda-forge.
-PYTHONS ?= 3.11 3.15
+# The oldest Python that we allow, the newest that there is, and the first whose headers take None for immortal.
+# They come from conda-forge.
+OLDEST := 3.11
+NEWEST := 3.15
+IMMORTAL := 3.12
 SOURCES := pyproject.toml setup.py $(shell find src -name '*.[ch]')
 # Each is a program that the tests run, and its Debian package.
 TEST_PROGRAMS := etcd:etcd-server etcdctl:etcd-client nginx:nginx-light haproxy:haproxy chromium:chromium \
@@ -39,13 +42,18 @@ dist: $(VENV)/.installed
 	$(BIN)/auditwheel repair --exclude 'libssl.so.*' --exclude 'libcrypto.so.*' --wheel-dir dist dist/*-linux_*.whl
 	rm dist/*-linux_*.whl
 
-test-wheel: $(PYTHONS:%=build/python%/bin/python) test-programs dist
-	for version in $(PYTHONS); do tests/try_wheel.sh build/python$$version/bin/python dist/*.whl || exit; done
+# One wheel serves every Python, so wheels are used across versions both ways. Debian 12's Python builds dist/.
+test-wheel: $(foreach version,$(OLDEST) $(IMMORTAL) $(NEWEST),build/python$(version)/bin/python) test-programs dist
+	rm -rf build/wheels
+	for version in $(IMMORTAL) $(NEWEST); do build/python$$version/bin/python -m pip wheel --quiet --no-deps \
+		--no-cache-dir --wheel-dir build/wheels/$$version dist/*.tar.gz || exit; done
+	tests/try_wheel.sh build/python$(NEWEST)/bin/python dist/*.whl
+	tests/try_wheel.sh build/python$(OLDEST)/bin/python build/wheels/*/*.whl
 
 build/python%/bin/python:
 	@command -v micromamba >/dev/null || { echo >&2 "test-wheel needs micromamba, to get Python $* from conda-forge." \
 		"Debian 12 has no package of it: put its program on PATH, and run this again."; exit 1; }
-	micromamba create --yes --quiet --prefix $(abspath build/python$*) --override-channels --channel conda-forge python=$*
+	micromamba create --yes --quiet --prefix $(abspath build/python$*) --override-channels --channel conda-forge python=$* pip
 
 # The tests of the native modules, on a build that stops at a bad access or undefined behaviour. Python itself leaks.
 test-sanitized: dist $(VENV)/.installed-for-tests

@@ -13,15 +13,16 @@ if sys.platform == "win32":
 
 # Only nodes need it, so a site can install without Linux or OpenSSL's headers.
 PUMP = Path("src/exactmerge/wire/_pump.c")
+STABLE_ABI = "src/exactmerge/_stable_abi.h"
 
 setup(
     ext_modules=[
         Extension(
             ".".join(source.relative_to("src").with_suffix("").parts),
             [str(source)],
-            depends=[str(header) for header in source.parent.glob("*.h")],
+            depends=[STABLE_ABI, *map(str, source.parent.glob("*.h"))],
             # No contraction: a fused multiply-add must never change a byte from one processor to the next.
-            extra_compile_args=["-O3", "-ffp-contract=off"],
+            extra_compile_args=["-O3", "-ffp-contract=off", "-include", STABLE_ABI],
             define_macros=[("Py_LIMITED_API", "0x030B0000")],
             py_limited_api=True,
             libraries=["ssl", "crypto"] if source == PUMP else [],
