@@ -25,9 +25,8 @@ async def summed_by_a(toy, steps):
     async def layout(model):
         return WIDE
 
-    mirror = SimpleNamespace(
-        signals=lambda _: SimpleNamespace(milestone=SimpleNamespace(wait=lambda _: asyncio.sleep(0)))
-    )
+    signal = SimpleNamespace(wait=lambda _: asyncio.sleep(0))
+    mirror = SimpleNamespace(signals=lambda _: SimpleNamespace(milestone=signal, changed=signal))
     store = SimpleNamespace(node="a", mirror=mirror, health=SimpleNamespace(is_degraded=lambda: False))
     planner = scheduler.Scheduler(
         SimpleNamespace(store=store, catalog=SimpleNamespace(layout=layout), memory=MemoryPlan(1 << 30)), "m"

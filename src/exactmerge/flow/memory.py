@@ -5,13 +5,17 @@ from dataclasses import dataclass
 from typing import NamedTuple, TypeVar
 
 from exactmerge import limits
-from exactmerge.formats.layout import Matrix
+from exactmerge.errors import Refused
+from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.limits import MIB
 
 K = TypeVar("K")
 
+LEAST_BYTES = 512 * MIB
 PROCESS_BYTES = 192 * MIB  # the interpreter, its libraries and the view of the ledger
 BUFFER_BYTES = 6144 * MIB  # for caches and transfers, or a third of the memory if that is less
+# Of the buffers. Bases have a cache of their own, half as large as the other.
+SHARES = {"cache": 4, "bases": 2, "documents": 1, "heads": 3, "prefetch": 8, "transfers": 6}
 
 
 @dataclass(frozen=True)
@@ -22,25 +26,38 @@ class MemoryPlan:
     def _buffers(self) -> int:
         return min(BUFFER_BYTES, self.total // 3)
 
+    def _share(self, use: str) -> int:
+        return self._buffers * SHARES[use] // sum(SHARES.values())
+
     @property
     def cache(self) -> int:
-        """For the heads and patches that sites pull. Bases get half as much again."""
-        return self._buffers // 6
+        """For the heads and patches that sites pull."""
+        return self._share("cache")
+
+    @property
+    def documents(self) -> int:
+        """For layouts, manifests, receipts and the lists of a file's pieces."""
+        return self._share("documents")
+
+    @property
+    def heads(self) -> int:
+        """For the decoded heads, which every upload is read against."""
+        return self._share("heads")
 
     @property
     def prefetch(self) -> int:
         """For the previous version, read before the close."""
-        return self._buffers // 2
+        return self._share("prefetch")
 
     @property
     def transfers(self) -> int:
-        """For each of: uploads, the admin's large requests, and slices that are read ahead."""
-        return self._buffers // 12
+        """For each of: uploads, large requests such as forms, and slices that are read ahead."""
+        return self._share("transfers") // 3
 
     @property
     def finishing(self) -> int:
-        """For turning sums into results, a few at a time."""
-        return self._buffers // 4
+        """For turning sums into results. A machine that is sold as 16 GiB finishes four of 4096 x 4096 at once."""
+        return self._buffers // 3
 
     @property
     def sums(self) -> int:
@@ -60,6 +77,17 @@ def sum_bytes(matrix: Matrix) -> int:
     return 8 * (matrix.rows * matrix.columns + limits.RANK * (matrix.rows + matrix.columns))
 
 
+def head_bytes(layout: Layout, matrix: int) -> int:
+    """Decoded, in bfloat16."""
+    return 2 * layout.head_rank(matrix) * (layout.matrices[matrix].rows + layout.matrices[matrix].columns)
+
+
+def earlier_bytes(layout: Layout, matrix: int) -> int:
+    """What a merge reads of the previous version: the residual, the original, the grid and the head."""
+    spec = layout.matrices[matrix]
+    return 8 * spec.rows * spec.columns + 2 * spec.size + head_bytes(layout, matrix)
+
+
 def finishing_bytes(matrix: Matrix) -> int:
     """The old residual, the original, two grids, and either the list of moves or the new residual packed."""
     return 12 * matrix.rows * matrix.columns + 5 * matrix.size
@@ -69,6 +97,18 @@ def least_memory(matrix: Matrix) -> int:
     """About the memory of the smallest node that can merge the matrix."""
     merge = PROCESS_BYTES + sum_bytes(matrix) + finishing_bytes(matrix)
     return merge + min(BUFFER_BYTES, merge // 2)
+
+
+def plan_for(total: int, cache_bytes: int | None) -> MemoryPlan:
+    """Caches that an operator has made larger than their shares come off the top, and the rest is divided."""
+    if not cache_bytes or cache_bytes <= MemoryPlan(total).cache:
+        return MemoryPlan(total)
+    if (left := total - cache_bytes * 3 // 2) < LEAST_BYTES:
+        raise Refused(
+            f"cache_bytes leaves less than {LEAST_BYTES // MIB} MiB of the node's {total // MIB} MiB for other work; "
+            "lower it, or give the node more memory"
+        )
+    return MemoryPlan(left)
 
 
 class Reservation(NamedTuple):

@@ -3,14 +3,15 @@
 import asyncio
 from collections import OrderedDict
 from dataclasses import dataclass, field
+from itertools import accumulate
 
 from exactmerge.arithmetic.types import Head
-from exactmerge.limits import MIB
+from exactmerge.flow.memory import head_bytes
+from exactmerge.formats.layout import Layout
 from exactmerge.rounds.view import Model
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.waiting import spawn
 
-HEADS_BYTES = 1024 * MIB
 READ_AHEAD = 8  # matrices
 
 
@@ -27,8 +28,14 @@ class Heads:
     Room is made by forgetting other models. What still does not fit is read again for each upload.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, limit_bytes: int) -> None:
+        self._limit_bytes = limit_bytes
         self._models: OrderedDict[str, _Held] = OrderedDict()
+
+    def unkept_bytes(self, layout: Layout) -> list[int]:
+        """By matrix: the size of a head that is past the limit, so that each upload holds its own, or else 0."""
+        sizes = [head_bytes(layout, matrix) for matrix in range(len(layout.matrices))]
+        return [size if end > self._limit_bytes else 0 for size, end in zip(sizes, accumulate(sizes), strict=True)]
 
     async def get(self, catalog: Catalog, model: Model, version: int, matrix: int) -> Head:
         layout, held = await catalog.layout(model), self._held(model)
@@ -36,8 +43,7 @@ class Heads:
             for ahead in range(
                 matrix, min(matrix + (READ_AHEAD if version == model.version else 1), len(layout.matrices))
             ):
-                spec = layout.matrices[ahead]
-                size = 2 * layout.head_rank(ahead) * (spec.rows + spec.columns)
+                size = head_bytes(layout, ahead)
                 if (version, ahead) not in held.heads and self._make_room(size):
                     held.size += size
                     held.heads[version, ahead] = spawn(self._read(catalog, model, (version, ahead), held, size))
@@ -52,7 +58,7 @@ class Heads:
         return held
 
     def _make_room(self, size: int) -> bool:
-        while sum(held.size for held in self._models.values()) + size > HEADS_BYTES:
+        while sum(held.size for held in self._models.values()) + size > self._limit_bytes:
             if len(self._models) == 1:
                 return False
             self._models.popitem(last=False)

@@ -34,11 +34,11 @@ class Services:
     admin_token_hash: str
     peer_secret_hash: str
     admission: Admission
-    bulk: Budget  # of memory, for the admin's large requests
+    bulk: Budget  # of memory, for large requests: the admin's, and forms
+    heads: Heads
     stopping: bool = False
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
     pending: dict[str, asyncio.Task[web.StreamResponse]] = field(default_factory=dict)  # slow requests, by ticket
-    heads: Heads = field(default_factory=Heads)
     timings: Timings = field(default_factory=Timings)
 
     @cached_property

@@ -15,7 +15,7 @@ from exactmerge.arithmetic.types import FLOATS, Head
 from exactmerge.codec.upload import read_record
 from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import LANES, SAMPLES, TICK_S
-from exactmerge.flow.memory import MemoryPlan, finishing_bytes
+from exactmerge.flow.memory import MemoryPlan, earlier_bytes, finishing_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.rounds import rules
@@ -162,8 +162,7 @@ class Job:
         stack.callback(cancel)
         with suppress(Unavailable):
             for matrix in sorted(self.matrices):
-                spec = self._layout.matrices[matrix]
-                size = 8 * spec.rows * spec.columns + 2 * spec.size
+                size = earlier_bytes(self._layout, matrix)
                 if size <= self._tools.memory.prefetch:
                     await stack.enter_async_context(self._tools.early.claim(size, 0))
                     self._read_early[matrix] = spawn(persist(partial(read, matrix), "reading the previous version"))

@@ -78,7 +78,11 @@ class Scheduler:
         for group in _groups(layout, wanted.difference(*(job.matrices for job in self._jobs)), self._tools.memory):
             job = Job(self._tools, model, layout, group)
             self._jobs[job] = spawn(job.run())
-        await self._mirror.signals(self._name).milestone.wait(RESTART_S if model.round.open else LOOK_S)
+        signals = self._mirror.signals(self._name)
+        if model.round.open and not model.accepted:
+            await signals.changed.wait(None)  # No job has memory to give up yet, so an idle model costs nothing.
+        else:
+            await signals.milestone.wait(RESTART_S if model.round.open else LOOK_S)
 
     def _overdue(self, view: View, model: Model, missing: set[int]) -> set[int]:
         """For a merger that holds its lease and still gets nowhere, such as one that is cut off from the blobs."""

@@ -9,7 +9,7 @@ from aiohttp import web
 
 from exactmerge import limits
 from exactmerge.flow.constants import DOWNLOADS_FIRST_S, TICK_S
-from exactmerge.flow.memory import MemoryPlan
+from exactmerge.flow.memory import plan_for
 from exactmerge.formats.names import token_hash
 from exactmerge.rounds.facts import Generation
 from exactmerge.rounds.view import Model
@@ -17,6 +17,7 @@ from exactmerge.rounds.witness import Witness
 from exactmerge.server.gateway.app import build_app
 from exactmerge.server.gateway.dashboard import keep_history
 from exactmerge.server.gateway.downloads import warm
+from exactmerge.server.gateway.heads import Heads
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.host import Host
 from exactmerge.server.merger.job import Tools
@@ -58,8 +59,10 @@ class Node:
         self.store = Store(
             config.name, mirror, disk, Peers(config.name, mirror, config.peer_secret, host.connector), meters
         )
-        memory = MemoryPlan(min(host.memory_bytes, config.memory_bytes or host.memory_bytes))
-        catalog = Catalog(self.store, config.cache_bytes or memory.cache, memory.sums + memory.finishing)
+        memory = plan_for(min(host.memory_bytes, config.memory_bytes or host.memory_bytes), config.cache_bytes)
+        catalog = Catalog(
+            self.store, config.cache_bytes or memory.cache, memory.documents, memory.sums + memory.finishing
+        )
         self._tools = Tools.create(self.store, catalog, config.threads or host.cores, memory, host.threads)
         self._membership = Membership(config, self.store, memory.total)
         self.store.health.merge_backlog = self._tools.backlog_bytes
@@ -68,7 +71,9 @@ class Node:
         admission = Admission(memory.transfers, mirror, meters, self.store.health, checkers)
         bulk = Budget(memory.transfers, "large requests", 1000)
         hashes = (config.admin_token_hash, token_hash(config.peer_secret))
-        self.services = Services(self.store, catalog, self._tools.threads, *hashes, admission, bulk)
+        self.services = Services(
+            self.store, catalog, self._tools.threads, *hashes, admission, bulk, Heads(memory.heads)
+        )
         self._runner = web.AppRunner(
             build_app(self.services),
             access_log=None,
@@ -137,9 +142,9 @@ async def _work(membership: Membership, tools: Tools, services: Services, accept
 async def _read_heads(services: Services, model: Model, version: int) -> None:
     """While the sites train. Otherwise the first uploads would wait for every head to be fetched and decoded."""
     await asyncio.sleep(DOWNLOADS_FIRST_S)
-    for matrix in range(len((await services.catalog.layout(model)).matrices)):
+    for matrix, unkept in enumerate(services.heads.unkept_bytes(await services.catalog.layout(model))):
         await services.store.health.wait_for_room(lambda: model.accepted or model.version != version)
-        if model.accepted or model.version != version:
+        if unkept or model.accepted or model.version != version:
             return
         await services.heads.get(services.catalog, model, version, matrix)
 

@@ -16,6 +16,7 @@ from exactmerge.codec.head import decode_head
 from exactmerge.codec.patch import decode_grid
 from exactmerge.codec.residual import unpack_residual
 from exactmerge.errors import Unavailable
+from exactmerge.flow.recent import Recent
 from exactmerge.formats.documents import decode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import KINDS, Kind, Manifest, Origin, Receipts, Result
@@ -27,7 +28,8 @@ from exactmerge.server.store.waiting import Signal, spawn
 T = TypeVar("T")
 
 MANIFEST, RECEIPTS, ORIGIN = range(3)  # the parts of a version's own blob
-DOCUMENTS = 64
+DECODED_TIMES = 4  # A document's bytes and what they say take about this many times its size.
+ADDRESS_BYTES = 256  # of memory, with its offset
 ROOM_WAIT_S = 10.0
 
 
@@ -130,14 +132,14 @@ class PieceFile(NamedTuple):
 
 
 class Catalog:
-    def __init__(self, store: Store, cache_bytes: int, largest_bytes: int) -> None:
+    def __init__(self, store: Store, cache_bytes: int, document_bytes: int, largest_bytes: int) -> None:
         """`largest_bytes` is the most memory that reading one piece may take."""
         self._store, self._largest_bytes = store, largest_bytes
         # Apart, so that a newcomer's whole base cannot push out what every other site is asking for.
         self.updates = PieceCache(store, cache_bytes, largest_bytes)
         self.bases = PieceCache(store, cache_bytes // 2, largest_bytes)
-        self._documents: OrderedDict[tuple[BlobId, int], asyncio.Task[tuple[memoryview, Any]]] = OrderedDict()
-        self._files: OrderedDict[tuple[BlobId, str], PieceFile] = OrderedDict()
+        self._documents = Recent[tuple[BlobId, int], asyncio.Task[tuple[memoryview, Any]]](document_bytes * 3 // 4)
+        self._files = Recent[tuple[BlobId, str], PieceFile](document_bytes // 4)
 
     async def document(self, blob: BlobId, part: int, kind: type[T]) -> tuple[memoryview, T]:
         """Its bytes, and what they say."""
@@ -146,14 +148,12 @@ class Catalog:
             try:
                 (data,) = await self._store.reader.read(blob, [part])
             except BaseException:
-                self._documents.pop((blob, part), None)
+                self._documents.drop((blob, part))
                 raise
+            self._documents.put((blob, part), task, DECODED_TIMES * len(data))
             return data, decode(data, kind, f"blob {blob}")
 
-        task = self._documents.pop((blob, part), None) or spawn(load())
-        self._documents[blob, part] = task
-        if len(self._documents) > DOCUMENTS:
-            self._documents.popitem(last=False)
+        task = self._documents.get((blob, part)) or self._documents.put((blob, part), spawn(load()), 0)
         return task.result() if task.done() else await asyncio.shield(task)
 
     async def layout(self, model: Model) -> Layout:
@@ -176,7 +176,7 @@ class Catalog:
     async def file(self, model: Model, version: int, kind: Kind | None) -> PieceFile:
         """None stands for version 0's fixed chunks. It is kept, since each request wants few of its many pieces."""
         key = (version_blob(model, version), kind or "")
-        if (found := self._files.pop(key, None)) is None:
+        if (found := self._files.get(key)) is None:
             results = (await self.manifest(model, version)).matrices
             addresses = await (self.addresses(model, version, kind) if kind else self.fixed_addresses(model))
             if key[0] != version_blob(model, version):
@@ -186,9 +186,7 @@ class Catalog:
             hot = kind in ("head", "head_patch", "patch") or (kind == "grid" and 2 * updates > len(results))
             offsets = list(accumulate((address.size for address in addresses), initial=0))
             found = PieceFile(addresses, offsets, self.updates if hot else self.bases)
-        self._files[key] = found
-        if len(self._files) > DOCUMENTS:
-            self._files.popitem(last=False)
+            self._files.put(key, found, ADDRESS_BYTES * len(addresses))
         return found
 
     async def _results(self, model: Model, version: int, kind: Kind) -> tuple[Sequence[Result], Sequence[Result]]:

@@ -1,7 +1,7 @@
 """Takes a pack from a stream to the disk, in bounded memory, checking every part on the way."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Iterator, Sequence
 
 from aiohttp import ClientError, StreamReader
 from aiohttp.http import HttpProcessingError
@@ -73,13 +73,17 @@ class Source:
         return Header.parse(prefix + await self.read(pack.header_size(prefix) - len(prefix)), name)
 
 
-def runs_of_parts(header: Header, first: int) -> Iterator[range]:
-    """Consecutive parts, grouped so that each group is worth a trip to a thread."""
-    start = first
+def runs_of_parts(header: Header, first: int, beside: Sequence[int] = ()) -> Iterator[range]:
+    """Consecutive parts, grouped so that each group is worth a trip to a thread.
+
+    `beside` is the memory that each part from `first` on takes beside its own bytes.
+    """
+    start, size = first, 0
     for part in range(first, len(header.sizes)):
-        if part + 1 == len(header.sizes) or header.offsets[part + 1] - header.offsets[start] >= STEP_BYTES:
+        size += header.sizes[part] + (beside[part - first] if beside else 0)
+        if part + 1 == len(header.sizes) or size >= STEP_BYTES:
             yield range(start, part + 1)
-            start = part + 1
+            start, size = part + 1, 0
 
 
 async def keeping_the_rest(partial: Partial, source: Source, work: Awaitable[None]) -> None:
