@@ -87,6 +87,38 @@ merge, in the round after a rollback. The likely cause is that training from a r
 the SVD has no other rows to mix a lone one with. Up to rank 2, a restored version is therefore not compared with the undone ones, and
 `--assume-start` overrides any other leaning. That run was not repeated; a test builds the case instead.
 
+## After a rollback
+
+Sites of rank 4 were then refused too, all three in one round and again after each discard, so the rounds stopped. The rank was never
+the cause. The leaning assumes that the other version lies behind the start, and an undone one lies ahead, where training goes.
+
+A round moves a head's rows in two ways. They follow the sites' mean change, which training can retrace. And the SVD rotates them among
+themselves, which training has no reason to do. So a leaning to any version but the one that the start was merged from now counts only if the rows
+also share that version's *turn*: the antisymmetric part of their cosines with the claimed rows. The rule needs no list of undone versions, which a
+site that missed the rollback would lack.
+
+Percent refused, from `code/retracing.py`: Adam on one matrix of width 256 through the real heads, with 1, 3 or 8 sites, rates of 1e-4 to
+1e-2, 5 to 60 steps and 1 to 3 rounds undone. A cell has 729 cases, and 486 in the last two rows. Each gives the leaning alone, then with the turn.
+
+| Rank | 3 | 4 | 8 | 16 |
+|---|---|---|---|---|
+| Right start | 6.7, **0.3** | 4.8, **0** | 1.5, **0** | 0, **0** |
+| Right start, and twice the steps of the undone rounds | 16.2, **0.8** | 13.7, **0.3** | 4.3, **0** | 0.3, **0** |
+| Resumed from an undone version | 95.6, **88.2** | 98.8, **94.0** | 100, **99.5** | 100, **99.7** |
+| No rollback, right start | 0, **0** | 0, **0** | 0, **0** | 0, **0** |
+| No rollback, resumed from 2 or 3 versions back | 50.6, **50.4** | 60.3, **60.1** | 82.7, **82.7** | 97.9, **97.9** |
+
+`--assume-start` overrides what is left, in the round after the rollback. In later rounds a site has to pull into a new folder. Ranks 1 and 2 have
+no turn or a single one (17.6% and 1.5% of right starts refused), so they still skip the undone versions, and the workspace forgets those.
+The last row is lower than the margins above suggest. This toy trains one direction steadily, so a resumed adapter catches up with the head.
+
+| What lost, at rank 4 | Right starts refused | Resumed ones refused |
+|---|---|---|
+| Never comparing with undone versions, which hold the update that the admin wanted gone | 0 | 0 |
+| A leaning of 0.8 | 1.5 | 88.5 |
+| Every single row must lean | 2.2 | 89.8 |
+| Comparing with the site's own last push, one round undone (the head gives 13.2 and 97.1) | 5.8 | 95.1 |
+
 ## What is not seen
 
 At rank 0, a checkpoint that was resumed for a few steps or from before the site's last upload, unless it is the same bytes. Above it, one

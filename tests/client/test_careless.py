@@ -69,6 +69,7 @@ def test_at_rank_1_training_may_retrace_an_undone_round_or_be_vouched_for(federa
     federation.admin.rollback(federation.model, 1, discard_uploads=True)
     shutil.copy(site.pull(rank=1).adapter / CONFIG, starts[1])
     assert site.push(starts[1], examples=1).round == 4
+    assert sorted(path.suffix for path in site.workspace.folder.glob("*/earlier/*")) == [".1", ".3"]
 
 
 @pytest.mark.parametrize("action", ["discard", "rollback", "exclude"])

@@ -107,6 +107,13 @@ def _differs(factors: Factors, head: Head) -> bool:
         )
 
 
+def _turn(rows: Array, starts: Array) -> Array:
+    """How far each pair of rows has rotated, in the plane of their starts."""
+    cosines = rows @ starts.T
+    turn: Array = cosines - cosines.T
+    return turn
+
+
 @dataclass
 class _Comparison:
     """Sums over rows of A, against the claimed start and one older start."""
@@ -117,10 +124,17 @@ class _Comparison:
     moved: float = 0.0  # the squared distance from the nearer one
     toward_older: float = 0.0
     if_older: float = 0.0  # what `toward_older` would be for an adapter that began at the older one
+    turned: float = 0.0  # the inner product of the rows' turn from the claimed start with the older one's
+    older_turn: float = 0.0  # and of that with itself
 
     def add(self, rows: Array, claimed: Array, older: Array) -> None:
         rows, claimed, older = _unit(rows), _unit(claimed), _unit(older)
-        new, old, alike = _dots(rows, claimed) ** 2, _dots(rows, older) ** 2, _dots(claimed, older) ** 2
+        to_claimed, to_older = _dots(rows, claimed), _dots(rows, older)
+        new, old, alike = to_claimed**2, to_older**2, _dots(claimed, older) ** 2
+        signs = np.sign(np.where(old > new, to_older, to_claimed))
+        turn = _turn(older, claimed)
+        self.turned += float(np.vdot(_turn(signs[:, None] * rows, claimed), turn))
+        self.older_turn += float(np.vdot(turn, turn))
         self.rows += int(rows.any(axis=1).sum())
         self.values += rows.size
         self.apart += float(np.sum(1 - alike))
@@ -134,6 +148,10 @@ class _Comparison:
         if self.moved >= 0.75 * self.rows or self.apart <= blurred:
             return 0.0
         return self.toward_older / self.if_older
+
+    def shares_the_turn(self) -> bool:
+        """Whether the rows are mixed as in the older start. Training can retrace a round, but not that round's SVD."""
+        return 2 * self.turned >= (1 + RESUMED_LEANING) * self.older_turn
 
 
 @dataclass
@@ -178,16 +196,28 @@ class Ancestry:
         rank = min(factors.rank, factors.start_rank)
         sample, self._rank = np.s_[:rank, :SAMPLED_COLUMNS], max(self._rank, rank)
         for version, old in older.items():
-            if rank <= FEW_ROWS and self.restores is not None and version > self.restores:
+            if rank <= FEW_ROWS and self._is_undone(version):
                 continue  # Training from restored weights retraces the rounds that were undone.
             comparison = self._comparisons.setdefault(version, _Comparison())
             comparison.add(factors.a[sample], head.a[sample], old.a[sample])
 
+    def _is_undone(self, version: int) -> bool:
+        return self.restores is not None and version > self.restores
+
+    def _descends_from(self, version: int) -> bool:
+        """A rollback, also one of some rounds ago, leaves versions that lie ahead of the start, where training goes.
+
+        Only the version that the claimed one was merged from is sure to lie behind it.
+        """
+        comparison, is_behind = self._comparisons[version], self.restores is None and version == self.version - 1
+        return comparison.leaning() > RESUMED_LEANING and (is_behind or comparison.shares_the_turn())
+
     def check_descent(self) -> None:
-        older = {version: it.moved for version, it in self._comparisons.items() if it.leaning() > RESUMED_LEANING}
-        is_sure = self._rank > FEW_ROWS
+        older = {version: it.moved for version, it in self._comparisons.items() if self._descends_from(version)}
+        is_sure = self._rank > FEW_ROWS and not all(map(self._is_undone, older))
         if older and (is_sure or not self.vouched):
-            way_out = "" if is_sure else ". So low a rank can mislead: if nothing was resumed, push with --assume-start"
+            doubt = "A rollback" if self._rank > FEW_ROWS else "So low a rank"
+            way_out = "" if is_sure else f". {doubt} can mislead: if nothing was resumed, push with --assume-start"
             raise Refused(
                 f"the factors descend from version {min(older, key=older.__getitem__)} or earlier, not from version "
                 f"{self.version}, so an old update would count again. A Trainer does this when it resumes an earlier "

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 from msgspec import DecodeError, msgpack
 
-from exactmerge.arithmetic.ancestry import SAMPLED_COLUMNS, SAMPLED_VALUES, Ancestry
+from exactmerge.arithmetic.ancestry import FEW_ROWS, SAMPLED_COLUMNS, SAMPLED_VALUES, Ancestry
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import write_whole
@@ -36,6 +36,11 @@ class EarlierStarts:
             own = [path for _, path in self._listed(f"{stamp.model_id}.*")][-STARTS_KEPT:]
             for path in {path for _, path in self._listed("*")}.difference(own):
                 path.unlink(missing_ok=True)
+        if stamp.rank <= FEW_ROWS and (restores := version.published.manifest.restores) is not None:
+            # Later rounds retrace the undone ones too, and their versions no longer say which those were.
+            for number, path in self._listed(f"{stamp.model_id}.r{stamp.rank}"):
+                if restores < number < stamp.version:
+                    path.unlink(missing_ok=True)
 
     def check(self, records: Sequence[Factors | None], version: Unfolded, stamp: Stamp, vouched: bool) -> None:
         """Refuse factors that descend from an earlier start of the same rank."""
