@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from exactmerge import Refused
+from exactmerge import Factors, Refused
 from exactmerge.client.admin.audit import audit
 from exactmerge.formats import upload
 from exactmerge.formats.documents import encode
@@ -104,3 +104,43 @@ def test_the_version_that_kept_uploads_are_coded_against_is_kept(cluster, tmp_pa
     federation.advance(4)
     wait_until(lambda: federation.admin.latest(federation.model).kept == [0, 3, 4], 60)
     assert audit(federation.admin, federation.model).verdict == "passed"
+
+
+@pytest.mark.parametrize(
+    "tolerance, stated",
+    [
+        (0.0, {"rounding_norm": 1e40}),
+        (0.1, {"rounding_norm": 1e40}),
+        (0.1, {"rounding_norm": 0.0}),
+        (0.1, {"rounding_norm": 1e-30}),
+        (0.1, {"rounding_error": 0.0}),
+        (0.1, {"rounding_norm": 1e-3, "rounding_error": 0.05, "exact": True}),
+    ],
+)
+def test_a_cover_cannot_state_a_rounding_that_its_records_do_not_hold(
+    cluster, tmp_path, monkeypatch, tolerance, stated
+):
+    federation = Federation(cluster, tmp_path, upload_tolerance=tolerance)
+    site, honest, stated = federation.site(), upload.cover_part, dict(stated)
+    trained, exact = federation.train(site.pull(rank=4)), stated.pop("exact", False)
+    with monkeypatch.context() as patch, pytest.raises(Refused, match="cover"):
+        patch.setattr(upload, "cover_part", lambda cover: honest(replace(cover, **stated)))
+        site.push(trained, examples=5, exact=exact)
+    site.push(trained, examples=5)
+    federation.close()
+    assert federation.admin.model_status(federation.model).versions[-1].rounding_error <= 1.01 * tolerance
+
+
+@pytest.mark.parametrize("share, most_error", [(0.7, 0.3), (0.9, 0.1), (0.98, 0.011), (0.999, 0.0), (1.01, None)])
+def test_max_update_judges_the_exact_update_however_it_would_be_rounded(cluster, tmp_path, share, most_error):
+    federation = Federation(cluster, tmp_path, width=256, upload_tolerance=0.3, max_update=0.1)
+    site, random = federation.site(), np.random.default_rng(0)
+    version = site.fetch()
+    b, a = random.standard_normal((256, 8)), random.standard_normal((8, 256)) / 16
+    b *= share * 0.1 * version.origin.norms[0] / np.linalg.norm(b @ a)
+    records = [Factors(b.astype(np.float32), a.astype(np.float32), 1.0, 0), None, None, None]
+    if most_error is None:
+        with pytest.raises(Refused, match="max_update"):
+            site.push_factors(records, 5, version.stamp(0))
+    else:
+        assert 0.8 * most_error <= site.push_factors(records, 5, version.stamp(0)).rounding_error <= most_error

@@ -11,6 +11,7 @@ from exactmerge.arithmetic.panels import KINDS
 from exactmerge.arithmetic.types import Array, Factors, Head
 from exactmerge.errors import Refused
 
+MEASURING = 0.05  # by which the site's and the cluster's float32 measures of one norm may differ, with room to spare
 _ADVICE = "train again with a lower learning rate or fewer steps"
 
 
@@ -57,3 +58,22 @@ def check_update(factors: Factors, head: Head, module: str, largest_update: floa
             f"{largest_update:.3g}. Ask the admin to raise max_update, or {_ADVICE}"
         )
     return size
+
+
+def check_rounding(error_norm: float, error: float, rounded_norm: float, tolerance: float) -> None:
+    """Refuse a stated rounding that the records cannot hold. `rounded_norm` is that of the rounded ones' update.
+
+    Only the site has the exact update, but that lies within `error_norm` of the sent one.
+    """
+    if not (error_norm or error or rounded_norm):
+        return
+    if not (error_norm and error and rounded_norm):
+        raise Refused("the cover must state both rounding_norm and rounding_error if a record is rounded, else neither")
+    if error * (rounded_norm - error_norm) > error_norm * (1 + MEASURING):
+        raise Refused(f"the cover's rounding_norm, {error_norm:.3g}, is too small for its rounding_error, {error:.3g}")
+    if error_norm > tolerance * (rounded_norm + error_norm) * (1 + MEASURING):
+        raise Refused(
+            f"the cover states a rounding of {error_norm:.3g} in records whose update has a norm of "
+            f"{rounded_norm:.3g}, and the model's upload_tolerance is {tolerance:g}; push it again",
+            "tolerance",
+        )

@@ -18,6 +18,7 @@ from exactmerge.formats.upload import Coded, Cover
 
 # A lossless code is tried as well if rounding takes more than this a value. It seldom takes less.
 MANY_BITS = 5.0
+SURE = 0.99  # of a limit. The cluster measures an update by other sums than the site does.
 
 
 def _size(streams: Sequence[Buffer]) -> int:
@@ -39,8 +40,13 @@ class Draft:
         self._hashes = list(spread(upload.record_digest, records))
         self.cover = replace(cover, factors=upload.adapter_digest(self._hashes))
 
-    def code(self, head_of: Callable[[int], Head], tolerance: float = 0.0) -> tuple[Header, list[Buffer]]:
-        """The header, and the whole pack as buffers. The same draft, heads and tolerance give the same bytes."""
+    def code(
+        self, head_of: Callable[[int], Head], tolerance: float = 0.0, largest_updates: Sequence[float] = ()
+    ) -> tuple[Header, list[Buffer]]:
+        """The header, and the whole pack as buffers. The same draft and arguments give the same bytes.
+
+        `largest_updates` has the norm that the model allows in each matrix, which no rounding may take an update over.
+        """
 
         def one(matrix: int) -> tuple[Factors | Coded | None, float, float]:
             """The record, and the norms of its rounding error and of its update."""
@@ -50,6 +56,9 @@ class Draft:
             head = head_of(matrix) if factors.start_rank else _no_head(factors)
             allowed = 0.0 if self._layout.matrices[matrix].whole else tolerance
             coded, rounded = code_record(factors, head, allowed, self.cover, self._hashes[matrix])
+            # Decided by the room that any rounding would need: choosing by how this one fell would bias the update.
+            if rounded and largest_updates and (room := SURE * largest_updates[matrix] / rounded.update - 1) < allowed:
+                coded, rounded = code_record(factors, head, max(room, 0.0), self.cover, self._hashes[matrix])
             if rounded:
                 return coded, rounded.error, rounded.update
             return coded, 0.0, change.repeatable_norm(factors, head) if tolerance else 0.0

@@ -127,6 +127,7 @@ class Latest(Struct, frozen=True):
     now: float = 0.0  # by the cluster's clock, which `deadline` is on
     round_s: float | None = None  # from a round's opening to its deadline
     upload_tolerance: float = 0.0
+    max_update: float | None = None  # which a site's rounding must not take its update over
     metrics: Metrics = {}  # that the calling site sent with its receipt's upload
 
 

@@ -305,9 +305,13 @@ class Site(Client):
                 except Refused as refusal:
                     if refusal.code not in ("tolerance", "upgrade"):
                         raise
-            tolerance = 0.0 if exact else self.run(get_latest(self.transport, self.model)).upload_tolerance
+            tolerance, largest_updates = 0.0, []
+            if not exact:
+                now = self.run(get_latest(self.transport, self.model))
+                tolerance, largest = now.upload_tolerance, now.max_update or math.inf
+                largest_updates = [largest * start.origin.update_scale(matrix) for matrix in range(len(records))]
             try:
-                header, buffers = draft.code(start.head, tolerance)
+                header, buffers = draft.code(start.head, tolerance, largest_updates)
                 self.workspace.earlier.note(start, stamp)
                 self.workspace.earlier.check(records, start, stamp, cover.vouched)
             except Refused as refusal:

@@ -85,6 +85,7 @@ async def latest(call: Call) -> Latest:
         stalled=stalled,
         settings=model.policy.settings,
         upload_tolerance=model.policy.upload_tolerance,
+        max_update=model.policy.max_update,
         metrics=model.entries[call.site].measures.metrics if call.site in model.entries else {},
     )
 

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactmerge.arithmetic.ancestry import Ancestry, has_moved
-from exactmerge.arithmetic.bounds import check_factors, check_update
+from exactmerge.arithmetic.bounds import check_factors, check_rounding, check_update
 from exactmerge.arithmetic.sketch import Sketch
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.codec.upload import decoded
@@ -31,6 +31,7 @@ class Inspection:
         self._ancestry = Ancestry(start.version, offer.cover.vouched, start.restores)
         self.sketch = Sketch()
         self._rank, self._square, self._changes = 0, 0.0, [False] * len(origin.layout.matrices)
+        self._rounded_square = 0.0
         self._to_compare: list[tuple[int, Factors, Head]] = []
         # A checkpoint that a trainer resumes is from the last round, or from the last that the site took part in.
         entry = self._last = call.model.entries.get(offer.cover.site)
@@ -48,14 +49,18 @@ class Inspection:
         layout = self._origin.layout
         if (parsed := upload.parse_record(record, layout, matrix)) is None:
             return
-        if isinstance(parsed, upload.Coded) and parsed.rounded and not self._offer.cover.rounding_error:
-            raise Refused(f"{layout.matrices[matrix].module}: the record is rounded, but the cover states no error")
-        factors = decoded(parsed, layout, matrix, head)
-        spec = self._origin.layout.matrices[matrix]
+        spec, rounded = layout.matrices[matrix], isinstance(parsed, upload.Coded) and parsed.rounded
         module = spec.module
+        if rounded and not self._offer.cover.rounding_error:
+            raise Refused(f"{module}: the record is rounded, but the cover states no error")
+        if rounded and spec.whole:
+            raise Refused(f"{module}: the record is rounded, but a module that is trained whole is sent exactly")
+        factors = decoded(parsed, layout, matrix, head)
         largest_update = self._offer.max_update * self._origin.update_scale(matrix)
         check_factors(factors, module, largest_update, self._start.matrices[matrix].head_norm)
         norm = check_update(factors, head, module, largest_update)
+        if rounded:
+            self._rounded_square += norm**2
         self._ancestry.add(factors, head, module, spec.whole)
         if not (spec.whole or self._offer.cover.stamped):
             self.sketch.add(factors)
@@ -85,6 +90,8 @@ class Inspection:
         return heads
 
     def finish(self) -> None:
+        cover, tolerance = self._offer.cover, self._call.model.policy.upload_tolerance
+        check_rounding(cover.rounding_norm, cover.rounding_error, math.sqrt(self._rounded_square), tolerance)
         self._ancestry.finish()
         if self._last and not self._offer.cover.vouched:
             self.sketch.check(self._last.sketch, self._last.round)
