@@ -15,6 +15,7 @@ class Conversation(NamedTuple):
     messages: list[Message]
     tools: list[Any] | None = None
     where: str = "a conversation"  # its file and line, for errors
+    untrained: tuple[int, ...] = ()  # the messages that are marked as context only
 
 
 Record = str | Conversation
@@ -32,7 +33,17 @@ LABELS = re.compile(
     r"(.*[_ -])?(id|uuid|guid|date|time|timestamp|url)|(created|updated)(_at)?"
     r"|meta|metadata|source|dataset|split|category|lang|language|license"
 )
-ROLES = {"human": "user", "gpt": "assistant"}
+ROLES = {
+    **{role: role for role in ("system", "developer", "user", "assistant")},
+    **{role: role for role in ("tool", "function", "ipython", "observation", "environment")},  # a tool's results
+    **dict.fromkeys(("gpt", "chatgpt", "model", "bot", "ai"), "assistant"),
+    "human": "user",
+}
+# The fields by which trainers mark a turn, each with the value that keeps the turn out of the loss.
+MARKS = {
+    **dict.fromkeys(("weight", "train", "training", "trainable", "train_detail", "loss", "loss_mask"), False),
+    "masked": True,
+}
 # Files that were joined with `cat` keep a byte order mark at each seam.
 BETWEEN_RECORDS = re.compile(r"[\s\ufeff]*")
 
@@ -165,7 +176,22 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
 
 
 def _as_record(body: str | list[Message], tools: list[Any] | None, where: str) -> Record:
-    return body if isinstance(body, str) else Conversation(body, tools, where) if body else ""
+    if isinstance(body, str) or not body:
+        return body if isinstance(body, str) else ""
+    untrained = tuple(number for number, message in enumerate(body) if _is_untrained(message, where))
+    messages = [{key: value for key, value in message.items() if _plain(key) not in MARKS} for message in body]
+    return Conversation(messages, tools, where, untrained)
+
+
+def _is_untrained(message: Message, where: str) -> bool:
+    marks = {key: _parsed(value) for key, value in message.items() if _plain(key) in MARKS}
+    for key, value in marks.items():
+        if value not in (0, 1):
+            raise Refused(
+                f"{where}: a message's {quote(key)} must be 0 or 1, or true or false, since a turn is trained on "
+                f"whole or not at all. If the field means something else, leave it out with --ignore {quote(key)}"
+            )
+    return any(value == MARKS[_plain(key)] for key, value in marks.items())
 
 
 def _lacks(wanted: str, fields: dict[str, Any], where: str) -> Refused:
@@ -209,4 +235,4 @@ def _message(turn: Message, ignore: Collection[str], where: str) -> Message:
     for call in calls if isinstance(calls := rest.get("tool_calls"), list) else ():
         if isinstance(call, dict) and isinstance(function := call.get("function"), dict) and "arguments" in function:
             function["arguments"] = _parsed(function["arguments"])
-    return {"role": ROLES.get(role, role), "content": content.strip(), **rest}
+    return {"role": ROLES.get(_plain(role), role), "content": content.strip(), **rest}

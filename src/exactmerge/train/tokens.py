@@ -1,19 +1,17 @@
 """Records as tokens. All of a record's text reaches the model, or the record is refused."""
 
+import functools
 import json
-import re
 from collections.abc import Sequence
-from os.path import commonprefix
 from typing import Any, NamedTuple
 
 from jinja2 import TemplateError
 
 from exactmerge.errors import Refused, quote
-from exactmerge.train.records import LABELS, Conversation, Message, Record, texts_in
+from exactmerge.train.answers import TAG, Answers, Span
+from exactmerge.train.records import LABELS, ROLES, Conversation, Message, Record, texts_in
 
 IGNORED = -100  # the label that transformers leaves out of the loss
-TAG = re.compile(r"</?\w+>")  # Templates take a message apart at tags such as <think>, and space the parts anew.
-Span = tuple[int, int]  # of characters
 
 
 class Piece(NamedTuple):
@@ -30,10 +28,12 @@ def tokenize(records: Sequence[Record], tokenizer: Any, length: int, completions
     """A record of more than `length` tokens is cut into pieces that share one token, so every token is predicted.
 
     With `completions_only`, a conversation's loss covers only the assistant's turns. Plain text is covered whole.
+    An answer that is marked as not to be trained on is never covered.
     """
-    pieces = []
+    pieces, render = [], functools.partial(_render, tokenizer)
+    answers = Answers(render, lambda text: _tokens(text, tokenizer, True, True)[1], tokenizer.eos_token)
     for number, record in enumerate(records):
-        tokens, labels = _encode(record, tokenizer, completions_only)
+        tokens, labels = _encode(record, tokenizer, answers, completions_only)
         for start in range(0, len(tokens) - 1, length - 1):
             piece = Piece(tokens[start : start + length], labels[start : start + length], number)
             pieces += [piece] if piece.predicted else []
@@ -42,33 +42,54 @@ def tokenize(records: Sequence[Record], tokenizer: Any, length: int, completions
     return pieces
 
 
-def _encode(record: Record, tokenizer: Any, completions_only: bool) -> tuple[list[int], list[int]]:
-    templated, answers = bool(tokenizer.chat_template) and not isinstance(record, str), None
+def _encode(record: Record, tokenizer: Any, answers: Answers, completions_only: bool) -> tuple[list[int], list[int]]:
     if isinstance(record, str):
-        text = record
-    elif templated:
-        text = _render(record, tokenizer)
+        tokens, _ = _tokens(record, tokenizer, templated=False, located=False)
+        return tokens, tokens
+    numbers = _picked(record, completions_only)
+    if tokenizer.chat_template:
+        text = _render(tokenizer, record)
         _check_whole(record, text, tokenizer)
-        answers = _answers(record, text, tokenizer) if completions_only else None
+        tokens, offsets = _tokens(text, tokenizer, templated=True, located=bool(numbers))
+        turns = answers.find(record, text, offsets, numbers) if numbers else []
+        picked = {position for turn in turns for position in turn}
     else:
         text, spans = _join(record)
-        answers = spans if completions_only else None
+        tokens, offsets = _tokens(text, tokenizer, templated=False, located=bool(numbers))
+        spans = [spans[number] for number in numbers]
+        picked = {at for at, (start, end) in enumerate(offsets) if any(start < b and a < end for a, b in spans)}
+    return tokens, [token if (at in picked) == completions_only else IGNORED for at, token in enumerate(tokens)]
+
+
+def _picked(chat: Conversation, completions_only: bool) -> list[int]:
+    """The answers that alone are in the loss with `completions_only`, and alone are left out of it otherwise."""
+    roles = [message["role"] for message in chat.messages]
+    if completions_only:
+        if unknown := [role for role in roles if role not in ROLES.values()]:
+            raise Refused(
+                f"{chat.where}: --completions-only cannot tell whether the role {quote(unknown[0], 30)} is the "
+                "model's. Name each turn's role system, user, assistant or tool"
+            )
+        return [number for number, role in enumerate(roles) if role == "assistant" and number not in chat.untrained]
+    if others := [number for number in chat.untrained if roles[number] != "assistant"]:
+        raise Refused(
+            f"{chat.where}: message {others[0] + 1} is no answer and is marked as not to be trained on. Add "
+            "--completions-only, or name the mark's field with --ignore"
+        )
+    return list(chat.untrained)
+
+
+def _tokens(text: str, tokenizer: Any, templated: bool, located: bool) -> tuple[list[int], list[Span]]:
     # JSON can spell half of a surrogate pair, which tokenizers reject.
     text = text.encode(errors="replace").decode()
-    encoded = tokenizer(text, add_special_tokens=not templated, return_offsets_mapping=bool(answers), verbose=False)
+    encoded = tokenizer(text, add_special_tokens=not templated, return_offsets_mapping=located, verbose=False)
     tokens, offsets = encoded.input_ids, encoded.get("offset_mapping", [])
-    if answers and len(offsets) != len(tokens):
+    if located and len(offsets) != len(tokens):
         raise Refused("the model's tokenizer cannot say where an answer starts, so the loss must cover every token")
     if not templated and tokenizer.eos_token_id is not None and tokens[-1:] != [tokenizer.eos_token_id]:
         tokens.append(tokenizer.eos_token_id)
         offsets.append((len(text) - 1, len(text)))
-    if answers is None:
-        return tokens, tokens
-    labels = [IGNORED] * len(tokens)
-    for position, (start, end) in enumerate(offsets):
-        if any(start < last and first < end for first, last in answers):
-            labels[position] = tokens[position]
-    return tokens, labels
+    return tokens, offsets
 
 
 def _other_fields(message: Message) -> list[str]:
@@ -78,17 +99,17 @@ def _other_fields(message: Message) -> list[str]:
 
 
 def _join(chat: Conversation) -> tuple[str, list[Span]]:
-    """For a model with no chat template: the text, and where the assistant speaks."""
-    text, answers = json.dumps(chat.tools, ensure_ascii=False) + "\n" if chat.tools else "", []
+    """For a model with no chat template: the text, and where each message is."""
+    text, spans = json.dumps(chat.tools, ensure_ascii=False) + "\n" if chat.tools else "", []
     for message in chat.messages:
         start = len(text)
         for part in filter(None, (message[name] for name in (*_other_fields(message), "content"))):
             text += (part if isinstance(part, str) else json.dumps(part, ensure_ascii=False)) + "\n"
-        answers += [(start, len(text) - 1)] if message["role"] == "assistant" else []
-    return text[:-1], answers
+        spans.append((start, len(text) - 1))
+    return text[:-1], spans
 
 
-def _render(chat: Conversation, tokenizer: Any, prompt: bool = False) -> str:
+def _render(tokenizer: Any, chat: Conversation, prompt: bool = False) -> str:
     try:
         options = {"tools": chat.tools, "add_generation_prompt": prompt}
         return str(tokenizer.apply_chat_template(chat.messages, tokenize=False, **options))
@@ -101,7 +122,7 @@ def _check_whole(chat: Conversation, text: str, tokenizer: Any) -> None:
 
     def need(field: str, without: Conversation) -> None:
         try:
-            if _render(without, tokenizer) != text:
+            if _render(tokenizer, without) != text:
                 return
         except Refused:
             return
@@ -113,7 +134,7 @@ def _check_whole(chat: Conversation, text: str, tokenizer: Any) -> None:
     if chat.tools:
         need("tools", chat._replace(tools=None))
     for number, message in enumerate(chat.messages):
-        if not all(_is_in(part.strip(), text) for part in TAG.split(message["content"])):
+        if not all(_is_in(part.strip(), text) for part in TAG.split(message["content"])[::2]):
             raise Refused(
                 f"{chat.where}: the model's chat template drops content of message {number + 1}, whose role is "
                 f"{quote(message['role'], 30)}. Move that text to another message, or remove it"
@@ -126,20 +147,3 @@ def _check_whole(chat: Conversation, text: str, tokenizer: Any) -> None:
 
 def _is_in(part: str, text: str) -> bool:
     return part in text or any(json.dumps(part, ensure_ascii=plain)[1:-1] in text for plain in (False, True))
-
-
-def _answers(chat: Conversation, text: str, tokenizer: Any) -> list[Span]:
-    """From where the model would start to write each of the assistant's turns, to the token that ends it."""
-    spans = []
-    for number, message in enumerate(chat.messages):
-        if message["role"] == "assistant":
-            before, through = (chat._replace(messages=chat.messages[:count]) for count in (number, number + 1))
-            prompt = _render(before, tokenizer, prompt=True) if number else ""
-            start = len(commonprefix([text, prompt]))  # noqa: RUF071  These are not paths.
-            if text.startswith(so_far := _render(through, tokenizer)):
-                end = len(so_far)
-            else:  # Some templates write the last turn in a way of its own. They still end each turn alike.
-                ending = so_far.rstrip()[-len(tokenizer.eos_token or " ") :]
-                end = text.find(ending, start + len(message["content"])) + len(ending)
-            spans.append((start, end))
-    return spans
