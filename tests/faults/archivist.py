@@ -36,6 +36,8 @@ def read_backup(folder: Path) -> dict[str, Saved]:
         blobs = [blob for blob in saved["blobs"] if is_whole(folder / "blobs" / f"{id}.{blob['round']}.{blob['hash']}")]
         whole, set_aside = {blob["hash"] for blob in blobs}, frozenset(saved["round"].get("dropped", ()))
         uploads = {(site, entry["upload"]) for site, entry in saved["entries"].items() if entry["round"] == number}
+        if saved["round"].get("restores") is not None:
+            set_aside = frozenset(site for site, _ in uploads)
         uploads = frozenset((site, upload) for site, upload in uploads if upload in whole and site not in set_aside)
         if len(blobs) == len(saved["blobs"]):
             manifest = saved["versions"][str(number - 1)]["manifest"]

@@ -40,6 +40,19 @@ def test_a_held_version_is_not_published_until_it_is_approved(toy):
     assert approving(toy, model.held.manifest) is None
 
 
+def test_an_approval_waits_for_a_storage_quorum(toy):
+    with pytest.raises(Unavailable, match="no storage quorum"):
+        admin.approve(toy.view(), "m", 1, None, 0, answering="a")
+    approval = approving(toy)
+    for node in "bcde":
+        toy.stop(node)
+    assert not toy.commit(approval)
+    with pytest.raises(Unavailable, match="no storage quorum"):
+        approving(toy)
+    toy.start("e")
+    assert toy.commit(approving(toy))
+
+
 def test_an_exclusion_that_comes_first_stops_the_approval_of_the_old_merge(toy):
     old, approval = toy.model().held.manifest, approving(toy)
     assert toy.commit(excluding(toy, "z"))

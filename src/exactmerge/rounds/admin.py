@@ -1,7 +1,7 @@
 """What an admin may change. Each change and its line in the log are one transaction."""
 
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import asdict, replace
 
@@ -10,7 +10,7 @@ from exactmerge.formats.api import Action, Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.rounds import obstacles, placement, rules
-from exactmerge.rounds.facts import Cluster, Enrolment, Placed, Recorded, Round, blob_prefix
+from exactmerge.rounds.facts import MOST_TAGS, Cluster, Enrolment, Placed, Recorded, Round, blob_prefix, tag
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
 
@@ -173,26 +173,38 @@ def _redirect(view: View, model: Model, changed: Round, *relied_on: Guard) -> Tr
     return Transaction((view.unchanged(f"model/{name}"), *relied_on), (Put(f"model/{name}", encode(changed)), *deletes))
 
 
+def _without(model: Model, sites: Sequence[str]) -> Round:
+    dropped = frozenset(map(tag, (*sites, *(receipt.site for receipt in model.excluded))))
+    if len(dropped) + len(model.round.dropped_earlier) > MOST_TAGS:
+        raise Refused(f"at most {MOST_TAGS:,} sites' uploads can be set aside by name; discard the round", "too_large")
+    return replace(model.round, dropped=dropped)
+
+
 def exclude(view: View, name: str, number: int, sites: Sequence[str], now: float) -> Transaction | None:
     """It takes effect even if what is left may not be published: a bad upload must not win for want of others."""
     model = view.model(name)
     rules.check_round(model, number)
     if number < model.round.number:
-        if all(model.round.dropped_earlier.get(site) == number for site in sites):
+        if all(site in model.entries and model.round.sets_aside(site, number) for site in sites):
             return None
         raise Refused(f"round {number} is published, so it is too late to exclude from it; roll back", "conflict")
     uploaded = {receipt.site for receipt in model.accepted}
     if absent := [site for site in sites if site not in uploaded]:
         raise Refused(f"round {number} has no upload from {_names(absent)}, so nothing was excluded", "conflict")
-    fresh = [site for site in dict.fromkeys(sites) if site not in model.round.dropped]
+    fresh = [site for site in dict.fromkeys(sites) if not model.is_set_aside(site)]
     if not fresh:
         return None
-    transaction = _redirect(view, model, replace(model.round, dropped=model.round.dropped.union(fresh)))
+    transaction = _redirect(view, model, _without(model, fresh))
     return logged(transaction, now, "exclude", f"{name}: round {number} goes on without {_names(fresh)}")
 
 
-def approve(view: View, name: str, number: int, manifest: str | None, now: float) -> Transaction | None:
-    """Publish the held version, whose manifest must begin like this one, if one is given."""
+def approve(
+    view: View, name: str, number: int, manifest: str | None, now: float, answering: Collection[str] | None = None
+) -> Transaction | None:
+    """Publish the held version, whose manifest must begin like this one, if one is given.
+
+    `answering` are the nodes that were just heard from: one that has died keeps its lease for some seconds.
+    """
     model = view.model(name)
     rules.check_round(model, number)
     published = number < model.round.number
@@ -210,7 +222,9 @@ def approve(view: View, name: str, number: int, manifest: str | None, now: float
         raise Refused(f"version {number} is another merge than that one, with manifest {version.manifest}", "conflict")
     if published:
         return None
-    transaction = rules.move_on(view, model, replace(version, published_at=now))
+    quorum = rules.with_quorum(view, view.live if answering is None else answering)
+    moving = rules.move_on(view, model, replace(version, published_at=now))
+    transaction = Transaction((*moving.guards, *quorum), moving.writes)
     return logged(transaction, now, "approve", f"{name}: version {number}, manifest {version.manifest}")
 
 
@@ -219,13 +233,14 @@ def drop(view: View, name: str, number: int, sites: Sequence[str], now: float) -
     model = view.model(name)
     if number != model.round.number or model.round.open:
         raise Refused(f"uploads can be dropped only from a closed round that waits for them, not {number}", "conflict")
-    fresh = [site for site in sites if site not in model.round.dropped]
+    done = {receipt.site for receipt in model.excluded}
+    fresh = [site for site in sites if site not in done]
     if reachable := [site for site in fresh if not rules.wanted_again(view, model, site)]:
         raise Refused(f"round {number} has no lost upload from {_names(reachable)}", "conflict")
     if not fresh:
         return None
     unsent = NotWritten(blob_prefix(model.round.model_id, number, "upload"), view.revision)
-    transaction = _redirect(view, model, replace(model.round, dropped=model.round.dropped.union(fresh)), unsent)
+    transaction = _redirect(view, model, _without(model, fresh), unsent)
     return logged(transaction, now, "drop_uploads", f"{name}: round {number} goes on without {_names(fresh)}")
 
 
@@ -245,9 +260,7 @@ def rollback(view: View, name: str, number: int, version: int, discard: bool, no
             "wait until the round is published, or roll back with --discard-uploads (discard_uploads)",
             "conflict",
         )
-    changed = replace(
-        model.round, open=False, closed_at=now, dropped=model.round.dropped.union(sites), restores=version
-    )
+    changed = replace(model.round, open=False, closed_at=now, dropped=frozenset(), restores=version)
     detail = f"{name}: version {number} restores {version}" + (f", without {_names(sites)}" if sites else "")
     relied_on = (view.unchanged(f"version/{name}/{version}"), NotWritten(f"entry/{name}/", view.revision))
     action = "discard" if version == model.version else "rollback"

@@ -24,23 +24,34 @@ outcome/MODEL/SUBJECT/REQUEST   Outcome
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import ClassVar, Literal, NamedTuple
 
 from msgspec import Struct
 
 from exactmerge.flow.capacity import Capacity
-from exactmerge.formats.documents import Document
+from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.manifest import Fixed, Result
+from exactmerge.formats.pack import digest
 from exactmerge.formats.review import Measures, Refusal
 
 BlobKind = Literal["upload", "version"]
 COPIES = 3
+TAG_BYTES = 16
+MOST_TAGS = 50_000  # in a Round, which is one value of the ledger and so must stay under etcd's 1.5 MiB
+
+
+@lru_cache(MOST_TAGS)
+def tag(site: str) -> str:
+    """Stands for a site in a Round: its name or, if that is long, a digest, with a "/" that no name has."""
+    name = encode(site)
+    return site if len(name) <= TAG_BYTES + len('""') else f"/{digest(name)}"[:TAG_BYTES]
 
 
 class Cluster(Document, frozen=True):
     """Its format is that of the whole ledger. A node raises an older one as it starts."""
 
-    NEWEST: ClassVar[int] = 3
+    NEWEST: ClassVar[int] = 4
     id: str
     copies: int  # the fewest that it keeps; with more nodes than that it keeps more, up to COPIES
 
@@ -93,14 +104,23 @@ class Round(Struct, frozen=True):
     open: bool
     opened_at: float
     closed_at: float = 0.0
-    dropped: frozenset[str] = frozenset()  # sites whose accepted uploads an admin set aside
-    restores: int | None = None
+    dropped: frozenset[str] = frozenset()  # tags of the sites whose accepted uploads an admin set aside one by one
+    restores: int | None = None  # the version whose weights it publishes again, which sets every upload aside
     min_sites: int | None = None  # that was in force at the close
     precedent: Precedent | None = None
-    # By site, the earlier round in which its latest upload was set aside.
+    # By a site's tag, the earlier round in which its latest upload was set aside.
     dropped_earlier: dict[str, int] = {}
     # Of the nodes whose share of the matrices is not 1. They are fixed for the round, so that no sum has to move.
     weights: dict[str, float] = {}
+    # Earlier rounds that were set aside whole, for as long as some site's latest upload is in them.
+    discarded: frozenset[int] = frozenset()
+
+    def sets_aside(self, site: str, number: int) -> bool:
+        """Of the site's latest upload, which was to round `number`. Up to format 3, long names stood for themselves."""
+        if number == self.number:
+            return self.restores is not None or site in self.dropped or tag(site) in self.dropped
+        earlier = self.dropped_earlier
+        return number in self.discarded or number in (earlier.get(site), earlier.get(tag(site)))
 
 
 class Enrolment(Struct, frozen=True):

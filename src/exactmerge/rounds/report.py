@@ -14,9 +14,8 @@ METRICS_A_ROUND = 32  # those that the most sites sent; sites choose the names, 
 
 def receipts_of(model: Model) -> Receipts:
     """Of the round under way, as it stands."""
-    dropped = tuple(receipt for receipt in model.accepted if receipt.site in model.round.dropped)
     measures = {receipt.site: model.entries[receipt.site].measures for receipt in model.accepted}
-    return Receipts(tuple(model.counted), dropped, measures)
+    return Receipts(tuple(model.counted), tuple(model.excluded), measures)
 
 
 def rounding_error(receipts: Receipts, results: Iterable[Result]) -> float:

@@ -99,7 +99,9 @@ class _Mending:
         key, version, writes = f"model/{model.name}", model.version, list[Put | Delete]()
         if self._is_stranded(model):
             following = Round(was.model_id, was.layout, was.version_bytes, was.number, True, self.now)
-            following = replace(following, precedent=was.precedent, dropped_earlier=was.dropped_earlier)
+            following = replace(
+                following, precedent=was.precedent, dropped_earlier=was.dropped_earlier, discarded=was.discarded
+            )
             version = self.seen.version
             writes += [
                 Put(key, encode(following)),

@@ -4,7 +4,7 @@ Each rule looks at a view and returns the transaction to try, or None if its eff
 transaction is guarded by every fact that the rule relied on, so a stale view can only make it fail.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -26,6 +26,7 @@ from exactmerge.rounds.facts import (
     Round,
     Version,
     blob_prefix,
+    tag,
 )
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
@@ -66,7 +67,7 @@ def register(view: View, placed: Placed, kind: BlobKind) -> tuple[tuple[Guard, .
 def wanted_again(view: View, model: Model, site: str) -> bool:
     """Whether the round under way has accepted this site's upload and can reach no copy of it."""
     entry = model.entries.get(site)
-    if entry is None or entry.round != model.round.number or site in model.round.dropped:
+    if entry is None or entry.round != model.round.number or model.is_set_aside(site):
         return False
     return not view.live_holders(model.blob(entry.upload))
 
@@ -217,6 +218,14 @@ def record(view: View, name: str, number: int, recorded: Recorded, placed: Place
     return Transaction((*relied_on, *guards), writes)
 
 
+def with_quorum(view: View, nodes: Collection[str]) -> tuple[Guard, ...]:
+    """For a write that stores nothing, and so has no copies to show that a quorum is there."""
+    present = sorted(view.live.intersection(nodes))
+    if len(present) < view.quorum:
+        raise Unavailable(f"no storage quorum: fewer than {view.quorum} nodes are up", "no_quorum")
+    return tuple(view.unchanged(f"alive/{node}") for node in present[: view.quorum])
+
+
 def is_durable(view: View, blob: BlobId) -> bool:
     return bool(view.live_holders(blob)) and len(view.blobs[blob].holders) >= view.quorum
 
@@ -258,12 +267,14 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
     if receipts.counted:
         norms = outliers.usual_norms(receipts.measures[receipt.site] for receipt in receipts.counted)
         precedent = Precedent(current.number, obstacles.claims_of(receipts.counted), norms)
-    dropped = (*current.dropped_earlier, *sorted(current.dropped))
+    set_aside = {site: entry.round for site, entry in sorted(model.entries.items()) if model.is_set_aside(site)}
+    whole = current.discarded if current.restores is None else current.discarded | {current.number}
     following = replace(
         Round(current.model_id, current.layout, current.version_bytes, current.number + 1, True, version.published_at),
         precedent=precedent,
         weights=view.weights,
-        dropped_earlier={site: model.entries[site].round for site in dropped if model.is_set_aside(site)},
+        dropped_earlier={tag(site): number for site, number in set_aside.items() if number not in whole},
+        discarded=whole.intersection(set_aside.values()),
     )
     writes: list[Write] = [
         Put(f"model/{name}", encode(following)),

@@ -100,7 +100,7 @@ def model_status(view: View, model: Model, modules: Sequence[str], now: float) -
         versions=[described(*item) for item in sorted(model.versions.items())],
         id=model.round.model_id,
         min_sites=obstacles.min_sites(model),
-        excluded=tuple(sorted(model.round.dropped)),
+        excluded=tuple(sorted(receipt.site for receipt in model.excluded)),
         obstacles=tuple(obstacles.of(model)),
         held=described(model.round.number, model.held) if model.held else None,
         metrics=tuple(model.metrics),

@@ -23,7 +23,8 @@ def _lacks_of(was: SavedModel, now: SavedModel | None, news: Sequence[Action]) -
     if now.version == was.version:
         for site, entry in was.entries.items():
             later = now.entries.get(site)
-            counts = entry.round == was.round.number and site not in was.round.dropped | now.round.dropped
+            set_aside = was.round.sets_aside(site, entry.round) or now.round.sets_aside(site, entry.round)
+            counts = entry.round == was.round.number and not set_aside
             if counts and (later is None or later.upload != entry.upload):
                 return f"an upload of site {quote(site)} to round {entry.round} of model {was.name}"
     if missing := was.sites.keys() - now.sites.keys():

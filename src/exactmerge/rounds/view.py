@@ -81,8 +81,14 @@ class Model:
 
     @property
     def counted(self) -> list[Receipt]:
-        dropped = self.round.dropped
-        return [receipt for receipt in self.accepted if receipt.site not in dropped] if dropped else self.accepted
+        if not self.round.dropped and self.round.restores is None:
+            return self.accepted
+        return [receipt for receipt in self.accepted if not self.round.sets_aside(receipt.site, receipt.round)]
+
+    @property
+    def excluded(self) -> list[Receipt]:
+        """Those of the accepted that an admin has set aside."""
+        return [receipt for receipt in self.accepted if self.round.sets_aside(receipt.site, receipt.round)]
 
     @property
     def deadline(self) -> float | None:
@@ -96,7 +102,7 @@ class Model:
     def is_set_aside(self, site: str) -> bool:
         """Of the site's latest upload."""
         entry = self.entries.get(site)
-        return entry is not None and (site in self.round.dropped or self.round.dropped_earlier.get(site) == entry.round)
+        return entry is not None and self.round.sets_aside(site, entry.round)
 
     def receipt(self, site: str) -> Receipt | None:
         if (entry := self.entries.get(site)) is None:

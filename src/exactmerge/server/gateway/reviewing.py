@@ -9,11 +9,12 @@ from exactmerge.formats import api
 from exactmerge.formats.names import check_site_name
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, metrics_csv
 from exactmerge.rounds import admin, refusals, report, rules
+from exactmerge.rounds.expecting import Expected, as_expected
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.retention import CLOSING
 from exactmerge.rounds.view import View
 from exactmerge.server import host
-from exactmerge.server.gateway.call import MODEL, Access, Call, Routes, Wait
+from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes, Wait
 from exactmerge.server.gateway.changing import ROUND, ChangeQuery, change
 
 A_ROUND = MODEL + "/rounds/{round}"
@@ -23,6 +24,22 @@ routes = Routes()
 
 class WaitQuery(ChangeQuery):
     wait: Wait = 0.0  # seconds to wait for the version to be published or held
+
+
+class ExpectingQuery(ChangeQuery):
+    """What the caller takes the change to mean; see rounds/expecting.py."""
+
+    if_hold: bool | None = None
+    if_uploads: Number | None = None
+    if_enough: bool | None = None
+
+    @property
+    def expected(self) -> Expected:
+        return Expected(self.if_hold, self.if_uploads, self.if_enough)
+
+
+class EndingQuery(ExpectingQuery):
+    wait: Wait = 0.0  # as above
 
 
 class SiteQuery(Struct):
@@ -49,18 +66,18 @@ async def follow_round(call: Call) -> api.Closed:
     return await _closed(call, call.number("round"), call.query(WaitQuery).wait)
 
 
-@routes.add("POST", A_ROUND + "/close", Access.ADMIN, query=WaitQuery, answer=api.Closed)
+@routes.add("POST", A_ROUND + "/close", Access.ADMIN, query=EndingQuery, answer=api.Closed)
 async def close_round(call: Call) -> api.Closed:
     """Close a round. Repeating it is safe."""
-    name, number, wait_s = call.model.name, call.number("round"), call.query(WaitQuery).wait
+    name, number, query = call.model.name, call.number("round"), call.query(EndingQuery)
 
     def decide(view: View) -> Transaction | None:
         now = host.wall()
         return admin.logged(rules.close(view, name, number, now), now, "close", f"{name}: round {number}")
 
-    if not 0 < number <= call.model.version:
-        await change(call, ROUND, decide, step="close", mark=CLOSING)
-    return await _closed(call, number, wait_s)
+    if query.if_hold is not None or not 0 < number <= call.model.version:
+        await change(call, ROUND, as_expected(name, number, query.expected, decide), step="close", mark=CLOSING)
+    return await _closed(call, number, query.wait)
 
 
 async def _sites(call: Call) -> list[str]:
@@ -74,34 +91,43 @@ async def drop_uploads(call: Call) -> None:
     await change(call, ROUND, lambda view: admin.drop(view, name, number, sites, host.wall()), sites)
 
 
-@routes.add("POST", A_ROUND + "/exclude", Access.ADMIN, query=ChangeQuery, body=api.Drop)
+@routes.add("POST", A_ROUND + "/exclude", Access.ADMIN, query=ExpectingQuery, body=api.Drop)
 async def exclude_uploads(call: Call) -> None:
     """Set these sites' uploads aside for good, at any time before the publish. The round is merged without them."""
     name, number, sites = call.model.name, call.number("round"), await _sites(call)
-    await change(call, ROUND, lambda view: admin.exclude(view, name, number, sites, host.wall()), sites, "exclude")
+
+    def decide(view: View) -> Transaction | None:
+        return admin.exclude(view, name, number, sites, host.wall())
+
+    expected = call.query(ExpectingQuery).expected
+    await change(call, ROUND, as_expected(name, number, expected, decide, sites), sites, "exclude")
 
 
 @routes.add("POST", A_ROUND + "/approve", Access.ADMIN, query=ChangeQuery, body=api.Approval, answer=api.Closed)
 async def approve_version(call: Call) -> api.Closed:
     """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is being merged."""
     name, number, manifest = call.model.name, call.number("round"), (await call.json(api.Approval)).manifest
-    await change(
-        call, ROUND, lambda view: admin.approve(view, name, number, manifest, host.wall()), manifest, "approve"
-    )
+    store = call.services.store
+    answering = {store.node, *await store.peers.ask_all("GET", "usage", api.Usage)}
+
+    def decide(view: View) -> Transaction | None:
+        return admin.approve(view, name, number, manifest, host.wall(), answering)
+
+    await change(call, ROUND, decide, manifest, "approve")
     return await _closed(call, number, 0)
 
 
-@routes.add("POST", A_ROUND + "/rollback", Access.ADMIN, query=WaitQuery, body=api.Rollback, answer=api.Closed)
+@routes.add("POST", A_ROUND + "/rollback", Access.ADMIN, query=EndingQuery, body=api.Rollback, answer=api.Closed)
 async def rollback(call: Call) -> api.Closed:
     """Make the round under way publish an earlier version's weights. With the newest, that discards the round."""
-    name, number, wait_s = call.model.name, call.number("round"), call.query(WaitQuery).wait
+    name, number, query = call.model.name, call.number("round"), call.query(EndingQuery)
     asked = await call.json(api.Rollback)
 
     def decide(view: View) -> Transaction | None:
         return admin.rollback(view, name, number, asked.version, asked.discard_uploads, host.wall())
 
-    await change(call, ROUND, decide, asked)
-    return await _closed(call, number, wait_s)
+    await change(call, ROUND, as_expected(name, number, query.expected, decide), asked)
+    return await _closed(call, number, query.wait)
 
 
 @routes.add("GET", A_ROUND + "/report", Access.ADMIN, answer=RoundReport)

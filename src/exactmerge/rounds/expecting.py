@@ -1,0 +1,57 @@
+"""Refuses a change to a round if it would now do something else than its sender was shown.
+
+A revision (intents.py) only tells of other admins' changes to the round. Uploads, the policy and enrolments decide what
+a change does as well, but most changes to them do not matter to it. So the sender states just what does.
+"""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+from exactmerge.errors import Refused
+from exactmerge.rounds import obstacles
+from exactmerge.rounds.intents import Decide
+from exactmerge.rounds.ledger import Guard, NotWritten, Transaction
+from exactmerge.rounds.view import Model, View
+
+
+class Expected(NamedTuple):
+    """None stands for anything."""
+
+    hold: bool | None = None  # whether the round's version waits for approval
+    uploads: int | None = None  # that count, before the change
+    enough: bool | None = None  # whether at least min_sites uploads count after it
+
+
+def _difference(model: Model, number: int, expected: Expected, leaving: Collection[str]) -> str | None:
+    if number != model.round.number:  # Nothing can be changed in it, and each rule says so in its own way.
+        return "has been published" if expected.hold and 0 < number <= model.version else None
+    if expected.hold not in (None, model.policy.hold):
+        return "would now be held for approval" if model.policy.hold else "would now be published without approval"
+    if expected.uploads not in (None, len(model.counted)):
+        return f"now has {obstacles.counted(len(model.counted), 'upload')}, not {expected.uploads:,}"
+    left, least = len({receipt.site for receipt in model.counted}.difference(leaving)), obstacles.min_sites(model)
+    if expected.enough not in (None, left >= least):
+        return f"would now be left with {obstacles.counted(left, 'upload')}, and a version needs {least}"
+    return None
+
+
+def _relied_on(view: View, name: str, expected: Expected) -> list[Guard]:
+    """Uploads are left out where more of them change nothing, since in a rush such a write might never land."""
+    guards: list[Guard] = [view.unchanged(f"model/{name}"), view.unchanged(f"policy/{name}")]
+    if expected.enough is not None:
+        guards.append(NotWritten(f"site/{name}/", view.revision))
+    if expected.uploads is not None or expected.enough is False:
+        guards.append(NotWritten(f"entry/{name}/", view.revision))
+    return guards
+
+
+def as_expected(name: str, number: int, expected: Expected, decide: Decide, leaving: Collection[str] = ()) -> Decide:
+    """`decide`, on that condition. It sets aside the uploads of the sites in `leaving`."""
+
+    def checked(view: View) -> Transaction | None:
+        if difference := _difference(view.model(name), number, expected, leaving):
+            raise Refused(f"round {number} of {name} {difference}; look again", "conflict")
+        transaction = decide(view)
+        return transaction and Transaction((*transaction.guards, *_relied_on(view, name, expected)), transaction.writes)
+
+    return decide if expected == Expected() else checked
