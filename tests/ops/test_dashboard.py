@@ -2,7 +2,9 @@
 
 import os
 import shutil
+import signal
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import numpy as np
 import pytest
@@ -46,9 +48,45 @@ def decide(page, label, verb):
     page.get_by_role("dialog").get_by_role("button", name=verb, exact=True).click()
 
 
-def picture(page, name):
+def ask_for(page, label, title):
+    page.get_by_role("button", name=label, exact=True).first.click()
+    expect(page.locator("#confirm-title")).to_have_text(title)
+
+
+def is_refused(page, cause):
+    page.locator("#confirm-yes").click()
+    expect(page.locator("#confirm-problem")).to_contain_text(cause, timeout=20_000)
+    expect(page.locator("#confirm-problem")).to_contain_text("Nothing was changed")
+    expect(page.locator("#confirm-yes")).to_be_disabled()
+    picture(page, "refused")
+    page.get_by_role("button", name="Cancel").click()
+
+
+@contextmanager
+def frozen(node):
+    os.kill(node.pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(node.pid, signal.SIGCONT)
+
+
+def with_sites(cluster, folder, names, **policy):
+    federation = Federation(cluster, folder, width=32, max_rank=8, **policy)
+    federation.tokens = federation.admin.add_sites(federation.model, list(names))
+    return federation
+
+
+def open_at(page, federation):
+    page.goto(federation.cluster.url)
+    sign_in(page, federation.cluster.admin_token)
+    page.get_by_label("Model").select_option(federation.model)
+    expect(page.locator("#round")).to_be_visible()
+
+
+def picture(page, name, whole=True):
     if folder := os.environ.get("DASHBOARD_SCREENSHOTS"):
-        page.screenshot(path=f"{folder}/{name}.png", full_page=True)
+        page.screenshot(path=f"{folder}/{name}.png", full_page=whole)
 
 
 def upload_all(federation, names, loss, odd):
@@ -174,3 +212,104 @@ def test_a_blocked_round_offers_its_way_out_and_a_site_sees_only_itself(cluster,
     expect(page.locator("#own-settings td")).to_have_text(["note", MARKUP])
     assert "neighbour" not in page.content()
     picture(page, "site")
+
+
+def test_a_page_without_its_node_says_so_and_shows_no_model_under_anothers_name(start_cluster, tmp_path, page):
+    cluster = start_cluster(nodes=1)
+    busy, idle = (with_sites(cluster, tmp_path, "abcd") for _ in range(2))
+    upload_all(busy, "abcd", 1, {})
+    open_at(page, busy)
+    ask_for(page, "Discard the round", f"Discard round 1 of {busy.model}?")
+
+    with frozen(cluster.nodes[0]):
+        expect(page.get_by_role("dialog")).to_contain_text("the node does not answer")
+        expect(page.locator("#confirm-yes")).to_be_disabled()
+        picture(page, "lost-in-dialog", whole=False)
+        page.get_by_role("button", name="Cancel").click()
+        page.get_by_label("Find a site").fill("a")  # Drawing the table again must not bring its buttons back.
+        page.locator("#nodes").scroll_into_view_if_needed()
+        expect(page.locator("h1")).not_to_be_in_viewport()
+        expect(page.get_by_role("alert")).to_be_in_viewport(ratio=1, timeout=5000)
+        assert page.locator("[data-action]").count() == page.locator("[data-action]:disabled").count() == 3
+        picture(page, "lost", whole=False)
+
+        page.get_by_label("Model").select_option(idle.model)
+        page.set_viewport_size({"width": 1300, "height": 1000})
+        assert page.locator(".of-model:visible, [data-action]:visible").count() == 0
+        expect(page.get_by_label("Model")).to_have_value(idle.model)
+        picture(page, "lost-and-switched")
+
+    expect(page.get_by_role("alert")).to_be_hidden()
+    expect(page.locator("#figures dd")).to_contain_text(["0", "4"])
+    page.get_by_label("Model").select_option(busy.model)
+    expect(page.get_by_role("button", name="Discard the round")).to_be_enabled()
+
+    page.route("**/overview", lambda route: route.abort())  # A refresh that fails at once, as with a stopped node
+    page.get_by_label("Model").select_option(idle.model)
+    expect(page.get_by_role("alert")).to_contain_text("No fresh figures")
+    assert page.locator(".of-model:visible, [data-action]:visible").count() == 0
+    expect(page.locator("#no-figures")).to_contain_text(idle.model)
+    assert busy.admin.model_status(busy.model).excluded == ()
+
+
+def test_a_dialog_does_what_it_showed_or_nothing(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "abcdefg")
+    admin, model, uploaded = federation.admin, federation.model, page.locator("#figures dd").first
+    federation.advance(2)
+    admin.set_policy(model, hold=True)
+    upload_all(federation, "a", 1, {})
+    open_at(page, federation)
+
+    ask_for(page, "Roll back to version 1", f"Roll {model} back to version 1?")
+    expect(page.get_by_role("dialog")).to_contain_text("1 upload will be set aside")
+    upload_all(federation, "bc", 1, {})
+    is_refused(page, "now has 3 uploads, not 1")
+
+    ask_for(page, "Discard the round", f"Discard round 3 of {model}?")
+    upload_all(federation, "d", 1, {})
+    is_refused(page, "now has 4 uploads, not 3")
+
+    ask_for(page, "Exclude a", f"Exclude 1 site from round 3 of {model}?")
+    admin.set_policy(model, min_sites=4)
+    is_refused(page, "left with 3 uploads, and a version needs 4")
+
+    ask_for(page, "Close the round", f"Close round 3 of {model}?")
+    expect(page.get_by_role("dialog")).to_contain_text("held for your approval")
+    admin.set_policy(model, hold=False)
+    is_refused(page, "published without approval")
+    status = admin.model_status(model)
+    assert (status.round, status.open, status.excluded) == (3, True, ())
+
+    admin.set_policy(model, hold=True)
+    upload_all(federation, "e", 1, {})
+    expect(uploaded).to_have_text("5")
+    ask_for(page, "Close the round", f"Close round 3 of {model}?")
+    upload_all(federation, "fg", 1, {})
+    page.locator("#confirm-yes").click()
+    ask_for(page, "Approve version 3", f"Publish version 3 of {model}?")
+    expect(page.get_by_role("dialog")).to_contain_text("merge of 7 uploads")
+
+
+def test_the_flagged_card_is_about_the_round_that_the_buttons_act_on(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "abcde")
+    upload_all(federation, "abcde", 1, {})
+    federation.close()
+    federation.admin.set_policy(federation.model, hold=True)
+    open_at(page, federation)
+    page.get_by_label("Which round").select_option("1")
+    expect(page.locator("#flagged-title")).to_have_text("No flagged site in round 1")
+
+    upload_all(federation, "abcde", 1, {"e": (9, 5)})
+    federation.close()
+    expect(page.get_by_role("button", name="Approve version 2")).to_be_enabled()
+    assert page.locator("#flagged-title").inner_text() == "1 flagged site in round 2"
+    expect(page.get_by_label("Which round")).to_have_value("1")
+
+    page.get_by_label("Which round").select_option("2")  # The round under way, whichever that is
+    decide(page, "Approve version 2", "Approve")
+    expect(page.get_by_label("Which round")).to_have_value("3")
+
+    page.route("**/report", lambda route: route.abort())
+    page.get_by_label("Which round").select_option("1")
+    expect(page.locator("#site-count")).to_contain_text("Round 1 cannot be read")
+    assert page.locator("#sites tr").count() == 0

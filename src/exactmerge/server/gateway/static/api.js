@@ -11,7 +11,7 @@ export async function ask(path, change) {
     Object.assign(request, { method: "POST", body: JSON.stringify(change.body) });
     request.headers["Idempotency-Key"] = change.key;
   }
-  const response = await fetch(`v1/${path}`, request);
+  const response = await fetch(`v1/${path}`, request).catch(() => Promise.reject(new Error("the node does not answer")));
   if (response.ok) return response.status === 204 ? null : response.json();
   const problem = await response.json().catch(() => ({ message: `HTTP ${response.status}` }));
   throw Object.assign(new Error(problem.message), { code: problem.code, refused: problem.outcome === "refused" });

@@ -50,7 +50,12 @@ export function excluding(label, sites, more = {}) {
 
 const excludingOne = (site) => excluding("Exclude", [site], { ariaLabel: `Exclude ${site}` });
 
-export function showFlagged({ report }) {
+export function showFlagged({ flagged: { round, report, note: lack } }) {
+  if (!report) {
+    fill("flagged-title", `Flagged sites in round ${round}`);
+    fill("flagged-all");
+    return fill("flagged", element("li", { className: "quiet" }, lack));
+  }
   const flagged = report.sites.filter((row) => row.flagged).sort((a, b) => a.excluded - b.excluded);
   const open = report.state === "published" ? [] : flagged.filter((row) => !row.excluded).map(({ site }) => site);
   fill("flagged-title", span(open.length ? "bad" : "", flagged.length ? counted(flagged.length, "flagged site") : "No flagged site"), ` in round ${report.round}`);
@@ -65,7 +70,7 @@ export function showFlagged({ report }) {
   fill("flagged", ...items);
 }
 
-function siteRows({ model, overview, report }) {
+function siteRows({ model, overview }, report) {
   const uploads = new Map(report.sites.map((row) => [row.site, row]));
   const lost = new Set(report.round === model.round ? model.lost : []);
   return overview.sites.map(({ name, revoked }) => {
@@ -81,10 +86,15 @@ function compare(a, b) {
 }
 
 export function showSites(state) {
-  const { model, report } = state, rows = siteRows(state), metrics = inOrder(Object.keys(report.means)).slice(0, 2);
+  const { model, tabled: { round, report, note } } = state;
   const rounds = [model.round, ...model.versions.map(({ version }) => version).filter(Boolean).reverse()];
-  choices("report-round", rounds.map((round) => [round, `Round ${round}`]), report.round);
+  choices("report-round", rounds.map((number) => [number, `Round ${number}`]), round);
+  if (!report) {
+    for (const id of ["sites", "scatter-title", "plot-sites"]) fill(id);
+    return fill("site-count", note);
+  }
 
+  const rows = siteRows(state, report), metrics = inOrder(Object.keys(report.means)).slice(0, 2);
   const stateOf = (row) => element("span", { title: row.flags?.join("; ") ?? "" }, badge(row.state), row.quantized ? span("quiet", ", quantized") : "");
   const columns = [
     ["Site", (row) => row.site, named],

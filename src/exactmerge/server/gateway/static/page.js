@@ -1,31 +1,35 @@
 // Signing in and out, keeping the page fresh, and passing clicks on.
 
-import { confirm } from "./actions.js";
+import { allowActions, confirm } from "./actions.js";
 import { ask, ofModel } from "./api.js";
 import { $, choices, clock, fill } from "./dom.js";
 import { showFlagged, showMeans, showSites, sortBy } from "./learning.js";
 import { loadOwn, showOwn } from "./own.js";
+import { pick, roundsShown } from "./rounds.js";
 import { showNodes, showRound, showVersions } from "./running.js";
 
-const REFRESH_MS = 2000;
+const REFRESH_MS = 2000, LATE_MS = 5000;
 
-let state = null, chosenRound = null, turn = 0, timer;
-
-async function loadModel(name) {
-  const overview = await ask(ofModel(name, "overview")), { model, current, revision } = overview;
-  const kept = (round) => model.versions.find(({ version }) => version === round && round > 0);
-  if (chosenRound !== model.round && !kept(chosenRound)) chosenRound = null;
-  const version = kept(chosenRound ?? (current.sites.length ? model.round : model.version));
-  const known = state?.report?.state === "published" && state.report.manifest === version?.manifest;
-  if (!version || known) return { model, overview, current, revision, report: version ? state.report : current };
-  // An earlier round is read from the disks, which may be out of reach.
-  return { model, overview, current, revision, report: await ask(ofModel(model.name, `rounds/${version.version}/report`)).catch(() => current) };
-}
+// `doubt` says why the figures may be out of date. While there is one, nothing can be decided on them.
+let state = null, doubt = null, turn = 0, timer;
 
 async function loadAdmin(me) {
   const cluster = await ask("status"), models = cluster.models.filter((model) => model.version !== null);
-  const model = models.find(({ name }) => name === sessionStorage.model) ?? models[0];
-  return { me, cluster, models, ...(model && (await loadModel(model.name))) };
+  const chosen = models.find(({ name }) => name === sessionStorage.model) ?? models[0];
+  const overview = chosen && (await ask(ofModel(chosen.name, "overview")));
+  return { me, cluster, models, overview, model: overview?.model, current: overview?.current };
+}
+
+function showAdmin({ cluster, models, model }) {
+  choices("model", models.map(({ name }) => [name, name]), sessionStorage.model);
+  $("no-model").hidden = models.length > 0;
+  $("no-figures").hidden = Boolean(model) || !models.length;
+  fill("no-figures", `No figures of ${sessionStorage.model} have come yet.`);
+  for (const part of document.querySelectorAll(".of-model")) part.hidden = !model;
+  showNodes(cluster);
+  const rounds = model && roundsShown(state, show);
+  if (model) for (const part of [showMeans, showFlagged, showRound, showSites, showVersions]) part({ ...state, ...rounds });
+  allowActions(doubt);
 }
 
 function show() {
@@ -34,15 +38,9 @@ function show() {
   $("controls").hidden = !role;
   $("admin").hidden = role !== "admin";
   $("site").hidden = role !== "site";
-  $("model-choice").hidden = !state?.model;
+  $("model-choice").hidden = !state?.models?.length;
   if (role === "site") showOwn(state);
-  if (role !== "admin") return;
-  const { cluster, models, model } = state;
-  choices("model", models.map(({ name }) => [name, name]), model?.name);
-  $("no-model").hidden = Boolean(model);
-  for (const part of document.querySelectorAll(".of-model")) part.hidden = !model;
-  showNodes(cluster);
-  if (model) for (const part of [showMeans, showFlagged, showRound, showSites, showVersions]) part(state);
+  if (role === "admin") showAdmin(state);
 }
 
 function showProblem(text) {
@@ -50,24 +48,35 @@ function showProblem(text) {
   fill("problem", text ?? "");
 }
 
+function showWith(problem) {
+  doubt = problem && `${problem}. Trying again${state?.model ? "; until then the buttons are off" : ""}.`;
+  showProblem(doubt);
+  show();
+}
+
+const showLost = (cause) => showWith(`No fresh figures${state ? ` since ${clock(state.time)}` : ""}: ${cause}`);
+
 // Only a site's token is looked up: that takes a quorum, and the admin needs the page most when there is none.
 const identity = () => (sessionStorage.token.startsWith("ems.") ? ask("me") : { role: "admin" });
 
 async function refresh() {
   clearTimeout(timer);
   const mine = ++turn; // An answer that comes after a later request began is dropped.
+  const late = setTimeout(() => mine === turn && showLost("the node does not answer"), LATE_MS);
   try {
     const me = state?.me ?? (await identity());
     const fresh = await (me.role === "admin" ? loadAdmin(me) : loadOwn(me));
     if (mine !== turn) return;
-    state = fresh;
-    show();
-    fill("updated", `Updated at ${clock(Date.now() / 1000)}${state.cluster ? ` by ${state.cluster.answered_by}` : ""}`);
-    showProblem(state.cluster?.problem && `This may be out of date: ${state.cluster.problem}.`);
+    state = { ...fresh, time: Date.now() / 1000 };
+    if (state.model) sessionStorage.model = state.model.name; // A model that is created later must not take its place.
+    fill("updated", `Updated at ${clock(state.time)}${state.cluster ? ` by ${state.cluster.answered_by}` : ""}`);
+    showWith(state.cluster?.problem && `This may be out of date: ${state.cluster.problem}`);
   } catch (error) {
     if (mine !== turn) return;
     if (["unauthorized", "forbidden"].includes(error.code)) return signOut("That token is wrong, or has been revoked.");
-    showProblem(`No fresh figures: ${error.message}. Trying again.`);
+    showLost(error.message);
+  } finally {
+    clearTimeout(late);
   }
   timer = setTimeout(refresh, REFRESH_MS);
 }
@@ -94,12 +103,14 @@ $("sign-in").addEventListener("submit", (event) => {
 $("sign-out").addEventListener("click", () => signOut());
 $("confirm-no").addEventListener("click", () => $("confirm").close());
 $("model").addEventListener("change", () => {
-  [sessionStorage.model, chosenRound] = [$("model").value, null];
+  sessionStorage.model = $("model").value;
+  state = { ...state, model: null }; // The last model's figures and buttons go at once, whether or not others come.
+  show();
   refresh();
 });
 $("report-round").addEventListener("change", () => {
-  chosenRound = Number($("report-round").value);
-  refresh();
+  pick(state, Number($("report-round").value));
+  show();
 });
 for (const id of ["metric", "site-state", "site-search"]) $(id).addEventListener("input", show);
 addEventListener("resize", show);
