@@ -2,7 +2,7 @@
 
 import pytest
 
-from exactmerge.flow.background import Priority, copy_priority, has_room
+from exactmerge.flow.background import has_room
 from exactmerge.flow.capacity import Capacity, Channel, Load, can_spare_one, is_slow, least_loaded, weights
 from exactmerge.flow.hedging import MergeWatch
 
@@ -57,21 +57,11 @@ def test_few_nodes_may_be_degraded_and_enough_stay_for_all_copies():
     assert can_spare_one(7, 8, 3) and not can_spare_one(6, 8, 3) and not can_spare_one(2, 3, 3)
 
 
-def test_a_spare_copy_waits_for_room_until_its_deadline_and_a_needed_one_does_not_wait():
+def test_a_node_has_room_while_it_moves_little_and_no_upload_waits():
     assert has_room(50e6, 500e6, False) and not has_room(200e6, 500e6, False) and not has_room(0, 500e6, True)
-    assert copy_priority(0, has_quorum=False, holder_is_down=True, is_calm=False) is Priority.FOREGROUND
-    assert copy_priority(119, has_quorum=True, holder_is_down=False, is_calm=False) is Priority.LATER
-    assert copy_priority(120, has_quorum=True, holder_is_down=False, is_calm=False) is Priority.FOREGROUND
-    assert copy_priority(1, has_quorum=True, holder_is_down=False, is_calm=True) is Priority.BACKGROUND
-    assert copy_priority(1, has_quorum=True, holder_is_down=True, is_calm=True) is Priority.LATER
 
 
 def test_more_nodes_help_a_merge_the_longer_it_stands_still():
     watch = MergeWatch(0)
     looks = [(14, 0), (14.5, 1), (20, 1), (21, 1), (22, 2), (27, 2)]
     assert [watch.helpers(*look) for look in looks] == [0, 0, 0, 1, 1, 2]
-
-
-def test_the_copies_of_a_draining_node_do_not_wait_for_room():
-    assert copy_priority(0, True, False, is_calm=False) is Priority.LATER
-    assert copy_priority(0, True, False, is_calm=False, is_draining=True) is Priority.FOREGROUND

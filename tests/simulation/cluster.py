@@ -34,6 +34,7 @@ class Server:
         self.machine = cluster.network.machines[name] = Machine(cluster.world, name, hardware)
         self.disk = Disk(self.machine)
         self.process: Process | None = None
+        self._loops: list[Process] = []  # that one, and those beside it
         self.node: Node | None = None
         self.traps: dict[str, Callable[[], None]] = {}  # by the step of `failpoints` at which each springs, once
         self._as_built = hardware
@@ -45,11 +46,13 @@ class Server:
     def start(self) -> None:
         self.machine.is_on, self.machine.computing = True, 0
         self.process = process = Process(self.machine)
+        self._loops = [process]
         process.call_later(START_S, lambda: process.create_task(self._serve(process)), context=contextvars.Context())
 
     def kill(self, loses_power: bool = False) -> None:
         if self.process:
-            self.process.is_dead = True
+            for loop in self._loops:
+                loop.is_dead = True
             self.cluster.network.close_all(self.process, is_silent=loses_power)
         self.process, self.node, self.machine.is_on = None, None, not loses_power
         if loses_power:
@@ -61,13 +64,16 @@ class Server:
         Most VMs' clocks stand still too, so that no timeout has passed when they wake.
         """
         if self.process:
-            self.process.freeze(stops_clock=whole_machine and self.cluster.world.random.random() < 0.75)
+            stops_clock = whole_machine and self.cluster.world.random.random() < 0.75
+            for loop in self._loops:
+                loop.freeze(stops_clock)
             self.machine.is_on = not whole_machine
 
     def resume(self) -> None:
         if self.process:
             self.machine.is_on = True
-            self.process.thaw()
+            for loop in self._loops:
+                loop.thaw()
 
     def slow_down(self, link: float = 1.0, cores: float = 1.0, disk: float = 1.0) -> None:
         """To these shares of the machine as it was built."""
@@ -76,10 +82,15 @@ class Server:
             built, up=link * built.up, down=link * built.down, speed=cores * built.speed, disk=disk * built.disk
         )
 
+    def _start_aside(self, work: Callable) -> None:
+        self._loops.append(loop := self.process.beside())
+        loop.create_task(work(Connection(self.cluster.ledger, loop)))
+
     async def _serve(self, process: Process) -> None:
         cluster, world, machine = self.cluster, self.cluster.world, self.machine
         host = Host(
             ledger=Connection(cluster.ledger, process),
+            aside=self._start_aside,
             connector=Connector(cluster.network),
             files=self.disk,
             cores=machine.hardware.cores,

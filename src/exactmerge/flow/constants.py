@@ -53,6 +53,16 @@ RETURN_S = 10.0  # for a failed node to come back, while it is avoided and its c
 OVERDUE_S = 6.0  # with no new result in a closed round, after which idle nodes repeat the work; twice a lease
 FIRST_OVERDUE_S = 15.0  # the same before the first result, when there is no sign of how long one takes
 
+# Requests to peers. See journal/retry-storm.md.
+READS_EACH, READS = 8, 128  # under way, with one peer and in all. That fills a link, and keeps the loop's turns short.
+QUESTIONS_EACH, QUESTIONS = 4, 128  # the same for each route whose answers are small, so `status` waits for no other
+QUESTION_S = 6.0  # for which a question that its caller has given up on may keep its connection
+BRIEF_BYTES = 8 * MIB  # A read up to this size is left to end when it is no longer wanted. Any batch of slices is.
+RETRY_BURST = 256  # tries with other nodes, straight after failures: twice what can be under way when nodes die
+RETRY_SHARE = 0.1  # of such a try is earned by each transfer that ends well
+RETRIES_PER_S = 50  # are earned by time, which is a few hundredths of a loop
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 1.0  # at most, before work that no node could do is tried again. It doubles.
+
 # Background
 SPARE_SHARE = 0.25  # Below this share of its peak rate, a node is as good as idle.
 IDLE_BYTES_PER_S = 8 * MIB  # So is it below this, since a peak says little until the node has been busy.
@@ -61,6 +71,8 @@ DEADLINE_S = 120.0  # the longest that a copy beyond a quorum waits for idle nod
 
 # Repair
 COPIES_AT_ONCE = 4  # on one node
+BUSY_COPIES = 1  # the same while it works for sites
+PLANNING_SHARE = 0.02  # of the loop's time may go into looking for blobs that lack a copy
 BLIP_S = 2.0  # After a stall many nodes lose their leases, and are back within this.
 FEW_DUE = 8  # copies for each node. While more are due, one is late because its node is busy, and gets no stand-in.
 PLAN_S = 2.0  # for which a list of copies to make is followed before it is drawn up again

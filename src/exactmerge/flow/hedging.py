@@ -12,11 +12,11 @@ from exactmerge.flow.constants import (
     HEDGE_SHARE,
     HEDGE_TIMES,
     LAPSED_SILENCE_S,
-    MOST_AVOIDED,
     OVERDUE_S,
     RETURN_S,
     SILENCE_S,
 )
+from exactmerge.flow.retrying import Allowance
 
 
 class Verdict(Enum):
@@ -42,25 +42,39 @@ def judge(step_s: float, silent_s: float, others_s: Collection[float], is_live: 
     return Verdict.LATE if step_s > HEDGE_S and step_s > patience_s(others_s) else Verdict.ON_TIME
 
 
-class HedgeBudget:
-    def __init__(self) -> None:
-        self._twins, self._at = float(HEDGE_BURST), 0.0
-
-    def earn(self) -> None:
-        self._twins = min(HEDGE_BURST, self._twins + HEDGE_SHARE)
-
-    def spend(self, now: float) -> bool:
-        """Time earns a little too, for a node that makes few transfers."""
-        self._twins, self._at = min(HEDGE_BURST, self._twins + (now - self._at) / RETURN_S), now
-        if self._twins < 1:
-            return False
-        self._twins -= 1
-        return True
+class Move(Enum):
+    WAIT = auto()
+    START_TWIN = auto()
+    STOP_TWIN = auto()
+    GIVE_UP = auto()  # on the first node. A slow node's link is needed for what only it can send.
 
 
-def is_singled_out(avoided: int, peers: int) -> bool:
-    """Whether being avoided says something of a peer. When many are, the fault is more likely this node's."""
-    return avoided <= max(1, MOST_AVOIDED * peers)
+def twin_allowance() -> Allowance:
+    return Allowance(HEDGE_BURST, HEDGE_SHARE, 1 / RETURN_S)
+
+
+class Race:
+    """Between one transfer and its twin."""
+
+    def __init__(self, twins: Allowance, is_send: bool) -> None:
+        self._twins, self._is_send = twins, is_send
+        self._has_twin = self._has_recovered = self._twin_failed = False
+
+    def twin_failed(self) -> None:
+        self._has_twin, self._twin_failed = False, True
+
+    def observe(self, now: float, verdict: Verdict, is_singled_out: bool) -> Move:
+        """`is_singled_out` says that the node has lost such a race lately, as few others have."""
+        if verdict is Verdict.LOST or (self._has_twin and verdict is Verdict.FAILING):
+            return Move.GIVE_UP
+        if self._has_twin and verdict is Verdict.ON_TIME and self._is_send:
+            self._has_twin, self._has_recovered = False, True
+            return Move.STOP_TWIN  # Two copies would follow a slow site for minutes.
+        if self._has_twin or self._twin_failed or verdict is Verdict.ON_TIME:
+            return Move.WAIT
+        is_free = verdict is Verdict.FAILING or (is_singled_out and not self._has_recovered)
+        self._has_twin = is_free or self._twins.spend(now)
+        return Move.START_TWIN if self._has_twin else Move.WAIT
 
 
 class MergeWatch:

@@ -11,7 +11,7 @@ from exactmerge.errors import Refused
 from exactmerge.flow import memory
 from exactmerge.formats.layout import Layout
 from exactmerge.rounds.facts import BlobId, Copies
-from exactmerge.rounds.view import View
+from exactmerge.rounds.view import Model, View
 
 
 @lru_cache(maxsize=16384)
@@ -114,6 +114,18 @@ def is_spread(view: View, holders: Collection[str]) -> bool:
 
 def lasting_holders(view: View, copies: Copies) -> list[str]:
     return [node for node in copies.holders if node in view.live and node not in view.draining]
+
+
+def unreachable_inputs(view: View, model: Model) -> list[BlobId]:
+    """What the round's merge reads and no live node holds: uploads, the last version, and the original weights."""
+    model_id, versions = model.round.model_id, (0, model.version)
+    uploads = (model.blob(receipt.upload) for receipt in model.counted)
+    earlier = (
+        blob
+        for blob, copies in view.blobs.items()
+        if copies.kind == "version" and blob.model_id == model_id and blob.round in versions
+    )
+    return [blob for blob in (*uploads, *earlier) if not view.live_holders(blob)]
 
 
 def next_holders(view: View, blob: BlobId, holders: Sequence[str]) -> list[str]:

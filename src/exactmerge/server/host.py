@@ -7,7 +7,7 @@ import asyncio
 import os
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -45,6 +45,7 @@ class Threads(ThreadPoolExecutor):
 
 
 Pool = Callable[[int, str, int], Threads]  # from a count, a name and a niceness
+Aside = Callable[[Callable[[Ledger], Awaitable[None]]], None]  # starts work on another loop, with its own ledger
 
 
 class CoreMeter:
@@ -83,6 +84,7 @@ _ambient = ContextVar("ambient", default=Ambient())  # noqa: B039 - for code tha
 @dataclass(frozen=True, kw_only=True)
 class Host:
     ledger: Ledger
+    aside: Aside
     connector: aiohttp.BaseConnector  # to peers
     files: Files
     cores: int

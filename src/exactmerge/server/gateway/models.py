@@ -1,5 +1,6 @@
 """The admin's routes for one model: its policy, sites, rounds and versions."""
 
+import asyncio
 from contextlib import suppress
 from functools import partial
 from typing import Any, Literal
@@ -18,6 +19,7 @@ from exactmerge.server import host
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.changing import NAMES, POLICY, SITES, ChangeQuery, about, change
 from exactmerge.server.gateway.services import Services
+from exactmerge.server.store.peers import ASK_S
 from exactmerge.server.store.waiting import all_of
 
 SITES_AT_ONCE = 100  # in one transaction, to stay within etcd's limit
@@ -33,8 +35,9 @@ class DeleteQuery(ChangeQuery, kw_only=True):
 
 async def status_of(services: Services, name: str) -> api.ModelStatus:
     layout = None
-    with suppress(Unavailable):  # The status is wanted most when blobs cannot be read.
-        layout = await services.catalog.layout(services.view.model(name, unfinished=True))
+    with suppress(Unavailable, TimeoutError):  # The status is wanted most when blobs cannot be read.
+        async with asyncio.timeout(ASK_S):
+            layout = await services.catalog.layout(services.view.model(name, unfinished=True))
     view = services.view
     modules = [spec.module for spec in layout.matrices] if layout else []
     found = status.model_status(view, view.model(name, unfinished=True), modules, host.wall())

@@ -11,7 +11,7 @@ from exactmerge.rounds.facts import BlobId
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.slices import read_slices
-from exactmerge.server.store.waiting import persist, spawn
+from exactmerge.server.store.waiting import spawn
 
 WAVE_UPLOADS = 256
 
@@ -36,7 +36,7 @@ async def follow(
 
     async def read(receipts: list[Receipt], sizes: dict[BlobId, float]) -> list[Slice]:
         wanted = sorted(matrices)
-        found = await persist(lambda: read_slices(store, sizes, [1 + matrix for matrix in wanted]), "reading uploads")
+        found = await read_slices(store, sizes, [1 + matrix for matrix in wanted])
         store.meters.for_sites.bytes += sum(len(record) for records in found for record in records)
         pairs = zip(receipts, found, strict=True)
         return [Slice(receipt, dict(zip(wanted, records, strict=True))) for receipt, records in pairs]

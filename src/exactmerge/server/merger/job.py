@@ -18,7 +18,7 @@ from exactmerge.flow.constants import LANES, SAMPLES, TICK_S
 from exactmerge.flow.memory import MemoryPlan, earlier_bytes, finishing_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
-from exactmerge.rounds import rules
+from exactmerge.rounds import placement, rules
 from exactmerge.rounds.facts import Recorded
 from exactmerge.rounds.view import Model
 from exactmerge.server.host import Pool, Threads
@@ -115,15 +115,7 @@ class Job:
         """A round that is open, or that waits for lost data, must not keep the others out of the memory."""
         view = self._mirror.view
         model = view.models.get(self._name)
-        if model is None or model.round.open:
-            return False
-        uploads = (model.blob(receipt.upload) for receipt in model.counted)
-        parent = (
-            blob
-            for blob, copies in view.blobs.items()
-            if (*blob[:2], copies.kind) == (model.round.model_id, model.version, "version")
-        )
-        return all(map(view.live_holders, (*uploads, *parent)))
+        return not (model is None or model.round.open or placement.unreachable_inputs(view, model))
 
     def backlog_bytes(self) -> float:
         """About how much of the accepted uploads this job has still to add."""

@@ -59,16 +59,19 @@ class Scheduler:
         view = self._mirror.view
         model = view.model(self._name)
         missing = {matrix for matrix in range(len(layout.matrices)) if not rules.has_result(view, model, matrix)}
-        wanted = placement.matrices_of(view, self._name, layout, self._node) & missing
-        if self._tools.store.health.is_degraded():
-            wanted = set()
-        elif model.accepted and self._node in view.fit:
+        dealt = placement.matrices_of(view, self._name, layout, self._node)
+        is_degraded = self._tools.store.health.is_degraded()
+        wanted = set() if is_degraded else dealt & missing
+        stood_in = [matrix for job in self._jobs for matrix in sorted(job.matrices & missing - wanted)]
+        spare = 0  # how many of those go on. Without a bound, nodes that come and go would pile up work here.
+        if not model.round.open:
+            # A sum is too near its end to give up because its first owner has come back.
+            spare = max(len(dealt), self._tools.threads.count)
+        elif model.accepted and self._node in view.fit and not is_degraded:
             # A node that comes back may well be slow again, and its stand-ins would then have to start over.
-            stood_in = sorted({matrix for job in self._jobs for matrix in job.matrices} & missing - wanted)
-            wanted |= set(stood_in[: 1 + len(wanted) // 2])
+            spare = 1 + len(wanted) // 2
         for job, task in list(self._jobs.items()):
-            # After the close a sum is too near its end to give up because its first owner has come back.
-            job.matrices &= wanted if model.round.open else missing
+            job.matrices &= wanted.union(stood_in[:spare])
             if task.done() or not job.matrices or not _same_work(job.round, model.round):
                 task.cancel()
                 del self._jobs[job]
@@ -92,6 +95,9 @@ class Scheduler:
             self._watch = (model.round, MergeWatch(host.now()))
         depth = self._watch[1].helpers(host.now(), len(model.results))
         if not depth:
+            return set()
+        if placement.unreachable_inputs(view, model):  # No helper would get further, and ever more would be called.
+            self._watch = None
             return set()
         helped = [matrix for matrix in missing if placement.stands_in(view, self._name, matrix, self._node, depth)]
         return set(helped[: self._tools.threads.count])

@@ -3,16 +3,20 @@
 import asyncio
 import os
 import signal
-from contextlib import closing
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing
+from functools import partial
 from pathlib import Path
 
 import threadpoolctl
 
 from exactmerge.loops import new_loop
+from exactmerge.rounds.ledger import Ledger
 from exactmerge.server.files import Files
 from exactmerge.server.host import Host
 from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.ledger.sqlite import SqliteLedger
+from exactmerge.server.node.aside import start_aside
 from exactmerge.server.node.config import NodeConfig, load_config
 from exactmerge.server.node.logs import log_to_stderr
 from exactmerge.server.node.node import Node
@@ -40,8 +44,21 @@ def run(config_path: Path, accept_ledger: bool = False) -> None:
 async def _serve(config: NodeConfig, files: Files, accept_ledger: bool) -> None:
     pumps = Pumps((config.tls.ca, config.tls.certificate, config.tls.key) if config.tls else None)
     tls = config.tls.client_context() if config.tls else None
+    ledger = SqliteLedger(config.sqlite) if config.sqlite else EtcdLedger(config.etcd, tls)
+
+    @asynccontextmanager
+    async def ledger_aside() -> AsyncIterator[Ledger]:
+        if config.sqlite:  # It works on threads of its own, for any loop.
+            yield ledger
+            return
+        try:
+            yield (own := EtcdLedger(config.etcd, tls))
+        finally:
+            await own.close()
+
     host = Host(
-        ledger=SqliteLedger(config.sqlite) if config.sqlite else EtcdLedger(config.etcd, tls),
+        ledger=ledger,
+        aside=partial(start_aside, ledger_aside),
         connector=connector(pumps),
         files=files,
         cores=len(os.sched_getaffinity(0)),

@@ -2,12 +2,15 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
 
 from exactmerge import failpoints
 from exactmerge.errors import ExactMergeError, Unavailable
+from exactmerge.flow.constants import RETURN_S
+from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.ledger import Change, Ledger, Put, Transaction
 from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import Witness
@@ -40,6 +43,8 @@ class Mirror:
         self._signals: dict[str, Signals] = {}
         self._node, self._witness = node, witness
         self._absent_since: dict[str, float] = {}
+        self._awaited: Counter[str] = Counter()  # the hashes of blobs that work is waiting for a holder of
+        self._holders_changed = Signal()  # of those blobs, or the nodes
         self._following: asyncio.Task[None] | None = None
         self._next_sync: asyncio.Task[None] | None = None
         self._syncing = asyncio.Lock()
@@ -93,6 +98,8 @@ class Mirror:
                     signals.milestone.fire()
         for name in self._signals.keys() - view.models.keys() if "deleted" in tables else ():
             del self._signals[name]
+        if self._awaited and any(change.key.rpartition("/")[2] in self._awaited for change in changes):
+            self._holders_changed.fire()
         if tables & MILESTONES:
             self.milestone.fire()
         self.changed.fire()
@@ -103,6 +110,7 @@ class Mirror:
         return self._signals[model]
 
     def wake_all(self) -> None:
+        self._holders_changed.fire()
         for signals in (Signals(self.changed, self.milestone), *self._signals.values()):
             signals.changed.fire()
             signals.milestone.fire()
@@ -114,6 +122,15 @@ class Mirror:
         """Whether one of these nodes has only just lost its lease. After a stall many do, and are back at once."""
         recently = host.now() - within_s
         return any(node not in self.view.live and self._absent_since.get(node, recently) > recently for node in nodes)
+
+    async def wait_for_a_holder(self, blobs: Sequence[BlobId]) -> None:
+        """Until one of these blobs has a live holder, or for so long that a try costs nothing."""
+        hashes = Counter(blob.hash for blob in blobs)
+        self._awaited += hashes
+        try:
+            await self._holders_changed.until(lambda: any(map(self.view.live_holders, blobs)), RETURN_S)
+        finally:
+            self._awaited -= hashes
 
     async def reach(self, revision: int) -> None:
         """Wait until the view includes this revision."""

@@ -1,9 +1,10 @@
-"""Calls to other nodes, and hedging those that are late."""
+"""Calls to other nodes: a bounded number at once, hedged when late, and retried within an allowance."""
 
 import asyncio
-from collections import Counter, deque
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from typing import Any, NamedTuple, TypeVar, get_args
 
 import aiohttp
@@ -11,13 +12,27 @@ from yarl import URL
 
 from exactmerge import limits
 from exactmerge.errors import ExactMergeError, Unavailable
-from exactmerge.flow import hedging
 from exactmerge.flow.capacity import Load
-from exactmerge.flow.constants import LOOK_S, PEERS_ASKED, RETURN_S, SAMPLES
-from exactmerge.flow.hedging import Verdict
+from exactmerge.flow.constants import (
+    LOOK_S,
+    PEERS_ASKED,
+    QUESTION_S,
+    QUESTIONS,
+    QUESTIONS_EACH,
+    READS,
+    READS_EACH,
+    RETRIES_PER_S,
+    RETRY_BURST,
+    RETRY_SHARE,
+    SAMPLES,
+)
+from exactmerge.flow.hedging import Move, Race, Verdict, twin_allowance
+from exactmerge.flow.peering import Roster
+from exactmerge.flow.retrying import Allowance
 from exactmerge.formats.api import Problem
 from exactmerge.formats.documents import decode
 from exactmerge.server import host
+from exactmerge.server.store.lanes import Lane, Unreachable
 from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.transfers import StepKind, Steps, Transfer
 from exactmerge.server.store.waiting import spawn
@@ -26,6 +41,7 @@ T = TypeVar("T")
 
 ASK_S = 2.0
 MOST_TRIED = 8  # nodes, for one transfer
+PROGRESSING = (Verdict.ON_TIME, Verdict.LATE)
 
 Attempt = Callable[[Transfer], Awaitable[T]]
 
@@ -45,11 +61,13 @@ class Poll(NamedTuple):
 class Peers:
     def __init__(self, node: str, mirror: Mirror, secret: str, connector: aiohttp.BaseConnector) -> None:
         self._node, self._mirror = node, mirror
-        self._avoid_until: dict[str, float] = {}
-        self._busy: Counter[str] = Counter()
+        self._roster = Roster()
         self._steps: Steps = {kind: deque(maxlen=SAMPLES) for kind in get_args(StepKind)}
-        self._budget = hedging.HedgeBudget()
-        self._heard_at: dict[str, float] = {}
+        self._twins, self._retries = twin_allowance(), Allowance(RETRY_BURST, RETRY_SHARE, RETRIES_PER_S)
+        self._retrying = asyncio.Lock()
+        # Copies need no lane: each belongs to an upload in the admission window, or to one of a few results.
+        self._reads = Lane(READS_EACH, READS)
+        self._questions: defaultdict[str, Lane] = defaultdict(lambda: Lane(QUESTIONS_EACH, QUESTIONS))  # by route
         self._session = aiohttp.ClientSession(
             connector=connector,
             headers={"Authorization": f"Bearer {secret}"},
@@ -71,7 +89,7 @@ class Peers:
         try:
             url = URL(f"{member.url}/peer/{path}", encoded=True)
             async with self._session.request(method, url, **options) as response:
-                self._heard_at[node] = host.now()
+                self._roster.heard(node, host.now())
                 if response.status >= 300:
                     try:
                         problem = decode(await response.read(), Problem, "its answer")
@@ -82,16 +100,41 @@ class Peers:
                 yield response
         except (aiohttp.ClientError, OSError) as error:
             self.avoid(node)
-            raise Unavailable(f"node {node} cannot be reached: {error or type(error).__name__}") from error
+            raise Unreachable(f"node {node} cannot be reached: {error or type(error).__name__}") from error
 
     async def ask(self, node: str, method: str, path: str, kind: type[T], timeout_s: float = ASK_S) -> T:
         async with self.call(node, method, path, timeout=aiohttp.ClientTimeout(total=timeout_s)) as response:
             return decode(await response.read(), kind, f"the answer of node {node}")
 
+    async def _question(self, lane: Lane, node: str, method: str, path: str) -> bytes:
+        """A small request that is answered at once. If the caller gives up on it, it keeps its connection."""
+
+        async def send() -> bytes:
+            async with self.call(node, method, path, timeout=aiohttp.ClientTimeout(total=QUESTION_S)) as response:
+                return await response.read()
+
+        sent = None
+        try:
+            async with asyncio.timeout(ASK_S):
+                await lane.enter(node)
+                sent = spawn(send())
+                sent.add_done_callback(lambda _: lane.leave(node))
+                await asyncio.wait([sent])
+                return sent.result()
+        except TimeoutError:
+            if sent:
+                self._roster.failed(node, host.now())
+            raise Unreachable(f"node {node} did not answer in {ASK_S:g} s") from None
+
     async def ask_all(self, method: str, path: str, kind: type[T], nodes: Iterable[str] | None = None) -> dict[str, T]:
         """The answers of those nodes that give one in time; by default of all the other live nodes."""
+        lane = self._questions[path.partition("/")[0]]
+
+        async def ask(node: str) -> T:
+            return decode(await self._question(lane, node, method, path), kind, f"the answer of node {node}")
+
         asked = sorted(self._mirror.view.live - {self._node} if nodes is None else nodes)
-        answers = await asyncio.gather(*(self.ask(node, method, path, kind) for node in asked), return_exceptions=True)
+        answers = await asyncio.gather(*map(ask, asked), return_exceptions=True)
         return {
             node: answer for node, answer in zip(asked, answers, strict=True) if not isinstance(answer, BaseException)
         }
@@ -99,48 +142,34 @@ class Peers:
     async def poll(self, nodes: Collection[str], padding: int = 0) -> Poll:
         """The load of a few of these nodes. The last to answer is left out, since it may never."""
         asked, began = host.random().sample(sorted(nodes), min(PEERS_ASKED, len(nodes))), host.now()
-        poll, timeout = Poll(False, {}, []), aiohttp.ClientTimeout(total=ASK_S)
+        poll, path = Poll(False, {}, []), f"load?padding={padding}"
 
         async def ask(node: str) -> None:
             with suppress(ExactMergeError):
-                async with self.call(node, "GET", f"load?padding={padding}", timeout=timeout) as response:
-                    text, _, _ = (await response.read()).partition(b"\0")
+                text, _, _ = (await self._question(self._questions[path], node, "GET", path)).partition(b"\0")
                 poll.loads[node] = decode(text, Load, f"the load of node {node}")
                 poll.delays_s.append(host.now() - began)
 
-        tasks = [spawn(ask(node)) for node in asked]  # Cancelling the last would cost its connection.
+        tasks = [spawn(ask(node)) for node in asked]
         while len(poll.loads) < max(1, len(asked) - 1) and (waiting := [task for task in tasks if not task.done()]):
             await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
-        heard = sum(self._heard_at.get(node, 0) >= began for node in asked)
-        return Poll(2 * heard < len(asked), dict(poll.loads), list(poll.delays_s))
+        return Poll(self._roster.is_cut_off(asked, began), dict(poll.loads), list(poll.delays_s))
 
     def avoid(self, node: str) -> None:
-        self._avoid_until[node] = host.now() + RETURN_S
-
-    def _avoided(self) -> list[str]:
-        now, live = host.now(), self._mirror.view.live
-        return [node for node, until in self._avoid_until.items() if until > now and node in live]
+        self._roster.failed(node, host.now())
+        self._reads.dismiss(node)
 
     def is_avoiding_any(self) -> bool:
-        return bool(self._avoided())
+        return bool(self._roster.avoided(self._mirror.view, host.now()))
+
+    def is_gone(self, node: str) -> bool:
+        return self._roster.is_gone(node, self._mirror.view, host.now())
 
     def healthiest(self, nodes: Collection[str]) -> list[str]:
-        view, now = self._mirror.view, host.now()
-        ranks = {
-            node: (node not in view.live, self._avoid_until.get(node, 0) > now, node not in view.fit)
-            for node in sorted(nodes)
-        }
-        best = min(ranks.values(), default=None)
-        return [node for node, rank in ranks.items() if rank == best]
+        return self._roster.healthiest(nodes, self._mirror.view, host.now())
 
     def best(self, nodes: Collection[str]) -> str | None:
-        """A healthy node if there is one, that this node is asking least of. Among equals, by weight."""
-        healthy = self.healthiest(nodes)
-        if len(healthy) < 2:
-            return healthy[0] if healthy else None
-        least, weights = min(self._busy[node] for node in healthy), self._mirror.view.weights
-        idle = [node for node in healthy if self._busy[node] == least]
-        return host.random().choices(idle, [weights.get(node, 1.0) for node in idle])[0]
+        return self._roster.best(nodes, self._mirror.view, host.now(), host.random())
 
     async def first_of(
         self,
@@ -164,56 +193,90 @@ class Peers:
         self, node: str, kind: StepKind, attempt: Attempt[T], instead: Callable[[], Coroutine[Any, Any, T]]
     ) -> T:
         """Run `attempt` with this node. `instead` runs if that fails, or beside it while it is late."""
-        transfer, may_hedge, recovered = Transfer(node, kind, self._steps), True, False
-        first = spawn(self._counted(attempt, transfer))
+        first: asyncio.Task[T] | None = None
         twin: asyncio.Task[T] | None = None
-        failure = Unavailable(f"node {node} stopped answering")
+        race = Race(self._twins, kind == "send")
         try:
-            while True:
-                racing = [first, twin] if twin else [first]
-                await asyncio.wait(racing, timeout=LOOK_S, return_when=asyncio.FIRST_COMPLETED)
-                if first.done():
-                    if not isinstance(error := first.exception(), Unavailable):
-                        return first.result()
-                    failure = error
-                    break
-                if twin and twin.done():
-                    if not isinstance(twin.exception(), Unavailable):
-                        self.avoid(node)
-                        return twin.result()
-                    twin, may_hedge = None, False
-                verdict = transfer.verdict(self._mirror.view)
-                if verdict is Verdict.LOST or (twin and verdict is Verdict.FAILING):
-                    self.avoid(node)
-                    first.cancel()  # A slow node's link is needed for what only it can send.
-                    break
-                if twin and verdict is Verdict.ON_TIME and kind == "send":
-                    twin.cancel()  # Two copies would follow a slow site for minutes.
-                    twin, recovered = None, True
-                elif may_hedge and not twin and self._deserves_twin(node, verdict, recovered):
-                    twin = spawn(instead())
             try:
-                return await (twin or instead())
+                transfer, first = await self._begin(node, kind, attempt)
+                while True:
+                    racing = [first, twin] if twin else [first]
+                    await asyncio.wait(racing, timeout=LOOK_S, return_when=asyncio.FIRST_COMPLETED)
+                    if first.done():
+                        return first.result()
+                    if twin and twin.done():
+                        if not isinstance(twin.exception(), Unavailable):
+                            self.avoid(node)
+                            return twin.result()
+                        twin = None
+                        race.twin_failed()
+                    view, now = self._mirror.view, host.now()
+                    move = race.observe(now, transfer.verdict(view), self._roster.is_singled_out(node, view, now))
+                    if move is Move.GIVE_UP:
+                        self.avoid(node)
+                        first.cancel()
+                        raise Unreachable(f"node {node} stopped answering")
+                    if move is Move.START_TWIN:
+                        twin = spawn(instead())
+                    elif move is Move.STOP_TWIN and twin:
+                        twin.cancel()
+                        twin = None
+            except Unavailable as error:
+                failure = error.with_traceback(None)
+            try:
+                return await (twin or self._retry(instead))
             except NoneLeft:
                 raise failure from None
         finally:
-            first.cancel()
+            if first and not first.done():
+                self._abandon(transfer, first)
             if twin:
                 twin.cancel()
 
-    def _deserves_twin(self, node: str, verdict: Verdict, has_recovered: bool) -> bool:
-        if verdict is not Verdict.LATE:
-            return verdict is Verdict.FAILING
-        avoided = self._avoided()
-        is_known = node in avoided and hedging.is_singled_out(len(avoided), len(self._mirror.view.live))
-        return (is_known and not has_recovered) or self._budget.spend(host.now())
+    async def _begin(self, node: str, kind: StepKind, attempt: Attempt[T]) -> tuple[Transfer, "asyncio.Task[T]"]:
+        """Waits for a read's turn, which is no fault of the peer and so is not timed."""
+        self._roster.began(node)
+        try:
+            if kind == "read":
+                await self._reads.enter(node)
+        except BaseException:
+            self._roster.ended(node)
+            raise
+        transfer = Transfer(node, kind, self._steps)
+        task = spawn(self._counted(attempt, transfer))
+        task.add_done_callback(partial(self._end, node, kind))
+        return transfer, task
+
+    def _end(self, node: str, kind: StepKind, _: object) -> None:
+        self._roster.ended(node)
+        if kind == "read":
+            self._reads.leave(node)
 
     async def _counted(self, attempt: Attempt[T], transfer: Transfer) -> T:
-        self._busy[transfer.node] += 1
-        try:
-            result = await attempt(transfer)
-            transfer.end_step()  # A failure is no sample: it comes at once, and would make every other node seem slow.
-            self._budget.earn()
-            return result
-        finally:
-            self._busy[transfer.node] -= 1
+        result = await attempt(transfer)
+        transfer.end_step()  # A failure is no sample: it comes at once, and would make every other node seem slow.
+        self._twins.earn()
+        self._retries.earn()
+        return result
+
+    async def _retry(self, instead: Callable[[], Coroutine[Any, Any, T]]) -> T:
+        async with self._retrying:
+            while not self._retries.spend(host.now()):
+                await asyncio.sleep(1 / RETRIES_PER_S)
+        return await instead()
+
+    def _abandon(self, transfer: Transfer, task: "asyncio.Task[Any]") -> None:
+        """A brief read is left to end, in its slot. Cancelling it would close its connection."""
+
+        async def see_out() -> None:
+            try:
+                while transfer.is_worth_ending and transfer.verdict(self._mirror.view) in PROGRESSING:
+                    await asyncio.wait([task], timeout=LOOK_S)
+            finally:
+                task.cancel()
+
+        if transfer.is_worth_ending:
+            transfer.is_abandoned = True
+            spawn(see_out())
+        else:
+            task.cancel()

@@ -1,6 +1,9 @@
 """Reads a blob from any good copy."""
 
+import asyncio
 from collections.abc import AsyncIterator, Collection, Sequence
+from contextlib import asynccontextmanager
+from functools import partial
 from typing import TypeVar
 
 from aiohttp import StreamReader
@@ -17,23 +20,24 @@ from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.peers import Attempt, Peers
 from exactmerge.server.store.transfers import Transfer
-from exactmerge.server.store.waiting import spawn
+from exactmerge.server.store.waiting import Blocked, spawn
 
 T = TypeVar("T")
+
+MOST_REPORTS = 16  # of damage, under way
 
 
 class Reader:
     def __init__(self, holdings: Holdings, mirror: Mirror, disk: Disk, peers: Peers, meters: Meters) -> None:
         self._node, self._holdings = holdings.node, holdings
         self._mirror, self._disk, self._peers, self._meters = mirror, disk, peers, meters
+        self._reported: set[tuple[str, BlobId]] = set()
 
-    async def read(self, blob: BlobId, parts: Sequence[int], shun: str | None = None) -> list[memoryview]:
-        """Some parts of a blob, checked against their hashes. The holder to `shun` is tried last."""
-        return (await self.read_with_header(blob, parts, shun))[1]
+    async def read(self, blob: BlobId, parts: Sequence[int]) -> list[memoryview]:
+        """Some parts of a blob, checked against their hashes."""
+        return (await self.read_with_header(blob, parts))[1]
 
-    async def read_with_header(
-        self, blob: BlobId, parts: Sequence[int], shun: str | None = None
-    ) -> tuple[Header, list[memoryview]]:
+    async def read_with_header(self, blob: BlobId, parts: Sequence[int]) -> tuple[Header, list[memoryview]]:
         if blob in self._disk.blobs:
             try:
                 return await self._disk.run(lambda: self._disk.read_parts(blob, parts))
@@ -41,38 +45,64 @@ class Reader:
                 self._holdings.check(blob)
 
         async def fetch(transfer: Transfer) -> tuple[Header, list[memoryview]]:
-            path = f"blobs/{blob}?parts={','.join(map(str, parts))}"
-            async with self._peers.call(transfer.node, "GET", path) as response:
-                source = self.source(response.content, transfer)
+            async with self.get(transfer, f"blobs/{blob}?parts={','.join(map(str, parts))}") as source:
                 header = await source.header(blob.hash)
                 chunks = await source.take(sum(header.sizes[part] for part in parts))
             return header, await self._disk.run(lambda: header.split(b"".join(chunks), parts))
 
-        return await self.from_a_holder(blob, fetch, shun)
+        return await self.from_a_holder(blob, fetch)
 
-    async def from_a_holder(self, blob: BlobId, attempt: Attempt[T], shun: str | None = None) -> T:
+    async def from_a_holder(self, blob: BlobId, attempt: Attempt[T]) -> T:
         async def choose(tried: Collection[str]) -> str | None:
             view = self._mirror.view
             left = set(view.blobs[blob].holders if blob in view.blobs else ()) - {self._node, *tried}
-            return self._peers.best(left & view.live - {shun} or left)
+            return self._peers.best([node for node in left if not self._peers.is_gone(node)])
 
         async def reporting_damage(transfer: Transfer) -> T:
             try:
                 return await attempt(transfer)
             except (Damaged, Refused, intake.Cut) as error:
-                spawn(self._peers.ask(transfer.node, "POST", f"blobs/{blob}/check", bool, limits.IDLE_S))
+                self._report(transfer.node, blob)
                 raise Unavailable(f"node {transfer.node}: {error}") from error
 
         try:
             return (await self._peers.first_of(choose, "read", reporting_damage))[1]
         except Unavailable as error:
+            if not self._mirror.view.live_holders(blob):
+                raise self.no_holder([blob]) from error
             raise Unavailable(f"no copy of blob {blob} can be read just now ({error})", error.code) from error
 
-    def source(self, body: StreamReader, transfer: Transfer) -> Source:
-        async def chunks() -> AsyncIterator[bytes]:
+    def no_holder(self, blobs: Sequence[BlobId]) -> Blocked:
+        copies = self._mirror.view.blobs.get(blobs[0])
+        cause = f"{', '.join(copies.holders)} must return" if copies and copies.holders else "no node holds it"
+        message = f"no copy of blob {blobs[0]} can be read just now ({cause})"
+        return Blocked(message, partial(self._mirror.wait_for_a_holder, blobs))
+
+    def _report(self, node: str, blob: BlobId) -> None:
+        """Has a holder read its copy in full. A cut answer may be only a broken link, so few are asked for at once."""
+        if (node, blob) not in self._reported and len(self._reported) < MOST_REPORTS:
+            self._reported.add((node, blob))
+            asking = spawn(self._peers.ask(node, "POST", f"blobs/{blob}/check", bool, limits.IDLE_S))
+            asking.add_done_callback(lambda _: self._reported.discard((node, blob)))
+
+    @asynccontextmanager
+    async def get(self, transfer: Transfer, path: str) -> AsyncIterator[Source]:
+        """The body of a peer's answer. If the transfer is abandoned, the rest is read and dropped."""
+
+        async def chunks(body: StreamReader) -> AsyncIterator[bytes]:
             async for chunk in intake.body_chunks(body, limits.IDLE_S, self._meters.received):
                 transfer.moved(len(chunk))
-                yield chunk
+                if not transfer.is_abandoned:
+                    transfer.is_on_the_wire = not body.is_eof()
+                    yield chunk
                 transfer.wait()
+            if transfer.is_abandoned:
+                raise asyncio.CancelledError
 
-        return Source(chunks())
+        transfer.is_on_the_wire = True
+        try:
+            async with self._peers.call(transfer.node, "GET", path) as response:
+                transfer.size = response.content_length
+                yield Source(chunks(response.content))
+        finally:
+            transfer.is_on_the_wire = False

@@ -1,38 +1,31 @@
-"""Reads the same parts of many blobs in few requests, since a small slice costs less to send than to ask for."""
+"""Reads the same parts of many blobs in few requests, since a small slice costs less to send than to ask for.
 
-from collections.abc import Mapping, Sequence
-from contextlib import suppress
+What has been read is kept, and no batch is given up for another's failure. See journal/retry-storm.md.
+"""
 
-from exactmerge.errors import Damaged, ExactMergeError, Refused
+from collections.abc import Awaitable, Collection, Iterable, Mapping, Sequence
+
+from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.flow.constants import STEP_BYTES
 from exactmerge.formats.pack import Header
 from exactmerge.rounds.facts import BlobId
 from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.intake import Cut
+from exactmerge.server.store.lanes import Unreachable
+from exactmerge.server.store.peers import NoneLeft
 from exactmerge.server.store.transfers import Transfer
-from exactmerge.server.store.waiting import all_of
+from exactmerge.server.store.waiting import all_of, persist
 
 BATCH_BLOBS = 32
 
 Slices = list[list[memoryview]]
 
 
-def _batches(store: Store, sizes: Mapping[BlobId, float], shun: str | None) -> list[tuple[str | None, list[BlobId]]]:
-    """Who to ask for what. A holder that is asked anyway gets more to send, as long as its batch has room."""
-    batches: list[tuple[str | None, list[BlobId]]] = []
-    room: dict[str | None, tuple[float, list[BlobId]]] = {}
-    for blob, size in sizes.items():
-        holders = [store.node] if blob in store.disk.blobs else store.mirror.view.live_holders(blob)
-        holders = [node for node in holders if node != shun] or holders
-        with_room = [
-            node for node in holders if node in room and room[node][0] >= size and len(room[node][1]) < BATCH_BLOBS
-        ]
-        node = with_room[0] if with_room else store.peers.best(holders)
-        if not with_room:
-            room[node] = (STEP_BYTES, [])
-            batches.append((node, room[node][1]))
-        room[node][1].append(blob)
-        room[node] = (room[node][0] - size, room[node][1])
-    return batches
+async def read_slices(store: Store, sizes: Mapping[BlobId, float], parts: Sequence[int]) -> Slices:
+    """Those parts of each blob, checked, however long its holders are away. `sizes` has about their bytes."""
+    reading = _Reading(store, sizes, parts)
+    await persist(reading.read_the_rest, "reading uploads")
+    return [reading.found[blob] for blob in sizes]
 
 
 def _unpack(chunks: list[bytes], blobs: Sequence[BlobId], parts: Sequence[int]) -> Slices:
@@ -44,47 +37,100 @@ def _unpack(chunks: list[bytes], blobs: Sequence[BlobId], parts: Sequence[int]) 
     return found
 
 
-async def _read_batch(
-    store: Store, node: str | None, sizes: Mapping[BlobId, float], parts: Sequence[int], is_last: bool
-) -> Slices:
-    blobs = list(sizes)
+async def _each_to_its_end(reads: Iterable[Awaitable[None]]) -> None:
+    """Only then is a failure raised."""
 
-    async def fetch(transfer: Transfer) -> Slices:
-        path = f"slices?parts={','.join(map(str, parts))}&blobs={','.join(map(str, blobs))}"
-        async with store.peers.call(transfer.node, "GET", path) as response:
-            chunks = await store.reader.source(response.content, transfer).take(response.content_length or 0)
+    async def failure_of(read: Awaitable[None]) -> Unavailable | None:
         try:
-            return await store.disk.run(lambda: _unpack(chunks, blobs, parts))
-        except Refused as error:
+            await read
+        except Unavailable as error:
+            return error
+        return None
+
+    for failure in filter(None, await all_of(*map(failure_of, reads))):
+        raise failure
+
+
+class _Reading:
+    def __init__(self, store: Store, sizes: Mapping[BlobId, float], parts: Sequence[int]) -> None:
+        self._store, self._sizes, self._parts = store, sizes, parts
+        self.found: dict[BlobId, list[memoryview]] = {}
+        self._suspects: set[BlobId] = set()  # of batches in which some copy was damaged or gone
+
+    async def read_the_rest(self) -> None:
+        while missing := [blob for blob in self._sizes if blob not in self.found]:
+            reachable = [blob for blob in missing if self._holders(blob, ())]
+            if not reachable:
+                raise self._store.reader.no_holder(missing)
+            for blob in filter(self._suspects.__contains__, reachable):
+                await self._read_alone(blob)
+            await self._read(reachable, ())
+
+    def _holders(self, blob: BlobId, tried: Collection[str]) -> list[str]:
+        store = self._store
+        if blob in store.disk.blobs and store.node not in tried:
+            return [store.node]
+        return [node for node in store.mirror.view.live_holders(blob) if node != store.node and node not in tried]
+
+    def _batches(self, blobs: Sequence[BlobId], tried: Collection[str]) -> list[tuple[str, list[BlobId]]]:
+        """Who to ask for what. A holder that is asked anyway gets more to send, as long as its batch has room."""
+        batches: list[tuple[str, list[BlobId]]] = []
+        room: dict[str, tuple[float, list[BlobId]]] = {}
+        peers = self._store.peers
+        healthy = set(peers.healthiest(self._store.mirror.view.live))
+        for blob in blobs:
+            size, holders = self._sizes[blob], self._holders(blob, tried)
+            holders = [node for node in holders if node in healthy] or holders
+            with_room = [
+                node for node in holders if node in room and room[node][0] >= size and len(room[node][1]) < BATCH_BLOBS
+            ]
+            node = with_room[0] if with_room else peers.best(holders)
+            if node is None:
+                continue
+            if not with_room:
+                room[node] = (STEP_BYTES, [])
+                batches.append((node, room[node][1]))
+            room[node][1].append(blob)
+            room[node] = (room[node][0] - size, room[node][1])
+        return batches
+
+    async def _read(self, blobs: Sequence[BlobId], tried: tuple[str, ...]) -> None:
+        """As many as can be had from holders that are not yet tried. Raises unless that is all of them."""
+        batches = self._batches([blob for blob in blobs if blob not in self.found], tried)
+        await _each_to_its_end(self._read_batch(node, batch, tried) for node, batch in batches)
+        if any(blob not in self.found for blob in blobs):
+            raise NoneLeft("no other holder is up")
+
+    async def _read_batch(self, node: str, blobs: Sequence[BlobId], tried: tuple[str, ...]) -> None:
+        if node == self._store.node:
+            await self._read_here(blobs)
+        else:
+            await self._store.peers.hedged(
+                node, "read", lambda transfer: self._fetch(transfer, blobs), lambda: self._read(blobs, (*tried, node))
+            )
+
+    async def _read_here(self, blobs: Sequence[BlobId]) -> None:
+        disk = self._store.disk
+        try:
+            slices = await disk.run(lambda: [disk.read_parts(blob, self._parts)[1] for blob in blobs])
+        except ExactMergeError as error:
+            self._suspects.update(blobs)
             raise Damaged(str(error)) from error
+        self.found.update(zip(blobs, slices, strict=True))
 
-    async def one_by_one() -> Slices:
-        """This finds the other copies, and reports a damaged one. At once, a backlog would take 1,000 sockets."""
-        return [await store.reader.read(blob, parts, shun=node) for blob in blobs]
+    async def _fetch(self, transfer: Transfer, blobs: Sequence[BlobId]) -> None:
+        path = f"slices?parts={','.join(map(str, self._parts))}&blobs={','.join(map(str, blobs))}"
+        try:
+            async with self._store.reader.get(transfer, path) as source:
+                chunks = await source.take(transfer.size or 0)
+            slices = await self._store.disk.run(lambda: _unpack(chunks, blobs, self._parts))
+        except (Unreachable, Cut):
+            raise
+        except (Unavailable, Refused) as error:
+            self._suspects.update(blobs)
+            raise Damaged(str(error)) from error
+        self.found.update(zip(blobs, slices, strict=True))
 
-    async def elsewhere() -> Slices:
-        """In batches again, or one late request would become dozens."""
-        return await (one_by_one() if is_last else read_slices(store, sizes, parts, shun=node))
-
-    if node == store.node:
-        with suppress(ExactMergeError):
-            return await store.disk.run(lambda: [store.disk.read_parts(blob, parts)[1] for blob in blobs])
-    elif node is not None:
-        return await store.peers.hedged(node, "read", fetch, elsewhere)
-    return await one_by_one()
-
-
-async def read_slices(
-    store: Store, sizes: Mapping[BlobId, float], parts: Sequence[int], shun: str | None = None
-) -> Slices:
-    """Those parts of each blob, checked. `sizes` says about how many bytes that is for each."""
-    batches = _batches(store, sizes, shun)
-    answers = await all_of(
-        *(_read_batch(store, node, {blob: sizes[blob] for blob in blobs}, parts, bool(shun)) for node, blobs in batches)
-    )
-    found = {
-        blob: data
-        for (_, blobs), answer in zip(batches, answers, strict=True)
-        for blob, data in zip(blobs, answer, strict=True)
-    }
-    return [found[blob] for blob in sizes]
+    async def _read_alone(self, blob: BlobId) -> None:
+        """This finds the copy that is at fault, and has it repaired."""
+        self.found[blob] = await self._store.reader.read(blob, self._parts)

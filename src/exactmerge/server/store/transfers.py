@@ -4,7 +4,7 @@ from collections import deque
 from typing import Literal
 
 from exactmerge.flow import hedging
-from exactmerge.flow.constants import HEDGE_S, STEP_BYTES
+from exactmerge.flow.constants import BRIEF_BYTES, HEDGE_S, STEP_BYTES
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 
@@ -18,6 +18,14 @@ class Transfer:
         self._waiting_since: float | None = host.now()
         self._waited_s = self._last_step_s = 0.0
         self._bytes = 0
+        self.size: int | None = None  # of a read, once its answer has begun
+        self.is_on_the_wire = False  # of a read: cancelling it now would cost its connection
+        self.is_abandoned = False
+
+    @property
+    def is_worth_ending(self) -> bool:
+        """Whether the rest of a read that nobody wants costs less than a new connection would."""
+        return self.is_on_the_wire and (self.size or 0) <= BRIEF_BYTES
 
     def wait(self) -> None:
         """From now it is the peer's turn."""

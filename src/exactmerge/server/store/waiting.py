@@ -10,6 +10,7 @@ from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 from exactmerge.errors import ExactMergeError, Unavailable
+from exactmerge.flow.retrying import Backoff
 from exactmerge.server import host
 
 T = TypeVar("T")
@@ -146,14 +147,24 @@ async def forever(step: Callable[[], Awaitable[object]], pause_s: float, what: s
         await asyncio.sleep(pause_s)
 
 
+class Blocked(Unavailable):
+    """Trying again is of no use until `cleared` returns."""
+
+    def __init__(self, message: str, cleared: Callable[[], Awaitable[object]]) -> None:
+        super().__init__(message)
+        self.cleared = cleared
+
+
 async def persist(step: Callable[[], Awaitable[T]], what: str) -> T:
     """Retry until it works or the caller is cancelled. For work that a round cannot do without."""
-    pause_s = 0.05
+    backoff, told = Backoff(host.random()), ""
     while True:
         try:
             return await step()
         except Unavailable as error:
-            if pause_s > 0.5:
-                log.warning("%s will be tried again: %s", what, error)
-        await asyncio.sleep(pause_s)
-        pause_s = min(1.0, pause_s * 2)
+            message, cleared = str(error), error.cleared if isinstance(error, Blocked) else None
+        if message != told and (cleared or backoff.is_long):
+            log.warning("%s will be tried again: %s", what, told := message)
+        await asyncio.sleep(backoff.next_s())
+        if cleared:
+            await cleared()

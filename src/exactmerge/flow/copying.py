@@ -1,0 +1,95 @@
+"""Which of the copies that blobs lack a node should make now, and how many at once."""
+
+from collections.abc import Callable, Hashable, Mapping
+from enum import Enum, auto
+from typing import Generic, NamedTuple, TypeVar
+
+from exactmerge.flow.constants import (
+    BUSY_COPIES,
+    COPIES_AT_ONCE,
+    COPY_RETRY_S,
+    DEADLINE_S,
+    FEW_DUE,
+    RETURN_S,
+    YIELD_S,
+)
+
+K = TypeVar("K", bound=Hashable)
+
+
+class Priority(Enum):
+    LATER = auto()
+    BACKGROUND = auto()  # The node at the other end may say that it has no room.
+    FOREGROUND = auto()
+
+
+class Shortfall(NamedTuple):
+    """Of a blob that lacks a copy."""
+
+    reachable: int
+    quorum: int
+    holder_is_down: bool = False
+    holder_just_left: bool = False  # and may be back in a moment
+    is_draining: bool = False  # one of its holders
+    is_merging: bool = False  # its round, so a publish is near
+    is_upload: bool = False
+
+    @property
+    def holds_up_a_publish(self) -> bool:
+        return self.is_merging and not self.is_upload and self.reachable < self.quorum
+
+    @property
+    def order(self) -> tuple[int, ...]:
+        """A drained node's blobs go before new uploads, of which there may always be more."""
+        safety = min(self.reachable, self.quorum)
+        return not self.holds_up_a_publish, safety, not self.is_draining, self.reachable, self.is_upload
+
+
+def copies_at_once(short: Shortfall, is_busy: bool) -> int:
+    """A third of the nodes leave many copies to make, just as their matrices must be summed again."""
+    return COPIES_AT_ONCE if short.holds_up_a_publish or short.is_draining or not is_busy else BUSY_COPIES
+
+
+class CopyPlan(Generic[K]):
+    def __init__(self) -> None:
+        self._short_since: dict[K, float] = {}
+        self._due_since: dict[K, float] = {}
+        self._retry_at: dict[K, float] = {}
+        self._yield_until = 0.0
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._short_since
+
+    def priority(self, now: float, blob: K, short: Shortfall, has_room: bool) -> Priority:
+        """An admin waits for the copies of a node that is being drained, so they do not wait for room."""
+        short_for_s = now - self._short_since.get(blob, now)
+        if short.reachable < short.quorum or short.is_draining or short_for_s >= DEADLINE_S:
+            return Priority.FOREGROUND
+        is_calm = has_room and now >= self._yield_until and not short.is_merging
+        may_return = short.holder_is_down and short_for_s < RETURN_S
+        return Priority.BACKGROUND if is_calm and not may_return else Priority.LATER
+
+    def due(
+        self, now: float, shorts: Mapping[K, Shortfall], has_room: bool, nodes: int, is_among: Callable[[K, int], bool]
+    ) -> list[K]:
+        """The most urgent first. `is_among` says whether this node is among the first so many to copy a blob."""
+        self._short_since = {blob: self._short_since.get(blob, now) for blob in shorts}
+        self._retry_at = {blob: at for blob, at in self._retry_at.items() if at > now}
+        self._due_since = {
+            blob: self._due_since.get(blob, now)
+            for blob, short in shorts.items()
+            if not short.holder_just_left and self.priority(now, blob, short, has_room) is not Priority.LATER
+        }
+        mine = []
+        for place, (blob, since) in enumerate(self._due_since.items()):
+            # While much is due, a copy is late because its node is busy, and not because that has failed.
+            depth = 1 + int((now - since) / RETURN_S) if place < FEW_DUE * nodes else 1
+            if blob not in self._retry_at and is_among(blob, depth):
+                mine.append(blob)
+        return sorted(mine, key=lambda blob: shorts[blob].order)
+
+    def failed(self, now: float, blob: K, source_is_busy: bool) -> None:
+        self._retry_at[blob] = now + COPY_RETRY_S
+        if source_is_busy:  # A node that has ended its share of a rush must not load those that have not.
+            self._yield_until = now + YIELD_S

@@ -1,0 +1,58 @@
+"""When a node makes the copies that blobs lack."""
+
+import pytest
+
+from exactmerge.flow.copying import CopyPlan, Priority, Shortfall, copies_at_once
+
+SPARE, NEEDED = Shortfall(reachable=2, quorum=2), Shortfall(reachable=1, quorum=2, holder_is_down=True)
+
+
+def anyone(blob, depth):
+    return True
+
+
+@pytest.mark.parametrize(
+    ("short", "after_s", "has_room", "priority"),
+    [
+        (NEEDED, 0, False, Priority.FOREGROUND),
+        (SPARE, 1, True, Priority.BACKGROUND),
+        (SPARE, 119, False, Priority.LATER),
+        (SPARE, 120, False, Priority.FOREGROUND),
+        (SPARE._replace(holder_is_down=True), 1, True, Priority.LATER),
+        (SPARE._replace(holder_is_down=True), 10, True, Priority.BACKGROUND),
+        (SPARE._replace(is_merging=True), 10, True, Priority.LATER),
+        (SPARE._replace(is_draining=True), 0, False, Priority.FOREGROUND),
+    ],
+)
+def test_a_spare_copy_waits_for_room_until_its_deadline_and_a_needed_one_does_not(short, after_s, has_room, priority):
+    plan = CopyPlan()
+    plan.due(0, {"x": short}, has_room, 3, anyone)
+    assert plan.priority(after_s, "x", short, has_room) is priority
+
+
+def test_what_holds_up_a_publish_goes_first_and_only_that_may_crowd_a_busy_node():
+    result = NEEDED._replace(is_merging=True)
+    shorts = {"spare": SPARE, "upload": result._replace(is_upload=True), "old": NEEDED, "result": result}
+    assert CopyPlan().due(0, shorts, True, 3, anyone) == ["result", "old", "upload", "spare"]
+    assert [copies_at_once(short, is_busy=True) for short in shorts.values()] == [1, 1, 1, 4]
+    assert copies_at_once(NEEDED, is_busy=False) == 4
+
+
+def test_a_holder_that_has_only_just_left_gets_a_moment():
+    assert CopyPlan().due(0, {"x": NEEDED._replace(holder_just_left=True)}, True, 3, anyone) == []
+
+
+def test_a_late_copy_gets_a_stand_in_unless_much_is_due():
+    plan, shorts = CopyPlan(), dict.fromkeys(range(100), NEEDED)
+    assert plan.due(0, shorts, True, 3, lambda _, depth: depth > 1) == []
+    assert plan.due(10, shorts, True, 3, lambda _, depth: depth > 1) == list(range(24))
+
+
+def test_a_busy_source_holds_back_every_spare_copy_and_a_failure_only_its_own():
+    plan, shorts = CopyPlan(), {"failed": NEEDED, "needed": NEEDED, "spare": SPARE}
+    plan.failed(0, "failed", source_is_busy=True)
+    assert [plan.due(now, shorts, True, 3, anyone) for now in (0.5, 1.5, 2.5)] == [
+        ["needed"],
+        ["failed", "needed"],
+        ["failed", "needed", "spare"],
+    ]
