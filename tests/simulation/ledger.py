@@ -16,6 +16,7 @@ COMMIT_S = 0.003  # for a quorum of members to sync
 WRITES_PER_S = 5000.0
 EVENTS_PER_S = 150_000.0  # to all watches together
 EVENT_S = 20e-6  # for a node's loop to decode and apply one
+CLIENT_TURNS = 3  # of the loop, that the client's tasks add to each call. On a busy loop they are most of its time.
 STUCK_WATCH_S = 1.6  # after which a node's probes show that its watch is dead
 
 
@@ -234,6 +235,9 @@ class Connection:
         timer = process.call_later(CALL_DEADLINE_S, reply, Unavailable("no ledger quorum answers", "no_quorum"))
         try:
             outcome = await answer
+            process.spend(here.hardware.request_s)
+            for _ in range(CLIENT_TURNS):
+                await asyncio.sleep(0)
         finally:
             timer.cancel()
         if isinstance(outcome, Unavailable):

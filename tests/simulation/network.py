@@ -17,9 +17,16 @@ WINDOW_BYTES = 6 << 20
 SEND_BUFFER_S, SEND_BUFFER_BYTES = 0.2, 2 << 20
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.2, 3.2
 HANDSHAKE_TRIPS = 2  # TCP and TLS 1.3
-HANDSHAKE_S = 0.0005  # of the server's loop
+HANDSHAKE_S = 0.001  # of a core at each end, off the loop
 
+METHODS = (b"GET /", b"PUT /", b"POST /", b"HEAD /", b"PATCH /", b"DELETE ")
 END, RESET = "end", "reset"
+
+
+def _charge(process: Process, core_s: float) -> None:
+    """A machine whose callbacks are free, such as a site's, pays for nothing else on its loop either."""
+    if process.machine.hardware.callback_s:
+        process.spend(core_s)
 
 
 class Network:
@@ -50,6 +57,8 @@ class Network:
 
     async def connect(self, process: Process, host: str, protocol: asyncio.Protocol) -> None:
         here, there, retry_s = process.machine, self.machines[host], 1.0
+        here.connections += 1
+        _charge(process, here.hardware.connection_s)
         while not self.joins(here, there):
             await asyncio.sleep(retry_s)
             retry_s *= 2
@@ -60,7 +69,9 @@ class Network:
         ours, theirs = Socket(self, process, is_caller=True), Socket(self, server, is_caller=False)
         ours.peer, theirs.peer = theirs, ours
         ours.attach(protocol)
-        server.spend(HANDSHAKE_S)
+        _charge(server, there.hardware.connection_s)
+        for machine in (here, there):
+            machine.handshakes_s += HANDSHAKE_S
         server.tell(lambda: theirs.attach(factory()))
 
     def close_all(self, process: Process, is_silent: bool) -> None:
@@ -101,6 +112,10 @@ class Socket(asyncio.Transport):
     def write(self, data) -> None:
         if self._is_closed:
             return
+        if self.is_caller and bytes(data[:7]).startswith(METHODS):
+            self.machine.requests += 1
+            for socket in (self, self.peer):
+                _charge(socket.process, socket.machine.hardware.request_s)
         for run, weight in self._weigher.runs(bytes(data)):
             self._unsent.append((run, weight))
             self._unsent_bytes += len(run) * weight

@@ -6,7 +6,7 @@ import random
 from collections import deque
 from collections.abc import Callable
 from contextvars import Context
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import count
 
 from greenlet import getcurrent, greenlet
@@ -78,10 +78,16 @@ class Hardware:
     cores: int = 4
     speed: float = 1.0  # of a core
     callback_s: float = 40e-6  # what Python costs for each callback of an event loop
+    request_s: float = 200e-6  # more, at each end of a request: its headers, its handler and its timers
+    connection_s: float = 500e-6  # more, at each end of a new connection: the socket, its transport and its protocol
     memory_bytes: int = 16 << 30
     disk: float = 2e9
     sync_s: float = 0.002
     disk_bytes: int = 1 << 40
+
+    def with_slower_loop(self, times: float) -> "Hardware":
+        costs = {name: times * getattr(self, name) for name in ("callback_s", "request_s", "connection_s")}
+        return replace(self, **costs)
 
 
 FREE = Hardware(up=1e15, down=1e15, callback_s=0.0)
@@ -109,13 +115,15 @@ class Machine:
         self.is_on = True  # Otherwise not even its kernel answers.
         self.skew_s = 0.0
         self.computing, self.computed_s = 0, 0.0  # threads at work, and their core seconds so far
-        self.loops_s = 0.0
+        self.loops_s = self.handshakes_s = 0.0
+        self.connections = self.requests = 0  # that it has begun
         self._sample = (0.0, 0.0, 0.0)  # a time, `other_s` by then, and the cores that this took just before
 
     @property
     def other_s(self) -> float:
         """Core seconds so far of event loops and the network. They come before the threads."""
-        return self.loops_s + NETWORK_S_PER_BYTE * (self.up.bytes + self.down.bytes) / self.hardware.speed
+        network_s = self.handshakes_s + NETWORK_S_PER_BYTE * (self.up.bytes + self.down.bytes)
+        return self.loops_s + network_s / self.hardware.speed
 
     def free_cores(self) -> float:
         at, other_s, taken = self._sample
@@ -151,6 +159,12 @@ class Process(asyncio.BaseEventLoop):
 
     def __del__(self) -> None:
         """There is nothing to close."""
+
+    def beside(self) -> "Process":
+        """Another loop of the same program, so with the same clock."""
+        other = Process(self.machine)
+        other._missed_s = self._missed_s
+        return other
 
     def time(self) -> float:
         return self.world.now - self._missed_s

@@ -1,0 +1,114 @@
+"""Rounds in which a third of the nodes are lost at once. See journal/retry-storm.md."""
+
+import math
+import statistics
+import time
+from dataclasses import dataclass, field
+
+from exactmerge import Unavailable
+from exactmerge.rounds.facts import BlobId
+from tests.simulation import timing
+from tests.simulation.cluster import Cluster, Server
+from tests.simulation.timing import Federation
+from tests.simulation.world import Hardware
+
+ZONES = 3
+FULL_MATRICES = 224
+GIVE_UP_S = 90.0  # after the nodes have returned, or are gone for good
+
+
+@dataclass
+class Storm:
+    """Seconds since the sites began to upload, and the worst that a surviving node showed after the loss."""
+
+    struck_s: float = math.inf
+    returned_s: float = math.inf
+    published_s: float = math.inf
+    waiting_loop_share: float = 0.0  # of a core, over the second half of the absence
+    waiting_requests_per_s: float = 0.0  # likewise
+    connections: int = 0  # that it opened
+    most_sockets: int = 0
+    lapsed: set[str] = field(default_factory=set)  # nodes that lost their leases
+    slowest_status_s: float = 0.0
+    waited_for: str = ""  # as the status had it, just before the return
+
+
+def lose_a_third(
+    cluster: Cluster, nodes=64, sites=2000, matrices=224, away_s=60.0, zones=False, struck_at=0.7, slower=1.0
+) -> Storm:
+    """They are killed once the share `struck_at` of the uploads is accepted. `away_s=None` is for good.
+
+    With `zones` they are one of three zones. Otherwise each node is its own, and some blobs have no live copy.
+    `slower` multiplies what a loop pays, so that a small cluster's loops are as busy as those of a large one.
+    """
+    hardware = Hardware(up=318e6, down=318e6).with_slower_loop(slower)
+    for zone in range(ZONES):
+        cluster.add_nodes((nodes + zone) // ZONES, hardware, **({"zone": f"zone{zone}"} if zones else {}))
+    link = timing.link(*(mbit * matrices / FULL_MATRICES for mbit in (100, 20)))  # Uploads take their usual time.
+    federation, storm = Federation(cluster, sites, matrices, [link], upload_tolerance=0.1), Storm()
+    began = math.inf
+
+    def model():
+        return cluster.ledger.view().models[federation.name]
+
+    def start() -> None:
+        nonlocal began
+        began = cluster.world.now
+
+    cluster.after(0, lambda: federation.round(at_start=start))
+    while len(model().accepted) < struck_at * sites:
+        time.sleep(0.05)
+    storm.struck_s = cluster.world.now - began
+    # At the full size, some matrix of the last version is sure to have all its copies on the lost nodes.
+    unlucky = () if zones else cluster.ledger.view().blobs[_a_matrix(cluster)].holders
+    in_turn = sorted(cluster.nodes, key=lambda node: node.name not in unlucky)
+    lost, survivors = in_turn[: nodes // ZONES], in_turn[nodes // ZONES :]
+    for node in lost if away_s != 0 else ():
+        node.kill()
+    opened = {node: node.machine.connections for node in survivors}
+    cluster.after(0, lambda: _watch(cluster, survivors, storm))
+    cluster.client("admin").start(lambda: _ask_for_status(cluster, storm))
+    if away_s:
+        time.sleep(away_s / 2)
+        before = {node: (node.machine.loops_s, node.machine.requests) for node in survivors}
+        time.sleep(away_s / 2)
+        storm.waiting_loop_share = max(n.machine.loops_s - before[n][0] for n in survivors) / (away_s / 2)
+        storm.waiting_requests_per_s = max(n.machine.requests - before[n][1] for n in survivors) / (away_s / 2)
+        storm.returned_s = cluster.world.now - began
+        for node in lost:
+            node.start()
+    give_up_at = cluster.world.now + GIVE_UP_S
+    while model().version < 1 and cluster.world.now < give_up_at:
+        time.sleep(0.05)
+    if model().version >= 1:
+        storm.published_s = cluster.world.now - began
+    storm.connections = max(node.machine.connections - opened[node] for node in survivors)
+    return storm
+
+
+def _a_matrix(cluster: Cluster) -> BlobId:
+    """Matrices are all of one size, and far more than the other blobs."""
+    blobs = cluster.ledger.view().blobs
+    size = statistics.mode(copies.size for copies in blobs.values() if copies.kind == "version")
+    return next(blob for blob, copies in blobs.items() if copies.size == size)
+
+
+def _watch(cluster: Cluster, survivors: list[Server], storm: Storm) -> None:
+    while True:
+        storm.lapsed |= {node.name for node in survivors} - cluster.ledger.view().live
+        storm.most_sockets = max(storm.most_sockets, *(len(cluster.network.sockets[n.process]) for n in survivors))
+        time.sleep(0.1)
+
+
+def _ask_for_status(cluster: Cluster, storm: Storm) -> None:
+    admin = cluster.admin()
+    while True:
+        asked_at = cluster.world.now
+        try:
+            (model,) = admin.status().models
+            if storm.returned_s == math.inf:
+                storm.waited_for = model.waiting_for
+        except Unavailable:
+            storm.slowest_status_s = math.inf
+        storm.slowest_status_s = max(storm.slowest_status_s, cluster.world.now - asked_at)
+        time.sleep(5)
