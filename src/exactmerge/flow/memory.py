@@ -15,7 +15,7 @@ LEAST_BYTES = 512 * MIB
 PROCESS_BYTES = 192 * MIB  # the interpreter, its libraries and the view of the ledger
 BUFFER_BYTES = 6144 * MIB  # for caches and transfers, or a third of the memory if that is less
 # Of the buffers. Bases have a cache of their own, half as large as the other.
-SHARES = {"cache": 4, "bases": 2, "documents": 1, "heads": 3, "prefetch": 8, "transfers": 6}
+SHARES = {"cache": 4, "bases": 2, "documents": 1, "forms": 1, "heads": 3, "prefetch": 7, "transfers": 6}
 
 
 @dataclass(frozen=True)
@@ -40,6 +40,11 @@ class MemoryPlan:
         return self._share("documents")
 
     @property
+    def forms(self) -> int:
+        """For making uploads of the files that curl pushes."""
+        return self._share("forms")
+
+    @property
     def heads(self) -> int:
         """For the decoded heads, which every upload is read against."""
         return self._share("heads")
@@ -51,7 +56,7 @@ class MemoryPlan:
 
     @property
     def transfers(self) -> int:
-        """For each of: uploads, large requests such as forms, and slices that are read ahead."""
+        """For each of: uploads, large requests, and slices that are read ahead."""
         return self._share("transfers") // 3
 
     @property

@@ -6,6 +6,7 @@ import shutil
 import tempfile
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import asynccontextmanager
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Any, TypeVar, cast
 
@@ -22,22 +23,22 @@ from exactmerge.checkpoints.adapter import read_adapter, stamp_of
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.starting import ADAPTER_CONFIG, ADAPTER_WEIGHTS
-from exactmerge.codec.upload import Draft
 from exactmerge.errors import Refused, quote
 from exactmerge.formats import upload
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
-from exactmerge.formats.pack import Buffer, Header
+from exactmerge.formats.pack import Header
 from exactmerge.server.gateway import refusing
 from exactmerge.server.gateway.accepting import Incoming, metrics_in
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
 from exactmerge.server.gateway.uploads import buffer_bytes
-from exactmerge.server.store.disk import STEP_BYTES, Partial
+from exactmerge.server.store.disk import STEP_BYTES, Disk, Partial
 from exactmerge.server.store.intake import Cut, Source
 
 T = TypeVar("T")
 
 FILES = {"config": ADAPTER_CONFIG, "weights": ADAPTER_WEIGHTS}
+UPLOAD = "upload"  # the file that is made of them
 
 routes = Routes()
 
@@ -156,10 +157,11 @@ def _start(call: Call, asked: PushQuery, layout: Layout, found: Stamp | None) ->
     return found
 
 
-async def _steps(buffers: list[Buffer]) -> AsyncIterator[bytes]:
-    for buffer in buffers:
-        for offset in range(0, len(buffer), STEP_BYTES):
-            yield bytes(buffer[offset : offset + STEP_BYTES])
+async def _steps(disk: Disk, path: Path) -> AsyncIterator[bytes]:
+    file, offset = await disk.run(lambda: disk.files.open(path)), 0
+    while data := await disk.run(partial(file.read, offset, STEP_BYTES)):
+        offset += len(data)
+        yield data
 
 
 @routes.add("POST", MODEL + "/adapters", Access.SITE, query=PushQuery, body="multipart/form-data", answer=Receipt)
@@ -173,7 +175,9 @@ async def push_adapter(call: Call) -> Receipt:
     def fetch(work: Coroutine[Any, Any, T]) -> T:
         return asyncio.run_coroutine_threadsafe(work, loop).result(limits.IDLE_S)
 
-    def convert(start: Stamp) -> tuple[str, Header, list[Buffer]]:
+    def convert(start: Stamp) -> tuple[str, Header]:
+        """Puts the upload in place of the form, so that it holds no memory while it is checked and copied."""
+
         def head(matrix: int) -> Head:
             return fetch(services.heads.get(services.catalog, call.model, start.version, matrix))
 
@@ -190,9 +194,13 @@ async def push_adapter(call: Call) -> Receipt:
         cover = upload.Cover(
             call.site or "", start.version, start.manifest, asked.examples, adapter.stamped, asked.assume_start
         )
-        # Never rounded: that would save nothing on the site's link.
-        draft = Draft(cover, adapter.records, layout)
-        return upload.adapter_name(draft.cover.factors, cover.examples), *draft.code(head)
+        # Never coded: that would save nothing on the site's link, and the whole code would have to be in memory.
+        upload.check_shapes(adapter.records, layout)
+        header, buffers = upload.upload_buffers(cover, adapter.records)
+        with (folder / UPLOAD).open("wb") as file:
+            file.writelines(buffers)
+        (folder / ADAPTER_WEIGHTS).unlink()
+        return upload.adapter_name(upload.factors_digest(header, cover), cover.examples), header
 
     async with (
         services.admission.slot(size, buffer_bytes(layout, size)),
@@ -201,7 +209,9 @@ async def push_adapter(call: Call) -> Receipt:
         await _spool(call, folder, room)
         # Not on the disk's threads, which the conversion itself waits for.
         start = _start(call, asked, layout, await asyncio.to_thread(stamp_of, folder, layout))
-        adapter, header, buffers = await asyncio.to_thread(convert, start)
+        # The file is mapped, and some factors are copied from it. The queue is no longer than the slots allow.
+        async with services.forms.claim(2 * size, None):
+            adapter, header = await asyncio.to_thread(convert, start)
         incoming = Incoming(
             call,
             call.site or "",
@@ -215,4 +225,4 @@ async def push_adapter(call: Call) -> Receipt:
         if receipt := await incoming.receipt():
             return receipt
         room.size = room.written  # The upload now claims the rest for itself.
-        return await incoming.accept(Source(_steps(buffers)), header.total_size)
+        return await incoming.accept(Source(_steps(services.store.disk, folder / UPLOAD)), header.total_size)

@@ -34,7 +34,8 @@ class Services:
     admin_token_hash: str
     peer_secret_hash: str
     admission: Admission
-    bulk: Budget  # of memory, for large requests: the admin's, and forms
+    bulk: Budget  # of memory, for large requests
+    forms: Budget  # of memory, for making uploads of forms
     heads: Heads
     stopping: bool = False
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route

@@ -69,10 +69,10 @@ class Node:
         self.store.health.is_finishing = lambda: self._tools.finishing.lent > 0
         checkers = host.threads(min(self._tools.threads.count, MOST_CHECKERS), "check", CHECK_NICENESS)
         admission = Admission(memory.transfers, mirror, meters, self.store.health, checkers)
-        bulk = Budget(memory.transfers, "large requests", 1000)
+        bulk, forms = Budget(memory.transfers, "large requests", 1000), Budget(memory.forms, "forms")
         hashes = (config.admin_token_hash, token_hash(config.peer_secret))
         self.services = Services(
-            self.store, catalog, self._tools.threads, *hashes, admission, bulk, Heads(memory.heads)
+            self.store, catalog, self._tools.threads, *hashes, admission, bulk, forms, Heads(memory.heads)
         )
         self._runner = web.AppRunner(
             build_app(self.services),
