@@ -176,10 +176,12 @@ class Incoming:
                     inspection.check(part - 1, record, heads[part])
             return [data]
 
-        for parts in intake.runs_of_parts(header, 1):
+        services = self.call.services
+        unkept = services.heads.unkept_bytes(await services.catalog.layout(self.model))
+        for parts in intake.runs_of_parts(header, 1, unkept):
             heads = {part: await inspection.head(part - 1) for part in parts if inspection and header.sizes[part]}
             chunks = await source.take(header.offsets[parts.stop] - header.offsets[parts.start])
-            on = functools.partial(self.call.services.admission.compute, partial.size - partial.written)
+            on = functools.partial(services.admission.compute, partial.size - partial.written)
             await partial.append(functools.partial(prepare, parts, chunks, heads), on)
             if inspection:
                 await inspection.compare()
