@@ -17,6 +17,7 @@ from exactmerge import Admin, Site
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.http.links import proxy_for
 from exactmerge.client.site.check import check
+from exactmerge.deploy.files import TLS_FILES
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.staging import STAGED_HEADER, gaps
 from tests.client.federation import Federation, make_base
@@ -24,10 +25,12 @@ from tests.ops.tools import request, until
 
 
 @contextlib.contextmanager
-def serving(handler):
+def serving(handler, tls=None):
     handler.protocol_version, handler.log_message = "HTTP/1.1", lambda *_: None
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
         server.handle_error = lambda *_: None
+        if tls:
+            server.socket = tls.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield f"http://127.0.0.1:{server.server_port}"
         server.shutdown()
@@ -148,17 +151,13 @@ def test_check_finds_a_firewall_that_lets_only_reads_through(federation, tmp_pat
         assert failures(url, federation.tokens["a"], tmp_path) == {}
 
 
-def test_a_site_whose_only_way_out_is_a_web_proxy(start_cluster, tmp_path, monkeypatch):
-    cluster, heard = start_cluster(nodes=1, tls=True), []
-    federation = Federation(cluster, tmp_path)
-    federation.site("a")
-    token, der = federation.tokens["a"], tmp_path / "ca.cer"
-    der.write_bytes(ssl.PEM_cert_to_DER_cert(Path(cluster.ca).read_text()))
+def web_proxy(cluster, login, heard, tls=None):
+    """It sends every tunnel to the cluster's first node."""
 
     class Tunnel(http.server.BaseHTTPRequestHandler):
         def do_CONNECT(self):
             heard.append(str(self.headers))
-            if self.headers["Proxy-Authorization"] != f"Basic {base64.b64encode(b'ann:p@ss').decode()}":
+            if self.headers["Proxy-Authorization"] != f"Basic {base64.b64encode(login).decode()}":
                 return self.send_error(407)
             with socket.create_connection(("127.0.0.1", int(cluster.url.rpartition(":")[2]))) as node:
                 self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
@@ -167,7 +166,17 @@ def test_a_site_whose_only_way_out_is_a_web_proxy(start_cluster, tmp_path, monke
             self.close_connection = True
             return None
 
-    with serving(Tunnel) as proxy, socket.socket() as blocked:
+    return serving(Tunnel, tls)
+
+
+def test_a_site_whose_only_way_out_is_a_web_proxy(start_cluster, tmp_path, monkeypatch):
+    cluster, heard = start_cluster(nodes=1, tls=True), []
+    federation = Federation(cluster, tmp_path)
+    federation.site("a")
+    token, der = federation.tokens["a"], tmp_path / "ca.cer"
+    der.write_bytes(ssl.PEM_cert_to_DER_cert(Path(cluster.ca).read_text()))
+
+    with web_proxy(cluster, b"ann:p@ss", heard) as proxy, socket.socket() as blocked:
         blocked.bind(("127.0.0.1", 0))
         url = f"https://127.0.0.1:{blocked.getsockname()[1]}"
         monkeypatch.setenv("HTTPS_PROXY", proxy.replace("//", "//ann:wrong@"))
@@ -180,10 +189,37 @@ def test_a_site_whose_only_way_out_is_a_web_proxy(start_cluster, tmp_path, monke
     assert not any(token in headers for headers in heard)
 
 
+@pytest.mark.parametrize(
+    ("written", "sent"),
+    [("zoë:p€", "zoë:p€".encode()), ("ann:p%C3%A4", "ann:pä".encode()), ("ann:p%E4", b"ann:p\xe4"), ("ann", b"ann:")],
+)
+def test_a_login_reaches_the_proxy_in_the_bytes_that_were_given(monkeypatch, written, sent):
+    monkeypatch.setenv("https_proxy", f"http://{written}@proxy.example.org:3128")
+    proxy = proxy_for("https://merge.example.org")
+    assert base64.b64decode(proxy.headers["Proxy-Authorization"].removeprefix("Basic ")) == sent
+    assert str(proxy.url) == "http://proxy.example.org:3128"
+
+
+def test_the_system_vouches_for_an_https_proxy_and_never_for_a_node_beside_a_ca(start_cluster, tmp_path, monkeypatch):
+    cluster, other, heard = start_cluster(nodes=1, tls=True), start_cluster(nodes=1, tls=True), []
+    federation, login = Federation(cluster, tmp_path), "ann:p€"
+    federation.site("a")
+    tls, folder = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), Path(other.ca).parent
+    tls.load_cert_chain(folder / TLS_FILES["certificate"], folder / TLS_FILES["key"])
+    monkeypatch.setenv("SSL_CERT_FILE", other.ca)
+    monkeypatch.setenv("no_proxy", "")
+    for node, is_trusted in ((cluster, True), (other, False)):
+        with web_proxy(node, login.encode(), heard, tls) as proxy:
+            monkeypatch.setenv("https_proxy", proxy.replace("http://", f"https://{login}@"))
+            heard.clear()
+            failed = failures(cluster.url, federation.tokens["a"], tmp_path, cluster.ca)
+            assert heard and (failed == {} if is_trusted else "not trusted" in str(failed))
+
+
 def test_which_urls_go_through_the_proxy(monkeypatch):
     monkeypatch.setenv("https_proxy", "proxy.example.org:3128")
     monkeypatch.setenv("no_proxy", ".inside.example.org, 10.0.0.0/8,other.example.org:7420")
-    assert str(proxy_for("https://merge.example.org")) == "http://proxy.example.org:3128"
+    assert str(proxy_for("https://merge.example.org").url) == "http://proxy.example.org:3128"
     assert proxy_for("https://other.example.org")
     direct = [
         "https://a.inside.example.org",

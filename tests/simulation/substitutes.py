@@ -1,7 +1,6 @@
 """Puts the world in place of the clock, randomness, sockets and threads. None of it is undone, so see `runner`."""
 
 import contextlib
-import functools
 import logging
 import math
 import os
@@ -19,7 +18,7 @@ from exactmerge import limits
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.ancestry import Ancestry
 from exactmerge.client import blas, files
-from exactmerge.client.http import blocking, download
+from exactmerge.client.http import blocking, download, transport
 from exactmerge.server.gateway import app
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.merger import results
@@ -44,12 +43,12 @@ def substitute(world: World, network: Network) -> None:
 
     socket.socket.connect = socket.socket.connect_ex = _no_sockets
     app.Transport = Socket
-    aiohttp.TCPConnector = functools.partial(Connector, network)
+    transport.Connector = lambda *_: Connector(network)
 
     def close(transports: dict) -> None:
-        for transport in transports.values():
-            if transport._session:
-                transport._session._loop.create_task(transport.close())
+        for one in transports.values():
+            if one._session:
+                one._session._loop.create_task(one.close())
 
     blocking._loop, blocking._close = lambda: None, close
     blocking.run = world.wait_for

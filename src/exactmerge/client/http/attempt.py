@@ -112,7 +112,7 @@ class Attempt:
         self._watcher = self._loop.call_later(self._quiet_s if self._probes else self._longest_s, self._start_watch)
         self._is_uninvited = options.get("expect100", False)
         url = URL(self.url + path, encoded=True)
-        options.update(headers={**self.headers, **(headers or {})}, allow_redirects=False, proxy=self.link.proxy)
+        options.update(headers={**self.headers, **(headers or {})}, allow_redirects=False, **self.link.options)
         try:
             async with (
                 asyncio.timeout(None) as self._timeout,
@@ -172,7 +172,7 @@ class Attempt:
                     "PUT" if expects else "GET",
                     f"{self.url}/live",
                     allow_redirects=False,
-                    proxy=self.link.proxy,
+                    **self.link.options,
                     **options,
                 ),
             ):

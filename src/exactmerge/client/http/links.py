@@ -1,5 +1,6 @@
 """The way to one URL: the web proxy that it goes through, and what the things in between have turned out to do."""
 
+import base64
 import functools
 import ipaddress
 import math
@@ -8,31 +9,37 @@ import ssl
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any, NamedTuple
+from urllib.parse import unquote_to_bytes, urlsplit
 from urllib.request import getproxies_environment, proxy_bypass_environment  # type: ignore[attr-defined]
 
+import aiohttp
 from yarl import URL
 
+from exactmerge import limits
 from exactmerge.errors import Refused
 
 EXPECT_AGAIN_S = 3600.0  # A paused node looks like a proxy that never invites a body, so that verdict must lapse.
 
 
-def tls_context(ca: str | Path) -> ssl.SSLContext:
-    """Trusts only the certificates in this file, which may be PEM or DER."""
+def tls_context(ca: str | Path, with_system: bool = False) -> ssl.SSLContext:
+    """Trusts the certificates in this file, which may be PEM or DER. It trusts the system's too only if asked to."""
     try:
         path = Path(ca).expanduser().absolute()
-        return _tls_context(path, os.stat(path).st_mtime_ns)
+        return _tls_context(path, os.stat(path).st_mtime_ns, with_system)
     except (OSError, ValueError) as error:
         cause = "it is not a certificate in PEM or DER" if isinstance(error, ssl.SSLError | ValueError) else error
         raise Refused(f"cannot use {ca} as the cluster's CA certificate: {cause}", "certificate") from error
 
 
 @functools.lru_cache(maxsize=16)
-def _tls_context(path: Path, _changed_ns: int) -> ssl.SSLContext:
+def _tls_context(path: Path, _changed_ns: int, with_system: bool) -> ssl.SSLContext:
     data = path.read_bytes()
-    if data and b"-----BEGIN" not in data:
-        return ssl.create_default_context(cadata=data)
-    return ssl.create_default_context(cafile=path)
+    is_der = data and b"-----BEGIN" not in data
+    context = ssl.create_default_context(cadata=data) if is_der else ssl.create_default_context(cafile=path)
+    if with_system:
+        context.load_default_certs()
+    return context
 
 
 def _is_in_a_network(host: str, listed: str) -> bool:
@@ -43,7 +50,21 @@ def _is_in_a_network(host: str, listed: str) -> bool:
     return False
 
 
-def proxy_for(url: str) -> URL | None:
+class Proxy(NamedTuple):
+    url: URL  # without its login
+    headers: dict[str, str]
+
+
+def _login(url: str) -> dict[str, str]:
+    """In the very bytes that were given, as curl sends it. aiohttp would put it into Latin-1."""
+    parts = urlsplit(url)
+    if parts.username is None:
+        return {}
+    login = unquote_to_bytes(os.fsencode(f"{parts.username}:{parts.password or ''}"))
+    return {"Proxy-Authorization": f"Basic {base64.b64encode(login).decode()}"}
+
+
+def proxy_for(url: str) -> Proxy | None:
     """By HTTPS_PROXY and NO_PROXY. Plain HTTP never goes to a proxy, which could read the token."""
     target = URL(url)
     settings = getproxies_environment() if target.scheme == "https" else {}
@@ -53,9 +74,9 @@ def proxy_for(url: str) -> URL | None:
     if proxy_bypass_environment(f"{host}:{target.port}", settings):
         return None
     with suppress(ValueError):
-        proxy = URL(named if "://" in named else f"http://{named}")
+        proxy = URL(named := named if "://" in named else f"http://{named}")
         if proxy.scheme in ("http", "https") and proxy.host and proxy.port:
-            return proxy
+            return Proxy(proxy.origin(), _login(named))
     # The setting may hold a password, so it is not shown.
     raise Refused(
         f"{'HTTPS_PROXY' if 'https' in settings else 'ALL_PROXY'} is not the URL of a web proxy: write it like "
@@ -67,13 +88,18 @@ def proxy_for(url: str) -> URL | None:
 @dataclass
 class Link:
     url: str
-    proxy: URL | None
+    proxy: Proxy | None
     refused_bytes: float = math.inf  # the smallest body that something in between has turned away
     uninviting_until: float = -math.inf  # while it is thought not to pass on `100 Continue`
     is_impatient: bool = False  # whether something in between has given up waiting for an answer
 
     def __str__(self) -> str:
-        return f"{self.url} (through the proxy {self.proxy.origin()})" if self.proxy else self.url
+        return f"{self.url} (through the proxy {self.proxy.url})" if self.proxy else self.url
+
+    @property
+    def options(self) -> dict[str, Any]:
+        """For each of aiohttp's requests."""
+        return {"proxy": self.proxy.url, "proxy_headers": self.proxy.headers} if self.proxy else {}
 
 
 class Links(dict[str, Link]):
@@ -86,3 +112,18 @@ class Links(dict[str, Link]):
         """Whether to send `Expect: 100-continue`. If two URLs fail at it, the cause is likely on the way to all."""
         failing = [link.url for link in self.values() if link.uninviting_until > now]
         return url not in failing and len(failing) < 2
+
+
+class Connector(aiohttp.TCPConnector):
+    """With a `ca`, a node is trusted by that alone. An https proxy is trusted by that or by the system's CAs."""
+
+    def __init__(self, links: Links, ca: str | Path | None) -> None:
+        super().__init__(limit=0, ssl=tls_context(ca) if ca else True, keepalive_timeout=limits.IDLE_S / 2)
+        self._links, self._ca = links, ca
+
+    def _get_ssl_context(self, req: aiohttp.ClientRequest) -> ssl.SSLContext | None:
+        """aiohttp has no option for it: it gives a proxy the context of the request that goes through."""
+        proxies = (link.proxy.url for link in self._links.values() if link.proxy)
+        if self._ca and req.is_ssl() and not req.proxy and req.url.origin() in proxies:
+            return tls_context(self._ca, with_system=True)
+        return super()._get_ssl_context(req)

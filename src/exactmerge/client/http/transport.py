@@ -18,7 +18,7 @@ from exactmerge.client.http.addresses import Urls, parse_urls
 from exactmerge.client.http.attempt import Attempt, Postponed, Unusable
 from exactmerge.client.http.attempt import parse as parse
 from exactmerge.client.http.body import Body
-from exactmerge.client.http.links import Links, tls_context
+from exactmerge.client.http.links import Connector, Links, tls_context
 from exactmerge.client.http.nodes import Nodes
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import NODES_HEADER, REQUEST_HEADER
@@ -76,7 +76,9 @@ class Transport:
         self.token = token.strip()
         if not (0 < len(self.token) < limits.HTTP_LINE_BYTES // 2 and all("!" <= c <= "~" for c in self.token)):
             raise Refused("that is not a token: a token is one word of ASCII; copy it again", "unauthorized")
-        self._tls = tls_context(ca) if ca else None
+        self._ca = Path(ca).expanduser().absolute() if ca else None
+        if ca:
+            tls_context(ca)  # A file that cannot be used is refused at once.
         self.links = Links()
         self.traces: list[aiohttp.TraceConfig] = []  # for connections that are opened from now on
         self._session: aiohttp.ClientSession | None = None
@@ -95,7 +97,7 @@ class Transport:
     def _open(self) -> aiohttp.ClientSession:
         if self._session is None:
             self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(limit=0, ssl=self._tls or True, keepalive_timeout=limits.IDLE_S / 2),
+                connector=Connector(self.links, self._ca),
                 headers={"Accept-Encoding": "identity"},  # Not the token: a web proxy is sent these too, in the clear.
                 timeout=aiohttp.ClientTimeout(total=None),
                 cookie_jar=aiohttp.DummyCookieJar(),

@@ -8,7 +8,7 @@ from aiohttp.connector import Connection
 
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.body import Body
-from exactmerge.client.http.links import proxy_for, tls_context
+from exactmerge.client.http.links import Connector, Links
 from exactmerge.client.http.transport import Transport, parse, route
 from exactmerge.errors import Damaged
 from exactmerge.formats.api import Trial
@@ -37,7 +37,7 @@ async def try_upload(
 
 async def certificate_of(url: str, ca: str | None, timeout_s: float) -> bytes:
     """In DER, as this site sees it, through any proxy."""
-    found = []
+    found, links = [], Links()
 
     class Response(aiohttp.ClientResponse):
         async def start(self, connection: Connection) -> aiohttp.ClientResponse:
@@ -45,8 +45,9 @@ async def certificate_of(url: str, ca: str | None, timeout_s: float) -> bytes:
                 found.append(connection.transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
             return await super().start(connection)
 
+    timeout = aiohttp.ClientTimeout(timeout_s)
     async with (
-        aiohttp.ClientSession(response_class=Response, timeout=aiohttp.ClientTimeout(timeout_s)) as session,
-        session.get(f"{url}/live", proxy=proxy_for(url), ssl=tls_context(ca) if ca else True, allow_redirects=False),
+        aiohttp.ClientSession(connector=Connector(links, ca), response_class=Response, timeout=timeout) as session,
+        session.get(f"{url}/live", allow_redirects=False, **links[url].options),
     ):
         return bytes(found[-1])

@@ -77,7 +77,7 @@ def _connect(url: str, token: str, ca: str | None) -> tuple[list[Finding], Ident
         refusal = Finding("token", "failed", str(error))
         if client is None:  # Nothing was sent.
             return [refusal], None
-    via = f" through the proxy {proxy.origin()}" if (proxy := proxy_for(url)) else ""
+    via = f" through the proxy {proxy.url}" if (proxy := proxy_for(url)) else ""
     link = Finding("link", "ok", f"{url} answers{via} in {1000 * (time.monotonic() - started):.0f} ms")
     return [link, _certificate(url, ca), *filter(None, [refusal])], me
 
