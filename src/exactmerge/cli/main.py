@@ -28,6 +28,14 @@ MODULES: tuple[str, ...] = (
 )  # fmt: skip
 
 
+class _Version(argparse.Action):
+    def __call__(self, parser: argparse.ArgumentParser, *_: object, **__: object) -> None:
+        from importlib.metadata import version  # It is slow to import.
+
+        print(parser.prog, version("exactmerge"))
+        parser.exit()
+
+
 def build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         prog="exactmerge",
@@ -35,6 +43,7 @@ def build_parser() -> argparse.ArgumentParser:
         epilog="Exit codes: 0 done, 1 other error, 2 wrong usage, 3 refused (it had no effect), "
         "4 unavailable (repeating it is safe).",
     )
+    parser.add_argument("--version", action=_Version, nargs=0, help="show the release and exit")
     commands = parser.add_subparsers(title="commands", metavar="COMMAND", required=True)
     for name in MODULES:
         importlib.import_module(f"exactmerge.cli.{name}").register(commands)
