@@ -1,0 +1,47 @@
+# An action does what its dialog showed
+
+## The problem
+
+The dashboard sent the ledger's revision with each action, and the cluster refused it if another admin had changed the round since
+([late changes](late-changes.md)). That missed all else that decides what an action does. A rollback that was confirmed for one
+upload set aside six. A close that was confirmed as "held for your approval" was published, since the hold had been switched off.
+With its node frozen, the page kept one model's buttons under another's name, and a discard threw away the wrong four uploads.
+
+## Options
+
+None was timed. They differ in what they refuse.
+
+| Option | Outcome |
+|---|---|
+| Refuse if anything of the model has changed since the revision | Not built. Every upload would undo a close, so a busy round could never be closed from the page. |
+| Compare in the page just before sending | Not built. It leaves a race, and fails just when the page has lost its node. |
+| Let the open dialog follow the state | Not built. The text could change between reading and clicking. |
+| **The request states what the dialog showed, and the write is guarded by it** | Shipped, as `rounds/expecting.py`. |
+
+| Action | States | Is not refused for |
+|---|---|---|
+| Close | The hold | Further uploads, or a deadline that closed the round first |
+| Exclude | The hold, and whether enough uploads are left | The round's close. An exclusion races the publish, and a refusal would let the bad upload win. |
+| Discard, roll back | The number of uploads | The round's close |
+| Approve | The manifest, as before | |
+
+The price: while uploads pour in, a discard from the page keeps being refused. Closing under a hold first, or the command, gets through.
+
+## An approval needs a quorum
+
+A publish stores its manifest on two nodes, which proves the quorum. An approval stores nothing, and the last node of three approved
+a version. Counting leases is not enough, since a dead node keeps its own for 3 s. So the node asks its peers, and counts those that
+answer. A frozen peer delays an approval by 2 s.
+
+## Setting aside 10,000 uploads
+
+The round's record listed the names of the sites that were set aside. At 58 Thai characters each, 10,000 passed etcd's 1.5 MiB.
+
+| Option | Outcome |
+|---|---|
+| A key for each site | Not built. A transaction takes 128 writes, and an exclusion must be atomic. |
+| A bit for each upload, in ledger order | Not built. A site is told in later rounds too, when that order is gone. |
+| **A discard or rollback names nobody; an exclusion stores at most 16 bytes of each name, or of its digest** | Shipped. 50,000 exclusions fit, and more are refused with the advice to discard. |
+
+An older node would count the uploads of a discarded round, so the ledger's format is 4. The other actions were already bounded:
+enrolment and restores write in batches, and a line of the log names 100 sites at most.
