@@ -13,12 +13,44 @@ Opacus's `make_private` gives the textbook loop. Read against that demand, it le
 
 The loss is not sent at all. A noised loss would spend budget on a curve that the other sites give for nothing.
 
-A round that the deadline cuts short is charged in full, so the budget does not depend on how long steps took. The moment of the
-push and the scaled weight still do, and the security page says so. Padding every round to a fixed time would need a bound on the
-longest record, which is itself private.
+## Deadlines
 
-The plan ignores the admin's `steps` and `batch_size`. The PRV accountant is valid for a plan that is fixed in advance, and an
+At first a round that the deadline cut short was pushed and charged in full, and the docs called that a leak of timing. It was more: noise
+dominates an update, so its norm gives the number of steps, to anyone who has the model. One long record showed that way.
+
+| Option | Verdict |
+| --- | --- |
+| Pad each round to a fixed time | Needs a bound on the longest record, which is itself private |
+| Stop at the usual reserve and skip the push | A round that needs this site would wait for ever, and the site for it |
+| Take all steps, and drop the work only once the round has gone on without it | Chosen. An overdue round still gets its upload. Dropped work released nothing, so it is not charged. |
+
+Steps are planned from the rounds' length and a timed step on made-up records. Timing real steps, or using the time that is left, would
+fit better, and would bring the leak back: both depend on the records. The 60% is a guess at room for the download and the Poisson
+draw, not a measured optimum. Fewer steps than the plan's are a prefix of it, so each round may take fewer at any time. The noise
+follows the deadline only in a first plan.
+
+## The bound of the clip
+
+With an output head as an extra in bfloat16, one record moved the clipped sum by up to 1.5, as the sum rounded. Extras are now float32.
+Checking that showed a second gap: on a CPU, torch's float32 norm of random values is too small by 0.001% at 1e6 entries, 0.04% at 1e7 and 1.4%
+at 1.3e8, a 7B model's head. So Opacus is given each gradient in float64.
+
+## The plan
+
+The plan ignores the admin's `steps` and `batch_size`. The accountant is valid for a plan that is fixed in advance, and an
 admin who changed it after seeing uploads would make it adaptive.
+
+Opacus's PRV accountant took 159 s and 4 GB to plan for 200,000 records, and 11 s before each push: its grid shrinks with the root of the
+steps. `dp-accounting`'s PLD accountant gives an upper bound on any grid. At 1,250,000 steps with a noise of 0.55:
+
+| Grid | 1e-3 | 3e-4 | 1e-4 | 3e-5 |
+| --- | --- | --- | --- | --- |
+| Epsilon | 1.657 | 1.542 | 1.517 | 1.511 |
+| Seconds | 0.16 | 0.48 | 1.5 | 6.1 |
+
+The grid is a 30,000th of the budget.
+
+## The rest
 
 With several processes, each draws from its own part of the records and adds noise of 1/sqrt(n) the size, before the sum.
 
@@ -28,8 +60,7 @@ rounds back. A note in the site's folder would be lost along with the folder, so
 the cluster hands it back. A lying cluster can only make `train` refuse, or fail to. A round that was paid for and never accepted
 is still known to the file alone.
 
-**Check.** The tests compare the epsilon with Google's `dp-accounting`, after a kill and a restart, to within 1%. Opacus's is the
-larger, since it adds its own error bound: 7.995 against 7.955 in one run. That checks the accounting. Another test measures the
+**Check.** The tests compare the epsilon with Opacus's accountant, after a kill and a restart, to within 1%. That checks the accounting. Another test measures the
 clipped step of a record of many pieces, and the noise's deviation.
 
 **A surprise.** Opacus's wheel installs a top-level package named `examples`, which hid this project's own until that had an

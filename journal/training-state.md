@@ -39,3 +39,16 @@ Searching the rendered text for each string is fooled by a short one that the qu
 out and the record rendered again: if nothing changes, the field was dropped.
 
 `--completions-only` is off by default by the same rule: no text of a record goes unlearnt unless someone asks for that.
+
+## Extras in float32
+
+A unit of bfloat16 at 1 is 0.008, so a norm's weight never took a step of 2e-4.
+
+| Option | Verdict |
+| --- | --- |
+| Float32 copies in the optimizer | Serves `train` alone. A Learner's user makes the optimizer. |
+| Make the parameters float32 | Right under autocast. Without it a float32 bias meets a bfloat16 weight, and the pass fails. |
+| `torch.nn.utils.parametrize` | Renames the parameters, which PEFT saves by name |
+| Float32 parameters, hidden behind a cast during each pass | Chosen |
+
+The hooks are on every module above the parameter, since a parent may read its child's weight or dtype, and recomputed activations enter in the middle.

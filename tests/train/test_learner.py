@@ -5,6 +5,7 @@ from unittest import mock
 import numpy as np
 import pytest
 import torch
+from opacus import GradSampleModule
 from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
 
 from exactmerge import Refused
@@ -183,3 +184,29 @@ def test_a_small_change_is_put_in_entry_by_entry_and_gives_the_same_weights(kind
     assert follower.live.set_entries.call_count >= len(follower.live.names)
     restarted = federation.learner("restarted", rank=2).model.state_dict()
     assert all(torch.equal(tensor, restarted[name]) for name, tensor in follower.model.state_dict().items())
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_no_loss_is_sent_after_opacus_has_been_taken_off(federation):
+    learner = federation.learner("site", held_out=lambda model: 1.0)
+    round = next(learner.rounds())
+    wrapped = GradSampleModule(round.model.train())
+    wrapped(input_ids=TOKENS, labels=TOKENS).loss.backward()
+    torch.optim.Adam(learner.live.trained()).step()
+    wrapped.to_standard_module()
+    round.push(1)
+    assert learner.site.latest().metrics == {}
+
+
+@pytest.mark.parametrize("options", [{}, {"data_seed": 7}, {"train_sampling_strategy": "group_by_length"}])
+def test_a_trainer_that_stops_early_sees_other_records_each_round(federation, tmp_path, options):
+    learner, seen = federation.learner("site", rank=2), []
+    learner.model.get_input_embeddings().register_forward_pre_hook(lambda _, x: seen[-1].update(x[0][:, 0].tolist()))
+    data = [{"input_ids": [token, 2], "labels": [token, 2]} for token in range(2, 202)]
+    arguments = TrainingArguments(tmp_path, max_steps=2, use_cpu=True, save_strategy="no", **options)
+    for round in learner.rounds(3):
+        seen.append(set())
+        Trainer(round.model, arguments, train_dataset=data, callbacks=[round.callback()]).train()
+        round.push(16)
+        federation.close()
+    assert len(set.union(*seen)) > 36

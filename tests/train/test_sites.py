@@ -7,9 +7,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-import dp_accounting
 import pytest
 import torch
+from opacus.accountants import PRVAccountant
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from exactmerge.cli.main import run
@@ -43,12 +43,10 @@ def lines_of(process):
 
 
 def independent_epsilon(budget):
-    """By Google's accountant, from the releases that are on disk."""
-    accountant = dp_accounting.pld.PLDAccountant()
-    for release in (budget["count"], *budget["rounds"]):
-        noise = dp_accounting.GaussianDpEvent(release["noise"])
-        accountant.compose(dp_accounting.PoissonSampledDpEvent(release["rate"], noise), release["steps"])
-    return accountant.get_epsilon(budget["goal"]["delta"])
+    """By Opacus's accountant, from the releases that are on disk. Its upper bound, less twice its error."""
+    accountant = PRVAccountant()
+    accountant.history = [(each["noise"], each["rate"], each["steps"]) for each in (budget["count"], *budget["rounds"])]
+    return accountant.get_epsilon(budget["goal"]["delta"], eps_error=0.001) - 0.002
 
 
 def test_a_four_bit_a_two_process_a_private_and_a_plain_site_train_together(cluster, tiny_model, tmp_path, launch):
@@ -104,7 +102,7 @@ def test_a_learner_in_two_processes_holds_each_version_in_both(launcher, cluster
     accelerate = [BIN / "python", "-m", "accelerate.commands.launch", "--multi_gpu", "--num_processes", 2]
     command = TORCHRUN if launcher == "torchrun" else [*accelerate, "--main_process_port", free_port()]
     process = launch(
-        federation.token("two"), *command, Path(__file__).with_name("two_processes.py"), tmp_path / "two", 2
+        federation.token("two"), *command, Path(__file__).with_name("two_processes.py"), tmp_path / "two", 3
     )
     process.communicate(timeout=400)
     assert process.returncode == 0

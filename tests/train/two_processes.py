@@ -2,6 +2,7 @@
 
 import os
 import sys
+import traceback
 
 import torch
 from transformers import Trainer, TrainingArguments
@@ -12,12 +13,25 @@ from exactmerge.train import Learner
 folder = sys.argv[1]
 learner = Learner(Site(os.environ["EXACTMERGE_URL"], os.environ["EXACTMERGE_TOKEN"], folder), rank=4)
 data = [{"input_ids": tokens, "labels": tokens} for tokens in torch.arange(2, 66).view(8, 8)]
+depths, tokens_seen = {}, {}
+
+
+def note(_, inputs):
+    if torch.is_grad_enabled():
+        depths[round.number] = len(traceback.extract_stack())
+        tokens_seen.setdefault(round.number, []).extend(inputs[0][:, 0].tolist())
+
+
+learner.model.get_input_embeddings().register_forward_pre_hook(note)
 for round in learner.rounds(int(sys.argv[2])):
     options = {"per_device_train_batch_size": 2, "learning_rate": 1e-2, "use_cpu": True, "save_strategy": "no"}
-    arguments = TrainingArguments(f"{folder}/out", **options)
+    arguments = TrainingArguments(f"{folder}/out", bf16=True, **options)
     Trainer(round.model, arguments, train_dataset=data, callbacks=[round.callback()]).train()
     assert round.push(len(data)).round == round.number
+assert depths[round.number] == depths[2]
+assert tokens_seen[round.number] != tokens_seen[2]
 learner.site.wait()
 learner.load_newest()
-with torch.no_grad():
-    torch.save(learner.model.eval()(input_ids=torch.arange(2, 40)[None]).logits, f"{folder}/{os.environ['RANK']}.pt")
+with torch.no_grad():  # The inner model is outside the Trainer's autocast.
+    body = learner.model.eval().get_base_model()
+    torch.save(body(input_ids=torch.arange(2, 40)[None]).logits, f"{folder}/{os.environ['RANK']}.pt")

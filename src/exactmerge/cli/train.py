@@ -12,7 +12,7 @@ from typing import Any
 from exactmerge.cli.common import Commands, add_command, names, open_site
 from exactmerge.errors import Refused
 
-EXTRAS = {"opacus": "privacy", "bitsandbytes": "quantize"}
+EXTRAS = {"opacus": "privacy", "dp_accounting": "privacy", "bitsandbytes": "quantize"}
 
 
 def register(commands: Commands) -> None:
@@ -47,16 +47,16 @@ def register(commands: Commands) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    from exactmerge.train.options import Options, Settings
-    from exactmerge.train.records import read_records
+    from exactmerge.client.settings import Settings
+    from exactmerge.train.options import Options
+    from exactmerge.train.source import Source
 
     args.budget = args.budget and args.budget.expanduser().absolute()
     given = {name: value for name, value in vars(args).items() if value is not None}
     args.settings = {name: given[name] for name in Settings.__struct_fields__ if name in given}
     options = Options(**{field.name: getattr(args, field.name) for field in dataclasses.fields(Options)})
-    records, held_out = (
-        read_records(path.expanduser(), args.field, args.ignore) if path else [] for path in (args.file, args.held_out)
-    )
+    source = Source(args.file, args.field, args.ignore)
+    held_out = Source(args.held_out, args.field, args.ignore) if args.held_out else None
 
     def report(result: dict[str, Any]) -> None:
         figures = (name for name in ("loss", "eval_loss", "epsilon") if result.get(name) is not None)
@@ -71,13 +71,13 @@ def run(args: argparse.Namespace) -> None:
         log.setLevel(logging.INFO)
         log.propagate = False  # Opacus gives the root logger a handler, which would print each line again.
         try:
-            log.info("read %d records from %s", len(records), args.file)
+            log.info("read %d records from %s", len(source.records), args.file)
             import transformers
 
-            from exactmerge.train.job import Job
+            from exactmerge.train.job import run_job
 
             transformers.logging.disable_progress_bar()  # type: ignore[no-untyped-call]
-            Job(site, options, records, held_out).run(report)
+            run_job(site, options, source, held_out, report)
         except ModuleNotFoundError as error:
             extra = EXTRAS.get(error.name or "", "train")
             raise Refused(

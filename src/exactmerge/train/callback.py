@@ -1,19 +1,53 @@
-"""Stops a transformers Trainer in time for the round's deadline."""
+"""Takes a transformers Trainer through one round: in an order of that round's own, and in time for the deadline."""
 
-from typing import TYPE_CHECKING, Any
+import logging
+from collections.abc import Callable
+from typing import Any
 
-from transformers import TrainerCallback, TrainerControl, TrainerState
+import torch
+from torch.utils.data import SequentialSampler
+from transformers import TrainerCallback, TrainerControl, TrainerState, set_seed
 
-if TYPE_CHECKING:
-    from exactmerge.train.round import Round
+log = logging.getLogger(__name__)
+
+SEEDS_A_ROUND = 1_000_003  # A sampler adds the epoch to its seed.
 
 
-class InTime(TrainerCallback):
-    def __init__(self, round: "Round") -> None:
-        self._round = round
+class RoundCallback(TrainerCallback):
+    """`stopped` is told the share of its examples that the Trainer got through, if the deadline stops it."""
+
+    def __init__(self, number: int, time_is_up: Callable[[], bool], stopped: Callable[[float], None]) -> None:
+        self._number, self._time_is_up, self._stopped = number, time_is_up, stopped
+        self._shuffled = True
+
+    def on_train_begin(self, args: Any, state: TrainerState, control: TrainerControl, **given: Any) -> None:
+        """Each round's Trainer has the same seed, so one that stops early would always see the same records."""
+        seed = args.seed if args.data_seed is None else args.data_seed
+        seed = (seed + (self._number - 1) * SEEDS_A_ROUND) % 2**32
+        sampler = _sampler(given["train_dataloader"])
+        self._shuffled = hasattr(sampler, "__len__") and not isinstance(sampler, SequentialSampler)
+        if self._number == 1:
+            return
+        set_seed(seed)  # for dropout, and for a sampler that has no generator
+        if isinstance(generator := getattr(sampler, "generator", None), torch.Generator):
+            generator.manual_seed(seed)
+        for name in {"seed", "initial_seed"} & vars(sampler).keys():
+            setattr(sampler, name, seed)
 
     def on_step_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
-        if state.global_step < state.max_steps and self._round.time_is_up():
+        if state.global_step < state.max_steps and self._time_is_up():
             control.should_training_stop = True
             # After one pass every example has been trained on, and a plan of under one pass is the site's own choice.
-            self._round.share = min(1.0, max(state.epoch or 0.0, state.global_step / state.max_steps))
+            self._stopped(share := min(1.0, max(state.epoch or 0.0, state.global_step / state.max_steps)))
+            if share < 1 and not self._shuffled and state.is_world_process_zero:
+                log.warning(
+                    "the deadline stopped a Trainer that does not shuffle its records, so every round may see the "
+                    "same ones; shuffle the data set with round.number as the seed"
+                )
+
+
+def _sampler(loader: Any) -> Any:
+    """The one that sets the order, inside the batching and the sharing among processes."""
+    while inner := [each for name in ("batch_sampler", "sampler") if (each := getattr(loader, name, None)) is not None]:
+        loader = inner[0]
+    return loader

@@ -66,11 +66,15 @@ class Deadline:
             self.closes_at = self._began_at + latest.round_s if overdue else now + latest.deadline - latest.now
             self.stop_at = self.closes_at - reserve_s(self.push_s, latest.round_s)
 
+    @property
+    def round_has_ended(self) -> bool:
+        return self.stop_at == -math.inf
+
     def follow(self) -> None:
         """Listen to the cluster from now on, so that a round that ends early wastes no more training."""
 
         async def listen() -> None:
-            while self.stop_at > -math.inf:
+            while not self.round_has_ended:
                 with contextlib.suppress(ExactMergeError):  # The push will say what is wrong.
                     site, version = self._site, self._version
                     latest = await wait_for_version(site.transport, site.model, version, timeout_s=ASK_EVERY_S)

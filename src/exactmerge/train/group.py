@@ -2,6 +2,7 @@
 
 import atexit
 import datetime
+import functools
 import os
 import threading
 from collections.abc import Callable
@@ -81,6 +82,12 @@ class Group:
         with self._sending:
             dist.broadcast_object_list(box, 0, group=self._channel)
         return box[0]
+
+
+@functools.cache
+def own_group() -> Group:
+    """This process's. Once it is made, "cuda" means the process's own GPU."""
+    return Group()
 
 
 def _unless_failed(outcome: T) -> T:

@@ -1,22 +1,28 @@
 """What `exactmerge train` does in each round."""
 
 import contextlib
+import itertools
 import logging
 import math
+import os
 import warnings
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from exactmerge.client import files
+from exactmerge.client.settings import EPSILON
 from exactmerge.client.site.site import Site
+from exactmerge.client.site.timing import reserve_s
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.train import steps
+from exactmerge.train.group import own_group
 from exactmerge.train.learner import Learner
 from exactmerge.train.loading import language_loader
-from exactmerge.train.options import Options, Settings, follow
+from exactmerge.train.options import Options, check_privacy, follow
 from exactmerge.train.patience import patiently
-from exactmerge.train.records import Record
 from exactmerge.train.round import Round
+from exactmerge.train.source import Source
 from exactmerge.train.tokens import Piece
 
 if TYPE_CHECKING:
@@ -26,18 +32,51 @@ log = logging.getLogger(__name__)
 
 BUDGET_FILE = "privacy.json"
 PRIVATE_ROUNDS = "private_rounds"  # the metric by which the cluster remembers, for a site whose budget file is lost
+# Of the time for training, what a private round's steps are planned to take. The rest is for the download, and for
+# records that are longer or more than expected. See journal/training-privacy.md.
+PLANNED_SHARE = 0.6
+
+Report = Callable[[dict[str, Any]], None]
+
+
+def run_job(site: Site, options: Options, source: Source, held_out: Source | None, report: Report) -> None:
+    folder = site.workspace.folder
+    busy = f"another `train` is running in {folder}; give each its own folder with --dir"
+    with _alone(folder / ".train.lock", "this site", busy, create=True):
+        Job(site, options, source, held_out).run(report)
+
+
+@contextlib.contextmanager
+def _alone(lock: Path, job: str, busy: str, create: bool = False) -> Iterator[None]:
+    """Keeps out other commands. The first process holds the lock for all."""
+    with contextlib.ExitStack() as stack:
+
+        def take() -> None:
+            with files.disk_errors(lock.parent, job):
+                if create:
+                    lock.parent.mkdir(parents=True, exist_ok=True)
+                try:
+                    stack.enter_context(files.locked(lock, wait=False))
+                except BlockingIOError:
+                    raise Refused(busy) from None
+
+        own_group().lead("lock", take)
+        yield
 
 
 class Job:
-    def __init__(self, site: Site, options: Options, records: Sequence[Record], held_out: Sequence[Record]) -> None:
-        self._options, self._records, self._held_out = options, records, held_out
-        self._budget_path = options.budget or site.workspace.folder / BUDGET_FILE
+    def __init__(self, site: Site, options: Options, source: Source, held_out: Source | None) -> None:
+        self._options, self._source, self._held_out, self._group = options, source, held_out, own_group()
+        # Through any link, so that every name for one budget has the same lock and the same file.
+        self._budget_path = Path(os.path.realpath(options.budget or site.workspace.folder / BUDGET_FILE))
         self._budget: Budget | None = None
         self._cut_for: tuple[int, bool] | None = None
         self._pieces: list[Piece] = []
         latest = patiently(site.latest)
         self._rounds_charged = 0 if options.new_records else int(latest.metrics.get(PRIVATE_ROUNDS, 0))
         self._check_budget_file(pushed_before=latest.receipt is not None and not options.new_records)
+        if options.epsilon is None:
+            check_privacy(None, latest.settings)  # before the slow part
         self._learner = Learner(
             site,
             options.settings.get("rank", 1),  # The admin's settings come later, once the layout can judge them.
@@ -46,7 +85,6 @@ class Job:
             send_losses=options.epsilon is None,
             exact=options.exact,
         )
-        self._group = self._learner.group
         if not self._group.leads:
             logging.getLogger("exactmerge.train").setLevel(logging.ERROR)
         if options.gradient_checkpointing:
@@ -54,12 +92,13 @@ class Job:
                 self._learner.live.model.gradient_checkpointing_enable({"use_reentrant": False})
         self._adjust(latest.settings)
 
-    def run(self, report: Callable[[dict[str, Any]], None]) -> None:
+    def run(self, report: Report) -> None:
         options, rounds = self._options, []
         with self._budget_held():
-            count = self._budget.rounds_left if self._budget else options.rounds
-            for round in self._learner.rounds(count, until=options.until, adjust=self._adjust):
-                result = self._train_and_push(round)
+            count = None if self._budget else options.rounds  # A private round counts once it is charged.
+            turns = self._learner.rounds(count, until=options.until, adjust=self._adjust)
+            while (self._budget is None or self._budget.rounds_left) and (round := next(turns, None)):
+                result = self._train_privately(round, self._budget) if self._budget else self._train(round)
                 rounds.append(round)
                 if self._group.leads:
                     report(result)
@@ -70,50 +109,69 @@ class Job:
             raise Refused(f"this site's work counted in none of its {len(rounds)} rounds", "round_closed")
 
     def _adjust(self, admins: Mapping[str, Any]) -> None:
-        self._follow(follow(self._options.settings, admins, self._learner.layout))
-
-    def _follow(self, settings: Settings) -> None:
-        learner, self._settings = self._learner, settings
-        learner.rank, learner.targets = settings.rank, settings.targets
+        """Before each round."""
+        check_privacy(self._options.epsilon, admins)
+        for source in filter(None, (self._source, self._held_out)):
+            if (records := self._group.lead("records", source.changed)) is not None:
+                log.info("%s has changed; read %d records", source.path, len(records))
+                source.records, self._cut_for = records, None
+        learner, settings = self._learner, follow(self._options.settings, admins, self._learner.layout)
+        self._settings, learner.rank, learner.targets = settings, settings.rank, settings.targets
         cut = steps.longest(learner.live.model, settings.length), settings.completions_only
         if cut != self._cut_for:
-            self._pieces, self._cut_for = steps.tokenize(self._records, learner.tokenizer, *cut), cut
+            self._pieces, self._cut_for = steps.tokenize(self._source.records, learner.tokenizer, *cut), cut
             if self._held_out:
-                pieces = steps.tokenize(self._held_out, learner.tokenizer, *cut)
+                pieces = steps.tokenize(self._held_out.records, learner.tokenizer, *cut)
                 learner.held_out = lambda model: steps.evaluate(model, pieces, self._settings.batch_size, self._group)
 
-    def _train_and_push(self, round: Round) -> dict[str, Any]:
-        settings, budget, taken = self._settings, self._budget, 0
+    def _train(self, round: Round) -> dict[str, Any]:
+        settings = self._settings
+        one_pass = math.ceil(len(self._pieces) / settings.batch_size)
+        planned = settings.steps or one_pass
+        log.info("round %d: training for %d steps", round.number, planned)
+        order = steps.shuffled_batches(self._pieces, settings.batch_size, f"{self._options.seed}/{round.number}")
+        batches = steps.Until(order, round.time_is_up)
+        loss = steps.train(round.model, batches, planned, settings.learning_rate, self._group)
+        if batches.taken < planned:
+            log.info("round %d: stopped after %d steps, since the round ends", round.number, batches.taken)
+        examples = _weight(len({piece.record for piece in self._pieces}), batches.taken, min(planned, one_pass))
+        accepted = round.push(examples, {"loss": loss}) is not None
+        return _result(round, loss, examples, batches.taken, accepted)
 
-        def counting(batches: Iterator[list[Piece]]) -> Iterator[list[Piece]]:
-            nonlocal taken
-            for batch in steps.until(batches, round.time_is_up):
-                taken += 1
-                yield batch
+    def _train_privately(self, round: Round, budget: "Budget") -> dict[str, Any]:
+        """All of the planned steps, or nothing is pushed: how far a round got would tell of the records' lengths."""
+        from exactmerge.train import privacy
 
-        if budget:
-            from exactmerge.train import privacy
-
-            records, planned, one_pass = budget.records, budget.plan.steps, math.ceil(1 / budget.plan.rate)
-            log.info("round %d: training privately for %d steps", round.number, planned)
-            batches = counting(privacy.poisson_batches(self._pieces, budget.plan.rate, self._group))
-            loss = privacy.train(round.model, batches, budget, settings.learning_rate, self._group)
-            self._budget = self._group.lead("charge", lambda: privacy.charge(self._budget_path, budget))
-            metrics = {"epsilon": self._budget.spent(), PRIVATE_ROUNDS: len(self._budget.rounds)}
-        else:
-            records = len({piece.record for piece in self._pieces})
-            one_pass = math.ceil(len(self._pieces) / settings.batch_size)
-            planned = settings.steps or one_pass
-            log.info("round %d: training for %d steps", round.number, planned)
-            order = steps.shuffled_batches(self._pieces, settings.batch_size, f"{self._options.seed}/{round.number}")
-            loss = steps.train(round.model, counting(order), planned, settings.learning_rate, self._group)
-            metrics = {"loss": loss}
-        if taken < planned:
-            log.info("round %d: stopped after %d steps, since the round ends", round.number, taken)
-        examples = max(1, records * taken // min(planned, one_pass) if taken < min(planned, one_pass) else records)
+        planned = int(min(budget.plan.steps, self._steps_that_fit(budget.goal.batch_size)))
+        log.info("round %d: training privately for %d steps", round.number, planned)
+        drawn = privacy.poisson_batches(self._pieces, budget.plan.rate, self._group)
+        batches = steps.Until(itertools.islice(drawn, planned), round.has_ended)
+        loss = privacy.train(round.model, iter(batches), budget, self._settings.learning_rate, self._group)
+        if batches.taken < planned or round.has_ended():
+            log.warning(
+                "round %d ended before its private steps did, so nothing is pushed or charged. If that keeps "
+                "happening, give fewer --steps, or a --length that most records fit",
+                round.number,
+            )
+            return _result(round, loss, 0, batches.taken, False)
+        self._budget = self._group.lead("charge", lambda: privacy.charge(self._budget_path, budget))
+        metrics = {EPSILON: self._budget.spent(), PRIVATE_ROUNDS: len(self._budget.rounds)}
+        one_pass = math.ceil(budget.records / budget.goal.batch_size)
+        examples = _weight(budget.records, planned, min(budget.goal.steps or one_pass, one_pass))
         accepted = round.push(examples, metrics) is not None
-        result = {"round": round.number, "loss": loss if math.isfinite(loss) else None, "examples": examples}
-        return result | {"steps": taken, "accepted": accepted} | round.metrics | metrics
+        return _result(round, loss, examples, planned, accepted) | metrics
+
+    def _steps_that_fit(self, batch_size: int) -> float:
+        """Into a private round. It depends on the rounds' length, the link and the machine, and on no record."""
+        from exactmerge.train import privacy
+
+        learner = self._learner
+        latest, push_s = learner.timing()
+        if latest.round_s is None:
+            return math.inf
+        length = steps.longest(learner.live.model, self._settings.length)
+        step_s = privacy.step_s(learner.model, batch_size, length, self._group)
+        return max(1.0, PLANNED_SHARE * (latest.round_s - reserve_s(push_s, latest.round_s)) // step_s)
 
     def _check_budget_file(self, pushed_before: bool) -> None:
         path, options = self._budget_path, self._options
@@ -140,18 +198,25 @@ class Job:
         # The admin's settings are left out: a plan that they could change between rounds would not be one plan.
         own = follow(options.settings, {}, self._learner.layout)
         goal = privacy.Goal(options.epsilon, options.delta, options.rounds, own.batch_size, own.steps)
-        with contextlib.ExitStack() as stack:
+        busy = f"another `train` is spending the budget in {path}"
+        with _alone(path.with_name(path.name + ".lock"), "the privacy budget", busy):
+            most_steps = self._steps_that_fit(goal.batch_size)
 
             def take() -> "Budget":
                 with files.disk_errors(path.parent, "the privacy budget"):
-                    try:
-                        stack.enter_context(files.locked(path.with_name(path.name + ".lock"), wait=False))
-                    except BlockingIOError:
-                        raise Refused(f"another `train` is spending the budget in {path}") from None
-                    return privacy.open_budget(path, goal, len(self._records), self._rounds_charged)
+                    return privacy.open_budget(path, goal, len(self._source.records), self._rounds_charged, most_steps)
 
             self._budget = self._group.lead("budget", take)
             log.info("rounds left: %d, with noise of %.3g", self._budget.rounds_left, self._budget.plan.noise)
             yield
         if not self._budget.rounds_left:
             log.info("the privacy budget is used up, at an epsilon of %.4g", self._budget.spent())
+
+
+def _weight(records: int, steps: int, wanted: int) -> int:
+    return max(1, records * min(steps, wanted) // wanted)
+
+
+def _result(round: Round, loss: float, examples: int, steps: int, accepted: bool) -> dict[str, Any]:
+    result = {"round": round.number, "loss": loss if math.isfinite(loss) else None, "examples": examples}
+    return result | {"steps": steps, "accepted": accepted} | round.metrics

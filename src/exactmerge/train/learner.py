@@ -28,7 +28,7 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
 from exactmerge.train import frozen, steps
 from exactmerge.train.deadline import Deadline, Uplink
-from exactmerge.train.group import Group
+from exactmerge.train.group import own_group
 from exactmerge.train.live import LiveModel, Lora
 from exactmerge.train.loading import Load, default_loader
 from exactmerge.train.patience import patiently
@@ -77,7 +77,7 @@ class Learner:
         send_losses: bool = True,
         exact: bool = False,
     ) -> None:
-        self.site, self.group, self.uplink = site, Group(), Uplink(site)
+        self.site, self.group, self.uplink = site, own_group(), Uplink(site)
         self.rank, self.alpha, self.rslora, self.targets = rank, alpha, rslora, targets
         self.dropout, self.fresh, self.send_losses, self.exact = dropout, fresh, send_losses, exact
         self._files = site.workspace.folder / MODEL_FILES
@@ -141,7 +141,7 @@ class Learner:
             if adjust:
                 adjust(dict(latest.settings))
             stamp = self.load_newest()
-            latest, push_s = self.group.lead("rounds", lambda: patiently(self._timing))
+            latest, push_s = self.timing()
             if not latest.open or latest.version > stamp.version or _pushed(latest) > stamp.version:
                 continue  # A round ended during the download.
             if until is not None and stamp.version >= until:
@@ -237,6 +237,10 @@ class Learner:
                 return latest
             log.info("waiting for version %d", last_round)
             patiently(functools.partial(self.site.wait, after=last_round - 1))
+
+    def timing(self) -> tuple[Latest, float]:
+        """The state of the round, and how many seconds a push takes if there is a deadline."""
+        return self.group.lead("rounds", lambda: patiently(self._timing))
 
     def _timing(self) -> tuple[Latest, float]:
         latest = self.site.latest()

@@ -20,7 +20,7 @@ from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.whole import whole_factors
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout, Matrix
-from exactmerge.train import frozen, tail
+from exactmerge.train import extras, frozen, tail
 from exactmerge.train.weights import DTYPES, as_array, as_tensor, quantized_bits, requantize, shape_of
 
 ADAPTER_NAME = "default"
@@ -59,6 +59,7 @@ class LiveModel:
             )
         self.base_bits = min(filter(None, map(quantized_bits, state.values())), default=None)
         self._lora: Lora | None = None
+        self._autocast_forward: Any = None
         self._wrappers: dict[int, Any] = {}
         self._wholes: dict[int, torch.Tensor] = {}
         self._whole_starts: dict[int, Array] = {}
@@ -106,6 +107,7 @@ class LiveModel:
         """Give the model an adapter of this shape. It keeps its parameters if the shape is the same as before."""
         if lora != self._lora or not self._attached():
             if self._attached():
+                extras.narrow(self.model)
                 LoraModel.unload(self.model.base_model)  # Unlike the model's own method, this leaves the tails.
             modules = {matrix: self._module_name(matrix) for matrix in lora.matrices}
             alpha = starting.default_alpha(lora.rank, lora.rslora) if lora.alpha is None else lora.alpha
@@ -121,10 +123,16 @@ class LiveModel:
             with warnings.catch_warnings():
                 warnings.filterwarnings("ignore", "fan_in_fan_out")  # PEFT sets it for each layer, and says so.
                 self.model = get_peft_model(self._body, config)
+            self._autocast_forward = None
             self.model.base_model.__class__ = tail.TailedLoraModel
             self._wrappers = {matrix: self._body.get_submodule(name) for matrix, name in modules.items()}
             state, self._lora = self._state(), lora
             self._wholes = {number: state[name] for number, name in self.names.items() if number not in self._layers}
+        extras.widen(self.model, self._wholes.values())
+        # Each new Trainer has accelerate wrap `forward` in autocast once more. One wrapper stays: a loop that was
+        # prepared once relies on it.
+        if "_original_forward" in vars(self.model):
+            self._autocast_forward = self.model.forward = self._autocast_forward or self.model.forward
         # So a folder that the user saves from this model can be pushed like any other.
         self.model.peft_config[ADAPTER_NAME].revision = stamp.text()
 

@@ -9,6 +9,7 @@ import transformers
 
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
+from exactmerge.train.group import own_group
 
 Load = Callable[[Path], Any]
 BY_TASK = {"CAUSAL_LM": "AutoModelForCausalLM", "SEQ_2_SEQ_LM": "AutoModelForSeq2SeqLM"}
@@ -25,10 +26,13 @@ def default_loader(layout: Layout) -> Load:
 
 def language_loader(device_name: str | None, dtype_name: str | None, quantize: str | None) -> Load:
     """For `exactmerge train`."""
+    several = own_group().size > 1  # This also chooses the process's GPU.
     try:
         device = torch.empty(0, device=device_name or ("cuda" if torch.cuda.is_available() else "cpu")).device
     except (RuntimeError, AssertionError, ImportError) as error:
         raise Refused(f"torch cannot use the device {device_name!r}: {str(error).splitlines()[0]}") from error
+    if several and device.type == "cuda" and device.index != torch.cuda.current_device():
+        raise Refused(f"each process needs a GPU of its own, not {device_name}; choose them with CUDA_VISIBLE_DEVICES")
     dtype = getattr(torch, dtype_name or ("float32" if device.type == "cpu" else "bfloat16"))
     options: dict[str, Any] = {"dtype": dtype, "device_map": {"": device}}
     if quantize:

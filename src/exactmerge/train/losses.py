@@ -1,5 +1,6 @@
 """The mean training loss of a round, read off the model's own outputs whatever loop trains it."""
 
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import torch
@@ -7,16 +8,28 @@ import torch
 from exactmerge.train.tokens import IGNORED
 
 
+def _under_opacus(parameters: Iterable[torch.Tensor]) -> bool:
+    """Its hooks leave the first of these marks on what they train, and its optimizer the second."""
+    return any(hasattr(parameter, mark) for parameter in parameters for mark in ("grad_sample", "summed_grad"))
+
+
 class LossMeter:
-    def __init__(self, model: Any) -> None:
+    def __init__(self, model: Any, trained: Sequence[torch.Tensor]) -> None:
+        self._trained, self._saw_opacus = trained, False
         self._batches: list[tuple[Any, Any]] = []  # Each one's sum and count stay on its device, so no step waits.
         self._causal = model.active_peft_config.task_type == "CAUSAL_LM"
         self.remove = model.register_forward_hook(self._note, with_kwargs=True).remove
+
+    @property
+    def private(self) -> bool:
+        """Whether Opacus had a hand in this round, even if it has been taken off since."""
+        return self._saw_opacus or _under_opacus(self._trained)
 
     def sums(self) -> tuple[float, float]:
         return sum(float(total) for total, _ in self._batches), sum(float(count) for _, count in self._batches)
 
     def _note(self, model: Any, _: Any, inputs: dict[str, Any], output: Any) -> None:
+        self._saw_opacus = self.private
         loss, labels = getattr(output, "loss", None), inputs.get("labels")
         if not (torch.is_grad_enabled() and isinstance(loss, torch.Tensor) and loss.numel() == 1):
             return

@@ -4,32 +4,18 @@ import logging
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Any
 
 import msgspec
-from msgspec import Meta, Struct
 
 from exactmerge.checkpoints.base import select
+from exactmerge.client.settings import PRIVACY, Settings, asked_epsilon, one_setting, plain
 from exactmerge.client.site.unfolded import target_list
 from exactmerge.client.units import whole_number
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout
 
 log = logging.getLogger(__name__)
-
-Count = Annotated[int, Meta(ge=1)]
-
-
-class Settings(Struct, frozen=True):
-    rank: Count = 16
-    targets: str | list[str] | None = None
-    steps: Count | None = None  # in a round; by default one pass
-    batch_size: Count = 8
-    length: Annotated[int, Meta(ge=2)] = 512
-    learning_rate: Annotated[float, Meta(gt=0)] = 2e-4
-    # Spends the updates on the answers alone. Off, so that all of a record's text is learnt. Turn it on where the
-    # prompts are boilerplate. See journal/training-state.md.
-    completions_only: bool = False
 
 
 @dataclass(frozen=True)
@@ -59,17 +45,31 @@ class Options:
             raise Refused("private training needs --epsilon, --delta and --rounds, over which the budget is spread")
 
 
+def check_privacy(own: float | None, admins: Mapping[str, Any]) -> None:
+    """Only the site can set its budget, but it must not train without one where the admin counts on it."""
+    if (asked := asked_epsilon(admins)) is None:
+        return
+    if own is None:
+        raise Refused(
+            f"the admin's settings ask for an epsilon of {quote(asked)}, and nothing was trained without one; "
+            "give --epsilon, --delta and --rounds"
+        )
+    if isinstance(asked, int | float) and own > asked:
+        log.warning("the admin's settings ask for an epsilon of %g, and this site's is larger, at %g", asked, own)
+
+
 def follow(own: Mapping[str, Any], admins: Mapping[str, Any], layout: Layout) -> Settings:
-    """The site's own word comes first. Settings of other names are for other programs."""
+    """The site's own word comes first."""
     usable: dict[str, Any] = {"rank": min(Settings().rank, layout.max_rank)}
     for name, value in admins.items():
-        setting = {name.replace("-", "_"): value}  # as the option is spelled
+        if name.lower() in PRIVACY:
+            continue
         try:
-            settings = msgspec.convert({"rank": 1, **setting}, Settings, strict=False)
+            settings = one_setting(name, value)
             whole_number(settings.rank, "the rank", 1, layout.max_rank)
             select(layout, target_list(settings.targets))
-        except (msgspec.ValidationError, Refused) as error:  # One slip of the admin's must not stop every site.
-            log.warning("the admin's %s of %s is not used: %s", name, quote(value), str(error).partition(" - at")[0])
+        except Refused as error:  # One slip of the admin's must not stop every site.
+            log.warning("the admin's %s of %s is not used: %s", name, quote(value), error)
         else:
-            usable |= setting
+            usable[plain(name)] = value
     return msgspec.convert({**usable, **own}, Settings, strict=False)

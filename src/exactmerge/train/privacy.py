@@ -4,16 +4,16 @@ import itertools
 import math
 import random
 import ssl
-import warnings
+import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+import dp_accounting
 import numpy as np
 import torch
 from msgspec import Struct
 from msgspec.structs import replace
-from opacus.accountants import PRVAccountant
 from opacus.optimizers import DPOptimizer
 
 from exactmerge.client.files import disk_errors, write_whole
@@ -25,6 +25,9 @@ from exactmerge.train.tokens import Piece
 
 CLIP_NORM = 1.0
 COUNT_SHARE = 0.1  # of epsilon, were the count all that is released. Composed with training it costs about 1%.
+TRIAL_RECORDS = 4
+# The accountant rounds privacy losses up to a grid of so many points in the budget. See journal/training-privacy.md.
+GRID_POINTS, FINEST_GRID = 30_000, 1e-5
 LEAST_NOISE, MOST_NOISE = 0.3, 1e5
 
 
@@ -66,24 +69,29 @@ def epsilon_of(releases: Sequence[Release], goal: Goal) -> float:
     merged: dict[tuple[float, float], int] = {}
     for release in releases:
         merged[release.noise, release.rate] = merged.get((release.noise, release.rate), 0) + release.steps
-    accountant = PRVAccountant()
-    accountant.history = [(noise, rate, count) for (noise, rate), count in merged.items()]
-    with warnings.catch_warnings():
-        warnings.simplefilter("ignore")  # It takes log(1 - rate) at a rate of 1, and remarks on its first guess.
-        try:
-            return float(accountant.get_epsilon(goal.delta, eps_error=goal.epsilon / 200))
-        except ValueError as error:
-            raise Refused(f"a delta of {goal.delta:g} is too small for the accountant; choose a larger one") from error
+    grid = max(FINEST_GRID, goal.epsilon / GRID_POINTS)
+    accountant = dp_accounting.pld.PLDAccountant(value_discretization_interval=grid)
+    for (noise, rate), count in merged.items():
+        accountant.compose(dp_accounting.PoissonSampledDpEvent(rate, dp_accounting.GaussianDpEvent(noise)), count)
+    if math.isinf(epsilon := float(accountant.get_epsilon(goal.delta))):
+        raise Refused(f"a delta of {goal.delta:g} is too small for the accountant; choose a larger one")
+    return epsilon
 
 
-def open_budget(path: Path, goal: Goal, records: int, charged: int = 0) -> Budget:
+def open_budget(path: Path, goal: Goal, records: int, charged: int = 0, most_steps: float = math.inf) -> Budget:
     """The one in the file, planned anew if the goal has changed. What was spent stays spent.
 
     `charged` is how many rounds the site is known to have paid for, which shows up an old copy of the file.
+    `most_steps` fit into a round. Only a first plan heeds that, since the admin sets the rounds' length, and a plan
+    must not depend on what anyone has seen of the uploads.
     """
     if goal.delta * records >= 1:
         raise Refused(f"a delta of {goal.delta:g} would allow a whole record to be revealed; choose one far smaller")
     if path.exists():
+        if path.stat().st_nlink > 1:
+            raise Refused(
+                f"{path} has a hard link, whose copy would not show what is spent; use a symbolic link or --budget"
+            )
         old = decode(path.read_bytes(), Budget, f"the privacy budget in {path}")
         if len(old.rounds) < charged:
             raise Refused(
@@ -97,14 +105,15 @@ def open_budget(path: Path, goal: Goal, records: int, charged: int = 0) -> Budge
     else:
         count = Release(math.sqrt(2 * math.log(1.25 / goal.delta)) / (COUNT_SHARE * goal.epsilon), 1.0, 1)
         known, rounds = max(1, round(random.SystemRandom().normalvariate(records, count.noise))), ()
-    plan = Release(MOST_NOISE, min(1.0, goal.batch_size / known), goal.steps or math.ceil(known / goal.batch_size))
+    wanted = goal.steps or math.ceil(known / goal.batch_size)
+    plan = Release(MOST_NOISE, min(1.0, goal.batch_size / known), wanted if rounds else int(min(wanted, most_steps)))
     if (left := goal.rounds - len(rounds)) > 0:
         plan = _least_noise(plan, lambda each: epsilon_of([count, *rounds, *[each] * left], goal), goal.epsilon)
     return _keep(path, Budget(goal=goal, records=known, count=count, plan=plan, rounds=rounds))
 
 
 def charge(path: Path, budget: Budget) -> Budget:
-    """A whole round, even if the deadline cut it short. Nothing may be pushed before this has returned."""
+    """A whole round, even if it had fewer steps. Nothing may be pushed before this has returned."""
     if not budget.rounds_left:
         raise Refused("the privacy budget is used up", "budget")
     return _keep(path, replace(budget, rounds=(*budget.rounds, budget.plan)))
@@ -112,7 +121,7 @@ def charge(path: Path, budget: Budget) -> Budget:
 
 def _keep(path: Path, budget: Budget) -> Budget:
     with disk_errors(path.parent, "the privacy budget"):
-        write_whole(path, [encode(budget)], mode=0o600)
+        write_whole(path.resolve(), [encode(budget)], mode=0o600)
     return budget
 
 
@@ -149,6 +158,27 @@ def poisson_batches(pieces: Sequence[Piece], rate: float, group: Group) -> Itera
         yield [own[position] for position in np.flatnonzero(drawn[numbers])]
 
 
+def step_s(model: Any, batch_size: int, length: int, group: Group) -> float:
+    """How long a step takes, if each record has that length.
+
+    It is timed on made-up records. The number of steps shows in an update's norm, so no real record may bear on it.
+    """
+    tokens, plan = [0] * length, Release(1.0, 1.0, 1)
+    trial = Budget(goal=Goal(1.0, 0.0, 1, 1), records=1, count=plan, plan=plan)
+
+    def timed(records: int) -> float:
+        began_at = time.monotonic()
+        train(model, iter([[Piece(tokens, tokens, number) for number in range(records)]]), trial, 0.0, group)
+        if model.device.type == "cuda":
+            torch.cuda.synchronize(model.device)
+        return time.monotonic() - began_at
+
+    timed(1)  # The first pass is slow.
+    empty_s, full_s = timed(0), timed(TRIAL_RECORDS)
+    own_s = empty_s + max(0.0, full_s - empty_s) / TRIAL_RECORDS * math.ceil(batch_size / group.size)
+    return max(group.each("step_s", lambda: own_s))
+
+
 def train(model: Any, batches: Iterator[list[Piece]], budget: Budget, learning_rate: float, group: Group) -> float:
     """Returns the mean loss, which the guarantee does not cover.
 
@@ -173,7 +203,8 @@ def train(model: Any, batches: Iterator[list[Piece]], budget: Budget, learning_r
                 loss += share.item()
             losses.append(loss)
             for parameter, gradient in zip(parameters, steps.gradients(parameters), strict=True):
-                parameter.grad_sample = gradient.nan_to_num(0.0, 0.0, 0.0)[None]  # A failure would tell of the record.
+                # A failure would tell of the record. In float32, torch finds a large tensor's norm up to 1% too small.
+                parameter.grad_sample = gradient.nan_to_num(0.0, 0.0, 0.0).double()[None]
             optimizer.signal_skip_step()
             optimizer.step()
             optimizer.zero_grad(set_to_none=True)

@@ -5,21 +5,22 @@ import math
 import time
 from collections import deque
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any
+from typing import Any, Protocol
 
 from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.client.site.site import Site
 from exactmerge.client.units import whole_number
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.review import BASE_BITS
 from exactmerge.train import frozen
-from exactmerge.train.deadline import Deadline
+from exactmerge.train.callback import RoundCallback
+from exactmerge.train.deadline import Deadline, Uplink
+from exactmerge.train.group import Group
+from exactmerge.train.live import LiveModel
 from exactmerge.train.losses import LossMeter
 from exactmerge.train.patience import patiently
-
-if TYPE_CHECKING:
-    from exactmerge.train.learner import Learner
 
 log = logging.getLogger(__name__)
 
@@ -34,11 +35,24 @@ MISSED = {
 CUT_SHORT = 1.5  # A push that the close cut off would have taken longer than it did.
 
 
+class Member(Protocol):
+    """What a round needs of the Learner that takes part in it."""
+
+    site: Site
+    group: Group
+    uplink: Uplink
+    live: LiveModel
+    send_losses: bool
+    exact: bool
+
+    def check(self) -> None: ...
+
+
 class Round:
     """Train `model`, then call `push`. With several processes, each makes every call."""
 
     def __init__(
-        self, learner: "Learner", stamp: Stamp, deadline: Deadline, settings: Mapping[str, Any], size: float
+        self, learner: Member, stamp: Stamp, deadline: Deadline, settings: Mapping[str, Any], size: float
     ) -> None:
         self.number = stamp.version + 1
         self.model = learner.live.model
@@ -48,7 +62,7 @@ class Round:
         self.counted = False  # whether the round has an upload from this site
         self.share = 1.0  # of its examples that the site got through, where the deadline stopped it
         self._learner, self._stamp, self._deadline, self._size = learner, stamp, deadline, size
-        self._losses = LossMeter(self.model)
+        self._losses = LossMeter(self.model, learner.live.trained())
         self._untrained = frozen.fingerprint(learner.live.trained())
         self._sent: str | None = None
         self._step_ends: deque[float] = deque([time.monotonic()], maxlen=9)
@@ -68,11 +82,15 @@ class Round:
         step_s = max(ends[i] - ends[i - 1] for i in range(min(2, len(ends) - 1), len(ends)))
         return group.each("time_is_up", lambda: step_s > self.seconds_left)[0]
 
-    def callback(self) -> Any:
-        """For a transformers Trainer. It stops in time, and `push` then scales the weight to what was trained on."""
-        from exactmerge.train.callback import InTime
+    def has_ended(self) -> bool:
+        """Whether the round has gone on without this site. One that is past its deadline may still wait for it."""
+        if self._learner.group.leads:
+            self._deadline.follow()
+        return self._learner.group.each("has_ended", lambda: self._deadline.round_has_ended)[0]
 
-        return InTime(self)
+    def callback(self) -> RoundCallback:
+        """For a transformers Trainer. It shuffles anew and stops in time, and `push` scales the weight to match."""
+        return RoundCallback(self.number, self.time_is_up, lambda share: setattr(self, "share", share))
 
     def push(self, examples: int, metrics: Mapping[str, float] | None = None) -> Receipt | None:
         """Upload the adapter with this weight. Returns None if the round went on without it."""
@@ -125,9 +143,8 @@ class Round:
         learner = self._learner
         totals, counts = zip(*learner.group.each("push", self._losses.sums), strict=True)
         own = {"loss": sum(totals) / sum(counts)} if sum(counts) else {}
-        # Opacus marks the parameters. A loss is outside its guarantee.
-        private = any(hasattr(parameter, "grad_sample") for parameter in learner.live.trained())
-        own = own | self.metrics if learner.send_losses and not private else {}
+        # A loss has no noise, so it is outside the guarantee of Opacus.
+        own = own | self.metrics if learner.send_losses and not self._losses.private else {}
         return own | ({BASE_BITS: learner.live.base_bits} if learner.live.base_bits else {})
 
     def _send(self, weight: int, metrics: Mapping[str, float], began_at: float) -> Receipt:

@@ -28,12 +28,18 @@ def shuffled_batches(pieces: Sequence[Piece], size: int, seed: str) -> Iterator[
         yield from (order[start : start + size] for start in range(0, len(order), size))
 
 
-def until(batches: Iterable[list[Piece]], time_is_up: Callable[[], bool]) -> Iterator[list[Piece]]:
-    """At least one of the batches."""
-    for batch in batches:
-        yield batch
-        if time_is_up():
-            return
+class Until:
+    """At least one of the batches, and more until `stop` says so."""
+
+    def __init__(self, batches: Iterable[list[Piece]], stop: Callable[[], bool]) -> None:
+        self._batches, self._stop, self.taken = batches, stop, 0
+
+    def __iter__(self) -> Iterator[list[Piece]]:
+        for batch in self._batches:
+            self.taken += 1
+            yield batch
+            if self._stop():
+                return
 
 
 def new_optimizer(model: Any, learning_rate: float) -> torch.optim.Optimizer:

@@ -9,6 +9,7 @@ import torch
 from peft import LoraModel
 
 from exactmerge.errors import Refused
+from exactmerge.train import extras
 from exactmerge.train.weights import quantized_bits
 
 
@@ -40,6 +41,7 @@ class TailedLoraModel(LoraModel):
 def _fold(model: Any) -> None:
     if any(map(quantized_bits, model.parameters())):
         raise Refused("quantized weights would round most of the training away; `exactmerge export` gives the model")
+    extras.narrow(model)
     for layer in model.modules():
         if getattr(layer, "tail_b", None) is not None:
             change = layer.tail_b.float() @ layer.tail_a.float()

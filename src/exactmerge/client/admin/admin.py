@@ -18,6 +18,7 @@ from exactmerge.client.admin.changing import change
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import route
 from exactmerge.client.http.versions import POLL_S, get_latest, get_origin, get_version
+from exactmerge.client.settings import remarks
 from exactmerge.client.units import seconds, whole_number
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats import api
@@ -57,6 +58,8 @@ def _policy_fields(fields: Mapping[str, Any]) -> dict[str, Any]:
         every = changes.pop("round_every")
         changes["round_every_s"] = None if every is None else seconds(every)
     policy = _request(api.Policy, changes)
+    for remark in remarks(policy.settings):
+        log.warning("%s", remark)
     return {name: getattr(policy, name) for name in changes}
 
 

@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from exactmerge.client.settings import EPSILON, asked_epsilon
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.api import Latest
 from exactmerge.formats.review import METRICS_A_PUSH, Metrics
@@ -24,6 +25,16 @@ def checked_metrics(metrics: Mapping[str, Any] | None) -> Metrics:
             f"name of up to 40 ASCII letters, digits and _./- that starts with a letter ({str(error)[:200]})"
         ) from error
     return checked
+
+
+def warn_unless_private(latest: Latest, metrics: Metrics) -> None:
+    """Whether an adapter was trained with noise does not show in it, so the site is taken at its word."""
+    if (asked := asked_epsilon(latest.settings)) is not None and EPSILON not in metrics:
+        log.warning(
+            "the admin's settings ask for an epsilon of %s, and a push adds no noise. Use `train --epsilon`, "
+            "or, if this adapter was trained privately, send what was spent as the metric epsilon",
+            quote(asked),
+        )
 
 
 def news_in(latest: Latest) -> set[str]:

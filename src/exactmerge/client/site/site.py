@@ -28,7 +28,7 @@ from exactmerge.client.http.versions import get_latest, get_version, wait_for_ve
 from exactmerge.client.site.changes import Changes, Each
 from exactmerge.client.site.folding import Folding, Scaling
 from exactmerge.client.site.history import History
-from exactmerge.client.site.notes import Teller, checked_metrics
+from exactmerge.client.site.notes import Teller, checked_metrics, warn_unless_private
 from exactmerge.client.site.pulling import Output, Pull, load_origin, load_version
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
@@ -305,9 +305,10 @@ class Site(Client):
                 except Refused as refusal:
                     if refusal.code not in ("tolerance", "upgrade"):
                         raise
+            now = self.run(get_latest(self.transport, self.model))
+            warn_unless_private(now, metrics)
             tolerance, largest_updates = 0.0, []
             if not exact:
-                now = self.run(get_latest(self.transport, self.model))
                 tolerance, largest = now.upload_tolerance, now.max_update or math.inf
                 largest_updates = [largest * start.origin.update_scale(matrix) for matrix in range(len(records))]
             try:

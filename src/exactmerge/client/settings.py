@@ -1,0 +1,67 @@
+"""The admin's settings that `exactmerge train` follows, and what to say of the others. No I/O."""
+
+import difflib
+from collections.abc import Mapping
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta, Struct
+
+from exactmerge.errors import Refused, quote
+
+Count = Annotated[int, Meta(ge=1)]
+EPSILON = "epsilon"
+PRIVACY = (EPSILON, "delta")
+
+
+class Settings(Struct, frozen=True):
+    rank: Count = 16
+    targets: str | list[str] | None = None
+    steps: Count | None = None  # in a round; by default one pass
+    batch_size: Count = 8
+    length: Annotated[int, Meta(ge=2)] = 512
+    learning_rate: Annotated[float, Meta(gt=0)] = 2e-4
+    # Spends the updates on the answers alone. Off, so that all of a record's text is learnt. Turn it on where the
+    # prompts are boilerplate. See journal/training-state.md.
+    completions_only: bool = False
+
+
+def plain(name: str) -> str:
+    """A setting may be spelled as its option is."""
+    return name.replace("-", "_")
+
+
+def asked_epsilon(settings: Mapping[str, Any]) -> Any:
+    return next((value for name, value in settings.items() if name.lower() == EPSILON), None)
+
+
+def one_setting(name: str, value: Any) -> Settings:
+    """With a rank that fits any model, unless it is the one. Refused if `train` cannot follow it."""
+    known = Settings.__struct_fields__
+    if plain(name) not in known:
+        close = difflib.get_close_matches(plain(name).lower(), [*known, *PRIVACY], 1)
+        hint = f"is {close[0]} meant?" if close else f"it follows {', '.join(known)}"
+        raise Refused(f"`train` has no such setting; {hint}")
+    try:
+        return msgspec.convert({"rank": 1, plain(name): value}, Settings, strict=False)
+    except msgspec.ValidationError as error:
+        raise Refused(str(error).partition(" - at")[0]) from error
+
+
+def remarks(settings: Mapping[str, Any]) -> list[str]:
+    """For the admin who sets these."""
+    found = []
+    for name, value in settings.items():
+        if name.lower() == EPSILON:
+            found.append(
+                "a setting cannot make sites train privately, since each keeps its own budget. While epsilon is set, "
+                "`train` refuses to run without --epsilon, and `push` and a Learner warn"
+            )
+        elif name.lower() in PRIVACY:
+            found.append(f"`train` does not follow the setting {name}; each site gives its own --{name.lower()}")
+        else:
+            try:
+                one_setting(name, value)
+            except Refused as refusal:
+                found.append(f"the setting {name} of {quote(value)} reaches only sites' own programs: {refusal}")
+    return found

@@ -1,0 +1,148 @@
+"""`exactmerge train` over time: its file, the admin's settings, its folder and its budget."""
+
+import json
+import os
+import time
+
+import pytest
+import torch
+
+from exactmerge import Refused
+from exactmerge.cli.main import run
+from exactmerge.train import Round, loading, privacy
+from examples.clinic_notes import CLINICS, training_notes
+from tests.train.federation import Federation, train
+
+PRIVATE = ["--epsilon", 3, "--delta", 1e-5, "--rounds", 1]
+
+
+@pytest.fixture
+def command(federation, tmp_path, capsys):
+    """Returns the exit code, each round's line, and what was said."""
+    (tmp_path / "notes.txt").write_text("\n".join(training_notes(CLINICS[0])[:40]))
+
+    def train(*options, site="site", folder=None, of=federation):
+        where = ["--dir", tmp_path / (folder or site), "--url", of.url, "--token", of.token(site)]
+        code = run(list(map(str, ["train", tmp_path / "notes.txt", "--json", "--rank", 2, *where, *options])))
+        out, err = capsys.readouterr()
+        return code, [json.loads(line) for line in out.splitlines() if line.startswith('{"round"')], err
+
+    return train
+
+
+def after_each_push(monkeypatch, action):
+    push = Round.push
+    monkeypatch.setattr(Round, "push", lambda *arguments: (push(*arguments), action())[0])
+
+
+def test_each_round_trains_on_the_file_as_it_is_then(federation, command, tmp_path, monkeypatch):
+    changes = [lambda path: path.write_text("Triage: arrived by ambulance"), lambda path: path.unlink()]
+    after_each_push(monkeypatch, lambda: (changes.pop(0)(tmp_path / "notes.txt"), federation.close()))
+    code, lines, said = command("--rounds", 3)
+    assert (code, [line["examples"] for line in lines]) == (3, [40, 1])
+    assert "cannot read" in said
+
+
+def test_a_setting_that_train_will_not_follow_is_named_to_the_admin(federation, caplog):
+    federation.admin.set_policy(federation.model, settings={"batch-size": 4, "targets": "q_proj"})
+    assert not caplog.records
+    federation.admin.set_policy(federation.model, settings={"learningrate": 1, "steps": "many", "epsilon": 3})
+    misspelt, invalid, epsilon = caplog.messages
+    assert "is learning_rate meant" in misspelt
+    assert "steps of 'many'" in invalid
+    assert "refuses to run without --epsilon" in epsilon
+
+
+def test_an_epsilon_in_the_settings_stops_training_without_noise(federation, command, monkeypatch):
+    def ask_for_privacy():
+        federation.admin.set_policy(federation.model, settings={"epsilon": 2})
+        federation.close()
+
+    after_each_push(monkeypatch, ask_for_privacy)
+    for pushed in (1, 0):  # while it runs, and as it starts
+        code, lines, said = command("--rounds", 2)
+        assert (code, len(lines)) == (3, pushed)
+        assert "ask for an epsilon of 2" in said
+    code, lines, said = command(*PRIVATE, "--steps", 1, site="private")
+    assert (code, len(lines)) == (0, 1)
+    assert "this site's is larger" in said
+    assert "adds no noise" not in said
+
+
+def test_a_second_train_in_one_folder_is_refused_and_the_first_goes_on(federation, command, cluster, monkeypatch):
+    (folder := federation.folder / "second").mkdir()
+    other, outcomes = Federation(cluster, folder, federation.admin.export(federation.model, folder / "m").folder), []
+    after_each_push(monkeypatch, lambda: (outcomes.append(command("--rounds", 1, of=other)), federation.close()))
+    assert command("--rounds", 2)[0] == 0
+    assert [(code, "its own folder" in said) for code, _, said in outcomes] == [(3, True)] * 2
+
+
+def test_a_budget_is_one_budget_through_any_link(command, tmp_path):
+    for name in ("one", "other", "hard"):
+        (tmp_path / name).mkdir()
+    for name in ("one", "other"):
+        (tmp_path / name / "privacy.json").symlink_to(tmp_path / "shared.json")
+    assert [len(command(*PRIVATE, "--steps", 1, site=name)[1]) for name in ("one", "other")] == [1, 0]
+    os.link(tmp_path / "shared.json", tmp_path / "hard" / "privacy.json")
+    assert "hard link" in command(*PRIVATE, site="hard")[2]
+
+
+def test_a_private_round_that_ends_early_is_neither_pushed_nor_charged(federation, command, monkeypatch):
+    other, has_ended, push, pushed = federation.learner("other"), Round.has_ended, Round.push, []
+
+    def overtaken(round):
+        if round.number == 1 and not pushed:
+            train(other, theirs := next(other.rounds()))
+            theirs.push(5)
+            federation.close()
+            while not has_ended(round):
+                time.sleep(0.05)
+        return has_ended(round)
+
+    monkeypatch.setattr(Round, "has_ended", overtaken)
+    monkeypatch.setattr(Round, "push", lambda round, *rest: pushed.append(round.number) or push(round, *rest))
+    code, (cut, whole), _ = command(*PRIVATE, "--steps", 3)
+    assert (code, pushed) == (0, [1, 2])
+    assert (cut["steps"], cut["accepted"], "epsilon" in cut) == (1, False, False)
+    assert (whole["steps"], whole["accepted"], whole["private_rounds"]) == (3, True, 1)
+
+
+def test_private_steps_are_planned_for_the_deadline_and_never_cut_by_it(federation, command, tmp_path, monkeypatch):
+    federation.admin.set_policy(federation.model, round_every_s=1000)
+    step_s = privacy.step_s
+    monkeypatch.setattr(privacy, "step_s", lambda *arguments: step_s(*arguments) + 100)
+    monkeypatch.setattr(Round, "time_is_up", lambda _: True)
+    _, (line,), _ = command(*PRIVATE, "--steps", 1000)
+    assert line["steps"] == json.loads((tmp_path / "site" / "privacy.json").read_text())["plan"]["steps"] == 5
+
+
+def test_each_process_loads_the_model_onto_its_own_gpu(monkeypatch):
+    current = [0]
+
+    class Two:
+        size = 2
+
+        def __init__(self):
+            current[0] = 1
+
+    def on_a_gpu(size, device):
+        tensor = type("Tensor", (), {})()
+        tensor.device = torch.device(device if ":" in device else f"cuda:{current[0]}")
+        return tensor
+
+    monkeypatch.setattr(loading, "own_group", Two)
+    monkeypatch.setattr(torch, "empty", on_a_gpu)
+    monkeypatch.setattr(torch.cuda, "current_device", lambda: current[0])
+    loading.language_loader("cuda", None, None)  # It would be refused too, if it meant the first GPU.
+    with pytest.raises(Refused, match="GPU of its own"):
+        loading.language_loader("cuda:0", None, None)
+
+
+def test_a_push_warns_while_the_settings_name_an_epsilon(federation, caplog):
+    federation.admin.set_policy(federation.model, settings={"epsilon": 2})
+    for name, metrics, warned in (("plain", {}, True), ("private", {"epsilon": 1.5}, False)):
+        learner = federation.learner(name, exact=True)
+        train(learner, round := next(learner.rounds()))
+        caplog.clear()
+        assert round.push(5, metrics)
+        assert ("adds no noise" in caplog.text) == warned

@@ -1,0 +1,56 @@
+"""Extras are trained in float32 beside a base in 16 bits."""
+
+import copy
+
+import pytest
+import torch
+
+from exactmerge.train import privacy, steps
+from examples.clinic_notes import CLINICS, training_notes
+from tests.train.federation import TOKENS, Federation, gap
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.mark.parametrize(("kind", "extras"), [("llama", ["norm", "lm_head"]), ("gpt2", ["ln_f", "bias"])])
+@pytest.mark.parametrize("reentrant", [None, False, True])
+def test_small_steps_reach_the_merged_model_without_autocast(cluster, tiny_model, tmp_path, kind, extras, reentrant):
+    federation = Federation(cluster, tmp_path, tiny_model(kind, "bfloat16"), extras=extras)
+    learner, name = federation.learner("site", rank=2), {"llama": "model.norm", "gpt2": "transformer.ln_f"}[kind]
+    if reentrant is not None:
+        learner.model.gradient_checkpointing_enable({"use_reentrant": reentrant})
+    for round in learner.rounds(2):
+        before, norm = (
+            federation.merged().get_submodule(name).weight.clone(),
+            round.model.get_base_model().get_submodule(name),
+        )
+        start = norm.weight.detach().clone()
+        round.model.train()(input_ids=TOKENS, labels=TOKENS).loss.backward()
+        assert all(parameter.grad is not None for parameter in learner.live.trained())
+        torch.optim.Adam(learner.live.trained(), 1e-4).step()
+        round.push(1)
+        federation.close()
+        moved = federation.merged().get_submodule(name).weight - before
+        assert float(moved.abs().median()) == pytest.approx(1e-4, rel=0.05)  # A unit of bfloat16 at 1 is 8e-3.
+        torch.testing.assert_close(moved, (norm.weight - start).double(), rtol=0, atol=1e-9)
+        learner.rank = 4
+    whole = copy.deepcopy(learner.model).merge_and_unload()
+    assert {parameter.dtype for parameter in whole.parameters()} == {torch.bfloat16}
+    assert gap(whole, federation.merged()) < 2e-2
+    assert gap(copy.deepcopy(learner.model).float(), federation.merged()) < 2e-2
+
+
+def test_one_record_moves_the_clipped_sum_by_the_clipping_norm_at_most(cluster, tiny_model, tmp_path, monkeypatch):
+    learner = Federation(cluster, tmp_path, tiny_model("llama", "bfloat16"), extras=["lm_head"]).learner("a", rank=2)
+    pieces, sums = steps.tokenize(training_notes(CLINICS[0])[:1] * 201, learner.tokenizer, 16), []
+    add_noise, plan = privacy._Optimizer.add_noise, privacy.Release(1.0, 0.01, 1)
+    budget = privacy.Budget(goal=privacy.Goal(3, 1e-6, 1, 200), records=20_000, count=plan, plan=plan)
+
+    def watched(optimizer):
+        sums.append(torch.cat([parameter.summed_grad.double().flatten() for parameter in optimizer.params]))
+        add_noise(optimizer)
+
+    monkeypatch.setattr(privacy._Optimizer, "add_noise", watched)
+    for batch in (pieces, [piece for piece in pieces if piece.record]):
+        privacy.train(learner.model, iter([batch]), budget, 0.0, learner.group)
+    assert float((sums[0] - sums[1]).norm()) == pytest.approx(1, abs=1e-4)
