@@ -93,4 +93,4 @@ def test_a_repeat_does_not_reach_the_next_round_unless_it_is_named(federation, a
         act()
     assert [row.excluded for row in admin.round_report(model, 3).sites] == [False, False]
     act(round=3)
-    assert admin.round_report(model, 3).sites[0].excluded
+    assert [row.site for row in admin.round_report(model, 3).sites if row.excluded][:1] == ["a"]

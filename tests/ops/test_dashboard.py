@@ -95,7 +95,7 @@ def upload_all(federation, names, loss, odd):
     def upload(number):
         random, name = np.random.default_rng([seed, number]), names[number]
         times, own_loss = odd.get(name, (random.lognormal(0, 0.15), loss * random.lognormal(0, 0.07)))
-        records = fresh_factors(layout, [seed, number], rank=(2, 4, 8)[number % 3])
+        records = fresh_factors(layout, [seed, number], rank=(8, 8, 4, 2)[number % 4])
         records = [type(record)(record.b, record.a, times, 0) for record in records]
         path, body = packed_upload(federation, name, records)
         metrics = {"loss": own_loss, "eval_loss": loss * 1.15 * random.lognormal(0, 0.05)}

@@ -48,7 +48,7 @@ def test_a_bad_site_is_seen_excluded_from_the_held_version_and_told(cluster, tmp
     report = admin.round_report(model, round=2)
     assert (report.state, report.manifest) == ("held", first.held)
     assert [(row.site, len(row.flags), row.rank, row.quantized) for row in report.sites] == [
-        ("bad", 2, 4, False), ("a", 0, 4, False), ("b", 0, 8, False), ("c", 0, 4, True),
+        ("bad", 2, 4, False), ("b", 1, 8, False), ("a", 0, 4, False), ("c", 0, 4, True),
     ]  # fmt: skip
     for row in report.sites[1:]:
         norm = np.sqrt(sum(np.vdot(update, update) for update in good[row.site][2].values()))

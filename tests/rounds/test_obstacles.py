@@ -3,7 +3,7 @@
 import pytest
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds import admin, obstacles, rules, status
+from exactmerge.rounds import admin, backup, obstacles, rules, status
 from exactmerge.rounds.facts import Enrolment
 from tests.rounds.toy import Toy
 
@@ -47,12 +47,37 @@ def test_an_enrolment_stops_a_close_that_it_precedes_and_not_a_publish_that_it_f
     toy = Toy(sites="ab", min_sites=None)
     upload(toy, a=1, b=1)
     close = toy.closing()
-    assert toy.commit(admin.add_sites(toy.view(), "m", {"c": Enrolment("hash")}, 0))
+    assert toy.commit(admin.add_sites(toy.view(), "m", {"c": Enrolment("hash", unused=True)}, 0))
     assert not toy.commit(close)
     assert toy.commit(admin.set_token(toy.view(), "m", "c", None, 0))
     assert toy.commit(toy.closing())
     assert toy.commit(admin.set_token(toy.view(), "m", "c", "hash", 0))
     toy.finish()
+
+
+@pytest.mark.parametrize(("past", "least"), [("none", 2), ("pull", 3), ("upload", 3), ("0.4.0", 3), ("restore", 3)])
+def test_a_revocation_lowers_the_default_minimum_only_for_a_token_that_is_known_to_be_unused(past, least):
+    toy = Toy(sites="ab", min_sites=None, close_at=3)
+    assert toy.commit(admin.add_sites(toy.view(), "m", {"c": Enrolment("hash", unused=True)}, 0))
+    if past == "pull":
+        assert toy.commit(admin.join(toy.view(), "m", "c"))
+    elif past == "upload":
+        upload(toy, c=1)
+    elif past == "0.4.0":
+        toy.put("site/m/c", {"token_hash": "hash", "max_examples": None})
+    elif past == "restore":
+        toy.put("site/m/c", backup.snapshot(toy.view(), 0).models[0].sites["c"])
+    assert toy.commit(admin.set_token(toy.view(), "m", "c", None, 0))
+    assert obstacles.min_sites(toy.model()) == least
+    waiting = status.waiting_for(toy.view(), toy.model(), [], [], 0)
+    assert ("`exactmerge model policy m --min-sites 2 --close-at 2`" in waiting) == (least == 3)
+
+
+def test_only_the_first_three_sites_cost_the_ledger_a_write_for_their_first_use():
+    toy = Toy(sites="a")
+    assert toy.commit(admin.add_sites(toy.view(), "m", dict.fromkeys("bcd", Enrolment("hash", unused=True)), 0))
+    writes = [site for site in "abbcd" if (joining := admin.join(toy.view(), "m", site)) and toy.commit(joining)]
+    assert writes == ["b", "c"]
 
 
 def test_the_minimum_holds_for_each_matrix_that_the_round_changes(monkeypatch):

@@ -2,8 +2,10 @@ import numpy as np
 import pytest
 
 from exactmerge.errors import Refused
+from exactmerge.formats.documents import encode
 from exactmerge.formats.review import Measures, RoundMetrics, metrics_csv
 from exactmerge.rounds import admin, outliers, report
+from exactmerge.rounds.facts import Entry
 from tests.rounds.toy import Toy
 
 
@@ -65,3 +67,32 @@ def test_an_upload_of_extras_alone_is_compared_with_no_other():
         assert toy.commit(toy.accepting(site, site, rank=8, update_norm=1.0))
     assert toy.commit(toy.accepting("w", "w", rank=0, update_norm=50.0))
     assert [row.flags for row in report.under_way(toy.model()).sites] == [[]] * 4
+
+
+def test_identical_adapters_are_flagged_until_the_copy_is_excluded():
+    toy = Toy()
+    for site, factors in zip("xyz", "aab", strict=True):
+        toy.put(f"entry/m/{site}", Entry(1, site, 1, 0, (), Measures(factors=factors)))
+
+    def flags():
+        return {row.site: row.flags for row in report.under_way(toy.model()).sites if row.flagged}
+
+    like_x, like_y = (f"its adapter is identical to that of '{site}'" for site in "xy")
+    assert flags() == {"x": [like_y], "y": [like_x]}
+    assert toy.commit(admin.exclude(toy.view(), "m", 1, ["y"], 0))
+    assert flags() == {"y": [like_x]}
+
+
+def test_refusing_outliers_costs_a_round_linear_time_and_follows_its_uploads(monkeypatch):
+    model, looked_at, usual_norms = Toy().model(), [], outliers.usual_norms
+    monkeypatch.setattr(outliers, "usual_norms", lambda of: looked_at.extend(of := list(of)) or usual_norms(of))
+    large = Measures(8, 10.0)
+    for number in range(2000):
+        measures = Measures(8, 1.0) if number < 500 else large
+        model.apply("entry", f"site{number}", encode(Entry(1, "", 1, 0, (), measures)))
+        if 2 <= number < 500:
+            with pytest.raises(Refused):
+                outliers.check_not_outlier(model, large)
+        elif number > 1200:
+            outliers.check_not_outlier(model, large)
+    assert len(looked_at) < 15 * 2000

@@ -91,7 +91,8 @@ class Toy:
         view = self.view()
         model = view.models["m"]
         results = rules.complete_results(view, model, 2)
-        manifest = Manifest("m", model.round.number, "", None, tuple(recorded.result for recorded in results))
+        matrices = tuple(recorded.result for recorded in results)
+        manifest = Manifest("m", model.round.number, "", None, matrices, restores=model.round.restores)
         return rules.publish(view, results, manifest, f"digest{self.revision}", self.placed("manifest", "abc"), 0)
 
     def finish(self, nodes="abc"):

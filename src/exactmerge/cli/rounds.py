@@ -58,6 +58,8 @@ def report_text(report: "RoundReport", most: int | None) -> str:
     ]
     lines += [f"Manifest: {report.manifest}"] if report.manifest else []
     lines += [f"In the way: {obstacle.message}." for obstacle in report.obstacles]
+    lines += [f"Other sites can work out much of the update of {site}: {why}." for site, why in report.exposed.items()]
+    lines += ["Only differential privacy at a site (`train --epsilon`) guards against that."] * bool(report.exposed)
     rows: list[tuple[object, ...]] = [("site", "examples", "share", "rank", "update norm", *report.means, "")]
     for row in report.sites[:most]:
         notes = ["excluded"] * row.excluded + ["quantized"] * row.quantized + row.flags

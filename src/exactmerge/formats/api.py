@@ -129,6 +129,7 @@ class Latest(Struct, frozen=True):
     upload_tolerance: float = 0.0
     max_update: float | None = None  # which a site's rounding must not take its update over
     metrics: Metrics = {}  # that the calling site sent with its receipt's upload
+    exposed: str = ""  # in words, how a version gives the calling site's update away, if one does
 
 
 class UploadState(Struct, frozen=True):

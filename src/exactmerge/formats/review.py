@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 # which proxies write to their logs.
 METRICS_HEADER = "Exactmerge-Metrics"
 BASE_BITS = "base_bits"  # the metric by which a site says that its base is quantized
+PRIVATE_ROUNDS = "private_rounds"  # and by which it says how many rounds of its privacy budget it has spent
 METRICS_A_PUSH = 16
 SETTINGS = 32
 
@@ -59,6 +60,7 @@ class SiteReport(Struct, frozen=True):
     flags: list[str]  # why, in words
     excluded: bool  # set aside by an admin
     upload: str
+    suspect: bool = False  # flagged for more than being exposed, which is no fault of the upload
 
 
 class RoundReport(Struct, frozen=True):
@@ -68,7 +70,8 @@ class RoundReport(Struct, frozen=True):
     manifest: str | None  # of the held or published version
     means: dict[str, float]
     obstacles: list[Obstacle]
-    sites: list[SiteReport]  # the flagged first, and otherwise by name
+    sites: list[SiteReport]  # the suspect first, then the other flagged, and otherwise by name
+    exposed: dict[str, str] = {}  # by site, why the version gives its update away; the site need not be in the round
 
 
 class Refusal(Struct, frozen=True):

@@ -152,6 +152,13 @@ def set_token(view: View, name: str, site: str, token_hash: str | None, now: flo
     return logged(_set(view, f"site/{name}/{site}", encode(changed)), now, action, f"{name}: {quote(site)}")
 
 
+def join(view: View, name: str, site: str) -> Transaction | None:
+    """Puts on record that a site has used its token, so that revoking it will not lower the default minimum."""
+    if not obstacles.is_to_join(view.model(name), site):
+        return None
+    return _set(view, f"site/{name}/{site}", encode(replace(_enrolment(view, name, site), unused=False)))
+
+
 def set_cap(view: View, name: str, site: str, cap: int | None, now: float) -> Transaction | None:
     changed = replace(_enrolment(view, name, site), max_examples=cap)
     return logged(

@@ -108,7 +108,8 @@ def _saved(view: View, model: Model) -> SavedModel:
         revision=view.revision,
         round=model.round,
         policy=model.policy,
-        sites=dict(model.sites),
+        # A valid token may be used after the backup, and a restore cannot tell.
+        sites={site: replace(item, unused=False) if item.token_hash else item for site, item in model.sites.items()},
         entries={site: model.entries[site] for site in order},
         versions=dict(model.versions),
         pins=sorted(model.pins),

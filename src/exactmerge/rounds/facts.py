@@ -66,6 +66,7 @@ class Presence(Struct, frozen=True):
     incarnation: int
     slow: bool = False
     capacity: Capacity = Capacity()
+    full: bool = False  # its disk has lately had no room for a blob
 
 
 class Claims(Struct, frozen=True):
@@ -94,6 +95,13 @@ class Precedent(Struct, frozen=True):
     norms: tuple[UsualNorm, ...]
 
 
+class Exposure(Struct, frozen=True):
+    """That a version gives a site's update away; see exposure.py."""
+
+    version: int
+    cause: str
+
+
 class Round(Struct, frozen=True):
     """The round under way. Round 0 uploads the base, and is never open to sites."""
 
@@ -114,6 +122,7 @@ class Round(Struct, frozen=True):
     weights: dict[str, float] = {}
     # Earlier rounds that were set aside whole, for as long as some site's latest upload is in them.
     discarded: frozenset[int] = frozenset()
+    exposed: dict[str, Exposure] = {}  # by site, until its next upload is published
 
     def sets_aside(self, site: str, number: int) -> bool:
         """Of the site's latest upload, which was to round `number`. Up to format 3, long names stood for themselves."""
@@ -126,6 +135,8 @@ class Round(Struct, frozen=True):
 class Enrolment(Struct, frozen=True):
     token_hash: str | None  # None once revoked
     max_examples: int | None = None
+    # No use of a token of its is on record. Releases before 0.5.0 kept no record, so their sites count as used.
+    unused: bool = False
 
 
 class Entry(Struct, frozen=True):
@@ -178,6 +189,7 @@ class Version(Struct, frozen=True):
     download_bytes: int
     restores: int | None
     rounding_error: float = 0.0
+    members: str = ""  # the fingerprint of the sites that counted, if any did and the release noted it
 
 
 class Copies(Struct, frozen=True):

@@ -16,7 +16,7 @@ from exactmerge.formats.review import Obstacle
 from exactmerge.rounds.facts import Claims
 from exactmerge.rounds.view import Model
 
-MIN_SITES = 3  # With two, each can work out the other's update from the version.
+MIN_SITES = 3  # With two, each can work out the other's update. Three can still give one away: see exposure.py.
 TIMES_MEDIAN = 100
 NAMED = 10  # sites in a message
 
@@ -30,10 +30,32 @@ def counted(number: int, noun: str) -> str:
 
 
 def min_sites(model: Model) -> int:
-    """The minimum in force. Once a round is closed no more uploads can come, so it can only fall."""
-    enrolled = (site for site in model.sites.values() if site.token_hash is not None)
+    """The minimum in force. Once a round is closed no more uploads can come, so it can only fall.
+
+    A revoked site that has pulled still counts, or its leaving would publish a round that rightly waits.
+    """
+    enrolled = (
+        site
+        for site, enrolment in model.sites.items()
+        if enrolment.token_hash is not None or site in model.joined or site in model.entries
+    )
     least = model.policy.min_sites or max(1, len(list(islice(enrolled, MIN_SITES))))
     return least if model.round.open else min(least, model.round.min_sites or least)
+
+
+def is_to_join(model: Model, site: str) -> bool:
+    """Whether this use of the site's token must go on record. After MIN_SITES, no more can change the minimum."""
+    return site not in model.joined and len(model.joined) < MIN_SITES
+
+
+def too_few_remain(name: str, remaining: int, least: int, close_at: int | None) -> str:
+    """What to do about a model whose valid tokens are fewer than its minimum."""
+    advice = f"{counted(remaining, 'site')} can still take part, and a round needs {least} (min_sites). Enrol more"
+    if not remaining:
+        return advice
+    options = f"--min-sites {remaining}" + (f" --close-at {remaining}" if (close_at or 0) > remaining else "")
+    risk = "; with fewer than three, a site can work out another's update" if remaining < MIN_SITES else ""
+    return f"{advice}, or run `exactmerge model policy {name} {options}`. That applies to the round under way too{risk}"
 
 
 def cap_of(model: Model, site: str) -> int | None:

@@ -16,6 +16,7 @@ from exactmerge.rounds.view import Model
 FEWEST = 3  # values, of which one can stand apart
 FEWEST_FOR_SPREAD = 8
 DEVIATIONS = 4  # In a normal scatter, 1 site in 16,000 is further out.
+LEADING_BITS = 4  # of the number of uploads so far that the usual norm is taken over: at least 8 in 9 of them
 NORM_TIMES, LOSS_TIMES = 3.0, 1.5  # the least that stands apart, however alike the others are
 
 
@@ -82,13 +83,23 @@ def flags(upload: Measures, norms: Sequence[UsualNorm], losses: dict[str, Usual]
     return found
 
 
+def _usual_so_far(model: Model) -> tuple[UsualNorm, ...]:
+    """Worked out afresh only when the round has grown by a share, so that all its uploads together cost linear time."""
+    count = len(model.accepted)
+    count -= count % (1 << max(0, count.bit_length() - LEADING_BITS))
+    kept = model.usual_norms
+    if kept is None or kept[0] is not model.round or kept[1] != count:
+        sites = (receipt.site for receipt in model.accepted[:count] if not model.is_set_aside(receipt.site))
+        kept = model.usual_norms = (model.round, count, usual_norms(model.entries[site].measures for site in sites))
+    return kept[2]
+
+
 def check_not_outlier(model: Model, upload: Measures) -> None:
     """Refuses an update that is too large both for the last round and for this one so far, as far as each can tell."""
     last = model.round.precedent.norms if model.round.precedent else ()
     if last and (norm_ratio(last, upload) or 0) < 1:
         return
-    so_far = usual_norms(model.entries[receipt.site].measures for receipt in model.counted)
-    if (ratio := norm_ratio(so_far or last, upload) or 0) > 1:
+    if (ratio := norm_ratio(_usual_so_far(model) or last, upload) or 0) > 1:
         raise Refused(
             f"the update is {ratio:.3g} times the usual size at its rank, and the model refuses outliers; "
             "check the learning rate, the number of steps and the data",

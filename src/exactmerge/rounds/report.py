@@ -2,20 +2,15 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from exactmerge.formats.manifest import Receipt, Receipts, Result
 from exactmerge.formats.review import BASE_BITS, Measures, RoundMetrics, RoundReport, SiteReport
-from exactmerge.rounds import obstacles, outliers
+from exactmerge.rounds import exposure, obstacles, outliers
 from exactmerge.rounds.view import Model
 
 METRICS_A_ROUND = 32  # those that the most sites sent; sites choose the names, and the means are kept for ever
-
-
-def receipts_of(model: Model) -> Receipts:
-    """Of the round under way, as it stands."""
-    measures = {receipt.site: model.entries[receipt.site].measures for receipt in model.accepted}
-    return Receipts(tuple(model.counted), tuple(model.excluded), measures)
+COPIES_NAMED = 3
 
 
 def rounding_error(receipts: Receipts, results: Iterable[Result]) -> float:
@@ -40,14 +35,28 @@ def metrics_of(number: int, receipts: Receipts) -> RoundMetrics:
     return RoundMetrics(number, len(receipts.counted), sum(receipt.examples for receipt in receipts.counted), means)
 
 
-def _rows(receipts: Receipts) -> list[SiteReport]:
-    """Excluded sites stay in the comparison, so that an exclusion does not change who is flagged."""
+def _by_factors(receipts: Receipts) -> dict[str, list[str]]:
+    senders = defaultdict[str, list[str]](list)
+    for receipt in receipts.counted:
+        if factors := receipts.measures.get(receipt.site, Measures()).factors:
+            senders[factors].append(receipt.site)
+    return senders
+
+
+def _rows(receipts: Receipts, exposed: Mapping[str, str]) -> list[SiteReport]:
+    """Excluded sites stay in the comparison, so that an exclusion does not change who stands apart."""
+    senders = _by_factors(receipts)
     total = sum(receipt.examples for receipt in receipts.counted)
     norms, losses = outliers.usual_norms(receipts.measures.values()), outliers.usual_losses(receipts.measures.values())
 
     def row(receipt: Receipt, excluded: bool) -> SiteReport:
         measures = receipts.measures.get(receipt.site, Measures())
         flags = outliers.flags(measures, norms, losses)
+        if others := [site for site in senders.get(measures.factors, [])[: COPIES_NAMED + 1] if site != receipt.site]:
+            flags.append(f"its adapter is identical to that of {obstacles.listed(others[:COPIES_NAMED])}")
+        suspect = bool(flags)
+        if receipt.site in exposed:
+            flags.append(f"the version gives much of its update away, since {exposed[receipt.site]}")
         return SiteReport(
             site=receipt.site,
             examples=receipt.examples,
@@ -60,19 +69,22 @@ def _rows(receipts: Receipts) -> list[SiteReport]:
             flags=flags,
             excluded=excluded,
             upload=receipt.upload,
+            suspect=suspect,
         )
 
     rows = [*(row(receipt, False) for receipt in receipts.counted), *(row(item, True) for item in receipts.dropped)]
-    return sorted(rows, key=lambda row: (not row.flagged, row.site))
+    return sorted(rows, key=lambda row: (not row.suspect, not row.flagged, row.site))
 
 
 def published(model: Model, number: int, receipts: Receipts) -> RoundReport:
-    means = metrics_of(number, receipts).means
-    return RoundReport(model.name, number, "published", model.kept(number).manifest, means, [], _rows(receipts))
+    means, exposed = metrics_of(number, receipts).means, exposure.find(model, number, receipts)
+    rows = _rows(receipts, exposed)
+    return RoundReport(model.name, number, "published", model.kept(number).manifest, means, [], rows, exposed)
 
 
 def under_way(model: Model) -> RoundReport:
-    number, receipts, found = model.round.number, receipts_of(model), obstacles.of(model)
+    number, receipts, found = model.round.number, model.receipts, obstacles.of(model)
+    exposed = exposure.under_way(model)
     return RoundReport(
         model=model.name,
         round=number,
@@ -80,5 +92,6 @@ def under_way(model: Model) -> RoundReport:
         manifest=model.held.manifest if model.held else None,
         means=metrics_of(number, receipts).means,
         obstacles=found,
-        sites=_rows(receipts),
+        sites=_rows(receipts, exposed),
+        exposed=exposed,
     )

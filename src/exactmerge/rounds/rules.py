@@ -14,7 +14,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.review import Measures
 from exactmerge.formats.upload import Cover
-from exactmerge.rounds import obstacles, outliers, refusals, report
+from exactmerge.rounds import exposure, obstacles, outliers, refusals, report
 from exactmerge.rounds.facts import (
     BlobId,
     BlobKind,
@@ -262,17 +262,19 @@ def _same_results(view: View, model: Model) -> tuple[Guard, ...]:
 
 def move_on(view: View, model: Model, version: Version) -> Transaction:
     """Moves the one pointer, and opens the next round."""
-    name, current, receipts = model.name, model.round, report.receipts_of(model)
+    name, current, receipts = model.name, model.round, model.receipts
     precedent = current.precedent
     if receipts.counted:
         norms = outliers.usual_norms(receipts.measures[receipt.site] for receipt in receipts.counted)
         precedent = Precedent(current.number, obstacles.claims_of(receipts.counted), norms)
+        version = replace(version, members=exposure.fingerprint(receipts.counted))
     set_aside = {site: entry.round for site, entry in sorted(model.entries.items()) if model.is_set_aside(site)}
     whole = current.discarded if current.restores is None else current.discarded | {current.number}
     following = replace(
         Round(current.model_id, current.layout, current.version_bytes, current.number + 1, True, version.published_at),
         precedent=precedent,
         weights=view.weights,
+        exposed=exposure.after_publish(model),
         dropped_earlier={tag(site): number for site, number in set_aside.items() if number not in whole},
         discarded=whole.intersection(set_aside.values()),
     )

@@ -12,7 +12,19 @@ from exactmerge.rounds.view import Model, View
 
 
 def waiting_for(view: View, model: Model, modules: Sequence[str], lost: list[str], now: float) -> str:
-    """Why the round under way is not published yet."""
+    """Why the round under way is not published yet, and what may keep that from coming."""
+    causes, least = [_next_step(view, model, modules, lost, now)], obstacles.min_sites(model)
+    if full := sorted(node for node in view.live if view.presence[node].full):
+        causes.append(
+            f"There is no room on the disks of {obstacles.listed(full)}: free some space, add nodes, or lower "
+            "keep_versions and keep_uploads"
+        )
+    if (remaining := model.valid_tokens) < min(least, len(model.sites)):
+        causes.append(obstacles.too_few_remain(model.name, remaining, least, model.policy.close_at))
+    return ". ".join(causes)
+
+
+def _next_step(view: View, model: Model, modules: Sequence[str], lost: list[str], now: float) -> str:
     matrices = len(modules)
     if len(view.live) < view.quorum:
         return f"a storage quorum: {len(view.live)} of {len(view.members)} nodes are up and {view.quorum} are needed"
@@ -91,7 +103,7 @@ def model_status(view: View, model: Model, modules: Sequence[str], now: float) -
         open=model.round.open,
         deadline=model.deadline,
         policy=model.policy,
-        sites=sum(enrolment.token_hash is not None for enrolment in model.sites.values()),
+        sites=model.valid_tokens,
         accepted=len(model.accepted),
         matrices=len(modules),
         merged=sum(rules.has_result(view, model, matrix) for matrix in range(len(modules))),

@@ -11,7 +11,7 @@ from exactmerge.errors import Refused, quote
 from exactmerge.flow import capacity
 from exactmerge.formats.api import Action, Policy
 from exactmerge.formats.documents import decode
-from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import Obstacle, RoundMetrics
 from exactmerge.rounds.facts import (
@@ -28,6 +28,7 @@ from exactmerge.rounds.facts import (
     Recorded,
     Refusals,
     Round,
+    UsualNorm,
     Version,
 )
 from exactmerge.rounds.ledger import Change, Is, Snapshot
@@ -65,7 +66,10 @@ class Model:
     held: Version | None = None
     refusals: dict[str, Refusals] = field(default_factory=dict)
     means: dict[int, RoundMetrics] = field(default_factory=dict)
+    joined: set[str] = field(default_factory=set)  # sites that may have pulled, whether or not they are revoked
     obstacles: list[Obstacle] | None = None  # kept by obstacles.of, until something changes
+    exposed: dict[str, str] | None = None  # likewise, by exposure.under_way
+    usual_norms: tuple[Round, int, tuple[UsualNorm, ...]] | None = None  # of so many of its uploads, kept by outliers
     _by_round: defaultdict[int, list[Receipt]] = field(default_factory=lambda: defaultdict(list))
     _inputs: tuple[Round, str] | None = None
 
@@ -89,6 +93,16 @@ class Model:
     def excluded(self) -> list[Receipt]:
         """Those of the accepted that an admin has set aside."""
         return [receipt for receipt in self.accepted if self.round.sets_aside(receipt.site, receipt.round)]
+
+    @property
+    def receipts(self) -> Receipts:
+        """Of the round under way, as it stands."""
+        measures = {receipt.site: self.entries[receipt.site].measures for receipt in self.accepted}
+        return Receipts(tuple(self.counted), tuple(self.excluded), measures)
+
+    @property
+    def valid_tokens(self) -> int:
+        return sum(enrolment.token_hash is not None for enrolment in self.sites.values())
 
     @property
     def deadline(self) -> float | None:
@@ -135,14 +149,15 @@ class Model:
         return self._inputs[1]
 
     def apply(self, table: str, item: str, value: bytes | None) -> None:
-        if table in ("entry", "site", "policy", "model"):
-            self.obstacles = None
+        if table in ("entry", "site", "policy", "model", "version"):
+            self.obstacles = self.exposed = None
         if table == "entry":
             _update(self.entries, item, value, Entry)
             if receipt := self.receipt(item):
                 self._by_round[receipt.round].append(receipt)
         elif table == "site":
             _update(self.sites, item, value, Enrolment)
+            _mark(self.joined, item, None if value is None or self.sites[item].unused else value)
         elif table == "result":
             _update(self.results, int(item), value, Recorded)
         elif table == "version":

@@ -24,6 +24,7 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats import api
 from exactmerge.formats.names import check_name, check_site_name, new_site_token, token_hash
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport
+from exactmerge.rounds.obstacles import too_few_remain
 
 log = logging.getLogger(__name__)
 
@@ -257,7 +258,10 @@ class Admin(Client):
         return token
 
     def revoke_token(self, model: str, site: str) -> None:
+        """Warns if too few sites remain for a round: the minimum does not fall when a site that has pulled leaves."""
         self._do("DELETE", _model(model, "sites", check_site_name(site), "token"))
+        if (left := self.model_status(model)).sites < left.min_sites:
+            log.warning("%s", too_few_remain(model, left.sites, left.min_sites, left.policy.close_at))
 
     def cap_site(self, model: str, site: str, max_examples: int | None) -> list[str]:
         """Returns the sites whose accepted uploads are now over a cap. The round waits until none is."""

@@ -41,6 +41,8 @@ def news_in(latest: Latest) -> set[str]:
     news = set()
     if latest.set_aside and latest.receipt:
         news.add(f"an admin has set aside this site's upload for round {latest.receipt.round}, so it does not count")
+    if latest.exposed:
+        news.add(latest.exposed)
     if latest.stalled:
         news.add(f"round {latest.version + 1} is waiting for {latest.waiting_for}")
     return news

@@ -2,6 +2,8 @@
 
 from exactmerge.errors import Refused
 from exactmerge.formats.names import SiteName, named_in, token_matches
+from exactmerge.rounds import admin, obstacles
+from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
 from exactmerge.server.gateway.call import Access, Call, Route
 
@@ -20,6 +22,18 @@ def check_site_token(view: View, claimed: SiteName, token: str) -> None:
     enrolment = model and model.sites.get(claimed.site)
     if not token_matches(token, (enrolment and enrolment.token_hash) or _NO_TOKEN):
         raise _unknown()
+
+
+async def _note_use(call: Call, claimed: SiteName) -> None:
+    """Before the site is given anything, so that a revocation either finds the record or shuts it out."""
+
+    def decide(view: View) -> Transaction | None:
+        check_site_token(view, claimed, call.token)
+        return admin.join(view, *claimed)
+
+    if obstacles.is_to_join(call.services.view.model(claimed.model, unfinished=True), claimed.site):
+        await call.services.mirror.transact(decide)
+        check_site_token(call.services.view, claimed, call.token)
 
 
 async def admit(call: Call, route: Route) -> None:
@@ -49,5 +63,6 @@ async def admit(call: Call, route: Route) -> None:
         raise Refused("this takes the admin's token, not a site's", "forbidden")
     if route.access is not Access.ANY_TOKEN and claimed.model != call.path("model"):
         raise Refused(f"the token is for model {claimed.model} only", "forbidden")
+    await _note_use(call, claimed)
     call.site = claimed.site
     call.generation = services.view.generation(services.view.models[claimed.model])

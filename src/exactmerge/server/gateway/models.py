@@ -93,7 +93,7 @@ async def add_sites(call: Call) -> list[api.Enrolled]:
         if site in sites:
             raise Refused(f"site {quote(site)} is listed twice")
         token, hashed = _token(name, site, new.token_hash)
-        sites[site] = Enrolment(hashed, new.max_examples)
+        sites[site] = Enrolment(hashed, new.max_examples, unused=True)
         enrolled.append(api.Enrolled(site, token))
 
     def enrol(batch: dict[str, Enrolment], view: View) -> Transaction | None:

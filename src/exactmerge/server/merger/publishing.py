@@ -25,7 +25,7 @@ def _documents(
 ) -> tuple[Manifest, list[bytes]]:
     """The manifest, and the parts of the version's own blob. `origin` is None for version 0, which defines it."""
     counted, number = tuple(model.counted), model.round.number
-    receipts, matrices = report.receipts_of(model), tuple(recorded.result for recorded in results if recorded.result)
+    receipts, matrices = model.receipts, tuple(recorded.result for recorded in results if recorded.result)
     parts = [encode(receipts)]
     if origin is None:
         norms = tuple(recorded.norm for recorded in results if recorded.result)

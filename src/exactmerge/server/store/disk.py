@@ -29,6 +29,7 @@ STEP_BYTES = 2 * MIB
 SYNC_EVERY_BYTES = 32 * MIB  # so that the disk works while a large blob arrives, and the last sync is short
 USUAL_HEADER_BYTES = 16 << 10
 KEEP_FREE_BYTES = 1 * MIB
+FULL_FOR_S = 30.0  # after a blob found no room: longer than any pause before it is tried again
 # Of the newest blobs, left in the page cache for the mergers. The rest is let go, so that the next writes reuse its
 # pages: on a VM that hands free memory back to its host, fresh ones cost more than all else that a write does.
 WARM_BYTES = 1024 * MIB
@@ -68,6 +69,7 @@ class Disk:
         self.arriving: set[Partial] = set()
         self._warm: dict[BlobId, int] = {}  # oldest first
         self._warm_bytes = 0
+        self._full_until = 0.0
         self.cut: dict[Path, tuple[BlobId, int]] = {}
         files.lock(folder)
         files.remove_folder(folder / "forms")
@@ -136,8 +138,17 @@ class Disk:
             result: T = await (on or self.threads.run)(work)
             return result
         except OSError as error:
-            code = "disk_full" if error.errno in (errno.ENOSPC, errno.EDQUOT) else None
-            raise Unavailable(f"a node's disk failed: {error.strerror}", code) from error
+            cause = f"a node's disk failed: {error.strerror}"
+            raise self._full(cause) if error.errno in (errno.ENOSPC, errno.EDQUOT) else Unavailable(cause) from error
+
+    def _full(self, cause: str) -> Unavailable:
+        self._full_until = host.now() + FULL_FOR_S
+        return Unavailable(cause, "disk_full")
+
+    @property
+    def is_full(self) -> bool:
+        """Whether it has lately had to turn a blob away."""
+        return host.now() < self._full_until
 
     async def wait_for(self, work: Callable[[], T]) -> T:
         return await self.run(work, self.waiters.run)
@@ -161,7 +172,7 @@ class Disk:
         if self.free_bytes < size + spare_bytes:
             await self.discard_cut(lambda _: True)  # They only save a site some time.
             if self.free_bytes < size + spare_bytes:
-                raise Unavailable(f"a node's disk is too full for {size} more bytes", "disk_full")
+                raise self._full(f"a node's disk is too full for {size} more bytes")
         partial = Partial(self, blob, size, is_cold)
         self.arriving.add(partial)
         return partial

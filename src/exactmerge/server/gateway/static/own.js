@@ -1,7 +1,7 @@
 // What a site is shown of itself.
 
 import { ask, ofModel } from "./api.js";
-import { clock, counted, fill, named, span, table } from "./dom.js";
+import { clock, counted, fill, named, sentence, span, table } from "./dom.js";
 
 export async function loadOwn(me) {
   const [latest, refusals] = await Promise.all(["latest", "refusals"].map((rest) => ask(ofModel(me.model, rest))));
@@ -19,7 +19,7 @@ function upload({ receipt, set_aside, resend, version }) {
 export function showOwn({ me, latest, refusals }) {
   fill("own-title", named(me.site), span("quiet", ` in ${me.model}`));
   fill("own-round", `The newest version is ${latest.version}. Round ${latest.version + 1} is ${latest.open ? "open" : "closed"}, and waits for ${latest.waiting_for}.`);
-  fill("own-upload", upload(latest));
+  fill("own-upload", upload(latest), latest.exposed ? span("bad", ` ${sentence(latest.exposed)}`) : "");
   table("own-refusals", ["Time", "Round", "Cause"], refusals.map((item) => [clock(item.time), item.round ?? "-", span("prose", item.message)]));
   table("own-settings", ["Name", "Value"], Object.entries(latest.settings).map((pair) => pair.map((text) => span("prose", String(text)))));
 }

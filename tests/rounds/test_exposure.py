@@ -1,0 +1,96 @@
+"""Whose update a version gives away, and when that site hears of it."""
+
+import pytest
+
+from exactmerge.formats.review import PRIVATE_ROUNDS
+from exactmerge.rounds import admin, exposure, report
+from tests.rounds.test_obstacles import exclude, publish
+from tests.rounds.toy import Toy
+
+
+def upload(toy, sites, **alike):
+    for site in sites:
+        assert toy.commit(toy.accepting(site, f"{site}{toy.revision}", **{"rank": 8, "update_norm": 1.0} | alike))
+
+
+def exposed(toy):
+    return report.under_way(toy.model()).exposed
+
+
+def roll_back(toy, version):
+    assert toy.commit(admin.rollback(toy.view(), "m", toy.model().round.number, version, True, 0))
+    toy.finish()
+
+
+@pytest.mark.parametrize(
+    ("own", "cause"),
+    [
+        ({"rank": 64}, "it alone has a rank over 8"),
+        ({"examples": 12}, "it has 80% of the weight"),
+        ({"examples": 11}, None),
+        ({"rank": 4}, None),
+        ({"rank": 64, "examples": 99, "metrics": {PRIVATE_ROUNDS: 1}}, None),
+    ],
+)
+def test_a_site_with_the_top_ranks_or_nearly_all_the_weight_is_flagged(own, cause):
+    toy = Toy(sites="abcd", min_sites=None)
+    upload(toy, "a", **own)
+    assert not exposed(toy)  # The first upload of any round is alone.
+    upload(toy, "bcd")
+    assert exposed(toy) == ({"a": cause} if cause else {})
+    assert [row.site for row in report.under_way(toy.model()).sites if row.flagged] == ["a"] * bool(cause)
+
+
+def test_an_upload_that_is_excluded_or_changes_nothing_is_no_cover():
+    toy = Toy(sites="abcde")
+    upload(toy, "ab", rank=64)
+    upload(toy, "cd")
+    upload(toy, "e", rank=64, update_norm=0.0)
+    assert not exposed(toy)
+    exclude(toy, "b")
+    assert list(exposed(toy)) == ["a"]
+
+
+def test_a_model_of_one_site_has_nobody_to_give_an_update_to():
+    toy = Toy(sites="a")
+    upload(toy, "a")
+    assert not exposed(toy)
+
+
+@pytest.mark.parametrize(("again", "odd"), [("abc", "d"), ("abcde", "e"), ("dcba", ""), ("abce", ""), ("ab", "")])
+def test_two_versions_from_one_start_give_away_the_one_site_that_they_differ_by(again, odd):
+    toy = Toy(sites="abcde")
+    upload(toy, "abcd")
+    publish(toy)
+    roll_back(toy, 0)
+    roll_back(toy, 2)  # A discard keeps the start.
+    upload(toy, again)
+    assert list(exposed(toy)) == list(odd)
+    receipts = toy.model().receipts
+    publish(toy)
+    assert list(report.published(toy.model(), 4, receipts).exposed) == list(odd)
+    assert [site for site in "abcde" if exposure.told_to(toy.model(), site)] == list(odd)
+
+
+def test_rounds_from_different_starts_may_differ_by_one_site():
+    toy = Toy(sites="abcd")
+    upload(toy, "abcd")
+    publish(toy)
+    upload(toy, "abc")
+    assert not exposed(toy)
+
+
+def test_a_site_is_told_from_the_close_until_its_next_upload_is_published():
+    toy = Toy(sites="abc")
+    upload(toy, "a", rank=64)
+    upload(toy, "bc")
+    assert not exposure.told_to(toy.model(), "a")
+    assert toy.commit(toy.closing())
+    told = exposure.told_to(toy.model(), "a")
+    assert "version 1" in told and "differential privacy" in told and not exposure.told_to(toy.model(), "b")
+    toy.finish()
+    for sites in ("bc", "abc"):
+        assert exposure.told_to(toy.model(), "a") == told
+        upload(toy, sites)
+        publish(toy)
+    assert not exposure.told_to(toy.model(), "a")
