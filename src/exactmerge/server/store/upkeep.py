@@ -17,6 +17,9 @@ from exactmerge.server.store.waiting import all_of, forever
 ORPHAN_S = 600.0
 SWEPT_BLOBS_PER_S = 2000  # A large table is looked through less often.
 SCRUB_BYTES_PER_S = 1 * MIB
+LEAST_SCRUBBED_BYTES = (
+    128 << 10
+)  # A blob is paced as at least so large, since opening it costs as much as hashing that.
 COMPACT_EVERY_S = 30.0
 
 
@@ -108,7 +111,7 @@ class Upkeep:
     async def _scrub(self) -> None:
         for blob in list(self._disk.blobs):
             # Each read waits its turn beforehand, so that uploads are usually gone before they are reached.
-            await asyncio.sleep(self._disk.blobs.get(blob, 0) / SCRUB_BYTES_PER_S)
+            await asyncio.sleep(max(self._disk.blobs.get(blob, 0), LEAST_SCRUBBED_BYTES) / SCRUB_BYTES_PER_S)
             await self._store.health.wait_for_room()
             if blob in self._disk.blobs:
                 await asyncio.shield(self._store.holdings.check(blob))
