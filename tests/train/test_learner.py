@@ -1,3 +1,4 @@
+import copy
 import threading
 import time
 from unittest import mock
@@ -6,6 +7,7 @@ import numpy as np
 import pytest
 import torch
 from opacus import GradSampleModule
+from peft import AutoPeftModelForCausalLM
 from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
 
 from exactmerge import Refused
@@ -210,3 +212,37 @@ def test_a_trainer_that_stops_early_sees_other_records_each_round(federation, tm
         round.push(16)
         federation.close()
     assert len(set.union(*seen)) > 36
+
+
+@pytest.mark.parametrize("options", [{}, {"fresh": True}, {"targets": ["q_proj"]}])
+def test_a_saved_folder_loads_as_the_whole_model_even_rounds_later(cluster, tiny_model, tmp_path, options):
+    federation = Federation(
+        cluster, tmp_path, tiny_model(), ["all-linear", "embed_tokens"], max_rank=8, extras=["norm"]
+    )
+    learners = federation.learner("large", rank=8), federation.learner("small", rank=2, **options)
+    for rounds in zip(*(learner.rounds(3) for learner in learners), strict=True):
+        for learner, round, clinic in zip(learners, rounds, CLINICS, strict=False):
+            train(learner, round, clinic)
+            round.push(5)
+        if round.number < 3:
+            saved = copy.deepcopy(round.model)
+            for name in ("saved", "checkpoint-3"):
+                round.model.save_pretrained(tmp_path / name)
+        federation.close()
+    assert gap(AutoPeftModelForCausalLM.from_pretrained(tmp_path / "saved"), saved) < 1e-5
+    assert not any(path.is_dir() for path in (tmp_path / "checkpoint-3").iterdir())
+
+
+def test_a_frozen_reference_adapter_may_be_added_in_each_round(cluster, tiny_model, tmp_path):
+    federation = Federation(cluster, tmp_path, tiny_model(), extras=["norm"])
+    learner = federation.learner("site", rank=4)
+    for round in learner.rounds(2):
+        round.model.add_adapter("ref", round.model.peft_config["default"])
+        train(learner, round)
+        round.model.set_adapter("ref")
+        with pytest.raises(Refused, match="'ref' is switched on"):
+            round.push(5)
+        round.model.set_adapter("default")
+        round.push(5)
+        federation.close()
+        assert gap(round.model, federation.merged()) < 1e-5

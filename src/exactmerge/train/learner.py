@@ -34,6 +34,7 @@ from exactmerge.train.loading import Load, default_loader
 from exactmerge.train.patience import patiently
 from exactmerge.train.records import read_records
 from exactmerge.train.round import Round
+from exactmerge.train.saving import save_with_base
 from exactmerge.train.weights import unthreaded
 
 log = logging.getLogger(__name__)
@@ -192,6 +193,8 @@ class Learner:
         fetch = functools.partial(self._fetch, shape, spoiled, apply)
         self._stamp = self.group.lead("load_newest", lambda: patiently(fetch), apply)
         self.live.attach(lora, self._stamp)
+        if self._loaded:
+            save_with_base(self.live.model, functools.partial(self._loaded.write_base, stamp=self._stamp))
         self._ready = True
         return self._stamp
 

@@ -4,6 +4,7 @@ Each matrix acts as the shared base, plus the frozen tail, plus the adapter that
 so nothing is rounded beyond the shared base itself.
 """
 
+import re
 import warnings
 from dataclasses import dataclass
 from typing import Any
@@ -18,13 +19,16 @@ from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.names import Names, parameter_name
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.whole import whole_factors
-from exactmerge.errors import Refused
+from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.train import extras, frozen, tail
 from exactmerge.train.weights import DTYPES, as_array, as_tensor, quantized_bits, requantize, shape_of
 
 ADAPTER_NAME = "default"
 UNUSED = ".original_module."  # PEFT keeps a copy of each module that is trained whole.
+
+# PEFT's name for a tensor of a further adapter, such as the frozen reference that TRL's trainers add.
+OTHER_ADAPTER = re.compile(rf"\.(lora_\w+|modules_to_save)\.(?!{ADAPTER_NAME}(\.|$))")
 
 
 @dataclass(frozen=True)
@@ -105,6 +109,7 @@ class LiveModel:
 
     def attach(self, lora: Lora, stamp: Stamp) -> None:
         """Give the model an adapter of this shape. It keeps its parameters if the shape is the same as before."""
+        self._drop_other_adapters()
         if lora != self._lora or not self._attached():
             if self._attached():
                 extras.narrow(self.model)
@@ -170,6 +175,8 @@ class LiveModel:
         """Refuse a model that differs from its version in anything that an upload leaves out."""
         if not self._attached() or any(wrapper.merged for wrapper in self._wrappers.values()):
             raise Refused("the adapter has been merged into the model; push first, or merge a copy.deepcopy of it")
+        used = {name for wrapper in self._wrappers.values() for name in wrapper.active_adapters}
+        frozen.refuse({f"the adapter {quote(name)}": "is switched on" for name in sorted(used - {ADAPTER_NAME})})
         state, now = self._frozen_state(), self._state()
         frozen.refuse(self._watch.changes(state))
         frozen.refuse(
@@ -188,6 +195,13 @@ class LiveModel:
         frozen.refuse({name: change for name, change in changes.items() if name not in mended})
         return matrices
 
+    def _drop_other_adapters(self) -> None:
+        """They were made for another version, and the next trainer adds its own under the same name."""
+        if self._attached() and (others := self.model.peft_config.keys() - {ADAPTER_NAME}):
+            self.model.set_adapter(ADAPTER_NAME)
+            for name in others:
+                self.model.delete_adapter(name)
+
     def _attached(self) -> bool:
         wrappers = self._wrappers.items()
         return bool(wrappers) and all(self._body.get_submodule(self._module_name(i)) is each for i, each in wrappers)
@@ -197,7 +211,10 @@ class LiveModel:
 
     def _state(self) -> dict[str, torch.Tensor]:
         """Under the names that the tensors had before PEFT."""
-        return {parameter_name(name): each for name, each in frozen.state_of(self._body).items() if UNUSED not in name}
+        state = frozen.state_of(self._body)
+        return {
+            parameter_name(name): state[name] for name in state if not (UNUSED in name or OTHER_ADAPTER.search(name))
+        }
 
     def _frozen_state(self) -> dict[str, torch.Tensor]:
         state = self._state()

@@ -88,13 +88,13 @@ class Unfolded:
             return np.frombuffer(data, np.uint8)
         return np.frombuffer(data, FLOATS[tensor.dtype]).reshape(tensor.shape)
 
-    def write_base(self, folder: Path) -> None:
-        """The shared base as a checkpoint, with no part of the head in it."""
+    def write_base(self, folder: Path, stamp: Stamp | None = None) -> None:
+        """The shared base as a checkpoint: with no part of the head in it, or as a pull with this stamp writes it."""
         writer = CheckpointWriter(folder, self.layout, self.layout.site_dtype)
         for chunk, span in zip(self.layout.fixed_chunks(), fixed_spans(self.origin), strict=True):
             writer.write_fixed(chunk, self._read(span))
         for matrix in range(len(self.layout.matrices)):
-            writer.write_matrix(matrix, self.base(matrix))
+            writer.write_matrix(matrix, self.folded(matrix, stamp) if stamp else self.base(matrix))
         writer.close(sync=False)
 
     def _read(self, span: Span) -> Buffer:
