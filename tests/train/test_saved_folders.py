@@ -1,12 +1,14 @@
 """What a trainer's folder shows beside its factors: the class that was loaded, the tokenizer, copies, MLX's format."""
 
+import ast
+import contextlib
 import json
 import shutil
 
 import pytest
 import torch
 import transformers
-from peft import LoraConfig, PeftModel
+from peft import LoraConfig, PeftModel, get_peft_model
 from safetensors.torch import save_file
 
 from exactmerge import Refused, Site
@@ -54,6 +56,33 @@ def test_a_saved_tokenizer_must_be_the_models_but_for_its_padding(federation, tm
     tokenizer.add_special_tokens({"pad_token": "<pad>"})
     tokenizer.save_pretrained(out)
     assert site.push(out, examples=1).round == 1
+
+
+@pytest.mark.parametrize(("template", "accepted"), [("{{ messages }} <unk>", True), ("{{ eos_token }}", False)])
+def test_the_end_token_may_be_another_that_the_model_stops_at(cluster, tmp_path, tiny_model, template, accepted):
+    base = shutil.copytree(tiny_model(), tmp_path / "base")
+    (tokenizer := transformers.AutoTokenizer.from_pretrained(base, chat_template=template)).save_pretrained(base)
+    transformers.GenerationConfig(eos_token_id=[tokenizer.eos_token_id, tokenizer.unk_token_id]).save_pretrained(base)
+    site, start = pull(Federation(cluster, tmp_path, base))
+    out = save_trained(transformers.AutoModelForCausalLM.from_pretrained(start.base), start, tmp_path / "trained")
+    tokenizer.eos_token = "<unk>"
+    tokenizer.save_pretrained(out)
+    with contextlib.nullcontext() if accepted else pytest.raises(Refused, match="eos_token is '<unk>'"):
+        assert site.push(out, examples=1)
+
+
+def test_the_advice_for_all_linear_on_experts_can_be_followed(cluster, tmp_path):
+    tiny("Qwen2MoeForCausalLM", layer_types=None).save_pretrained(tmp_path / "base")
+    site, start = pull(Federation(cluster, tmp_path, tmp_path / "base"), rank=0)
+
+    def push(targets):
+        base = transformers.AutoModelForCausalLM.from_pretrained(start.base)
+        nudge(get_peft_model(base, LoraConfig(r=2, target_modules=targets)), 1e-3).save_pretrained(tmp_path / "trained")
+        return site.push(tmp_path / "trained", examples=1)
+
+    with pytest.raises(Refused, match="target_modules is 'all-linear'") as refusal:
+        push("all-linear")
+    assert push(ast.literal_eval(str(refusal.value).partition("from among ")[2]))
 
 
 @pytest.mark.parametrize("saved_as", [torch.bfloat16, torch.float32])
@@ -114,11 +143,12 @@ def test_a_checkpoint_is_refused_long_after_its_version_even_if_the_last_round_m
     assert late.push(save_trained(load(start.base), start, tmp_path / "trained"), examples=1).round == 7
 
 
-def test_an_mlx_folder_is_merged_at_its_own_scale(federation, tmp_path):
+@pytest.mark.parametrize("wrappers", ["", "language_model."])
+def test_an_mlx_folder_is_merged_at_its_own_scale_and_under_its_own_names(federation, tmp_path, wrappers):
     site, _ = pull(federation, rank=0)
     module, a, b = "model.layers.1.mlp.up_proj", torch.randn(96, 4) / 10, torch.randn(4, 112) / 1000
     (out := tmp_path / "adapters").mkdir()
-    save_file({f"{module}.lora_a": a, f"{module}.lora_b": b}, out / "adapters.safetensors")
+    save_file({f"{wrappers}{module}.lora_a": a, f"{wrappers}{module}.lora_b": b}, out / "adapters.safetensors")
     config = {"fine_tune_type": "dora", "num_layers": 1, "lora_parameters": {"rank": 4, "scale": 20.0, "dropout": 0}}
     (out / "adapter_config.json").write_text(json.dumps(config))
     with pytest.raises(Refused, match="MLX adapter's fine_tune_type is 'dora'"):

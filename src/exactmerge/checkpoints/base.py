@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from exactmerge import limits
 from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
+from exactmerge.checkpoints import companions
 from exactmerge.checkpoints.architecture import MATRIX_DTYPES, Layer, ModelConfig, ends_in, from_keys
 from exactmerge.checkpoints.tensorfile import open_file, read_header, read_json, transpose
 from exactmerge.checkpoints.whole import BIAS, whole_matrices, within
@@ -27,15 +28,7 @@ CONFIG = "config.json"
 WEIGHTS = "model.safetensors"
 INDEX = "model.safetensors.index.json"
 ALL_LINEAR = "all-linear"  # PEFT's name for the default targets
-# Every site receives these, so they are listed by name: a model's folder often holds notes, data and logs too.
-TRAVELS = (
-    *("config.json", "generation_config.json", "processor_config.json", "*preprocessor_config.json"),
-    *("tokenizer.json", "tokenizer_config.json", "special_tokens_map.json", "added_tokens.json", "normalizer.json"),
-    *("vocab.json", "vocab-src.json", "vocab-tgt.json", "target_vocab.json", "entity_vocab.json", "tekken.json"),
-    *("vocab.txt", "merges.txt", "bpe.codes", "*.tiktoken", "*.spm", "chat_template.json", "chat_template.jinja"),
-    *("tokenizer.model", "spiece.model", "sentencepiece.model", "sentencepiece.bpe.model", "spm.model"),
-    *(f"{name}{ending}" for name in ("LICEN[CS]E", "NOTICE", "USE_POLICY") for ending in ("", ".txt", ".md")),
-)
+LISTED = 30  # of the files that stay behind
 PICKLES = (".bin", ".pt", ".pth", ".ckpt")
 PICKLED = (
     "the model's weights are a pickle, which can run code when it is loaded. Convert them with transformers: "
@@ -60,6 +53,7 @@ class Checkpoint:
         self._read_headers()
         self._made: dict[tuple[str, str], Buffer] = {}  # by kind and name: what is not read from the folder
         self._head: list[str] = []
+        self._remarks: list[str] = []
         self._inspection: Inspection | None = None
         if labels is not None and task is None:
             raise Refused("labels are for a new head; give its task with --task")
@@ -67,6 +61,8 @@ class Checkpoint:
             self._inspection = self._inspect(config.model_type, task, labels)
         elif task:
             raise Refused(f"a task's head comes from transformers, which needs a {CONFIG} with a model_type")
+        # An embedder's pooling would take the place of a task's head.
+        self._files = companions.travelling(self.folder, embedder=not task)
         tensors = list(self._tensors.values())
         self._model = self._inspection.architecture if self._inspection else from_keys(tensors, config)
         self._layers, self._tied = self._model.layers, self._model.tied
@@ -98,8 +94,7 @@ class Checkpoint:
         if not chosen:
             reasons = "; ".join(self.skipped(targets)) or "it has no linear layer that the targets name"
             raise Refused(f"the model has nothing to train: {reasons}. {_choices(self._trainable())}")
-        paths = [path for path in sorted(self.folder.iterdir()) if _travels(path)]
-        sizes = {path.name: path.stat().st_size for path in paths}
+        sizes = {name: (self.folder / name).stat().st_size for name in self._files}
         sizes |= {name: len(data) for (kind, name), data in self._made.items() if kind == "file"}
         return Layout(
             tensors=tuple(self._model.tensors),
@@ -124,6 +119,15 @@ class Checkpoint:
                 part = f" for {len(reasons)} of its {len(obstacles)} layers" if len(reasons) < len(obstacles) else ""
                 sentences.append(f"target {quote(target)} is skipped{part}: {reasons[0]}")
         return sentences
+
+    def remarks(self) -> list[str]:
+        """A sentence for each way in which the model is not the folder that it was made from."""
+        sent = {*self._files, *_weight_files(self.folder)[0], INDEX}
+        if not (left := companions.left_behind(self.folder, sent)):
+            return self._remarks
+        more = f" and {len(left) - LISTED} more" if len(left) > LISTED else ""
+        names = ", ".join(map(quote, left[:LISTED])) + more
+        return [*self._remarks, f"these stay here, and no pull or export will have them: {names}"]
 
     def read(self, chunk: Chunk) -> Buffer:
         if (made := self._made.get((chunk.kind, chunk.name))) is not None:
@@ -153,6 +157,7 @@ class Checkpoint:
     def _inspect(self, model_type: str, task: str | None, labels: Sequence[str] | int | None) -> "Inspection":
         try:
             from exactmerge.checkpoints.inspection import Inspection
+            from exactmerge.checkpoints.padding import TOKENIZER_CONFIG, settle_padding
             from exactmerge.checkpoints.tasks import for_task
         except ImportError as error:
             raise Refused(
@@ -162,14 +167,24 @@ class Checkpoint:
         changes = {}
         if task:
             model = for_task(self.folder, model_type, list(self._tensors.values()), task, labels)
-            changes, self._head = model.config, model.modules
+            changes, self._head, self._remarks = model.config, model.modules, model.remarks
             self._tensors = {tensor.key: tensor for tensor in model.tensors}
             self._made = {("tensor", key): raw_bytes(values) for key, values in model.drawn.items()}
-        if changes:
-            config = read_json(self.folder / CONFIG, dict[str, Any], limits.JSON_BYTES) | changes
-            config.pop("num_labels", None)  # It would overrule the labels' names.
-            self._made["file", CONFIG] = (json.dumps(config, indent=2) + "\n").encode()
+        padding = settle_padding(self.folder, model_type, changes)
+        if padding.config or padding.tokenizer:
+            token = padding.tokenizer.get("pad_token") or padding.config["pad_token_id"]
+            self._remarks.append(f"the classifier needs one padding token at every site, so it gets {quote(token)}")
+        self._change(CONFIG, changes | padding.config)
+        self._change(TOKENIZER_CONFIG, padding.tokenizer)
         return Inspection(self.folder, model_type, list(self._tensors.values()), changes)
+
+    def _change(self, name: str, changes: dict[str, Any]) -> None:
+        if changes:
+            path = self.folder / name
+            config = read_json(path, dict[str, Any], limits.JSON_BYTES) if path.exists() else {}
+            if "id2label" in changes:
+                config.pop("num_labels", None)  # It would overrule the labels' names.
+            self._made["file", name] = (json.dumps(config | changes, indent=2) + "\n").encode()
 
     def _read_config(self) -> ModelConfig:
         if not (self.folder / CONFIG).exists():
@@ -236,10 +251,6 @@ def _weight_files(folder: Path) -> tuple[list[str], set[str]]:
     if any(path.suffix in PICKLES for path in folder.iterdir()):
         raise Refused(PICKLED)
     raise Refused(f"{quote(str(folder))} holds no {WEIGHTS}")
-
-
-def _travels(path: Path) -> bool:
-    return path.is_file() and not path.name.startswith(".") and any(map(path.match, TRAVELS))
 
 
 def _names(targets: Sequence[str]) -> list[str]:

@@ -47,6 +47,7 @@ class MlxFile(TensorFile):
             module, _, factor = key.rpartition(".")
             if factor not in SIDES:
                 raise Refused(f"tensor {quote(key)} of the MLX adapter is not a LoRA factor")
+            module = names.under_other_wrappers(module)
             own = factor_key(names.layout.matrices[names.matrix(module)], SIDES[factor], module)
             self._keys[own], self.entries[own] = key, Entry(entry.dtype, entry.shape[::-1], entry.offset, entry.size)
 

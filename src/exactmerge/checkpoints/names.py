@@ -1,6 +1,8 @@
 """Finds the base's tensors by the names of a loaded model's modules, which depend on the class that was loaded."""
 
+import functools
 import re
+from collections import defaultdict
 
 from exactmerge.arithmetic.types import FLOATS
 from exactmerge.errors import Refused, quote
@@ -31,6 +33,23 @@ class Names:
     def key(self, module: str, parameter: str = "weight") -> str | None:
         names = self._with_bare(f"{module}.{parameter}" if module else parameter)
         return next((self._keys[name] for name in names if name in self._keys), None)
+
+    def under_other_wrappers(self, module: str) -> str:
+        """The model's name for a layer that another library nests in its own way. Failing that, the name as given."""
+        if self.key(module):
+            return module
+        found = self._by_unwrapped.get(_unwrapped(f"{module}.weight"), set())
+        if len(found) != 1:
+            return module
+        (key,) = found
+        return (self._names[key] or [key])[0].removesuffix(".weight")
+
+    @functools.cached_property
+    def _by_unwrapped(self) -> dict[str, set[str]]:
+        keys = defaultdict(set)
+        for name, key in self._keys.items():
+            keys[_unwrapped(name)].add(key)
+        return keys
 
     def is_whole(self, key: str) -> bool:
         return key in self.matrices and self.layout.matrices[self.matrices[key]].whole
@@ -65,6 +84,10 @@ class Names:
 def parameter_name(saved: str) -> str:
     """The model's own name for a parameter that PEFT has wrapped."""
     return re.sub(r"\.(base_layer|original_module|modules_to_save(\.default)?)(?=\.)", "", saved)
+
+
+def _unwrapped(name: str) -> str:
+    return re.sub(r"^((model|language_model|transformer)\.)+", "", name)
 
 
 def _parameter(spec: Matrix) -> str:

@@ -7,7 +7,7 @@ import msgspec
 
 from exactmerge import limits
 from exactmerge.checkpoints import mlx
-from exactmerge.checkpoints.starting import ADAPTER_CONFIG
+from exactmerge.checkpoints.starting import ADAPTER_CONFIG, target_modules
 from exactmerge.checkpoints.tensorfile import read_json
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout
@@ -51,7 +51,6 @@ REFUSED = {
     "lora_bias": "lora_B has a bias, which is no part of a weight",
     "alora_invocation_tokens": "aLoRA acts only after certain tokens, so it cannot be merged",
     "layer_replication": "the site ran a model with repeated layers, which is not the base",
-    "target_parameters": "factors on bare parameters, such as packed experts, match no matrix of the base",
     "use_qalora": "QA-LoRA pools the inputs of a quantized base",
     "use_bdlora": "BD-LoRA's factors are block-diagonal",
     "kasa_config": "KaSA alters the base and adds singular values",
@@ -69,6 +68,13 @@ def read_mergeable_options(folder: Path, layout: Layout) -> Options:
     config = _read_config(folder)
     if config.get("peft_type") != "LORA":
         raise Refused(f"the adapter's peft_type is {quote(config.get('peft_type'))}; only LORA can be merged")
+    if config.get("target_parameters"):
+        targets = target_modules(layout, [matrix for matrix in layout.matrices if not matrix.whole])
+        raise Refused(
+            "the adapter has factors on bare parameters, such as packed experts, which match no matrix of the base. "
+            "PEFT sets target_parameters by itself if target_modules is 'all-linear' or names an expert's layers. "
+            f"Train without it, and with target_modules from among {quote(targets, 1000)}"
+        )
     for option, reason in REFUSED.items():
         if _switched_on(option, config.get(option)):
             raise Refused(f"the adapter has {option} set: {reason}. Train without it")

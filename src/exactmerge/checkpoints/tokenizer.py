@@ -44,6 +44,15 @@ class _Tokenizer:
         known = {number: word for word, number in (ids | self._json("added_tokens.json")).items()}
         return known | {number: each["content"] for number, each in added.items()}
 
+    def stops_at(self, token: str) -> bool:
+        ends = (self._json("generation_config.json") or self._json("config.json")).get("eos_token_id")
+        stops = ends if isinstance(ends, list) else [ends]
+        return any(known == token and number in stops for number, known in self.tokens().items())
+
+    def classifies(self) -> bool:
+        classes = self._json("config.json").get("architectures") or ()
+        return any(name.endswith("ForSequenceClassification") for name in classes)
+
     def _json(self, name: str) -> dict[str, Any]:
         return dict(json.loads(self._read(name) or b"{}"))
 
@@ -77,8 +86,12 @@ def _read(folder: Path, name: str) -> bytes | None:
 def _difference(saved: _Tokenizer, own: _Tokenizer) -> str | None:
     if (template := saved.template()) and template != own.template():
         return "it has another chat template" if own.template() else "it has a chat template, and the model has none"
-    for role in ("bos_token", "eos_token"):
+    # A classifier finds the end of a text by its padding.
+    for role in ("bos_token", "eos_token", *(["pad_token"] if own.classifies() else [])):
         if (new := saved.special(role)) and (old := own.special(role)) and new != old:
+            # Trainers make the end of a turn the end token. A template that writes that would now write another.
+            if role == "eos_token" and own.stops_at(new) and role not in (own.template() or ""):
+                continue
             return f"its {role} is {quote(new)}, not {quote(old)}"
     if saved.vocabulary and own.vocabulary and saved.vocabulary != own.vocabulary:
         known, fillers = own.tokens(), {saved.special(role) for role in FILLERS} - {saved.special("eos_token")}

@@ -85,8 +85,8 @@ class CheckpointWriter:
         self._layout = layout
         self._dtype = dtype_name(dtype) if dtype else None
         self._stored = {tensor.key: tensor.dtype for tensor in layout.tensors}
-        self.folder.mkdir(parents=True, exist_ok=True)
         for file in self.plan.files:
+            (self.folder / file.name).parent.mkdir(parents=True, exist_ok=True)
             (self.folder / file.name).touch()
             os.truncate(self.folder / file.name, file.size)
             self._write(file.name, 0, file.lead)
@@ -114,8 +114,9 @@ class CheckpointWriter:
         if self._dtype and any(file.name == CONFIG for file in self._layout.files):
             (self.folder / CONFIG).write_bytes(config_in((self.folder / CONFIG).read_bytes(), self._dtype))
         if sync:
-            for path in [*(self.folder / file.name for file in self.plan.files), self.folder]:
-                descriptor = os.open(path, os.O_RDONLY)
+            names = [Path(file.name) for file in self.plan.files]
+            for path in [*names, *{folder for name in names for folder in name.parents}]:
+                descriptor = os.open(self.folder / path, os.O_RDONLY)
                 try:
                     os.fsync(descriptor)
                 finally:

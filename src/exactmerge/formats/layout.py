@@ -1,6 +1,7 @@
 """What a model consists of. Fixed when the model is created."""
 
 import math
+from pathlib import PurePosixPath
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -21,8 +22,10 @@ ITEM_BYTES = {
 Count = Annotated[int, Meta(ge=0, le=1 << 40)]
 Side = Annotated[int, Meta(ge=1, le=1 << 24)]
 Key = Annotated[str, Meta(min_length=1, max_length=512)]
-# These become paths at every site, so they can name nothing but a plain, visible file.
-FileName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_][A-Za-z0-9_. +-]{0,127}\Z")]
+# These become paths at every site, so they can name nothing but a plain, visible file, at most three folders down.
+_VISIBLE = r"[A-Za-z0-9_][A-Za-z0-9_. +-]{0,127}"
+FILE_PATH = rf"^({_VISIBLE}/){{0,3}}{_VISIBLE}\Z"
+FileName = Annotated[str, Meta(pattern=rf"^{_VISIBLE}\Z")]
 
 
 class Tensor(Struct, frozen=True, omit_defaults=True):
@@ -42,7 +45,7 @@ class Tensor(Struct, frozen=True, omit_defaults=True):
 class File(Struct, frozen=True):
     """A file that travels with the weights, such as the config or the tokenizer."""
 
-    name: FileName
+    name: Annotated[str, Meta(pattern=FILE_PATH)]
     size: Count
 
 
@@ -133,8 +136,10 @@ class Layout(Document, frozen=True):
         if len(tensors) != len(self.tensors) or len({matrix.key for matrix in self.matrices}) != len(self.matrices):
             raise Refused("the layout lists a tensor twice")
         names = {file.name for file in self.files}
-        if len(names) != len(self.files) or names & {tensor.file for tensor in self.tensors}:
-            raise Refused("the layout lists a file twice")
+        shards = {tensor.file for tensor in self.tensors}
+        folders = {str(folder) for name in names for folder in PurePosixPath(name).parents}
+        if len(names) != len(self.files) or names & shards or folders & (names | shards):
+            raise Refused("the layout lists a file twice, or also as a folder")
         for tensor in self.tensors:
             if tensor.dtype not in ITEM_BYTES:
                 raise Refused(f"tensor {quote(tensor.key)} has the unknown dtype {quote(tensor.dtype)}")

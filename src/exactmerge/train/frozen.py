@@ -11,6 +11,8 @@ import torch
 import transformers
 from safetensors.torch import load_file
 
+from exactmerge.checkpoints import config
+from exactmerge.checkpoints.padding import reads_padding
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import digest
@@ -54,6 +56,14 @@ def vocabulary(tokenizer: Any) -> dict[str, Any]:
     return {"the tokenizer's vocabulary": len(tokenizer), "the chat template": str(tokenizer.chat_template)}
 
 
+def config_of(model: Any) -> dict[str, Any]:
+    return model.config.to_dict() if isinstance(model, transformers.PreTrainedModel) else {}
+
+
+def check_config(model: Any, published: Mapping[str, Any]) -> None:
+    config.check_config(config_of(model), published, reads_padding(type(model)))
+
+
 def hold_statistics(model: Any) -> None:
     """Batch norm uses the checkpoint's statistics in training too, as the merged model will."""
     for module in model.modules():
@@ -69,12 +79,13 @@ def check_loaded(model: Any, folder: Path, layout: Layout, matrices: Mapping[int
     """Refuse a model that is not the checkpoint in this folder. `matrices` names those that each version will set."""
     stored = {key: tensor for path in folder.glob("*.safetensors") for key, tensor in load_file(path).items()}
     state = state_of(model)
-    published = _published(model, folder) if isinstance(model, transformers.PreTrainedModel) else stored
+    published, settings = _published(model, folder) if config_of(model) else (stored, {})
     set_anew = {id(state[name]) for name in matrices.values()}
     state = {name: tensor for name, tensor in state.items() if id(tensor) not in set_anew}
     plain = {name: tensor for name, tensor in state.items() if not (quantized_bits(tensor) and name in published)}
     refuse(Watch({name: published[name] for name in plain if name in published}).changes(plain))
     refuse({name: CHANGED for name in state.keys() - plain if not _is_quantized_from(state[name], published[name])})
+    check_config(model, settings)
     # A matrix under a name that is not known here would stay at this version for ever.
     absent = [spec for number, spec in enumerate(layout.matrices) if number not in matrices and not spec.whole]
     shapes = {spec.stored_shape for spec in absent}
@@ -94,8 +105,8 @@ def _is_quantized_from(weight: torch.Tensor, original: torch.Tensor) -> bool:
     return any((held - side).norm() <= QUANTIZED_ERROR * side.norm() for side in sides)
 
 
-def _published(model: Any, folder: Path) -> State:
-    """The checkpoint under the model's own names. Its files are mapped, not read."""
+def _published(model: Any, folder: Path) -> tuple[State, dict[str, Any]]:
+    """The checkpoint under the model's own names, and its config. Its files are mapped, not read."""
     verbosity = transformers.logging.get_verbosity()
     transformers.logging.set_verbosity_error()  # type: ignore[no-untyped-call]
     try:
@@ -104,7 +115,7 @@ def _published(model: Any, folder: Path) -> State:
     finally:
         transformers.logging.set_verbosity(verbosity)
     missing = {name for name in found["missing_keys"] if not name.endswith("num_batches_tracked")}
-    return {name: tensor for name, tensor in state_of(twin).items() if name not in missing}
+    return {name: tensor for name, tensor in state_of(twin).items() if name not in missing}, config_of(twin)
 
 
 class Watch:

@@ -1,13 +1,15 @@
 """Uploads a base checkpoint as version 0 of a new model."""
 
 import asyncio
+import logging
 import secrets
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from exactmerge.checkpoints.base import INDEX, PICKLED, PICKLES, TRAVELS, Checkpoint
+from exactmerge.checkpoints import companions
+from exactmerge.checkpoints.base import CONFIG, INDEX, PICKLED, PICKLES, Checkpoint
 from exactmerge.client.admin.changing import change
 from exactmerge.client.admin.exporting import dtype_code
 from exactmerge.client.http.attempt import Attempt
@@ -20,10 +22,12 @@ from exactmerge.formats.layout import Chunk, Layout
 from exactmerge.formats.pack import digest
 from exactmerge.limits import MIB
 
+log = logging.getLogger(__name__)
+
 LANES = 8
 BATCH_BYTES = 8 * MIB
 STORING_S = 120.0  # for which a node may be silent while it makes a chunk or the first version durable
-HUB_FILES = ["*.safetensors", INDEX, *TRAVELS]
+HUB_FILES = ["*.safetensors", INDEX, *companions.KNOWN, *companions.EMBEDDER]
 LOG_IN = "log in with `hf auth login` or set HF_TOKEN"
 
 
@@ -43,9 +47,16 @@ def base_folder(base: str | Path) -> Path:
         ) from None
     try:
         folder = Path(snapshot_download(name, allow_patterns=HUB_FILES, ignore_patterns=["*/*", "consolidated*"]))
+        asked = {pattern for pattern in HUB_FILES if "/" not in pattern}
+        while named := set(companions.patterns(folder)) - asked:  # Each config that arrives may name further files.
+            # With the config, since the library warns if nothing matches.
+            snapshot_download(name, revision=folder.name, allow_patterns=[CONFIG, *named])
+            asked |= named
         pickled = not any(folder.glob("*.safetensors")) and any(
             file.endswith(PICKLES) for file in list_repo_files(name)
         )
+    except Refused:
+        raise
     except errors.GatedRepoError as error:
         raise Refused(f"{name} is a gated model: accept its terms on its page on the hub, and {LOG_IN}") from error
     except errors.RepositoryNotFoundError as error:
@@ -81,6 +92,8 @@ def batches(chunks: Sequence[Chunk], most: int) -> Iterator[range]:
 async def create_model(
     transport: Transport, name: str, checkpoint: Checkpoint, layout: Layout, policy: Policy, progress: Progress | None
 ) -> ModelStatus:
+    for sentence in checkpoint.remarks():
+        log.warning("%s", sentence)
     request = NewModel(name=name, layout=layout, policy=policy, id=secrets.token_hex(8))
     draft = await change(transport, "POST", route("models"), Draft, request)
     if draft.chunks != layout.chunks():

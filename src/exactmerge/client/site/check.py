@@ -14,6 +14,7 @@ from msgspec import Struct
 from exactmerge.arithmetic.ancestry import Ancestry
 from exactmerge.arithmetic.bounds import check_factors, check_update
 from exactmerge.checkpoints.adapter import read_adapter, stamp_of
+from exactmerge.checkpoints.config import check_saved_config
 from exactmerge.checkpoints.model_card import check_loaded_base
 from exactmerge.checkpoints.tokenizer import check_tokenizer
 from exactmerge.client.http.addresses import Urls, parse_urls
@@ -176,6 +177,7 @@ def _adapter(
         check_loaded_base(folder, space.base, layout, version.manifest.learnt, lambda at: pulled.folded(at, seen))
         space.earlier.check(records, pulled, seen, vouched=False)
         check_tokenizer(folder, space.base)
+        check_saved_config(folder, space.base)
         ancestry = Ancestry(version.number, vouched=False, restores=version.manifest.restores)
         last = now.receipt.round - 1 if now.receipt else -1
         older = {

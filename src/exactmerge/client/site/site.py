@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.adapter import read_adapter, weights_path
+from exactmerge.checkpoints.config import check_saved_config
 from exactmerge.checkpoints.model_card import check_loaded_base
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tokenizer import check_tokenizer
@@ -212,6 +213,7 @@ class Site(Client):
         learnt, folded = version.published.manifest.learnt, functools.partial(version.folded, stamp=stamp)
         read = read_adapter(folder, version.layout, stamp, folded, version.tensor, assume_start, learnt, version.head)
         check_tokenizer(folder, self.workspace.base)
+        check_saved_config(folder, self.workspace.base)
         if not assume_start:
             check_loaded_base(folder, self.workspace.base, version.layout, learnt, folded)
         if not (read.stamped or assume_start):

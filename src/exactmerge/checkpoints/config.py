@@ -1,0 +1,76 @@
+"""A config decides what the weights compute, and no upload carries it. So a site's must be the model's own."""
+
+import json
+import re
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+from exactmerge import limits
+from exactmerge.checkpoints.tensorfile import read_json
+from exactmerge.errors import Refused, quote
+
+Config = Mapping[str, Any]
+PADDING = "pad_token_id"
+ANSWERS = ("id2label", "problem_type")
+# Every other setting is compared, so one that is not known here is refused rather than lost.
+FREE = re.compile(
+    # How the model was saved, and how it is loaded and run
+    r"_.*|architectures|transformers_version|(torch_)?dtype|quantization_config|pretraining_tp|chunk_size_feed_forward"
+    r"|use_cache|cache_implementation|return_dict|output_(attentions|hidden_states|router_logits)|reference_compile"
+    # What acts only in training
+    r"|.*(dropout|pdrop|layerdrop|drop_path|drop_rate|jitter|loss|label_smoothing).*|ctc_zero_infinity"
+    r"|apply_spec_augment|mask_(time|feature)_.*|gradient_checkpointing|initializer_(range|factor)|finetuning_task"
+    # What acts only in generation. A Trainer copies these tokens from its tokenizer.
+    r"|(bos|eos|pad)_token_id|forced_.*|.*suppress_tokens|max_length|task_specific_params"
+)
+
+
+def check_config(own: Config, published: Config, reads_padding: bool) -> None:
+    """`reads_padding` is for a classifier that takes its answer from the last token before the padding."""
+    own, published = (json.loads(json.dumps(config, default=str)) for config in (own, published))
+    if own.get("label2id") == {name: int(number) for number, name in (own.get("id2label") or {}).items()}:
+        del own["label2id"]  # It says no more than `id2label`, and a published one may be missing or stale.
+    found = list(_differences(_settled(own), _settled(published)))
+    if reads_padding and (padding := _padding(own)) != _padding(published):
+        found.append((PADDING, padding, _padding(published)))
+    if found:
+        name, here, there = found[0]
+        raise Refused(
+            f"the config's {name} is {quote(here)} here and {quote(there)} in the published model. No upload carries "
+            "that, so the merged model would not answer as the one trained here. Leave the config as it is published. "
+            "If all sites need this change, the admin must create the model from a config.json that has it",
+            "wrong_start",
+        )
+
+
+def check_saved_config(folder: Path, base: Path) -> None:
+    """Some trainers save the model's config beside the adapter. Releases spell only these settings alike."""
+    paths = [each / "config.json" for each in (folder, base)]
+    if all(path.exists() for path in paths):
+        own, published = (read_json(path, dict[str, Any], limits.JSON_BYTES) for path in paths)
+        if isinstance(own.get("id2label", {}), dict) and "model_type" in own:
+            own, published = ({name: each.get(name) for name in ANSWERS} for each in (own, published))
+            check_config(own, published, reads_padding=False)
+
+
+def _padding(config: Config) -> int | None:
+    padding: int | None = (config.get("text_config") or config).get(PADDING)
+    return padding
+
+
+def _settled(config: dict[str, Any]) -> dict[str, Any]:
+    """transformers fills in `problem_type` at the first loss, which changes nothing if the labels are of this kind."""
+    labels = config.get("id2label") or {"0": "LABEL_0", "1": "LABEL_1"}  # It leaves its default out of a file.
+    usual = "regression" if len(labels) == 1 else "single_label_classification"
+    return config | {"id2label": labels, "problem_type": config.get("problem_type") or usual}
+
+
+def _differences(own: Config, published: Config, within: str = "") -> Iterator[tuple[str, Any, Any]]:
+    for name, value in published.items():
+        if FREE.fullmatch(name) or name not in own or own[name] == value:
+            continue
+        if isinstance(value, dict) and "model_type" in value and isinstance(own[name], dict):
+            yield from _differences(own[name], value, f"{within}{name}.")
+        else:
+            yield within + name, own[name], value

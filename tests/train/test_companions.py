@@ -1,0 +1,102 @@
+"""The files that travel with the weights."""
+
+import json
+import shutil
+import tarfile
+from fnmatch import fnmatch
+
+import pytest
+from msgspec.structs import replace
+
+from exactmerge import Refused, Site
+from exactmerge.checkpoints.base import Checkpoint
+from exactmerge.client.admin.creating import base_folder
+from exactmerge.client.files import listing
+from exactmerge.formats.documents import decode, encode
+from exactmerge.formats.layout import File, Layout
+from tests.train.architectures import tiny
+from tests.train.federation import Federation
+from tests.train.test_extras import curl
+
+NAMED = {
+    "modules.json": [{"path": ""}, {"path": "1_Pooling", "type": "pooling.Own"}, {"path": "2_Router"}, {"path": "3"}],
+    "sentence_bert_config.json": {},
+    "1_Pooling/config.json": {"pooling_mode": "cls"},
+    "2_Router/router_config.json": {"structure": {"query": ["query_0_Dense"]}},
+    "2_Router/query_0_Dense/model.safetensors": "weights",
+    "additional_chat_templates/tool_use.jinja": "{{ tools }}",
+    "tokenizer_config.json": {
+        "auto_map": {"AutoTokenizer": ["words.Words", None]},
+        "vocab_file": "words.list",
+        "merges_file": "../outside.txt",
+        "train_file": "patients.csv",
+    },
+    "words.list": "fever",
+    "words.py": "from .spelling import fold",
+    "spelling.py": "",
+    "pooling.py": "",
+}
+UNNAMED = ["patients.csv", "train.py", "1_Pooling/notes.txt", "runs/config.json"]
+
+
+def write(folder, files):
+    for name, content in files.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(content if isinstance(content, str) else json.dumps(content))
+
+
+@pytest.fixture
+def embedder(tmp_path):
+    tiny("DistilBertModel").save_pretrained(folder := tmp_path / "embedder")
+    write(folder, NAMED | dict.fromkeys([*UNNAMED, ".env", "../outside.txt"], "private"))
+    return folder
+
+
+def test_every_route_has_the_named_files_and_the_rest_is_listed(cluster, tmp_path, embedder, caplog):
+    federation = Federation(cluster, tmp_path, embedder)
+    assert "them: '1_Pooling/notes.txt', 'patients.csv', 'runs/', 'train.py'\n" in caplog.text
+    curl(federation, "a", "versions/0/pull.tar?rank=0", "-o", tmp_path / "pull.tar")
+    with tarfile.open(tmp_path / "pull.tar") as archive:
+        archive.extractall(tmp_path / "curl", filter="data")
+    for folder in (
+        tmp_path / "curl/base",
+        Site(federation.url, federation.token("a"), tmp_path / "a").pull(rank=2).base,
+        federation.admin.export(federation.model, tmp_path / "out").folder,
+    ):
+        made = {".exactmerge-export.json", "README.md"}
+        assert listing(folder).keys() - made == {*NAMED, "config.json", "model.safetensors"}
+        assert all((folder / name).read_bytes() == (embedder / name).read_bytes() for name in NAMED)
+
+
+def test_a_hub_model_is_fetched_with_what_its_configs_name(tmp_path, embedder, monkeypatch):
+    def download(name, allow_patterns, ignore_patterns=(), revision=None):
+        for file in listing(embedder):
+            wanted, ignored = (any(fnmatch(file, each) for each in kind) for kind in (allow_patterns, ignore_patterns))
+            if wanted and not ignored:
+                (tmp_path / "snapshot" / file).parent.mkdir(parents=True, exist_ok=True)
+                shutil.copy(embedder / file, tmp_path / "snapshot" / file)
+        return tmp_path / "snapshot"
+
+    monkeypatch.setattr("huggingface_hub.snapshot_download", download)
+    assert listing(base_folder("clinic/embedder")).keys() == {*NAMED, "config.json", "model.safetensors"}
+
+
+@pytest.mark.parametrize(
+    ("files", "cause"),
+    [
+        ({"modules.json": [{"path": ".."}]}, "no plain folder"),
+        ({"modules.json": [{"path": "/tmp"}]}, "no plain folder"),
+        ({"3/pytorch_model.bin": ""}, "3/pytorch_model.bin, are a pickle"),
+    ],
+)
+def test_a_step_that_cannot_travel_is_refused(embedder, files, cause):
+    write(embedder, files)
+    with pytest.raises(Refused, match=cause):
+        Checkpoint(embedder)
+
+
+def test_a_layout_names_no_path_that_a_site_could_not_safely_write(embedder):
+    layout = Checkpoint(embedder).layout(None)
+    for name in ("../a", "/a", "a/../b", "a/.b", "a//b", "a/", "1_Pooling", "config.json/a", "model.safetensors/a"):
+        with pytest.raises(Refused):
+            decode(encode(replace(layout, files=(*layout.files, File(name, 1)))), Layout, "the layout").check()

@@ -1,0 +1,104 @@
+"""What decides a model's answers beside its weights is the same at every site and in the export, or is refused."""
+
+import functools
+import json
+
+import numpy as np
+import pytest
+import torch
+import transformers
+
+from exactmerge import Refused, Site
+from exactmerge.checkpoints.base import Checkpoint
+from tests.train.architectures import nudge, tiny
+from tests.train.federation import Federation
+from tests.train.test_saved_folders import save_trained
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+Classifier = transformers.AutoModelForSequenceClassification
+TEXT, LABELS = "text-classification", ["urgent", "routine"]
+MULTI = "multi_label_classification"
+
+
+def saved(folder, kind="DistilBertForMaskedLM", **config):
+    model = tiny(kind)
+    model.config.update(config)
+    model.save_pretrained(folder)
+    return folder
+
+
+def config_of(checkpoint):
+    (chunk,) = (chunk for chunk in checkpoint.layout(None).fixed_chunks() if chunk.name == "config.json")
+    return json.loads(bytes(checkpoint.read(chunk)))
+
+
+def test_a_learner_loads_with_the_models_own_config_but_for_what_only_training_reads(cluster, tmp_path):
+    federation = Federation(cluster, tmp_path, saved(tmp_path / "base"), task=TEXT, labels=LABELS)
+    for name, value in {
+        "id2label": {0: "routine", 1: "urgent"},
+        "label2id": {"routine": 0, "urgent": 1},
+        "problem_type": MULTI,
+        "activation": "relu",
+    }.items():
+        with pytest.raises(Refused, match=f"config's {name} is"):
+            federation.learner("a", load=functools.partial(Classifier.from_pretrained, **{name: value}))
+    free = {"dropout": 0.3, "attn_implementation": "eager", "dtype": torch.bfloat16, "pad_token_id": 5}
+    federation.learner(
+        "a", load=functools.partial(Classifier.from_pretrained, id2label=dict(enumerate(LABELS)), **free)
+    )
+
+
+def test_a_new_head_takes_no_problem_type_that_only_the_old_one_had(tmp_path):
+    old = saved(tmp_path, "DistilBertForSequenceClassification", problem_type="regression")
+    assert config_of(Checkpoint(old, TEXT, 3))["problem_type"] is None
+    assert config_of(Checkpoint(old, TEXT, 1))["problem_type"] == "regression"
+
+
+def test_a_classifier_that_also_sees_gets_its_padding_token_where_it_looks_for_it(tmp_path):
+    tiny("Gemma3ForConditionalGeneration", text_config={"pad_token_id": None}).save_pretrained(tmp_path)
+    assert config_of(Checkpoint(tmp_path, TEXT, 2))["text_config"]["pad_token_id"] == 1
+
+
+def test_a_saved_folder_that_shows_other_labels_or_padding_is_refused(cluster, tmp_path, tiny_model):
+    federation = Federation(cluster, tmp_path, tiny_model(), task=TEXT, labels=LABELS)
+    site = Site(federation.url, federation.token("a"), tmp_path / "a")
+    start = site.pull(rank=2)
+    out = save_trained(Classifier.from_pretrained(start.base), start, tmp_path / "trained")
+    for kind, change, cause in [
+        (transformers.AutoTokenizer, {"pad_token": "<unk>"}, "pad_token is '<unk>'"),
+        (transformers.AutoConfig, {"id2label": dict(enumerate(LABELS[::-1]))}, "id2label"),
+    ]:
+        kind.from_pretrained(start.base, **change).save_pretrained(out)
+        with pytest.raises(Refused, match=cause):
+            site.push(out, examples=1)
+        kind.from_pretrained(start.base).save_pretrained(out)
+    assert site.push(out, examples=1)
+
+
+@pytest.mark.parametrize(
+    ("own", "task", "labels", "remark"),
+    [
+        (LABELS, TEXT, LABELS, None),
+        (LABELS, TEXT, 2, None),
+        (LABELS, TEXT, ["Urgent", "Routine"], "kept"),
+        (["LABEL_0", "LABEL_1"], TEXT, LABELS, "kept"),
+        (LABELS, TEXT, ["ill", "well"], "discarded"),
+        (LABELS, TEXT, 3, "discarded"),
+        (LABELS, "question-answering", None, "discarded"),
+    ],
+)
+def test_a_trained_head_is_kept_or_the_admin_is_told(tmp_path, own, task, labels, remark):
+    model = nudge(tiny("DistilBertForSequenceClassification", id2label=dict(enumerate(own))))
+    model.save_pretrained(tmp_path)
+    checkpoint = Checkpoint(tmp_path, task, labels)
+    assert [remark in sentence for sentence in checkpoint.remarks()] == ([True] if remark else [])
+    if remark != "discarded":
+        assert np.array_equal(checkpoint.tensor("classifier.weight"), model.classifier.weight.detach())
+    if isinstance(labels, list):
+        assert list(config_of(checkpoint)["id2label"].values()) == labels
+
+
+def test_a_heads_labels_in_another_order_are_refused(tmp_path):
+    tiny("DistilBertForSequenceClassification", id2label=dict(enumerate(LABELS))).save_pretrained(tmp_path)
+    with pytest.raises(Refused, match=r"in the order \['urgent', 'routine'\]"):
+        Checkpoint(tmp_path, TEXT, ["Routine", "urgent"])
