@@ -16,9 +16,10 @@ import numpy as np
 
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.bounds import norm
-from exactmerge.arithmetic.grid import Shared, share, typical_step
+from exactmerge.arithmetic.grid import Shared, typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head, residual_step
 from exactmerge.arithmetic.rounding import fold_tail
+from exactmerge.arithmetic.starts import share
 from exactmerge.bench.workload import HEAD_RANK, Training, Workload, blank_factors
 from exactmerge.codec.head import encode_head
 from exactmerge.codec.head_patch import apply_head_patch, encode_head_patch

@@ -29,8 +29,9 @@ from aiohttp import web
 from benchmarks.codec import bench_updates
 from exactmerge import Site
 from exactmerge.arithmetic.bounds import norm
-from exactmerge.arithmetic.grid import share, typical_step
+from exactmerge.arithmetic.grid import typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head
+from exactmerge.arithmetic.starts import share
 from exactmerge.arithmetic.types import BFLOAT16
 from exactmerge.codec.head import encode_head
 from exactmerge.codec.head_patch import encode_head_patch

@@ -63,6 +63,33 @@ measures units and error in every round, in two passes that take 50 ms together,
 - **A float32 sum of the tail is itself a few units off** where the head is as large as the weights, as in a new classifier. Starts in
   float32 now sum it in float64.
 
+## Starts of every rank
+
+0.4.0 measured the grid's error and took the last rounding to add a sixth of the squared units. That is untrue in two ways. A few entries do not
+average out: one entry's rounding alone can be 0.99 units. And a site of rank k rounds the weights less its part of the head, so once rounds had
+halved a matrix four times, its frozen weights were 16 times the merged ones, and so were their units.
+
+`tests/arithmetic/test_starts.py` draws histories of 8 rounds that add noise, shrink, erase and flip matrices of 1 to 25,500 entries, and
+makes every start. They are far harsher than training. Of 5,850 histories with other seeds than the test's:
+
+| With | Histories with a start over a unit off |
+|---|---|
+| No check of the starts | 3,532 |
+| Finer steps, and else the head moved into the residual | 5 |
+| The finest steps for a dense base's remainder, when sites have a finer dtype than the checkpoint | 1 |
+| No head of over 8 times the weights | 0 |
+
+For a matrix of many entries the guarantee is statistical, at about six deviations. The check costs 4 to 5 ms a matrix, beside the grid's 55 ms at
+4096 x 4096. No format changed, and a stored version stays as it is: its successor is checked like any other.
+
+| Not built | Why |
+|---|---|
+| Making all 65 starts of a large matrix | Seconds for each matrix, after the close |
+| Bounding a unit by `eps` times the value | A weight's unit is between half of that and all of it, so every grid would have to be 7% finer |
+| Sampling the rounding error itself | One large weight in the sample would stand for thousands, and cost a model its head |
+| Putting the base's rounding error into the adapter | It has full rank |
+| Dropping only the components that cancel | It would keep more of the head, in a case that training hardly reaches |
+
 ## Why `site_dtype` is off
 
 A step is a few units in the last place, so each bit of the sites' dtype halves it. At the reference a patch takes 0.15 bits a weight

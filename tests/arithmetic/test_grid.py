@@ -1,9 +1,10 @@
 import numpy as np
 import pytest
 
-from exactmerge.arithmetic.grid import Shared, share
+from exactmerge.arithmetic.grid import Shared
 from exactmerge.arithmetic.head import first_head
 from exactmerge.arithmetic.rounding import dense_base, fold_tail, start_at
+from exactmerge.arithmetic.starts import share
 from exactmerge.arithmetic.types import BFLOAT16, Head
 from tests.arithmetic import twin
 from tests.arithmetic.twin import product, random_head, units_off, wide

@@ -3,9 +3,10 @@
 import numpy as np
 import pytest
 
-from exactmerge.arithmetic.grid import Shared, share, typical_step
+from exactmerge.arithmetic.grid import Shared, typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head, starting_factors
 from exactmerge.arithmetic.rounding import fold_tail, merged
+from exactmerge.arithmetic.starts import share
 from tests.arithmetic import twin
 from tests.arithmetic.twin import size, trained, units_off, wide
 

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from exactmerge.arithmetic.grid import share
 from exactmerge.arithmetic.head import Scale, advance, first_head
+from exactmerge.arithmetic.starts import share
 from exactmerge.arithmetic.types import BFLOAT16, FLOATS, Head
 from exactmerge.codec.patch import plain_grid
 

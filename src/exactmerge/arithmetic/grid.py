@@ -27,7 +27,6 @@ LIMIT, LEAST_LIMIT, CHANCE = 0.80, 1 / 64, 4.5
 AIM = 0.92  # of the limit, so that a grid lasts while the weights drift
 # In units of a typical weight. Promise 6 would let one huge weight make the grid coarse for all the others.
 COARSEST = 5.0
-OUTGROWN = 2.0  # how much finer than it need be a grid may get
 
 _QUARTERS = np.array([1.0, 1.189207115002721, 1.4142135623730951, 1.681792830507429])  # No libm, whose bits vary.
 
@@ -65,38 +64,19 @@ class Shared(NamedTuple):
     grid: Grid | None = None
 
 
-class _Survey(NamedTuple):
+class Survey(NamedTuple):
+    squares: float  # of the merged weights' units
+    chance: float  # the share of that by which a start's squared error may scatter
     limit: float  # of the grid's squared error
     steps: Steps  # that suit the weights as they are now
 
 
 def typical_step(weights_norm: float, entries: int, dtype: np.dtype[Any]) -> float:
-    """About the step that `share` chooses for normal weights with this norm."""
+    """About the step that `survey` chooses for normal weights with this norm."""
     return 2.2 * float(finfo(dtype).eps) * weights_norm / math.sqrt(entries)  # type: ignore[no-untyped-call]
 
 
-def share(
-    original: Array, residual: Float64Matrix, head: Head, last: Grid | None, dtype: np.dtype[Any], matrix: int
-) -> Grid | None:
-    """The residual on the last grid's steps while those keep promise 6 for starts in `dtype`, and else on new ones.
-
-    None if the steps would have to be so fine that the counts overflow, as when a round erases a float32 matrix.
-    """
-    residual = np.ascontiguousarray(residual)
-    limit, steps = _survey(original, residual, head, dtype)
-    if last and steps.size < OUTGROWN * last.steps.size:
-        grid, error = _place(residual, last.steps, last.cells, matrix)
-        if error <= limit:
-            return grid
-    for _ in range(3):
-        grid, error = _place(residual, steps, None, matrix)
-        if error <= limit:
-            return grid
-        steps = replace(steps, size=steps.size / 2)
-    return None
-
-
-def _survey(original: Array, residual: Float64Matrix, head: Head, dtype: np.dtype[Any]) -> _Survey:
+def survey(original: Array, residual: Float64Matrix, head: Head, dtype: np.dtype[Any]) -> Survey:
     info = finfo(dtype)  # type: ignore[no-untyped-call]
     unit, least = float(info.eps), float(info.smallest_normal)
     by_row, by_column = (np.zeros(length, np.float32) for length in original.shape)
@@ -110,7 +90,7 @@ def _survey(original: Array, residual: Float64Matrix, head: Head, dtype: np.dtyp
     shape = Steps(1.0, _scales(by_row, len(by_column)), _scales(by_column, len(by_row)))
     spread = math.prod(float(line @ line) for line in shape.by_line())
     size = math.sqrt(12 * allowed * max(AIM - chance, 1 / 2) / spread)
-    return _Survey(allowed, replace(shape, size=min(size, COARSEST * unit * typical)))
+    return Survey(unit**2 * squares, chance, allowed, replace(shape, size=min(size, COARSEST * unit * typical)))
 
 
 def _scales(roots: Array, length: int) -> Array:
@@ -120,7 +100,7 @@ def _scales(roots: Array, length: int) -> Array:
     return scales.astype(np.int8)
 
 
-def _place(residual: Float64Matrix, steps: Steps, old: Array | None, matrix: int) -> tuple[Grid, float]:
+def place(residual: Float64Matrix, steps: Steps, old: Array | None, matrix: int) -> tuple[Grid, float]:
     """The grid and its squared error. If no count has moved, the cells are the old array itself."""
     width = CELLS[0] if old is None else old.dtype
     while True:

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from exactmerge.arithmetic.accumulate import Mean
 from exactmerge.arithmetic.bounds import norm
-from exactmerge.arithmetic.grid import Grid, Shared, share, typical_step
+from exactmerge.arithmetic.grid import Grid, Shared, typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head, norm_bound, residual_step
-from exactmerge.arithmetic.rounding import dense_base
+from exactmerge.arithmetic.starts import for_sites
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head, raw_bytes
 from exactmerge.codec.head import encode_head
 from exactmerge.codec.head_patch import encode_head_patch
@@ -68,25 +68,19 @@ def first_version(original: Array, rank: int, matrix: int) -> PackedResult:
     return _pack({"head": encode_head(head), "base": raw_bytes(original)}, head)
 
 
-def _shared(head: Head, residual: Float64Matrix, last: Grid | None, held: SiteState, matrix: int) -> Shared:
-    """A residual of more steps than a cell can count goes into a base of its own, and the grid holds the remainder."""
-    if grid := share(held.original, residual, head, last, held.dtype, matrix):
-        return Shared(held.original, grid)
-    base = dense_base(held.original, residual, matrix)
-    remainder = residual + held.original - base
-    return Shared(base, share(base, remainder, head, None, held.dtype, matrix) if np.isfinite(base).all() else None)
-
-
 def _packed_result(
     head: Head, residual: Float64Matrix | None, last: Grid | None, held: SiteState, matrix: int
 ) -> PackedResult:
     """`last` is the grid whose steps and history this one should go on from."""
+    base, grid = Shared(held.original)
+    if residual is not None:
+        usable = last if held.base_piece == held.original_piece else None
+        head, residual, (base, grid) = for_sites(held.original, residual, head, usable, held.dtype, matrix)
     stored: dict[Kind, Buffer] = {"head": encode_head(head)}
     if (patch := encode_head_patch(held.head, head)) and len(patch) < len(stored["head"]):
         stored["head_patch"] = patch
     facts: dict[str, Any] = {"base": held.original_piece}
     if residual is not None:
-        base, grid = _shared(head, residual, last if held.base_piece == held.original_piece else None, held, matrix)
         if base is not held.original:
             stored["base"] = raw_bytes(base)
             del facts["base"]

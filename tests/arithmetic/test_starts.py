@@ -1,0 +1,79 @@
+"""Promise 6 for any shape, dtype, rank and history, through the merger's own steps."""
+
+import numpy as np
+import pytest
+
+from exactmerge.arithmetic.head import Scale, advance, first_head, residual_step, starting_factors
+from exactmerge.arithmetic.rounding import fold_tail
+from exactmerge.arithmetic.starts import for_sites
+from exactmerge.arithmetic.types import BFLOAT16
+from tests.arithmetic.twin import DTYPES, product, size, units_off, wide
+
+SHAPES = [(1, 1), (2, 1), (1, 3), (2, 2), (3, 5), (8, 8), (1, 128), (12, 12), (20, 24), (12, 512), (150, 170)]
+SCALE = 3.0  # by which float32 cannot divide exactly
+
+
+def original_weights(random, shape):
+    normal = random.normal(0, 0.02, shape)
+    outlier = normal.copy()
+    outlier[0, 0] = 64
+    uneven = normal * np.exp(random.normal(0, 1.5, (shape[0], 1)) + random.normal(0, 1, shape[1]))
+    return [normal, normal, np.zeros(shape), np.ones(shape), outlier, uneven, normal * (normal > 0)][random.integers(7)]
+
+
+def update_to(random, weights):
+    noise = random.standard_normal(weights.shape) * (size(weights) / weights.size**0.5 or 0.01)
+    one_row, one_entry = np.zeros_like(weights), np.zeros_like(weights)
+    one_row[0], one_entry[0, 0] = weights[0], weights[0, 0]
+    return [
+        noise * 10.0 ** random.uniform(-7, 0),
+        np.outer(noise[:, 0], random.standard_normal(weights.shape[1])) * 10.0 ** random.uniform(-3, 0.5),
+        -weights * 10.0 ** random.uniform(-4, -1),
+        -weights * random.choice([0.3, 0.5, 0.9, 0.999, 1.0, 2.0]),
+        -one_row,
+        -one_entry,
+    ][random.integers(6)]
+
+
+def worst_start(shape, dtype, sites_dtype, seed):
+    random = np.random.default_rng(seed)
+    original = original_weights(random, shape).astype(dtype)
+    head, residual, grid, worst = first_head(*shape, min(*shape, 12), seed), None, None, 0.0
+    merged = wide(original)
+    for number in range(8):
+        update = update_to(random, merged)
+        if not (norm := size(update)):
+            continue
+        head, residual = advance(head, residual, update, number, residual_step(norm, update.size), Scale(norm, 1e-4))
+        change, terms = residual + product(head), size(residual) + size(head.b)
+        head, residual, shared = for_sites(original, residual, head, grid, sites_dtype, seed)
+        assert size(residual + product(head) - change) <= 1e-15 * terms
+        merged, grid = wide(original) + residual + product(head), shared.grid if shared.base is original else None
+        for rank in range(head.rank + 1):
+            b, a = starting_factors(head, rank, SCALE, 0)
+            start = wide(fold_tail(shared, head, rank, sites_dtype, seed)) + SCALE * wide(b) @ wide(a)
+            worst = max(worst, units_off(start, merged, sites_dtype))
+    return worst
+
+
+@pytest.mark.parametrize("dtype", DTYPES, ids=str)
+@pytest.mark.parametrize("shape", SHAPES, ids=str)
+def test_every_start_is_within_a_unit_after_any_history(shape, dtype):
+    for seed in range(12):
+        sites_dtype = dtype if seed % 4 else DTYPES[seed // 4 % 3]
+        assert worst_start(shape, dtype, sites_dtype, seed) <= 1, f"seed {seed}"
+
+
+@pytest.mark.parametrize("share", [0.01, 0.3, 3.0])
+def test_a_head_that_cancels_nothing_is_kept_and_so_are_the_steps(share):
+    random = np.random.default_rng(0)
+    original = (0.02 * random.standard_t(5, (400, 500))).astype(BFLOAT16)
+    update = random.standard_normal((400, 8)) @ random.standard_normal((8, 500))
+    head, residual = advance(first_head(400, 500, 16, 0), None, update * share * size(original) / size(update), 0)
+    grids = [None]
+    for _ in range(5):
+        residual = residual + random.normal(0, 3e-4, residual.shape)
+        kept, _, shared = for_sites(original, residual, head, grids[-1], BFLOAT16, 0)
+        assert kept is head
+        grids.append(shared.grid)
+    assert grids[-1].steps is grids[1].steps
