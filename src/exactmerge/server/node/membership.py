@@ -8,24 +8,29 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin
 from exactmerge.rounds.facts import Cluster, Member, Presence
-from exactmerge.rounds.ledger import Delete, Is, Put, Transaction
+from exactmerge.rounds.ledger import Delete, Is, Ledger, Put, Transaction
 from exactmerge.server import host
+from exactmerge.server.host import Aside
 from exactmerge.server.node.config import NodeConfig
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.waiting import persist
 
 LEASE_S = 3
 BEAT_S = 0.5
+OVERDUE_S = 1.0  # since the last renewal, after which the loop beside the node's own takes over
+WEDGED_S = 15.0  # A node whose own loop has begun no beat for this long is as good as dead, and may lose its lease.
 LISTED_BLOBS_PER_S = 20_000  # A large folder is looked through less often.
 
 log = logging.getLogger(__name__)
 
 
 class Membership:
-    def __init__(self, config: NodeConfig, store: Store, memory_bytes: int) -> None:
+    def __init__(self, config: NodeConfig, store: Store, memory_bytes: int, aside: Aside) -> None:
         self._memory_bytes, self._joined_as = memory_bytes, 0
         self._config, self._store, self._mirror, self._name = config, store, store.mirror, config.name
         self._lease: int | None = None
+        self._aside, self._is_staying = aside, False
+        self._beat_at = self._renewed_at = 0.0
         self._behind = 0  # a revision that the ledger had at the last beat and the view had not
 
     async def join(self) -> None:
@@ -57,6 +62,23 @@ class Membership:
 
     async def stay(self) -> None:
         """Raises Refused once this node has been removed, or another process has taken its name."""
+        self._is_staying = True
+        self._aside(self._keep_lease)
+        try:
+            await self._keep_beating()
+        finally:
+            self._is_staying = False
+
+    async def _keep_lease(self, ledger: Ledger) -> None:
+        """On another thread, so that load cannot cost the lease. That would move work, and load the others too."""
+        while self._is_staying:
+            now, lease = host.now(), self._lease
+            if lease and now - self._renewed_at > OVERDUE_S and now - self._beat_at < WEDGED_S:
+                with suppress(Unavailable):
+                    await ledger.renew(lease)
+            await asyncio.sleep(BEAT_S)
+
+    async def _keep_beating(self) -> None:
         while True:
             if self._mirror.view.incarnation(self._name) != self._joined_as:
                 raise Refused(f"node {self._name} was removed from the cluster, or another process has its name")
@@ -71,9 +93,11 @@ class Membership:
 
     async def _beat(self) -> None:
         mirror, started = self._mirror, host.now()
+        self._beat_at = started
         revision = await mirror.ledger.renew(self._lease) if self._lease else None
         if revision is None:
             self._lease = await mirror.ledger.grant(LEASE_S)
+        self._renewed_at = started
         health, told = self._store.health, mirror.view.presence.get(self._name)
         capacity = health.capacity if told is None or health.capacity.differs_from(told.capacity) else told.capacity
         presence = Presence(self._store.holdings.incarnation, health.is_failing(), capacity)

@@ -64,7 +64,7 @@ class Node:
             self.store, config.cache_bytes or memory.cache, memory.documents, memory.sums + memory.finishing
         )
         self._tools = Tools.create(self.store, catalog, config.threads or host.cores, memory, host.threads)
-        self._membership = Membership(config, self.store, memory.total)
+        self._membership = Membership(config, self.store, memory.total, host.aside)
         self.store.health.merge_backlog = self._tools.backlog_bytes
         self.store.health.is_finishing = lambda: self._tools.finishing.lent > 0
         checkers = host.threads(min(self._tools.threads.count, MOST_CHECKERS), "check", CHECK_NICENESS)
