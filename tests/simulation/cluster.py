@@ -32,7 +32,7 @@ class Server:
     def __init__(self, cluster: "Cluster", name: str, hardware: Hardware, settings: dict) -> None:
         self.cluster, self.name, self.url, self._settings = cluster, name, f"http://{name}:7000", settings
         self.machine = cluster.network.machines[name] = Machine(cluster.world, name, hardware)
-        self.disk = Disk(self.machine)
+        self.disk, self.zone = Disk(self.machine), settings.get("zone", name)
         self.process: Process | None = None
         self._loops: list[Process] = []  # that one, and those beside it
         self.node: Node | None = None

@@ -133,6 +133,13 @@ class Nemesis:
     def cut_power(self) -> Fault:
         return self._stop(self.some(self.nodes), loses_power=True)
 
+    def lose_many_nodes(self) -> Fault:
+        """A third to two thirds, for long enough that their work moves and their blobs are copied."""
+        nodes = self.rng.sample(self.nodes, self.rng.randint(len(self.nodes) // 3, 2 * len(self.nodes) // 3))
+        with self.down(nodes, loses_power=self.rng.random() < 0.5):
+            yield names(nodes)
+            time.sleep(self.rng.uniform(0, 15))
+
     def cut_all_power(self) -> Fault:
         with self.down(self.nodes, loses_power=True):
             yield from self.lose_ledger_quorum()
@@ -316,6 +323,7 @@ class Nemesis:
         here, others = [node.machine], [peer.machine for peer in peers]
         return {
             "a node dead": lambda: self._stop([node], loses_power=True),
+            "a zone dead": lambda: self._stop([n for n in self.nodes if n.zone == node.zone], loses_power=True),
             "a node paused": lambda: self._pause(node, whole_machine=False),
             "a node cut off from the ledger": lambda: self.cut(here, [self.ledger.machine]),
             "a node cut off from its peers": lambda: self.cut(here, others),
@@ -330,6 +338,7 @@ FAULTS = {
     for fault in (
         Nemesis.kill_node,
         Nemesis.cut_power,
+        Nemesis.lose_many_nodes,
         Nemesis.cut_all_power,
         Nemesis.crash_at_step,
         Nemesis.cut_all_power_at_step,

@@ -25,6 +25,7 @@ from tests.simulation.world import Event, Hardware, Thread
 SITE = Hardware(up=2e6, down=10e6, latency_s=0.01, callback_s=0.0)
 LEAST = checker.Traffic(versions=2, acknowledged=2, starts=2, downloads=0)
 PAST_THE_LEASE_S = 5.0
+LARGE_SHARE = 0.125  # of the seeds have 9 to 12 nodes, and lose many of them in each episode
 
 
 @dataclass(frozen=True)
@@ -83,6 +84,15 @@ def draw_shape(rng: random.Random, seed: int, admins: Sequence[str]) -> Shape:
     )
 
 
+def add_nodes(cluster: Cluster, rng: random.Random, is_large: bool) -> None:
+    hardware = Hardware(sync_s=rng.choice([0.002, 0.03]))
+    if is_large and rng.random() < 0.5:
+        for zone in "abc":
+            cluster.add_nodes(rng.randint(3, 4), hardware, zone=zone)
+    else:
+        cluster.add_nodes(rng.randint(9, 12) if is_large else rng.choice([3, 3, 3, 3, 4, 4, 5]), hardware)
+
+
 def combined(
     cluster: Cluster, bug: str | None = None, faults: Sequence[str] = (), admins: Sequence[str] = ()
 ) -> Outcome:
@@ -93,13 +103,14 @@ def combined(
     rng, injected = cluster.world.random_for("schedule"), Counter()
     if bug:
         getattr(patches, bug)()
-    cluster.add_nodes(rng.choice([3, 3, 3, 3, 4, 4, 5]), Hardware(sync_s=rng.choice([0.002, 0.03])))
+    is_large = rng.random() < LARGE_SHARE
+    add_nodes(cluster, rng, is_large)
     say(str(shape := draw_shape(rng, cluster.world.seed, admins)))
     with SimulatedWorkload(cluster, shape) as load:
         nemesis = Nemesis(cluster, load, rng)
         load.until(lambda: load.newest, rng.uniform(0, 4))
         nemesis.remember_disks()
-        if rng.random() < 0.1:
+        if rng.random() < (0.3 if is_large else 0.1):
             kind, fault = rng.choice(list(nemesis.tolerable().items()))
             with contextmanager(fault)() as detail:
                 say(f"{kind}: {detail}")
@@ -108,7 +119,8 @@ def combined(
         for _ in range(rng.choice([1, 1, 1, 2])):
             time.sleep(rng.uniform(0, 2))
             load.closing = rng.random() < 0.6  # What a frozen node holds matters most while its round stays open.
-            injected.update(episode(nemesis, faults or rng.sample(list(FAULTS), rng.randint(2, 4)), rng))
+            drawn = [*rng.sample(list(FAULTS), rng.randint(2, 4)), *["lose_many_nodes"] * is_large]
+            injected.update(episode(nemesis, faults or drawn, rng))
         time.sleep(rng.uniform(0, 2))
         load.closing = True
         load.finish(rounds=2)

@@ -6,14 +6,17 @@ import time
 from dataclasses import dataclass, field
 
 from exactmerge import Unavailable
+from exactmerge.bench.workload import RANKS
 from exactmerge.rounds.facts import BlobId
 from tests.simulation import timing
 from tests.simulation.cluster import Cluster, Server
 from tests.simulation.timing import Federation
+from tests.simulation.unbounded import MECHANISMS
 from tests.simulation.world import Hardware
 
 ZONES = 3
 FULL_MATRICES = 224
+SPREAD_S = 15.0
 GIVE_UP_S = 90.0  # after the nodes have returned, or are gone for good
 
 
@@ -34,18 +37,23 @@ class Storm:
 
 
 def lose_a_third(
-    cluster: Cluster, nodes=64, sites=2000, matrices=224, away_s=60.0, zones=False, struck_at=0.7, slower=1.0
+    cluster: Cluster, nodes=24, sites=600, matrices=84, away_s=60.0, zones=False, slower=3.0, is_light=False, off=()
 ) -> Storm:
-    """They are killed once the share `struck_at` of the uploads is accepted. `away_s=None` is for good.
+    """They are killed once 70% of the uploads is accepted. `away_s` is None for good, or 0 for no loss.
 
     With `zones` they are one of three zones. Otherwise each node is its own, and some blobs have no live copy.
     `slower` multiplies what a loop pays, so that a small cluster's loops are as busy as those of a large one.
+    With `is_light` all sites have rank 4 and finish training in turn: the same requests, and little to compute.
+    `off` names functions of unbounded.py.
     """
+    for mechanism in off:
+        MECHANISMS[mechanism]()
     hardware = Hardware(up=318e6, down=318e6).with_slower_loop(slower)
     for zone in range(ZONES):
         cluster.add_nodes((nodes + zone) // ZONES, hardware, **({"zone": f"zone{zone}"} if zones else {}))
     link = timing.link(*(mbit * matrices / FULL_MATRICES for mbit in (100, 20)))  # Uploads take their usual time.
-    federation, storm = Federation(cluster, sites, matrices, [link], upload_tolerance=0.1), Storm()
+    federation = Federation(cluster, sites, matrices, [link], (4,) if is_light else RANKS, upload_tolerance=0.1)
+    storm = Storm()
     began = math.inf
 
     def model():
@@ -55,8 +63,8 @@ def lose_a_third(
         nonlocal began
         began = cluster.world.now
 
-    cluster.after(0, lambda: federation.round(at_start=start))
-    while len(model().accepted) < struck_at * sites:
+    cluster.after(0, lambda: federation.round(SPREAD_S * is_light, at_start=start))
+    while len(model().accepted) < 0.7 * sites:
         time.sleep(0.05)
     storm.struck_s = cluster.world.now - began
     # At the full size, some matrix of the last version is sure to have all its copies on the lost nodes.
