@@ -134,6 +134,7 @@ def test_full_disks_refuse_uploads_for_now_and_still_publish(tmp_path, script):
                 break
         assert (call.outcome, call.detail.partition(":")[0]) == ("unknown", "disk_full")
         assert call.end - call.start < QUEUE_S  # It was told, and not kept waiting.
+        assert wait_until(lambda: "no room on the disks" in run.admin.model_status(run.model).waiting_for, DEADLINE_S)
         run.publish(1)
         run.upload([site, *run.sites[:2]])
         run.publish(2)

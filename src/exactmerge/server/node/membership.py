@@ -100,7 +100,7 @@ class Membership:
         self._renewed_at = started
         health, told = self._store.health, mirror.view.presence.get(self._name)
         capacity = health.capacity if told is None or health.capacity.differs_from(told.capacity) else told.capacity
-        presence = Presence(self._store.holdings.incarnation, health.is_failing(), capacity)
+        presence = Presence(self._store.holdings.incarnation, health.is_failing(), capacity, self._store.disk.is_full)
         if revision is None or told != presence:
             alive = Put(f"alive/{self._name}", encode(presence), self._lease or 0)
             await mirror.ledger.commit(
