@@ -15,6 +15,7 @@ from exactmerge.client.settings import EPSILON
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import reserve_s
 from exactmerge.errors import Refused, Unavailable
+from exactmerge.formats.review import PRIVATE_ROUNDS
 from exactmerge.train import steps
 from exactmerge.train.group import own_group
 from exactmerge.train.learner import Learner
@@ -31,7 +32,6 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 
 BUDGET_FILE = "privacy.json"
-PRIVATE_ROUNDS = "private_rounds"  # the metric by which the cluster remembers, for a site whose budget file is lost
 # Of the time for training, what a private round's steps are planned to take. The rest is for the download, and for
 # records that are longer or more than expected. See journal/training-privacy.md.
 PLANNED_SHARE = 0.6
