@@ -14,7 +14,7 @@ from exactmerge import Refused
 from exactmerge.formats.documents import encode
 from exactmerge.formats.review import METRICS_HEADER
 from tests.client.federation import Federation
-from tests.ops.tools import fresh_factors, layout_of, packed_upload, request
+from tests.ops.tools import fresh_factors, layout_of, packed_upload, request, until
 
 MARKUP, WIDE, ARABIC = "<img src=x onerror=alert(1)>", "W" * 64, 'عيادة "الأمل" \'); 7'
 ODD = {MARKUP: (1, 4.35), WIDE: (9, 0.45), ARABIC: (5, 2.1)}  # times the usual update, and the loss
@@ -313,3 +313,65 @@ def test_the_flagged_card_is_about_the_round_that_the_buttons_act_on(cluster, tm
     page.get_by_label("Which round").select_option("1")
     expect(page.locator("#site-count")).to_contain_text("Round 1 cannot be read")
     assert page.locator("#sites tr").count() == 0
+
+
+def test_the_table_has_the_sites_of_its_round_and_finds_a_name_as_it_is_typed(cluster, tmp_path, page):
+    odd = ["Hôpital Sainte-Thérèse", "Łódź Straße", "ward", *(f"a ward {number}" for number in range(250))]
+    federation = with_sites(cluster, tmp_path, ["a", "b"])
+    upload_all(federation, "a", 1, {})
+    federation.close()
+    federation.admin.add_sites(federation.model, odd)
+    open_at(page, federation)
+    names = page.locator("#sites bdi")
+    expect(page.locator("#waiting")).to_contain_text("1 more upload")
+    expect(page.locator("#sites .missing")).to_have_count(200)
+    page.get_by_role("button", name="Show all").click()
+    expect(page.locator("#sites .missing")).to_have_count(255)
+
+    for typed, first in {" hopital sainte-therese\u200e ": odd[0], "LODZ\xa0STRASSE": odd[1], "Ward": odd[2]}.items():
+        page.get_by_label("Find a site").fill(typed)
+        expect(names.first).to_have_text(first)
+    page.get_by_label("Find a site").fill("")
+    page.get_by_label("Which round").select_option("1")
+    expect(names).to_have_text(["a", "b"])
+    expect(page.locator("#sites tr:has(.missing) bdi")).to_have_text(["b"])
+
+    upload_all(federation, "a", 1, {})
+    expect(page.locator("#waiting")).to_have_text("It waits for you to close it.")
+
+
+def test_means_say_what_they_score_who_sent_them_and_where_a_rollback_lies(cluster, tmp_path, page, command):
+    federation = with_sites(cluster, tmp_path, "abcde", keep_versions=3)
+    admin, model = federation.admin, federation.model
+
+    def run_round(loss):
+        upload_all(federation, "abcde", loss, {"e": (1, loss)})
+        federation.close()
+
+    for loss in (3, 2, 4):
+        run_round(loss)
+    admin.rollback(model, 1)
+    assert "Version 4 rolled back to version 1" in command(cluster, "status", model)
+    assert "restores version 1" in command(cluster, "round", "report", model)
+    open_at(page, federation)
+    expect(page.locator("#means small")).to_have_text(["before the rollback"] * 2)
+    run_round(2)
+    expect(page.locator("#means small")).to_have_text(["after the rollback"] * 2)
+    for loss in (1.8, 1.6, 1.5, 1.4):
+        run_round(loss)
+    until(lambda: 4 not in admin.latest(model).kept, "the rollback's version to expire")
+
+    expect(page.locator("#means dt")).to_have_text(["● loss, round 9", "● eval_loss of version 8"])
+    expect(page.locator("#plot-loss .mark")).to_have_text("back to 1")
+    expect(page.locator("#plot-loss .series-0 polyline")).to_have_count(2)
+    page.get_by_label("Which round").select_option("9")
+    expect(page.get_by_role("button", name="eval_loss of version 8")).to_be_visible()
+    picture(page, "rollback")
+    page.get_by_label("Which metric").select_option("base_bits")
+    expect(page.locator("#means dt")).to_contain_text("round 9, from 1 of 5 sites")
+
+    by_round = command(cluster, "model", "metrics", model)
+    for text in (command(cluster, "status", model), command(cluster, "round", "report", model), by_round):
+        assert "4 (1 of 5 sites)" in text and "(of version 8)" in text
+    assert "rolled back to version 1" in by_round.splitlines()[4]
+    assert [item.round for item in admin.metrics(model)] == [1, 2, 3, 5, 6, 7, 8, 9]

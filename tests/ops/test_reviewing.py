@@ -91,7 +91,7 @@ def test_a_bad_site_is_seen_excluded_from_the_held_version_and_told(cluster, tmp
     command(cluster, "model", "metrics", model, "--csv", tmp_path / "loss.csv")
     table = request(cluster.url, "GET", f"/v1/models/{model}/metrics.csv", cluster.admin_token).body.decode()
     assert table == (tmp_path / "loss.csv").read_text() and table.startswith(
-        "round,sites,examples,base_bits,loss\n2,3,"
+        "round,sites,examples,base_bits,loss,sites with base_bits\n2,3,"
     )
     scraped = request(cluster.url, "GET", "/metrics", cluster.admin_token).body.decode()
     assert f'exactmerge_model_metric{{model="{model}",name="loss"}} 0.518' in scraped

@@ -57,8 +57,11 @@ def test_means_are_weighted_over_the_counted_sites_that_sent_them_and_outlive_th
     assert toy.commit(toy.closing())
     toy.finish()
     toy.round()
-    assert toy.model().metrics == [RoundMetrics(1, 2, 4, {"loss": 2.5, "round": 7})]
-    assert metrics_csv(toy.model().metrics) == "round,sites,examples,loss,mean round\n1,2,4,2.5,7.0\n"
+    assert toy.model().metrics == [RoundMetrics(1, 2, 4, {"loss": 2.5, "round": 7}, senders={"round": 1})]
+    assert (
+        metrics_csv(toy.model().metrics) == "round,sites,examples,loss,mean round,sites with round\n1,2,4,2.5,7.0,1\n"
+    )
+    assert metrics_csv([RoundMetrics(5, 1, 1, {"eval_loss": 2})]).endswith("version that eval_loss scores\n5,1,1,2,4\n")
 
 
 def test_an_upload_of_extras_alone_is_compared_with_no_other():

@@ -50,12 +50,15 @@ def _number(value: float | None) -> str:
 
 
 def report_text(report: "RoundReport", most: int | None) -> str:
+    from exactmerge.formats.review import RoundMetrics, mean_text
+
     states = {"merging": "being merged", "held": "merged, and held for approval"}
     flagged = [row for row in report.sites if row.flagged]
     lines = [
         f"Round {report.round} of {report.model} is {states.get(report.state, report.state)}. "
         f"Uploads: {len(report.sites):,}, of which {len(flagged):,} flagged."
     ]
+    lines += [f"It restores version {report.restores}."] if report.restores is not None else []
     lines += [f"Manifest: {report.manifest}"] if report.manifest else []
     lines += [f"In the way: {obstacle.message}." for obstacle in report.obstacles]
     lines += [f"Other sites can work out much of the update of {site}: {why}." for site, why in report.exposed.items()]
@@ -66,7 +69,10 @@ def report_text(report: "RoundReport", most: int | None) -> str:
         figures = map(_number, (row.update_norm, *map(row.metrics.get, report.means)))
         rows.append((row.site, f"{row.examples:,}", f"{row.share:.2%}", row.rank or "-", *figures, "; ".join(notes)))
     if report.means:
-        rows.append(("(weighted mean)", "", "", "", "", *map(_number, report.means.values()), ""))
+        means = RoundMetrics(
+            report.round, sum(not row.excluded for row in report.sites), 0, report.means, report.senders
+        )
+        rows.append(("(weighted mean)", "", "", "", "", *(mean_text(means, name) for name in report.means), ""))
     lines += [table(rows)] if report.sites else []
     if most and len(report.sites) > most:
         lines.append(f"{len(report.sites) - most:,} more sites are listed with --all or --json.")
@@ -114,12 +120,18 @@ def _drop(args: argparse.Namespace) -> None:
 
 
 def _metrics(args: argparse.Namespace) -> None:
-    from exactmerge.formats.review import metrics_csv
+    from exactmerge.formats.review import mean_text, metrics_csv
 
-    rounds = open_admin(args).metrics(args.model)
+    status = open_admin(args).model_status(args.model)
+    rounds = list(status.metrics)
     names = sorted({name for item in rounds for name in item.means})
-    rows: list[tuple[object, ...]] = [("round", "sites", "examples", *names)]
-    rows += [(item.round, item.sites, item.examples, *map(_number, map(item.means.get, names))) for item in rounds]
+    by_round: dict[int, tuple[object, ...]] = {
+        number: (*"-" * (2 + len(names)), f"rolled back to version {to}") for number, to in status.rollbacks.items()
+    }
+    for item in rounds:
+        means = (mean_text(item, name) if name in item.means else "-" for name in names)
+        by_round[item.round] = (item.sites, item.examples, *means, "")
+    rows = [("round", "sites", "examples", *names, ""), *((number, *by_round[number]) for number in sorted(by_round))]
     text = table(rows) if rounds else f"No published round of {args.model} has metrics; sites send them with a push."
     if args.csv:
         args.csv.expanduser().write_text(metrics_csv(rounds))

@@ -50,6 +50,8 @@ def policy_text(policy: "Policy") -> str:
 
 
 def model_text(model: "ModelStatus") -> str:
+    from exactmerge.formats.review import mean_text
+
     if model.version is None:
         return f"Model {model.name} is being created, and is waiting for {model.waiting_for}."
     if model.open:
@@ -66,8 +68,11 @@ def model_text(model: "ModelStatus") -> str:
     if model.excluded:
         lines.append(f"  Excluded: {', '.join(model.excluded[:20])}{', ...' if len(model.excluded) > 20 else ''}")
     if model.metrics:
-        means = ", ".join(f"{name} {mean:.4g}" for name, mean in model.metrics[-1].means.items())
-        lines.append(f"  Means of round {model.metrics[-1].round}: {means}")
+        last = model.metrics[-1]
+        means = ", ".join(f"{name} {mean_text(last, name)}" for name in last.means)
+        lines.append(f"  Means of round {last.round}: {means}")
+        since = ((number, to) for number, to in model.rollbacks.items() if number > last.round)
+        lines += [f"  Version {number} rolled back to version {to} after those were measured." for number, to in since]
     if model.lost:
         lines.append(f"  Lost uploads: {', '.join(model.lost[:20])}{', ...' if len(model.lost) > 20 else ''}")
     return "\n".join(lines)

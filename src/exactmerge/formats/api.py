@@ -106,6 +106,7 @@ class SiteStatus(Struct, frozen=True):
     max_examples: int | None
     receipt: Receipt | None  # its latest accepted upload, of any round
     accepted_at: float | None
+    first_round: int = 0  # that it could take part in; 0 if a release before 0.5.0 enrolled it
 
 
 class Latest(Struct, frozen=True):
@@ -199,6 +200,7 @@ class ModelStatus(Struct, frozen=True):
     obstacles: tuple[Obstacle, ...] = ()  # to closing or publishing the round as it stands
     held: VersionStatus | None = None  # the round's version, if it is merged and waits for approval
     metrics: tuple[RoundMetrics, ...] = ()  # of every published round that had any
+    rollbacks: dict[int, int] = {}  # by version, the earlier one whose weights it went back to
 
 
 class Usage(Struct, frozen=True):

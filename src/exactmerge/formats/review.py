@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 METRICS_HEADER = "Exactmerge-Metrics"
 BASE_BITS = "base_bits"  # the metric by which a site says that its base is quantized
 PRIVATE_ROUNDS = "private_rounds"  # and by which it says how many rounds of its privacy budget it has spent
+OF_START = "eval_loss"  # the metric that a site measures on the version that it pulled, before it trains
 METRICS_A_PUSH = 16
 SETTINGS = 32
 
@@ -46,6 +47,8 @@ class RoundMetrics(Struct, frozen=True):
     sites: int  # that counted
     examples: int
     means: dict[str, float]  # each weighted by examples, over the counted sites that sent it
+    senders: dict[str, int] = {}  # how many sent it, for each metric that not all did
+    restores: int | None = None  # only in the ledger, where a rollback has such a record, with no means
 
 
 class SiteReport(Struct, frozen=True):
@@ -72,6 +75,8 @@ class RoundReport(Struct, frozen=True):
     obstacles: list[Obstacle]
     sites: list[SiteReport]  # the suspect first, then the other flagged, and otherwise by name
     exposed: dict[str, str] = {}  # by site, why the version gives its update away; the site need not be in the round
+    senders: dict[str, int] = {}  # as in RoundMetrics
+    restores: int | None = None  # the version whose weights it publishes again, after a discard or a rollback
 
 
 class Refusal(Struct, frozen=True):
@@ -84,9 +89,22 @@ class Refusal(Struct, frozen=True):
     number: int  # among the site's refusals, from 1
 
 
+def mean_text(of: RoundMetrics, name: str) -> str:
+    """A mean, with what a reader must know not to take it for the whole round's, or for the round's own version's."""
+    notes = [f"of version {of.round - 1}"] * (name == OF_START)
+    notes += [f"{of.senders[name]:,} of {of.sites:,} sites"] if name in of.senders else []
+    return f"{of.means[name]:.4g}" + (f" ({', '.join(notes)})" if notes else "")
+
+
 def metrics_csv(rounds: Sequence[RoundMetrics]) -> str:
     """A row for each round. No name needs quoting, and none can begin a spreadsheet's formula."""
     fixed, names = ("round", "sites", "examples"), sorted({name for item in rounds for name in item.means})
-    rows: list[Sequence[object]] = [(*fixed, *(f"mean {name}" if name in fixed else name for name in names))]
-    rows += [(item.round, item.sites, item.examples, *(item.means.get(name, "") for name in names)) for item in rounds]
+    partial = sorted({name for item in rounds for name in item.senders})
+    headings = [*fixed, *(f"mean {name}" if name in fixed else name for name in names)]
+    headings += [f"sites with {name}" for name in partial] + [f"version that {OF_START} scores"] * (OF_START in names)
+    rows: list[Sequence[object]] = [headings]
+    for item in rounds:
+        means = (item.means.get(name, "") for name in names)
+        senders = (item.senders.get(name, item.sites * (name in item.means)) for name in partial)
+        rows.append((item.round, item.sites, item.examples, *means, *senders, *[item.round - 1] * (OF_START in names)))
     return "".join(",".join(map(str, row)) + "\n" for row in rows)

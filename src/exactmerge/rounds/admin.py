@@ -134,7 +134,8 @@ def add_sites(view: View, name: str, sites: Mapping[str, Enrolment], now: float)
     fresh = new_sites(model, sites)
     if not fresh:
         return None
-    writes = tuple(Put(f"site/{name}/{site}", encode(sites[site])) for site in fresh)
+    first_round = model.round.number + (not model.round.open)
+    writes = tuple(Put(f"site/{name}/{site}", encode(replace(sites[site], first_round=first_round))) for site in fresh)
     guards = (view.not_deleted(model.round.model_id), *(Is(write.key, 0) for write in writes))
     return logged(Transaction(guards, writes), now, "add_sites", f"{name}: {_names(fresh)}")
 

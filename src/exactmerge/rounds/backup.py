@@ -116,7 +116,7 @@ def _saved(view: View, model: Model) -> SavedModel:
         history=list(history.points(view, model.name).values()),
         blobs=blobs,
         lost=lost,
-        metrics=tuple(model.metrics),
+        metrics=tuple(item for _, item in sorted(model.means.items())),
     )
 
 

@@ -12,7 +12,7 @@ entry/MODEL/SITE                Entry; one a site, so the ledger does not grow w
 refusal/MODEL/SITE              Refusals
 result/MODEL/NUMBER             Recorded, until its round is published
 held/MODEL                      Version; merged, and waiting for approval
-means/MODEL/NUMBER              RoundMetrics, for the model's life, of rounds that had any
+means/MODEL/NUMBER              RoundMetrics, for the model's life, of rounds that had any, and of rollbacks
 version/MODEL/NUMBER            Version
 pin/MODEL/NUMBER                empty
 blob/MODELID.ROUND/KIND/HASH    Copies
@@ -137,6 +137,7 @@ class Enrolment(Struct, frozen=True):
     max_examples: int | None = None
     # No use of a token of its is on record. Releases before 0.5.0 kept no record, so their sites count as used.
     unused: bool = False
+    first_round: int = 0  # that it could take part in; 0 if a release before 0.5.0 enrolled it
 
 
 class Entry(Struct, frozen=True):

@@ -32,7 +32,9 @@ def metrics_of(number: int, receipts: Receipts) -> RoundMetrics:
         name: math.fsum(weight * value for weight, value in sent[name]) / sum(weight for weight, _ in sent[name])
         for name in sorted(kept)
     }
-    return RoundMetrics(number, len(receipts.counted), sum(receipt.examples for receipt in receipts.counted), means)
+    sites, examples = len(receipts.counted), sum(receipt.examples for receipt in receipts.counted)
+    senders = {name: len(sent[name]) for name in means if len(sent[name]) < sites}
+    return RoundMetrics(number, sites, examples, means, senders)
 
 
 def _by_factors(receipts: Receipts) -> dict[str, list[str]]:
@@ -77,21 +79,33 @@ def _rows(receipts: Receipts, exposed: Mapping[str, str]) -> list[SiteReport]:
 
 
 def published(model: Model, number: int, receipts: Receipts) -> RoundReport:
-    means, exposed = metrics_of(number, receipts).means, exposure.find(model, number, receipts)
-    rows = _rows(receipts, exposed)
-    return RoundReport(model.name, number, "published", model.kept(number).manifest, means, [], rows, exposed)
+    version, metrics, exposed = model.kept(number), metrics_of(number, receipts), exposure.find(model, number, receipts)
+    return RoundReport(
+        model=model.name,
+        round=number,
+        state="published",
+        manifest=version.manifest,
+        means=metrics.means,
+        obstacles=[],
+        sites=_rows(receipts, exposed),
+        exposed=exposed,
+        senders=metrics.senders,
+        restores=version.restores,
+    )
 
 
 def under_way(model: Model) -> RoundReport:
     number, receipts, found = model.round.number, model.receipts, obstacles.of(model)
-    exposed = exposure.under_way(model)
+    metrics, exposed = metrics_of(number, receipts), exposure.under_way(model)
     return RoundReport(
         model=model.name,
         round=number,
         state="open" if model.round.open else "blocked" if found else "held" if model.held else "merging",
         manifest=model.held.manifest if model.held else None,
-        means=metrics_of(number, receipts).means,
+        means=metrics.means,
         obstacles=found,
         sites=_rows(receipts, exposed),
         exposed=exposed,
+        senders=metrics.senders,
+        restores=model.round.restores,
     )

@@ -284,7 +284,8 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         Delete(f"result/{name}/", prefix=True),
         Delete(f"held/{name}"),
     ]
-    if (metrics := report.metrics_of(current.number, receipts)).means:
+    metrics = replace(report.metrics_of(current.number, receipts), restores=current.restores)
+    if metrics.means or current.restores not in (None, model.version):
         writes.append(Put(f"means/{name}/{current.number}", encode(metrics)))
     return Transaction(_same_results(view, model), tuple(writes))
 

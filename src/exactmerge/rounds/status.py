@@ -116,6 +116,7 @@ def model_status(view: View, model: Model, modules: Sequence[str], now: float) -
         obstacles=tuple(obstacles.of(model)),
         held=described(model.round.number, model.held) if model.held else None,
         metrics=tuple(model.metrics),
+        rollbacks=model.rollbacks,
     )
 
 
@@ -127,6 +128,7 @@ def site_statuses(model: Model) -> list[SiteStatus]:
             max_examples=enrolment.max_examples,
             receipt=model.receipt(site),
             accepted_at=model.entries[site].accepted_at if site in model.entries else None,
+            first_round=enrolment.first_round,
         )
         for site, enrolment in sorted(model.sites.items())
     ]

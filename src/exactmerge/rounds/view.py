@@ -111,7 +111,13 @@ class Model:
 
     @property
     def metrics(self) -> list[RoundMetrics]:
-        return [self.means[number] for number in sorted(self.means)]
+        return [item for _, item in sorted(self.means.items()) if item.means]
+
+    @property
+    def rollbacks(self) -> dict[int, int]:
+        """By version, the one that it went back to. Before 0.5.0 only the version itself said so, while it was kept."""
+        restored = {number: item.restores for table in (self.means, self.versions) for number, item in table.items()}
+        return {number: to for number, to in sorted(restored.items()) if to is not None and to < number - 1}
 
     def is_set_aside(self, site: str) -> bool:
         """Of the site's latest upload."""

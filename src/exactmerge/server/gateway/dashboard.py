@@ -20,7 +20,7 @@ from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.models import status_of
 from exactmerge.server.gateway.services import Services
 
-SCRIPTS = ("page", "api", "dom", "plot", "learning", "running", "rounds", "actions", "own")
+SCRIPTS = ("page", "api", "dom", "plot", "learning", "sites", "running", "rounds", "actions", "own")
 ASSETS = {"index.html": "text/html", "page.css": "text/css", **{f"{name}.js": "text/javascript" for name in SCRIPTS}}
 HEADERS = {
     "Content-Security-Policy": "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "

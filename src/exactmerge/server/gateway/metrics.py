@@ -112,7 +112,7 @@ def _means(view: View) -> Metric:
     help = "The weighted mean of a metric that sites send, in the newest published round that had any."
     family = GaugeMetricFamily("exactmerge_model_metric", help, labels=["model", "name"])
     for model in view.models.values():
-        for name, mean in model.means[max(model.means)].means.items() if model.means else ():
+        for name, mean in rounds[-1].means.items() if (rounds := model.metrics) else ():
             family.add_metric([model.name, name], mean)
     return family
 

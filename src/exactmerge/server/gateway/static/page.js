@@ -3,10 +3,11 @@
 import { allowActions, confirm } from "./actions.js";
 import { ask, ofModel } from "./api.js";
 import { $, choices, clock, fill } from "./dom.js";
-import { showFlagged, showMeans, showSites, sortBy } from "./learning.js";
+import { showMeans } from "./learning.js";
 import { loadOwn, showOwn } from "./own.js";
 import { pick, roundsShown } from "./rounds.js";
 import { showNodes, showRound, showVersions } from "./running.js";
+import { showFlagged, showSites, sortBy, toggleAllRows } from "./sites.js";
 
 const REFRESH_MS = 2000, LATE_MS = 5000;
 
@@ -113,12 +114,14 @@ $("report-round").addEventListener("change", () => {
   show();
 });
 for (const id of ["metric", "site-state", "site-search"]) $(id).addEventListener("input", show);
+$("site-search").addEventListener("input", () => $("sites").parentElement.scrollTo(0, 0)); // The best match comes first.
 addEventListener("resize", show);
 $("admin").addEventListener("click", ({ target: { dataset } }) => {
   if (dataset.action) return confirm(state, dataset, refresh);
   if (dataset.sort) sortBy(dataset.sort);
   if (dataset.find) $("site-search").value = dataset.find;
-  if (dataset.sort || dataset.find) show();
+  if (dataset.rows) toggleAllRows();
+  if (dataset.sort || dataset.find || dataset.rows) show();
 });
 
 if (sessionStorage.token) refresh();

@@ -67,23 +67,32 @@ function grid({ width, height, svg }, across, up, formats, bottom = BOTTOM) {
   return { x, y };
 }
 
-// Each series has a label and points. A point has a round and a value, and is `pending` until its round is published.
-export function lines(id, series, format, { fromZero = true, empty = "Nothing measured yet" } = {}) {
+// Each series has a label and points. A point has a round and a value, and may have a title. It is `pending` until its
+// round is published, and `few` if not all sites sent it. Each of the `marks` has a round and a label, and breaks the lines.
+export function lines(id, series, format, { fromZero = true, empty = "Nothing measured yet", marks = [] } = {}) {
   const all = series.flatMap(({ points }) => points);
   if (!all.length) return blank(id, empty);
   const frame = canvas(id, `${series.map(({ label }) => label).join(" and ")} by round`);
-  const across = byRound(all.map(({ round }) => round), frame.width / 60);
+  const across = byRound([...all, ...marks].map(({ round }) => round), frame.width / 60);
   const values = [...all.map(({ value }) => value), ...(fromZero ? [0] : [])], [low, high] = extent(values);
   const up = (low > 0 && high > 30 * low ? logarithmic : linear)(values, frame.height / 50); // One spike must not flatten the rest.
   const { x, y } = grid(frame, across, up, { x: String, y: format });
   frame.svg.append(text(LEFT - 14, frame.height - BOTTOM + 16, "end", "round"));
   const path = (points) => points.map(({ round, value }) => `${x(round)},${y(value)}`).join(" ");
+  for (const { round, label } of marks) {
+    const upright = shape("line", { x1: x(round), x2: x(round), y1: TOP, y2: frame.height - BOTTOM });
+    const words = shape("text", { transform: `translate(${x(round) - 4} ${TOP + 2}) rotate(-90)`, "text-anchor": "end" }, label);
+    frame.svg.append(shape("g", { class: "mark" }, upright, words));
+  }
   for (const [index, { label, points }] of [...series.entries()].reverse()) {
-    const group = shape("g", { class: `series-${index}` }, shape("polyline", { points: path(points.filter(({ pending }) => !pending)) }));
-    if (points.at(-1)?.pending) group.append(shape("polyline", { class: "pending", points: path(points.slice(-2)) }));
-    for (const { round, value, pending } of points.slice(points.length > MOST_DOTS ? -2 : 0)) {
-      const title = shape("title", {}, `Round ${round}${pending ? ", not published" : ""}: ${label} ${format(value)}`);
-      group.append(shape("circle", { cx: x(round), cy: y(value), r: pending ? 4 : 2.5, class: pending ? "pending" : "" }, title));
+    const group = shape("g", { class: `series-${index}` });
+    for (const run of Map.groupBy(points, ({ round }) => marks.findLastIndex((mark) => mark.round <= round)).values()) {
+      group.append(shape("polyline", { points: path(run.filter(({ pending }) => !pending)) }));
+      if (run.at(-1).pending) group.append(shape("polyline", { class: "pending", points: path(run.slice(-2)) }));
+    }
+    for (const { round, value, pending, few, title } of points.slice(points.length > MOST_DOTS ? -2 : 0)) {
+      const words = shape("title", {}, `${title ?? `${label}, round ${round}`}: ${format(value)}`);
+      group.append(shape("circle", { cx: x(round), cy: y(value), r: pending ? 4 : 2.5, class: pending ? "pending" : few ? "few" : "" }, words));
     }
     frame.svg.append(group);
   }

@@ -1,8 +1,8 @@
 // The admin's view of the round under way, the versions and the machines.
 
 import { $, badge, button, clock, count, duration, element, figure, fill, named, percent, sentence, short, size, span, table } from "./dom.js";
-import { excluding } from "./learning.js";
 import { lines } from "./plot.js";
+import { excluding } from "./sites.js";
 
 const STATES = { open: "is open", merging: "is being merged", blocked: "cannot be published as it stands", held: "is merged, and held for your approval" };
 
@@ -11,7 +11,8 @@ export function showRound({ model, overview, current }) {
   // An open round that is merely short of uploads needs no decision.
   const obstacles = model.obstacles.filter(({ code }) => !(model.open && code === "too_few_sites"));
   $("waiting").hidden = obstacles.length > 0 || Boolean(model.held);
-  fill("waiting", `It waits for ${model.waiting_for}.`);
+  const byButton = model.waiting_for.includes("`exactmerge round close ");
+  fill("waiting", `It waits for ${byButton ? "you to close it" : model.waiting_for}.`);
   fill("obstacles", ...obstacles.map(({ message, sites }) =>
     element("li", {}, sentence(message), sites.length ? excluding(sites.length > 1 ? "Exclude them" : "Exclude it", sites) : "")));
 
@@ -20,7 +21,7 @@ export function showRound({ model, overview, current }) {
   fill("round-actions", uploads || !model.open ? button("Discard the round", { action: "discard" }) : "",
     model.open ? main("Close the round", "close") : model.held ? main(`Approve version ${model.round}`, "approve") : "");
 
-  const missing = overview.sites.filter((site) => !site.revoked && site.receipt?.round !== model.round).length;
+  const missing = overview.sites.filter((site) => !site.revoked && site.first_round <= model.round && site.receipt?.round !== model.round).length;
   const left = Math.round(model.deadline - overview.time);
   const figures = { Uploaded: count(model.accepted), Missing: count(missing), Excluded: count(model.excluded.length), "Newest version": model.version };
   if (model.deadline !== null) figures.Deadline = `${clock(model.deadline)}, ${left > 0 ? `in ${duration(left)}` : "passed"}`;
