@@ -10,7 +10,7 @@ import transformers
 
 from exactmerge import Refused, Site
 from exactmerge.checkpoints.base import Checkpoint
-from tests.train.architectures import nudge, tiny
+from tests.train.architectures import TOKENS, nudge, tiny
 from tests.train.federation import Federation
 from tests.train.test_saved_folders import save_trained
 
@@ -48,10 +48,49 @@ def test_a_learner_loads_with_the_models_own_config_but_for_what_only_training_r
     )
 
 
+@pytest.mark.parametrize("stated", [None, MULTI])
+def test_several_labels_a_record_reach_the_export_or_are_refused(cluster, tmp_path, stated):
+    base = saved(tmp_path / "base", problem_type=stated)
+    federation = Federation(cluster, tmp_path, base, task=TEXT, labels=LABELS)
+    round = next(federation.learner("a", rank=2).rounds())
+    round.model(input_ids=TOKENS, labels=torch.ones(2, 2)).loss.backward()
+    torch.optim.Adam(round.model.parameters()).step()
+    if not stated:
+        with pytest.raises(Refused, match=f"problem_type is '{MULTI}' here"):
+            round.push(2)
+        return
+    round.push(2)
+    federation.close()
+    out = federation.admin.export(federation.model, tmp_path / "out").folder
+    assert Classifier.from_pretrained(out).config.problem_type == MULTI
+
+
 def test_a_new_head_takes_no_problem_type_that_only_the_old_one_had(tmp_path):
     old = saved(tmp_path, "DistilBertForSequenceClassification", problem_type="regression")
     assert config_of(Checkpoint(old, TEXT, 3))["problem_type"] is None
     assert config_of(Checkpoint(old, TEXT, 1))["problem_type"] == "regression"
+
+
+@pytest.mark.parametrize("kind", ["llama", "gpt2"])
+def test_a_decoders_classifier_has_one_padding_token_everywhere(cluster, tmp_path, tiny_model, kind):
+    base = tmp_path / "base"
+    transformers.AutoModelForCausalLM.from_pretrained(tiny_model(kind), pad_token_id=None).save_pretrained(base)
+    transformers.AutoTokenizer.from_pretrained(tiny_model(kind), pad_token=None).save_pretrained(base)
+    federation = Federation(cluster, tmp_path, base, task=TEXT, labels=LABELS)
+    learner, texts = federation.learner("a", rank=2), ["Age 5", "Age 5 mg 6 mg"]
+    round, batch = next(learner.rounds()), learner.tokenizer(texts, padding=True, return_tensors="pt")
+    scores = nudge(round.model).eval()(**batch).logits.softmax(1).max(1).values
+    for holder, name, other in [(round.model.config, "pad_token_id", 0), (learner.tokenizer, "pad_token", "<unk>")]:
+        own = getattr(holder, name)
+        setattr(holder, name, other)
+        with pytest.raises(Refused, match="pad"):
+            round.push(2)
+        setattr(holder, name, own)
+    round.push(2)
+    federation.close()
+    pipeline = transformers.pipeline(TEXT, str(federation.admin.export(federation.model, tmp_path / "out").folder))
+    for size in (1, 2):
+        assert [each["score"] for each in pipeline(texts, batch_size=size)] == pytest.approx(scores.tolist(), abs=1e-5)
 
 
 def test_a_classifier_that_also_sees_gets_its_padding_token_where_it_looks_for_it(tmp_path):

@@ -52,16 +52,38 @@ def fingerprint(tensors: Iterable[torch.Tensor]) -> str:
     return digest(*(_sample(tensor).float().numpy().tobytes() for tensor in tensors))
 
 
-def vocabulary(tokenizer: Any) -> dict[str, Any]:
-    return {"the tokenizer's vocabulary": len(tokenizer), "the chat template": str(tokenizer.chat_template)}
+class Setup:
+    """Notices changes to a model's config, and to its tokenizer once that is loaded."""
+
+    def __init__(self, model: Any) -> None:
+        self._model, self._config = model, _config_of(model)
+        self._tokenizer: Any = None
+        self._vocabulary: dict[str, Any] = {}
+
+    def watch(self, tokenizer: Any) -> None:
+        self._tokenizer = tokenizer
+        self._vocabulary = self._vocabulary_now()
+
+    def check(self) -> None:
+        if self._vocabulary:
+            refuse({part: CHANGED for part, now in self._vocabulary_now().items() if now != self._vocabulary[part]})
+        _check_config(self._model, self._config)
+
+    def _vocabulary_now(self) -> dict[str, Any]:
+        tokenizer = self._tokenizer
+        return {
+            "the tokenizer's vocabulary": len(tokenizer),
+            "the chat template": str(tokenizer.chat_template),
+            "the classifier's padding token": reads_padding(type(self._model)) and tokenizer.pad_token,
+        }
 
 
-def config_of(model: Any) -> dict[str, Any]:
+def _config_of(model: Any) -> dict[str, Any]:
     return model.config.to_dict() if isinstance(model, transformers.PreTrainedModel) else {}
 
 
-def check_config(model: Any, published: Mapping[str, Any]) -> None:
-    config.check_config(config_of(model), published, reads_padding(type(model)))
+def _check_config(model: Any, published: Mapping[str, Any]) -> None:
+    config.check_config(_config_of(model), published, reads_padding(type(model)))
 
 
 def hold_statistics(model: Any) -> None:
@@ -79,13 +101,13 @@ def check_loaded(model: Any, folder: Path, layout: Layout, matrices: Mapping[int
     """Refuse a model that is not the checkpoint in this folder. `matrices` names those that each version will set."""
     stored = {key: tensor for path in folder.glob("*.safetensors") for key, tensor in load_file(path).items()}
     state = state_of(model)
-    published, settings = _published(model, folder) if config_of(model) else (stored, {})
+    published, settings = _published(model, folder) if _config_of(model) else (stored, {})
     set_anew = {id(state[name]) for name in matrices.values()}
     state = {name: tensor for name, tensor in state.items() if id(tensor) not in set_anew}
     plain = {name: tensor for name, tensor in state.items() if not (quantized_bits(tensor) and name in published)}
     refuse(Watch({name: published[name] for name in plain if name in published}).changes(plain))
     refuse({name: CHANGED for name in state.keys() - plain if not _is_quantized_from(state[name], published[name])})
-    check_config(model, settings)
+    _check_config(model, settings)
     # A matrix under a name that is not known here would stay at this version for ever.
     absent = [spec for number, spec in enumerate(layout.matrices) if number not in matrices and not spec.whole]
     shapes = {spec.stored_shape for spec in absent}
@@ -115,7 +137,7 @@ def _published(model: Any, folder: Path) -> tuple[State, dict[str, Any]]:
     finally:
         transformers.logging.set_verbosity(verbosity)
     missing = {name for name in found["missing_keys"] if not name.endswith("num_batches_tracked")}
-    return {name: tensor for name, tensor in state_of(twin).items() if name not in missing}, config_of(twin)
+    return {name: tensor for name, tensor in state_of(twin).items() if name not in missing}, _config_of(twin)
 
 
 class Watch:

@@ -87,6 +87,7 @@ class Learner:
         records = read_records(Path(held_out).expanduser()) if isinstance(held_out, str | Path) else None
         self.layout, self._stamp = self.group.lead("Learner", lambda: patiently(self._write_files))
         self.live = self._load_model(load or default_loader(self.layout))
+        self._setup = frozen.Setup(self.live.model)
         self.held_out = held_out if callable(held_out) else None
         if records:
             if self.layout.task_type != "CAUSAL_LM":
@@ -106,7 +107,7 @@ class Learner:
         if not any(path.name.startswith(("tokenizer", "vocab", "spiece")) for path in self._files.iterdir()):
             raise Refused("the model was created from a folder with no tokenizer; create it from one that has it")
         tokenizer = AutoTokenizer.from_pretrained(self._files)
-        self._vocabulary = frozen.vocabulary(tokenizer)
+        self._setup.watch(tokenizer)
         return tokenizer
 
     @functools.cached_property
@@ -117,9 +118,7 @@ class Learner:
     def check(self) -> None:
         """Refuse a model or tokenizer that has changed in a way that no upload carries. `push` calls this."""
         self.live.check()
-        if "tokenizer" in vars(self):
-            now = frozen.vocabulary(self.tokenizer)
-            frozen.refuse({part: frozen.CHANGED for part in now if now[part] != self._vocabulary[part]})
+        self._setup.check()
 
     def rounds(
         self,
