@@ -94,3 +94,61 @@ def test_a_repeat_does_not_reach_the_next_round_unless_it_is_named(federation, a
     assert [row.excluded for row in admin.round_report(model, 3).sites] == [False, False]
     act(round=3)
     assert [row.site for row in admin.round_report(model, 3).sites if row.excluded][:1] == ["a"]
+
+
+def test_a_base_that_is_named_like_a_model_of_the_hub_is_refused_unless_it_is_a_true_copy(federation):
+    def naming(start, base):
+        trained = federation.train(start)
+        (trained / "README.md").write_text(f"---\nbase_model: {base}\nlibrary_name: peft\n---\n")
+        return trained
+
+    site = federation.site()
+    site.push(naming(site.pull(rank=4), "acme/tiny"), examples=1)  # Version 0 is the original.
+    federation.close()
+    start = site.pull(rank=0)
+    shutil.copytree(start.base, federation.folder / "copies/v1")
+    for base in ("acme/tiny", "tiny-uncased", "/gone/models--acme--tiny/snapshots/0a", federation.base):
+        with pytest.raises(Refused, match=r"README\.md shows that it was trained on"):
+            site.push(naming(site.pull(rank=4), base), examples=1)
+    for at, base in enumerate(("work/base", "/gone/copy", "./gone", "copies/v1")):
+        other = federation.site(f"s{at}")
+        assert other.push(naming(other.pull(rank=4), base), examples=1).round == 2
+    assert site.push(naming(site.pull(rank=4), "acme/tiny"), examples=1, assume_start=True).round == 2
+
+
+def test_an_mlx_config_that_shows_a_wrong_start_is_refused(federation):
+    def saved(name, **config):
+        (folder := federation.folder / name).mkdir()
+        module, draw = "model.layers.0.self_attn.q_proj", np.random.default_rng(len(name)).normal
+        factors = {f"{module}.lora_a": draw(0, 0.1, (96, 4)), f"{module}.lora_b": draw(0, 1e-4, (4, 96))}
+        save_file({key: value.astype(np.float32) for key, value in factors.items()}, folder / "adapters.safetensors")
+        plain = {"model": str(start.base), "resume_adapter_file": None, "lora_parameters": {"rank": 4, "scale": 20.0}}
+        (folder / CONFIG).write_text(json.dumps(plain | config))
+        return folder
+
+    federation.advance()
+    site = federation.site()
+    start = site.pull(rank=0)
+    for name, base in (("original", str(federation.base)), ("hub", "mlx-community/tiny-4bit")):
+        with pytest.raises(Refused, match=f"{CONFIG} shows that it was trained on"):
+            site.push(saved(name, model=base), examples=1)
+    with pytest.raises(Refused, match="resumed"):
+        site.push(resumed := saved("resumed", resume_adapter_file="last/adapters.safetensors"), examples=1)
+    assert site.push(saved("fresh"), examples=1).round == 2
+    assert federation.site("b").push(resumed, examples=1, start=start, assume_start=True).round == 2
+
+
+def test_a_folder_does_not_send_one_adapter_as_two_sites(federation):
+    first, second, third = (federation.site(name, folder="one") for name in "abc")
+    trained = federation.train(first.pull(rank=4))
+    federation.admin.revoke_token(federation.model, "c")
+    with pytest.raises(Refused):
+        third.push(trained, examples=1)
+    receipt = first.push(trained, examples=1)
+    with pytest.raises(Refused, match="already"):
+        first.push(trained, examples=2)
+    for examples in (1, 2):
+        with pytest.raises(Refused, match="already sent this adapter as site 'a'"):
+            second.push(trained, examples=examples)
+    assert first.push(trained, examples=1) == receipt
+    assert second.push(trained, examples=1, assume_start=True).site == "b"

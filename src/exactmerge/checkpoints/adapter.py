@@ -63,6 +63,13 @@ def read_adapter(
     """
     folder = Path(folder)
     options = read_mergeable_options(folder, layout)
+    if options.mlx_resumed and learnt and not assume_start:
+        raise Refused(
+            f"the MLX adapter's config shows that it resumed {quote(options.mlx_resumed)}. The pulled base holds the "
+            "earlier rounds already, so they would count twice. Train again without --resume-adapter-file. Only if "
+            "that file was itself begun afresh on this pull, push with --assume-start",
+            "wrong_start",
+        )
     names, path = Names(layout), _checked_weights(folder)
     file = mlx.MlxFile(path, names) if options.from_mlx else TensorFile(path)
     pairs, copies = _sort_tensors(file, names)

@@ -26,6 +26,8 @@ class Options(msgspec.Struct, frozen=True):
     alpha_pattern: dict[str, Alpha] | None = None
     revision: str | None = None
     from_mlx: bool = False
+    mlx_base: str | None = None  # the model that MLX-LM loaded
+    mlx_resumed: str | None = None  # the file whose factors it began with
 
 
 # These choose modules, which the tensors show anyway, or act only before or during training.

@@ -28,7 +28,7 @@ from exactmerge.client.http.uploading import send_upload
 from exactmerge.client.http.versions import get_latest, get_version, wait_for_version
 from exactmerge.client.site.changes import Changes, Each
 from exactmerge.client.site.folding import Folding, Scaling
-from exactmerge.client.site.history import History
+from exactmerge.client.site.history import History, Sent
 from exactmerge.client.site.notes import Teller, checked_metrics, warn_unless_private
 from exactmerge.client.site.pulling import Output, Pull, load_origin, load_version
 from exactmerge.client.site.unfolded import Unfolded
@@ -284,10 +284,15 @@ class Site(Client):
         round, outbox = cover.version + 1, self.workspace.outbox
 
         def send(name: str, buffers: Sequence[Buffer], tried_before: bool) -> Receipt:
+            sent = Sent(draft.cover.factors, cover.site)
+            is_new = sent not in self.workspace.history().sent
             try:
+                self.workspace.remember(lambda history: history.sending(sent, cover.vouched))
                 receipt = self._send_pack(round, name, buffers, tried_before, metrics, adapter)
             except Refused as refusal:
                 outbox.discard(round, name)
+                if is_new:
+                    self.workspace.remember(lambda history: history.without(sent))
                 if refusal.code == "duplicate":  # The round may be waiting for the upload that did count.
                     with contextlib.suppress(ExactMergeError):
                         self.latest()
