@@ -9,7 +9,8 @@ from msgspec import Meta, Struct
 # which proxies write to their logs.
 METRICS_HEADER = "Exactmerge-Metrics"
 BASE_BITS = "base_bits"  # the metric by which a site says that its base is quantized
-PRIVATE_ROUNDS = "private_rounds"  # and by which it says how many rounds of its privacy budget it has spent
+# The metric that marks an upload as private, and by which the cluster remembers for a site whose budget file is lost.
+PRIVATE_ROUNDS = "private_rounds"
 OF_START = "eval_loss"  # the metric that a site measures on the version that it pulled, before it trains
 METRICS_A_PUSH = 16
 SETTINGS = 32
