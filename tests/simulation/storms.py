@@ -1,6 +1,7 @@
 """Rounds in which a third of the nodes are lost at once. See journal/retry-storm.md."""
 
 import math
+import os
 import statistics
 import time
 from dataclasses import dataclass, field
@@ -8,6 +9,8 @@ from dataclasses import dataclass, field
 from exactmerge import Unavailable
 from exactmerge.bench.workload import RANKS
 from exactmerge.rounds.facts import BlobId
+from exactmerge.server.gateway import downloads
+from exactmerge.server.merger import following
 from tests.simulation import timing
 from tests.simulation.cluster import Cluster, Server
 from tests.simulation.timing import Federation
@@ -15,7 +18,7 @@ from tests.simulation.unbounded import MECHANISMS
 from tests.simulation.world import Hardware
 
 ZONES = 3
-FULL_MATRICES = 224
+FULL_SITES, FULL_MATRICES = 2000, 224
 SPREAD_S = 15.0
 GIVE_UP_S = 90.0  # after the nodes have returned, or are gone for good
 
@@ -44,10 +47,14 @@ def lose_a_third(
     With `zones` they are one of three zones. Otherwise each node is its own, and some blobs have no live copy.
     `slower` multiplies what a loop pays, so that a small cluster's loops are as busy as those of a large one.
     With `is_light` all sites have rank 4 and finish training in turn: the same requests, and little to compute.
+    Such uploads would be sent again in a moment, so the sites are then not asked for those that are lost.
     `off` names functions of unbounded.py.
     """
     for mechanism in off:
         MECHANISMS[mechanism]()
+    following.WAVE_UPLOADS = following.WAVE_UPLOADS * sites // FULL_SITES  # A backlog makes as many waves.
+    if is_light:
+        downloads.RESEND_AFTER_S = math.inf
     hardware = Hardware(up=318e6, down=318e6).with_slower_loop(slower)
     for zone in range(ZONES):
         cluster.add_nodes((nodes + zone) // ZONES, hardware, **({"zone": f"zone{zone}"} if zones else {}))
@@ -91,6 +98,7 @@ def lose_a_third(
     if model().version >= 1:
         storm.published_s = cluster.world.now - began
     storm.connections = max(node.machine.connections - opened[node] for node in survivors)
+    storm.cpu_s = sum(os.times()[:2])
     return storm
 
 
