@@ -20,7 +20,7 @@ def keeping() -> None:
         )
 
     slices._Reading.read_the_rest = read_all
-    slices._each_to_its_end = lambda reads: all_of(*reads)
+    slices._each_to_its_end = lambda reads: all_of(*(read() for read in reads))
 
 
 def waiting() -> None:

@@ -6,7 +6,7 @@ from typing import Literal
 
 from exactmerge.formats.api import ClusterStatus, ModelStatus, NodeStatus, SiteStatus, Usage, VersionStatus
 from exactmerge.rounds import obstacles, placement, retention, rules
-from exactmerge.rounds.facts import Version
+from exactmerge.rounds.facts import BlobId, Version
 from exactmerge.rounds.obstacles import counted
 from exactmerge.rounds.view import Model, View
 
@@ -14,6 +14,8 @@ from exactmerge.rounds.view import Model, View
 def waiting_for(view: View, model: Model, modules: Sequence[str], lost: list[str], now: float) -> str:
     """Why the round under way is not published yet, and what may keep that from coming."""
     causes, least = [_next_step(view, model, modules, lost, now)], obstacles.min_sites(model)
+    if unreachable := placement.unreachable_inputs(view, model):
+        causes.append(_missing(view, unreachable))
     if full := sorted(node for node in view.live if view.presence[node].full):
         causes.append(
             f"There is no room on the disks of {obstacles.listed(full)}: free some space, add nodes, or lower "
@@ -22,6 +24,18 @@ def waiting_for(view: View, model: Model, modules: Sequence[str], lost: list[str
     if (remaining := model.valid_tokens) < min(least, len(model.sites)):
         causes.append(obstacles.too_few_remain(model.name, remaining, least, model.policy.close_at))
     return ". ".join(causes)
+
+
+def _missing(view: View, blobs: Sequence[BlobId]) -> str:
+    stored = {blob: view.upload_copies(blob) for blob in blobs}
+    pieces = Counter(blob.round for blob, copies in stored.items() if copies.kind == "version")
+    what = [counted(len(blobs) - pieces.total(), "upload")] if len(blobs) > pieces.total() else []
+    what += [f"{counted(count, 'piece')} of version {version}" for version, count in sorted(pieces.items())]
+    holders = Counter(sorted(node for copies in stored.values() for node in copies.holders))
+    if not holders:
+        return f"No node holds {' and '.join(what)}"
+    down = obstacles.listed([node for node, _ in holders.most_common()])
+    return f"Every copy of {' and '.join(what)} is on nodes that are down: {down}"
 
 
 def _next_step(view: View, model: Model, modules: Sequence[str], lost: list[str], now: float) -> str:

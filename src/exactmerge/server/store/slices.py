@@ -3,7 +3,8 @@
 What has been read is kept, and no batch is given up for another's failure. See journal/retry-storm.md.
 """
 
-from collections.abc import Awaitable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from functools import partial
 
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.flow.constants import STEP_BYTES
@@ -19,6 +20,7 @@ from exactmerge.server.store.waiting import all_of, persist
 BATCH_BLOBS = 32
 
 Slices = list[list[memoryview]]
+Read = Callable[[], Awaitable[None]]
 
 
 async def read_slices(store: Store, sizes: Mapping[BlobId, float], parts: Sequence[int]) -> Slices:
@@ -37,12 +39,12 @@ def _unpack(chunks: list[bytes], blobs: Sequence[BlobId], parts: Sequence[int]) 
     return found
 
 
-async def _each_to_its_end(reads: Iterable[Awaitable[None]]) -> None:
+async def _each_to_its_end(reads: Iterable[Read]) -> None:
     """Only then is a failure raised."""
 
-    async def failure_of(read: Awaitable[None]) -> Unavailable | None:
+    async def failure_of(read: Read) -> Unavailable | None:
         try:
-            await read
+            await read()
         except Unavailable as error:
             return error
         return None
@@ -97,7 +99,7 @@ class _Reading:
     async def _read(self, blobs: Sequence[BlobId], tried: tuple[str, ...]) -> None:
         """As many as can be had from holders that are not yet tried. Raises unless that is all of them."""
         batches = self._batches([blob for blob in blobs if blob not in self.found], tried)
-        await _each_to_its_end(self._read_batch(node, batch, tried) for node, batch in batches)
+        await _each_to_its_end(partial(self._read_batch, node, batch, tried) for node, batch in batches)
         if any(blob not in self.found for blob in blobs):
             raise NoneLeft("no other holder is up")
 

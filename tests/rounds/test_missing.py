@@ -1,0 +1,21 @@
+"""The status names what a round lacks, and who has it."""
+
+from exactmerge.rounds import status
+from tests.rounds.toy import Toy
+
+
+def waiting_for(toy):
+    return status.model_status(toy.view(), toy.model(), ["p", "q"], 0).waiting_for
+
+
+def test_lost_uploads_and_pieces_are_counted_and_their_holders_named():
+    toy = Toy("abcdef")
+    toy.round(nodes="def")
+    assert toy.commit(toy.accepting("x", "one", nodes="ef")) and toy.commit(toy.accepting("y", "two", nodes="ad"))
+    assert toy.commit(toy.closing())
+    assert "down" not in waiting_for(toy)
+    for node in "ef":
+        toy.stop(node)
+    assert waiting_for(toy).endswith("Every copy of 1 upload is on nodes that are down: 'e', 'f'")
+    toy.stop("d")
+    assert waiting_for(toy).endswith("1 upload and 2 pieces of version 1 is on nodes that are down: 'e', 'f', 'd'")
