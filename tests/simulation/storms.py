@@ -1,14 +1,11 @@
 """Rounds in which a third of the nodes are lost at once. See journal/retry-storm.md."""
 
 import math
-import os
-import statistics
 import time
 from dataclasses import dataclass, field
 
 from exactmerge import Unavailable
 from exactmerge.bench.workload import RANKS
-from exactmerge.rounds.facts import BlobId
 from exactmerge.server.gateway import downloads
 from exactmerge.server.merger import following
 from tests.simulation import timing
@@ -47,14 +44,12 @@ def lose_a_third(
     With `zones` they are one of three zones. Otherwise each node is its own, and some blobs have no live copy.
     `slower` multiplies what a loop pays, so that a small cluster's loops are as busy as those of a large one.
     With `is_light` all sites have rank 4 and finish training in turn: the same requests, and little to compute.
-    Such uploads would be sent again in a moment, so the sites are then not asked for those that are lost.
     `off` names functions of unbounded.py.
     """
     for mechanism in off:
         MECHANISMS[mechanism]()
     following.WAVE_UPLOADS = following.WAVE_UPLOADS * sites // FULL_SITES  # A backlog makes as many waves.
-    if is_light:
-        downloads.RESEND_AFTER_S = math.inf
+    downloads.RESEND_AFTER_S = math.inf  # The worst case: sites that have gone offline cannot send an upload again.
     hardware = Hardware(up=318e6, down=318e6).with_slower_loop(slower)
     for zone in range(ZONES):
         cluster.add_nodes((nodes + zone) // ZONES, hardware, **({"zone": f"zone{zone}"} if zones else {}))
@@ -74,10 +69,7 @@ def lose_a_third(
     while len(model().accepted) < 0.7 * sites:
         time.sleep(0.05)
     storm.struck_s = cluster.world.now - began
-    # At the full size, some matrix of the last version is sure to have all its copies on the lost nodes.
-    unlucky = () if zones else cluster.ledger.view().blobs[_a_matrix(cluster)].holders
-    in_turn = sorted(cluster.nodes, key=lambda node: node.name not in unlucky)
-    lost, survivors = in_turn[: nodes // ZONES], in_turn[nodes // ZONES :]
+    lost, survivors = cluster.nodes[: nodes // ZONES], cluster.nodes[nodes // ZONES :]
     for node in lost if away_s != 0 else ():
         node.kill()
     opened = {node: node.machine.connections for node in survivors}
@@ -98,15 +90,7 @@ def lose_a_third(
     if model().version >= 1:
         storm.published_s = cluster.world.now - began
     storm.connections = max(node.machine.connections - opened[node] for node in survivors)
-    storm.cpu_s = sum(os.times()[:2])
     return storm
-
-
-def _a_matrix(cluster: Cluster) -> BlobId:
-    """Matrices are all of one size, and far more than the other blobs."""
-    blobs = cluster.ledger.view().blobs
-    size = statistics.mode(copies.size for copies in blobs.values() if copies.kind == "version")
-    return next(blob for blob, copies in blobs.items() if copies.size == size)
 
 
 def _watch(cluster: Cluster, survivors: list[Server], storm: Storm) -> None:
