@@ -1,10 +1,14 @@
 """A node keeps within its memory and its open files, whatever its sites do at once."""
 
+import asyncio
 import json
+import resource
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import aiohttp
 import numpy as np
 import pytest
 from safetensors.numpy import save_file
@@ -12,6 +16,7 @@ from safetensors.numpy import save_file
 from exactmerge import Admin, Factors, Site
 from exactmerge.deploy.local import down
 from exactmerge.limits import MIB
+from tests.client.federation import Federation
 
 SMALL = {"memory_bytes": 512 * MIB, "threads": 2}
 
@@ -77,3 +82,33 @@ def test_a_small_upload_does_not_bring_in_all_the_heads_of_a_large_model(small_n
     with Site(node.url, token, tmp_path / "site") as site:
         site.push_factors([Factors(draw(256, 1), draw(1, 256), 1.0, 0)] * 1800, 1, site.fetch().stamp(0, None))
     assert peak_bytes(node) < SMALL["memory_bytes"]
+
+
+async def test_more_waiting_sites_than_open_files_leave_room_for_uploads_and_the_merge(start_cluster, tmp_path):
+    command = ["prlimit", "--nofile=256:256", sys.executable, "-m", "exactmerge", "up", "--dir", tmp_path / "c"]
+    subprocess.run(command, check=True, capture_output=True)
+    federation = Federation(start_cluster(tmp_path / "c"), tmp_path)
+    assert resource.prlimit(federation.cluster.nodes[0].pid, resource.RLIMIT_NOFILE) == (256, 256)
+    tokens = federation.admin.add_sites(federation.model, [f"s{number}" for number in range(300)]).values()
+    url, turned_away = f"{federation.urls[0]}/v1/models/{federation.model}/latest?after=0&wait=50", asyncio.Event()
+
+    async def wait(session, token):
+        while True:
+            async with session.get(url, headers={"Authorization": f"Bearer {token}"}) as answer:
+                if answer.status == 200:
+                    return (await answer.json())["version"]
+                assert (await answer.json())["code"] == "busy"
+            turned_away.set()
+            await asyncio.sleep(1)
+
+    def take_part():
+        site = federation.site("a", federation.urls[0])
+        site.push(federation.train(site.pull(rank=4)), examples=1)
+        federation.close()
+
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session, asyncio.timeout(45):
+        waiting = asyncio.gather(*(wait(session, token) for token in tokens))
+        await turned_away.wait()
+        await asyncio.to_thread(take_part)
+        assert set(await waiting) == {1}
+    assert "Too many open files" not in Path(federation.cluster.nodes[0].log).read_text()

@@ -89,6 +89,8 @@ class Host:
     files: Files
     cores: int
     memory_bytes: int
+    open_files: int = 1 << 20  # the most that the process may have
+    accepted: Callable[[], int] = lambda: 0  # how many accepted connections are open
     threads: Pool = Threads
     core_flops: Callable[[], float] = field(default_factory=CoreMeter)
     cpu_s: Callable[[], float] = time.process_time

@@ -5,6 +5,7 @@ gave up and connected again, and it would never catch up.
 """
 
 import asyncio
+import math
 import socket
 from collections.abc import Callable
 from contextlib import suppress
@@ -15,11 +16,15 @@ from exactmerge.wire.pumps import Pumps
 BACKLOG = 4096
 MOST_A_TURN = 16
 HANDSHAKE_S = 0.001  # left to the others, after each
+FULL_S = 0.02  # between looks, while as many connections are open as may be
 TCP_ESTABLISHED = 1
 
 
 class Listener:
-    def __init__(self, host: str, port: int, pumps: Pumps, serve: Callable[[], asyncio.Protocol]) -> None:
+    def __init__(
+        self, host: str, port: int, pumps: Pumps, serve: Callable[[], asyncio.Protocol], most_open: float = math.inf
+    ) -> None:
+        self._most_open = most_open
         self._loop, self._pumps, self._serve = asyncio.get_running_loop(), pumps, serve
         try:
             family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
@@ -44,6 +49,8 @@ class Listener:
     def _take_turn(self) -> None:
         taken, tls = 0, self._pumps.uses_tls
         while taken < (MOST_A_TURN if tls else BACKLOG):
+            if self._pumps.accepted() >= self._most_open:
+                return self._rest(FULL_S)
             try:
                 connection, _ = self._socket.accept()
             except (BlockingIOError, ConnectionError):

@@ -34,6 +34,7 @@ class Pumps:
         self._context = _context(*tls) if tls else None
         self._loop = asyncio.get_running_loop()
         self._open: set[Transport] = set()
+        self._accepted: set[Transport] = set()
         self._none_open = asyncio.Event()
         count = max(1, min(MOST_THREADS, len(os.sched_getaffinity(0)) // 2))
         self._pumps = dict(_pump.create() for _ in range(count))
@@ -49,6 +50,10 @@ class Pumps:
     def uses_tls(self) -> bool:
         return self._context is not None
 
+    def accepted(self) -> int:
+        """How many of the open connections were accepted."""
+        return len(self._accepted)
+
     def serve(self, connection: socket.socket, protocol: asyncio.Protocol, host: str | None = None) -> Transport:
         """Take over a connected socket. `host` is whom it was made to; without one, it was accepted."""
         pump = next(self._turns)
@@ -62,11 +67,14 @@ class Pumps:
             raise
         transport = Transport(pump, link, connection, protocol, host is None, self._forget)
         self._open.add(transport)
+        if host is None:
+            self._accepted.add(transport)
         transport.start()
         return transport
 
     def _forget(self, transport: Transport) -> None:
         self._open.remove(transport)
+        self._accepted.discard(transport)
         if not self._open:
             self._none_open.set()
 

@@ -3,7 +3,7 @@
 import logging
 import re
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 
 from aiohttp import web
 
@@ -32,6 +32,7 @@ from exactmerge.server.gateway import (
     uploads,
 )
 from exactmerge.server.gateway.call import Access, BadRange, Call, HeadersSent, Route
+from exactmerge.server.gateway.crowding import CROWD, Crowd
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.store.waiting import spawn
 from exactmerge.wire.transport import Transport
@@ -120,8 +121,9 @@ def _patience_s(call: Call, route: Route) -> float | None:
 
 
 async def _answer(call: Call, route: Route) -> web.StreamResponse:
-    with _one_of_a_few(call, route), _using_up_staged(call, route):
-        value = await route.handler(call)
+    async with call.request.app[CROWD].requests.claim(1, 0) if call.site else nullcontext():
+        with _one_of_a_few(call, route), _using_up_staged(call, route):
+            value = await route.handler(call)
     if isinstance(value, web.StreamResponse):
         return value
     if isinstance(value, Receipt):
@@ -176,6 +178,8 @@ def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitabl
         services.timings.answered(route.method, route.path, response.status, host.now() - began)
         if not request.content.is_eof() and not response.prepared:
             response.force_close()  # The rest of the body may never come, so no further request can follow it.
+        if route.access is not Access.PEER and not request.app[CROWD].keeps_idle_connections():
+            response.force_close()
         return response
 
     return handle
@@ -195,8 +199,9 @@ async def _no_route(request: web.Request) -> web.Response:
     return response
 
 
-def build_app(services: Services) -> web.Application:
+def build_app(services: Services, crowd: Crowd) -> web.Application:
     app = web.Application()
+    app[CROWD] = crowd
     for route in ROUTES:
         path = route.path.replace("{site}", "{site:[^/]+}")  # By default a segment cannot hold braces.
         for method in (route.method, "HEAD") if route.method == "GET" else (route.method,):

@@ -3,7 +3,7 @@
 import re
 from bisect import bisect_left, bisect_right
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 from aiohttp import web
 from msgspec import Struct
@@ -17,6 +17,7 @@ from exactmerge.rounds import rules, status
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, BadRange, Call, Number, Routes, Wait
+from exactmerge.server.gateway.crowding import CROWD
 from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, Address, Catalog, PieceFile, version_blob
 from exactmerge.server.store.waiting import all_of
 from exactmerge.wire.transport import PAUSE_BYTES
@@ -56,10 +57,12 @@ async def latest(call: Call) -> Latest:
         return asked.after is None or call.model.version > asked.after or resend() or services.stopping
 
     until = host.now() + min(asked.wait, limits.LONGEST_WAIT_S)
-    while not has_news() and host.now() < until and call.request.transport:
-        await services.mirror.signals(call.model.name).milestone.wait(min(3.0, until - host.now()))
-        if services.mirror.problem or host.now() - services.mirror.confirmed_at > 5:
-            await services.mirror.sync()  # A node that is cut off must send its waiters elsewhere.
+    takes_a_place = call.site and asked.wait and not has_news()
+    async with call.request.app[CROWD].waits.claim(1, 0) if takes_a_place else nullcontext():
+        while not has_news() and host.now() < until and call.request.transport:
+            await services.mirror.signals(call.model.name).milestone.wait(min(3.0, until - host.now()))
+            if services.mirror.problem or host.now() - services.mirror.confirmed_at > 5:
+                await services.mirror.sync()  # A node that is cut off must send its waiters elsewhere.
     model = call.model
     if model.version < asked.seen:
         raise Unavailable(

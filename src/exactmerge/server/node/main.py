@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import resource
 import signal
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
@@ -63,11 +64,13 @@ async def _serve(config: NodeConfig, files: Files, accept_ledger: bool) -> None:
         files=files,
         cores=len(os.sched_getaffinity(0)),
         memory_bytes=memory_limit(),
+        open_files=resource.getrlimit(resource.RLIMIT_NOFILE)[0],
+        accepted=pumps.accepted,
     )
     node, stop = Node(config, host, accept_ledger), asyncio.get_running_loop().create_future()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.cancel)
-    listener = Listener(config.host, config.port, pumps, await node.start())
+    listener = Listener(config.host, config.port, pumps, await node.start(), node.files.connections)
     try:
         await node.run(stop, listener.close)
     finally:

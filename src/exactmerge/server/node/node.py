@@ -8,13 +8,15 @@ from typing import Any, cast
 from aiohttp import web
 
 from exactmerge import limits
-from exactmerge.flow.constants import DOWNLOADS_FIRST_S, TICK_S
+from exactmerge.flow.constants import DOWNLOADS_FIRST_S, LEAST_SLOT_BYTES, TICK_S
+from exactmerge.flow.files import FilePlan
 from exactmerge.flow.memory import plan_for
 from exactmerge.formats.names import token_hash
 from exactmerge.rounds.facts import Generation
 from exactmerge.rounds.view import Model
 from exactmerge.rounds.witness import Witness
 from exactmerge.server.gateway.app import build_app
+from exactmerge.server.gateway.crowding import Crowd
 from exactmerge.server.gateway.dashboard import keep_history
 from exactmerge.server.gateway.downloads import warm
 from exactmerge.server.gateway.heads import Heads
@@ -68,14 +70,22 @@ class Node:
         self.store.health.merge_backlog = self._tools.backlog_bytes
         self.store.health.is_finishing = lambda: self._tools.finishing.lent > 0
         checkers = host.threads(min(self._tools.threads.count, MOST_CHECKERS), "check", CHECK_NICENESS)
-        admission = Admission(memory.transfers, mirror, meters, self.store.health, checkers)
-        bulk, forms = Budget(memory.transfers, "large requests", 1000), Budget(memory.forms, "forms")
-        hashes = (config.admin_token_hash, token_hash(config.peer_secret))
+        files = self.files = FilePlan.of(host.open_files, memory.total)
+        window_bytes = min(memory.transfers, files.uploads * LEAST_SLOT_BYTES)
+        admission = Admission(window_bytes, mirror, meters, self.store.health, checkers)
         self.services = Services(
-            self.store, catalog, self._tools.threads, *hashes, admission, bulk, forms, Heads(memory.heads)
+            self.store,
+            catalog,
+            self._tools.threads,
+            admin_token_hash=config.admin_token_hash,
+            peer_secret_hash=token_hash(config.peer_secret),
+            admission=admission,
+            bulk=Budget(memory.transfers, "large requests", 1000),
+            forms=Budget(memory.forms, "forms"),
+            heads=Heads(memory.heads),
         )
         self._runner = web.AppRunner(
-            build_app(self.services),
+            build_app(self.services, Crowd(files, host.accepted)),
             access_log=None,
             auto_decompress=False,
             keepalive_timeout=limits.IDLE_S,

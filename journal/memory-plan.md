@@ -1,0 +1,58 @@
+# All of a node's memory and files in one plan
+
+Figures are from one shared machine of 24 cores, one run each.
+
+## Heads and documents
+
+Decoded heads had a limit of their own, 1 GiB, outside the plan. A node of 512 MiB went past its memory on one upload of rank 1
+to a model of 2,400 matrices of 256 x 256 at `max_rank` 256, whose heads take 600 MiB.
+
+A share for the cache was not enough: with 1,800 such matrices the node still reached 613 MiB. Records of rank 1 are so small that one run
+of 2 MiB spans a thousand matrices, and the run held all their heads. Now a head that the cache cannot keep counts towards its run. Heads that
+are kept do not, so runs at the full size are as long as before. The peak for 2,400 matrices is 206 MiB.
+
+The new shares came out of the early reads, from 12/24 of the buffers to 7/24. Taking them from the sums would have changed which
+matrices a node can merge, and could have stopped a model that ran before. At 16 GiB the early reads hold 8 matrices of 4096 x 4096
+in place of 14, and a node of the full size owns 3 or 4. A node that owns more than 8 reads the rest after the close; that cost was not measured.
+Finishing went from a quarter of the buffers to a third, or 5.2 such matrices. Exactly 4 would have been 3 on a real machine of 16 GiB, whose kernel keeps some.
+
+Documents and lists of pieces were limited to 64 each. That is no bound on bytes, and it is too few for 200 models.
+
+## Forms
+
+Thirty pushes of 104 MB with curl took a node that plans with 1 GiB to 1.8 GiB. All were coded at once, and each code and mapped file stayed until its receipt.
+
+| Option | Verdict |
+|---|---|
+| Claim memory from the coding until the receipt | Not tried: a node would check and copy only one or two forms at a time |
+| Claim from the share for large requests | Not tried: `pull.tar` holds that for a whole slow download, and curl cannot resume a push that gives up |
+| Write the upload to a file under a claim, and stream that | Chosen: 832 MiB for the thirty, sums included, in 20 s |
+
+Forms are no longer coded. Coding saved nothing on the site's link, and needs the whole code in memory, since the header comes first. The cluster
+now stores and copies such an upload at its plain size, and need not decode it.
+
+## Open files
+
+With a limit of 1,024 files, 1,100 waiting sites left the merge none, and so waited for ever. A limit at the listener alone would keep out the
+uploads and the peers that the round needs. So there are three nested limits (`flow/files.py`), and a crowded node keeps no site's connection idle.
+The 128 KiB for a connection is an allowance, and was not measured.
+
+## Idle models
+
+Three nodes with 200 idle models:
+
+| | Cores |
+|---|---|
+| Before | 0.7 |
+| No timer for a round without uploads, and documents bounded by bytes | 0.39 |
+| The scrub paced at 8 blobs a second at most | 0.11 |
+| No idle models, for comparison | 0.05 |
+
+The first guess, that the schedulers' timers and their reading of layouts were all of it, was half right. A profile showed the rest: the scrub was paced by
+bytes alone, so it went through thousands of tiny blobs every ten seconds.
+
+## Wheels
+
+The headers of Python 3.12 return None without a new reference, even under the limited API of 3.11. Mending each use would last until the next
+`Py_RETURN_NONE`, so `setup.py` puts one header before every module. Trying a wheel from 3.15 on 3.11 then showed a second fault of the kind: 3.15 puts
+the platform into the files' names, so earlier Pythons do not find them. CI therefore builds with both.
