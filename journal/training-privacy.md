@@ -48,7 +48,8 @@ steps. `dp-accounting`'s PLD accountant gives an upper bound on any grid. At 1,2
 | Epsilon | 1.657 | 1.542 | 1.517 | 1.511 |
 | Seconds | 0.16 | 0.48 | 1.5 | 6.1 |
 
-The grid is a 30,000th of the budget.
+The grid is a 30,000th of the budget. For 200,000 records in batches of 8, 50 rounds and (3, 1e-6), planning now takes 25 s of one
+core and 0.4 GB beyond the imports, and the sum before a push 1.2 s.
 
 ## The rest
 
