@@ -1,5 +1,8 @@
 """The admin and the sites hear of what a version gives away, on a real cluster."""
 
+import pytest
+
+from exactmerge import Refused
 from tests.client.federation import Federation
 from tests.ops.test_backup import push
 
@@ -21,3 +24,37 @@ def test_a_rollback_says_what_it_may_give_away_and_a_discard_has_nothing_to_say(
     federation.advance()
     assert "give away" not in command(cluster, "round", "discard", federation.model)
     assert "give away" in command(cluster, "round", "rollback", federation.model, "--to", 0)
+
+
+def test_a_clinic_that_leaves_does_not_publish_the_round_and_a_misspelt_one_does_not_block_it(
+    cluster, tmp_path, command
+):
+    federation = Federation(cluster, tmp_path, min_sites=None)
+    admin, model = federation.admin, federation.model
+    push(federation, "a", "b")
+    federation.site("misspelt")
+    assert "--min-sites" not in command(cluster, "site", "revoke", model, "misspelt")
+    assert admin.model_status(model).min_sites == 2
+
+    federation.site("leaver").pull(rank=4)
+    way_out = f"`exactmerge model policy {model} --min-sites 2`"
+    assert way_out in command(cluster, "site", "revoke", model, "leaver")
+    assert way_out in command(cluster, "status", model)
+    with pytest.raises(Refused, match="at least 3"):
+        federation.close()
+    command(cluster, *way_out.strip("`").split()[1:])
+    assert federation.close().published
+
+
+def test_the_only_site_of_high_rank_is_flagged_and_told(cluster, tmp_path, command, caplog):
+    federation = Federation(cluster, tmp_path, min_sites=None)
+    push(federation, "a", "b")
+    site = federation.site("high")
+    site.push(federation.train(site.pull(rank=16)), examples=1)
+    assert "update of high: it alone has a rank over 4" in command(cluster, "round", "report", federation.model)
+    assert federation.close().published
+    federation.site("a").wait()
+    assert "differential privacy" not in caplog.text
+    site.wait()
+    assert "from version 1, since it alone has a rank over 4; only differential privacy" in caplog.text
+    assert [row.site for row in federation.admin.round_report(federation.model).sites if row.flagged] == ["high"]

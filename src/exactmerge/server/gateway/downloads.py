@@ -13,7 +13,7 @@ from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.formats.pack import Buffer
-from exactmerge.rounds import rules, status
+from exactmerge.rounds import exposure, rules, status
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, BadRange, Call, Number, Routes, Wait
@@ -90,6 +90,7 @@ async def latest(call: Call) -> Latest:
         upload_tolerance=model.policy.upload_tolerance,
         max_update=model.policy.max_update,
         metrics=model.entries[call.site].measures.metrics if call.site in model.entries else {},
+        exposed=exposure.told_to(model, call.site or ""),
     )
 
 
