@@ -21,7 +21,7 @@ from exactmerge.deploy.local import down, up
 from exactmerge.formats.layout import Tensor
 
 MODEL = "demo"
-RANKS = (4, 4, 8, 8, 16, 16, 32, 64)
+RANKS = (4, 4, 8, 8, 16, 32, 64, 64)  # A site that alone had the top rank would be warned in every round.
 ROUNDS, ROUND_WITH_KILL = 4, 2
 SHAPES = {
     f"model.layers.{layer}.self_attn.{name}": shape
