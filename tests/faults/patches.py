@@ -60,6 +60,17 @@ def publish_early() -> None:
     rules.complete_results = impatient
 
 
+def publish_past_a_stuck_matrix() -> None:
+    """`publish_early`, with its moment held open: no node ever merges the last matrix."""
+    publish_early()
+    matrices_of = placement.matrices_of
+
+    def all_but_the_last(view, model, layout, node):
+        return matrices_of(view, model, layout, node) - {len(layout.matrices) - 1}
+
+    placement.matrices_of, placement.stands_in = all_but_the_last, lambda *_: False
+
+
 def record_a_short_set() -> None:
     """A merger's sum misses the round's last upload, and `record` does not notice."""
     follow = job.follow
