@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import copy
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from typing import Any, Self, TypeVar
 
 import aiohttp
@@ -23,6 +23,7 @@ PASSING_STATUSES = frozenset({408, 425, 429, 500, 502, 503, 504})
 # The longest that a slow request leaves its connection idle: usually, and once a proxy has given up on one.
 PENDING_S, SHORT_PENDING_S = 10, 1
 LONGEST_PAUSE_S = 8.0  # between probes
+DOUBT_S = 0.5  # without an answer to a probe, after which other nodes may be asked about this one
 
 
 class Unusable(ExactMergeError):
@@ -63,6 +64,7 @@ class Attempt:
         self.advanced = False  # whether it got further than any attempt before it
         self.headers: dict[str, str] = {}  # of every request
         self.nodes_named: str | None = None
+        self.is_called_down: Callable[[], Awaitable[bool]] | None = None  # asks the other nodes
         self._session, self._links = session, links
         self._first: Attempt | None = None  # that this one is a fork of
         self._quiet_s, self._probes = quiet_s, probes
@@ -158,13 +160,15 @@ class Attempt:
                 continue
             # Thousands wait together in a rush. At a fixed pace their probes would grow as the square of their number.
             pause_s = self._quiet_s - silent_s if silent_s <= 0.9 * self._quiet_s else self._quiet_s
-            await asyncio.sleep(max(pause_s, min(silent_s / 3, LONGEST_PAUSE_S)) if self._probes else pause_s)
+            pause_s = max(pause_s, min(silent_s / 3, LONGEST_PAUSE_S)) if self._probes else pause_s
+            await asyncio.sleep(min(pause_s, self._heard_at + self._longest_s - self._loop.time()))
         self.abandon()
 
     async def _lives(self) -> bool:
         """An uninvited body may be queued, or behind a proxy that invites none. So the probe waits for one too."""
         expects = self._is_uninvited
         options: dict[str, Any] = {"data": b".", "expect100": True} if expects else {}
+        doubting = self._loop.create_task(self._doubt())
         try:
             async with (
                 asyncio.timeout(self._quiet_s),
@@ -181,6 +185,17 @@ class Attempt:
             if self._is_uninvited and isinstance(error, TimeoutError):
                 self.stop_expecting()
             return False
+        finally:
+            doubting.cancel()
+
+    async def _doubt(self) -> None:
+        """While a probe waits. The cluster often knows that a node has failed before the probe's time is up."""
+        pause_s = DOUBT_S
+        while self.is_called_down and not self._is_uninvited:  # An upload in a queue has no link to leave idle.
+            await asyncio.sleep(pause_s)
+            if await self.is_called_down():
+                return self.abandon()
+            pause_s *= 2
 
 
 async def _error_in(response: aiohttp.ClientResponse) -> ExactMergeError:

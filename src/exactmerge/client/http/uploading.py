@@ -1,14 +1,18 @@
 """Sends bytes to the cluster. A cut upload goes on from where it stopped, through any node."""
 
+import asyncio
 import time
 from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
 
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.body import BYTES
 from exactmerge.client.http.body import Body as Body
 from exactmerge.client.http.tasks import Progress
 from exactmerge.client.http.transport import Transport, in_doubt, parse, route
-from exactmerge.errors import Refused, Unavailable
+from exactmerge.client.http.versions import get_latest
+from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import UploadState
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
@@ -16,6 +20,15 @@ from exactmerge.formats.pack import Buffer
 from exactmerge.formats.review import METRICS_HEADER, Metrics
 
 HOLD_S = 20.0  # for which a node may keep an upload waiting until it has room
+
+
+async def _is_called_down(transport: Transport, model: str, url: str) -> bool:
+    """Every second that a large upload stands still is a second more of the round, so it is worth a request."""
+    if len(transport.nodes) > 1:
+        transport.nodes.avoid(url, asyncio.get_running_loop().time())
+        with suppress(ExactMergeError):
+            return url in (await get_latest(transport, model)).down
+    return False
 
 
 async def send_upload(
@@ -43,6 +56,7 @@ async def send_upload(
     async def action(attempt: Attempt) -> Receipt:
         nonlocal known_offset
         offset = again = 0
+        attempt.is_called_down = partial(_is_called_down, transport, model, attempt.url)
         if tried_before or refused_before or body.furthest:
             state = parse(await attempt.read("GET", f"{path}?adapter={adapter}"), UploadState)
             if state.receipt is not None:
