@@ -32,7 +32,7 @@ async def test_uploads_under_way_and_waiting_leave_a_slow_node_unless_it_is_need
 
     async def upload():
         async with gate.slot(100, 1):
-            health.degraded_until = host.now() + 60
+            health._check._degraded_until = host.now() + 60
             await asyncio.sleep(0.2)  # for a disk that crawls
 
     _, *outcomes = await asyncio.gather(gate.pace_a_burst(), upload(), upload(), return_exceptions=True)
@@ -97,9 +97,9 @@ async def test_a_slow_node_turns_new_uploads_away_unless_it_is_needed_and_only_f
         return True
 
     assert not await is_refused()
-    health.degraded_until = host.now() + 60
+    health._check._degraded_until = host.now() + 60
     assert await is_refused() == refuses
-    health.degraded_until = host.now()
+    health._check._degraded_until = host.now()
     assert not await is_refused()
 
 

@@ -55,6 +55,51 @@ class IntakeSample(NamedTuple):
         return self.uploads / max(1.0, self.held)
 
 
+class Reading(NamedTuple):
+    """A node's counters at one moment."""
+
+    at: float
+    uploads_bytes: float
+    intake_bytes: float
+
+
+class IntakeMeter:
+    """Makes a sample of each tick, from the uploads and the checks that begin and end in it."""
+
+    def __init__(self, checkers: int) -> None:
+        self._checkers, self._checks, self._fewest_checks = checkers, 0, 0
+        self._held = self._held_byte_s = self._held_at = 0.0
+        self._last = Reading(0.0, 0, 0)
+
+    def hold(self, now: float, more_bytes: int) -> None:
+        self._held_byte_s += self._held * (now - self._held_at)
+        self._held, self._held_at = self._held + more_bytes, now
+
+    def count_checks(self, more: int) -> None:
+        """Those that wait for a thread count too."""
+        self._checks += more
+        self._fewest_checks = min(self._fewest_checks, self._checks)
+
+    def begin_tick(self, reading: Reading) -> None:
+        self.hold(reading.at, 0)
+        self._last, self._held_byte_s, self._fewest_checks = reading, 0.0, self._checks
+
+    def end_tick(self, reading: Reading, has_queue: bool, queueing_s: float) -> IntakeSample:
+        """A tick that ends late has waited for the loop, which is a queue too. The next begins at once."""
+        self.hold(reading.at, 0)
+        seconds = max(TICK_S, reading.at - self._last.at)
+        sample = IntakeSample(
+            self._held_byte_s / seconds,
+            has_queue,
+            (reading.uploads_bytes - self._last.uploads_bytes) / seconds,
+            (reading.intake_bytes - self._last.intake_bytes) / seconds,
+            max(seconds - TICK_S, queueing_s),
+            waits_for_cores=self._fewest_checks > self._checkers,
+        )
+        self.begin_tick(reading)
+        return sample
+
+
 class Window:
     def __init__(self, memory_bytes: int) -> None:
         self._most, self.size = memory_bytes, min(memory_bytes, FIRST_WINDOW_BYTES)

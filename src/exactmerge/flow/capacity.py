@@ -1,20 +1,12 @@
-"""One weight for each node, and the test of whether a node has all but failed."""
+"""One weight for each node, and the load that it tells its peers."""
 
 import statistics
-from collections.abc import Collection, Mapping, Sequence
+from collections import deque
+from collections.abc import Mapping
 
 from msgspec import Struct
 
-from exactmerge.flow.constants import (
-    HEAVIEST,
-    MOST_DEGRADED,
-    NEWS_SHARE,
-    SLOW_CORES_TIMES,
-    SLOW_S,
-    SLOW_TIMES,
-    SPARE_SHARE,
-    WEIGHT_STEP,
-)
+from exactmerge.flow.constants import FEWEST_SAMPLES, HEAVIEST, MEMORY_S, NEWS_SHARE, SAMPLES, WEIGHT_STEP
 
 
 class Capacity(Struct, frozen=True, omit_defaults=True):
@@ -27,6 +19,32 @@ class Capacity(Struct, frozen=True, omit_defaults=True):
         """By enough to be worth a write to the ledger."""
         pairs = ((self.flops, other.flops), (self.intake, other.intake))
         return any(abs((new or 0) - (old or 0)) > NEWS_SHARE * (old or 0) for new, old in pairs)
+
+
+class OwnCapacity:
+    """Learns it from samples."""
+
+    def __init__(self) -> None:
+        self._core_flops: deque[float] = deque(maxlen=SAMPLES)
+        self._flops: float | None = None
+        self._intake: float | None = None
+        self._intake_until = 0.0
+
+    @property
+    def core_flops(self) -> float | None:
+        """The latest sample."""
+        return self._core_flops[-1] if self._core_flops else None
+
+    def learn_flops(self, core_flops: float, cores: int) -> None:
+        self._core_flops.append(core_flops)
+        if len(self._core_flops) >= FEWEST_SAMPLES:
+            self._flops = cores * statistics.median(self._core_flops)
+
+    def learn_intake(self, now: float, bytes_per_s: float | None) -> None:
+        self._intake, self._intake_until = bytes_per_s, now + MEMORY_S
+
+    def at(self, now: float) -> Capacity:
+        return Capacity(self._flops, self._intake if now < self._intake_until else None)
 
 
 def weights(capacities: Mapping[str, Capacity]) -> dict[str, float]:
@@ -61,30 +79,3 @@ class Load(Struct, frozen=True):
 def least_loaded(loads: Mapping[str, Load], weight_of: Mapping[str, float], size: int) -> str | None:
     """The node that would be done soonest with so many bytes more."""
     return min(loads, key=lambda node: (loads[node].backlog_bytes + size) / weight_of.get(node, 1.0), default=None)
-
-
-def _lags(own: Channel, others: Sequence[Channel]) -> bool:
-    """A busy node waits long too, but moves much. An idle one moves little too, but does not wait."""
-    delays = [other.delay_s for other in others if other.delay_s]
-    if own.delay_s is None or own.delay_s < SLOW_S or len(delays) < 2:
-        return False
-    peak = statistics.median(other.peak for other in others)
-    expected = max(statistics.median(other.rate for other in others), SPARE_SHARE * peak)
-    slower = own.delay_s / statistics.median(delays)
-    return slower > 2 and own.rate < expected and slower * expected > SLOW_TIMES * own.rate
-
-
-def is_slow(own: Load, others: Collection[Load]) -> bool:
-    busy = [other.busy_share for other in others]
-    speeds = [other.core_flops for other in others if other.core_flops]
-    if own.core_flops and len(speeds) >= 2 and statistics.median(speeds) > SLOW_CORES_TIMES * own.core_flops:
-        return True
-    # A node whose cores are at work answers late and may move few bytes, and it is getting on all the same.
-    if own.busy_share > SPARE_SHARE and 2 * own.busy_share > statistics.median(busy or [0]):
-        return False
-    return _lags(own.link, [other.link for other in others]) or _lags(own.disk, [other.disk for other in others])
-
-
-def can_spare_one(others_fit: int, serving: int, copies: int) -> bool:
-    """`serving` counts the nodes that are live and not draining."""
-    return others_fit >= max(copies, serving - max(1, MOST_DEGRADED * serving))

@@ -100,27 +100,28 @@ class Node:
         await self._runner.setup()
         return cast(web.Server, self._runner.server)
 
-    async def _measure(self) -> None:
-        store = self.store
+    def _measure(self) -> None:
+        """Once a tick, in one callback. A slow node's loop can take half a second for each further turn."""
+        store, self._measuring = self.store, asyncio.get_running_loop().call_later(TICK_S, self._measure)
         store.meters.tick()
         store.health.learn_busy_s(self._host.cpu_s() / self._tools.threads.count)
         if store.health.is_working():  # Idle cores are quicker than busy ones, and it is the busy that count.
-            flops = await store.disk.waiters.run(self._host.core_flops)
-            store.health.learn_flops(flops, self._tools.threads.count)
+            store.health.learn_flops(self._host.core_flops(), self._tools.threads.count)
+        store.health.judge()
 
     async def run(self, stop: "asyncio.Future[Any]", stop_listening: Callable[[], object]) -> None:
         """Until `stop` is done. Raises Refused if the node may not go on."""
         mirror, services = self.store.mirror, self.services
         history = forever(lambda: keep_history(services), 0, "keeping the figures of rounds")
         work = _work(self._membership, self._tools, services, self._accept_ledger)
-        working = asyncio.ensure_future(
-            all_of(mirror.run(), work, history, forever(self._measure, TICK_S, "measuring this node"))
-        )
+        working = asyncio.ensure_future(all_of(mirror.run(), work, history))
+        self._measure()
         try:
             await asyncio.wait([working, stop], return_when=asyncio.FIRST_COMPLETED)
             if working.done():
                 working.result()
         finally:
+            self._measuring.cancel()
             services.stopping = True
             mirror.wake_all()
             await self._membership.leave()
@@ -140,7 +141,7 @@ async def _work(membership: Membership, tools: Tools, services: Services, accept
     await all_of(
         membership.stay(),
         forever(membership.watch_folder, 0.5, "looking through the data folder"),
-        forever(tools.store.health.compare, TICK_S, "comparing this node with others"),
+        forever(tools.store.health.probe, TICK_S, "probing peers"),
         forever(services.admission.pace_a_burst, 0, "pacing uploads"),
         forever(lambda: keep_witness(tools.store), 1, "saving what this node has seen"),
         forever(lambda: keep_models(tools.store), 1, "saving this node's note of the models"),

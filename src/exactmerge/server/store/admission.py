@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from exactmerge import limits
 from exactmerge.errors import Unavailable
-from exactmerge.flow.admission import IntakeSample, Window, redirect_after_s
+from exactmerge.flow.admission import IntakeMeter, Reading, Window, redirect_after_s
 from exactmerge.flow.constants import LEAST_SLOT_BYTES, TICK_S
 from exactmerge.server import host
 from exactmerge.server.host import Threads
@@ -21,13 +21,13 @@ T = TypeVar("T")
 
 class Admission:
     def __init__(self, memory_bytes: int, mirror: Mirror, meters: Meters, health: Health, checkers: Threads) -> None:
-        self._checkers, self._computing, self._least_computing = checkers, 0, 0
+        self._checkers, self._intake = checkers, IntakeMeter(checkers.count)
         self._checking = Budget(2 * checkers.count, "checks")  # Each thread has its next one at hand.
         self._mirror, self._meters, self._health = mirror, meters, health
-        self._window, self._budget = Window(memory_bytes), Budget(memory_bytes, "uploads")
+        self._window = Window(memory_bytes)
+        self._budget = Budget(self._window.size, "uploads")
         self._under_way: dict[asyncio.Timeout, None] = {}
         self._began = Signal()
-        self._held = self._held_byte_s = self._held_at = 0.0
 
     @asynccontextmanager
     async def slot(self, size: int, buffer_bytes: int) -> AsyncIterator[None]:
@@ -40,8 +40,8 @@ class Admission:
                 stack.callback(self._under_way.pop, eviction)
                 self._began.fire()
                 await self._wait(stack, size, buffer_bytes)
-                self._hold(buffer_bytes)
-                stack.callback(self._hold, -buffer_bytes)
+                self._intake.hold(host.now(), buffer_bytes)
+                stack.callback(lambda: self._intake.hold(host.now(), -buffer_bytes))
                 yield
         except TimeoutError:
             if eviction.expired():
@@ -53,18 +53,12 @@ class Admission:
 
         The upload with most left to send goes first: its link cannot make up for a wait, and the round ends with it.
         """
-        self._computing += 1
+        self._intake.count_checks(1)
         try:
             async with self._checking.claim(1, None, priority=left_bytes):
                 return await self._checkers.run(work)
         finally:
-            self._computing -= 1
-            self._least_computing = min(self._least_computing, self._computing)
-
-    def _waits_for_cores(self) -> bool:
-        """Whether some check was waiting all through the last tick."""
-        least, self._least_computing = self._least_computing, self._computing
-        return least > self._checkers.count
+            self._intake.count_checks(-1)
 
     async def _wait(self, stack: AsyncExitStack, size: int, buffer_bytes: int) -> None:
         """The largest go first. One that began last would keep the round open after the links had fallen idle."""
@@ -80,36 +74,22 @@ class Admission:
                     raise
                 await asyncio.sleep(0)  # A full queue refuses without waiting.
 
-    def _hold(self, more: int) -> None:
-        now = host.now()
-        self._held_byte_s += self._held * (now - self._held_at)
-        self._held, self._held_at = self._held + more, now
-
-    def _totals(self) -> tuple[float, ...]:
-        self._hold(0)
-        return self._held_at, self._held_byte_s, self._meters.uploads.bytes, self._meters.received.bytes
+    def _reading(self) -> Reading:
+        return Reading(host.now(), self._meters.uploads.bytes, self._meters.received.bytes)
 
     async def pace_a_burst(self) -> None:
         """From the next upload until none is left."""
         await self._began.until(lambda: self._under_way, None)
-        health, before = self._health, self._totals()
+        health = self._health
+        self._intake.begin_tick(self._reading())
         while self._under_way:
-            await asyncio.sleep(TICK_S)
-            after = self._totals()
-            seconds, held, uploads, intake = (new - old for new, old in zip(after, before, strict=True))
-            before, health.has_queue = after, self._budget.waiting > 0
+            await health.stepped_aside.wait(TICK_S)
+            health.has_queue = self._budget.waiting > 0
+            sample = self._intake.end_tick(self._reading(), health.has_queue, health.queueing_s)
             if health.is_degraded():
                 for eviction in [eviction for eviction in self._under_way if not eviction.expired()]:
                     eviction.reschedule(0)
                 continue
-            sample = IntakeSample(
-                held / seconds,
-                health.has_queue,
-                uploads / seconds,
-                intake / seconds,
-                max(seconds - TICK_S, health.queueing_s),
-                self._waits_for_cores(),
-            )
             self._window.observe(sample, health.weight)
             self._budget.resize(self._window.size)
             if sample.has_queue or not self._window.capacity:

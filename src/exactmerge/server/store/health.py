@@ -1,36 +1,32 @@
-"""Gathers what the flow policy needs to know of this node, and keeps its verdicts."""
+"""Measures this node for the machines of flow/, and gives their verdicts to the node's other parts."""
 
 import asyncio
 import logging
-import math
-import statistics
-from collections import deque
 from collections.abc import Callable
 
-from msgspec.structs import replace
-
 from exactmerge.errors import Unavailable
-from exactmerge.flow import background, capacity
-from exactmerge.flow.capacity import Capacity, Channel, Load
-from exactmerge.flow.constants import (
-    DEGRADED_S,
-    FEWEST_SAMPLES,
-    MEMORY_S,
-    PROBE_BYTES,
-    SAMPLES,
-    SLOW_TICKS,
-    SPARE_SHARE,
-    TICK_S,
-    UNHEARD_TICKS,
-)
+from exactmerge.flow import background
+from exactmerge.flow.capacity import Capacity, Channel, Load, OwnCapacity
+from exactmerge.flow.constants import DEGRADED_S, PROBE_BYTES, TICK_S
+from exactmerge.flow.fitness import Fitness, SelfCheck, Standing
+from exactmerge.flow.probes import Probes
 from exactmerge.flow.rates import Rate
+from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.peers import Peers
+from exactmerge.server.store.waiting import Signal
 
 log = logging.getLogger(__name__)
+
+
+def _standing(view: View, node: str) -> Standing:
+    serving = (view.live | {node}) - view.draining
+    told_at = {other: view.revision_of(f"alive/{other}") for other in (serving - view.fit) & view.live}
+    behind = sum(revision > told_at[node] for revision in told_at.values()) if node in told_at else 0
+    return Standing(len(serving), len(view.fit - {node}), behind, view.copies)
 
 
 class Health:
@@ -39,13 +35,8 @@ class Health:
         self.has_queue = False  # of uploads
         self.merge_backlog: Callable[[], float] = float  # in bytes
         self.is_finishing: Callable[[], bool] = bool  # results, which moves no bytes until they are made
-        self.degraded_until = 0.0
-        self._capacity, self._intake_until = Capacity(), 0.0
-        self._flops: deque[float] = deque(maxlen=SAMPLES)
-        self._busy = Rate()
-        self._probe_s: float | None = None
-        self._best_probe_s = math.inf
-        self._slow_ticks = self._unheard_ticks = 0
+        self.stepped_aside = Signal()
+        self._capacity, self._busy, self._probes, self._check = OwnCapacity(), Rate(), Probes(), SelfCheck()
 
     @property
     def weight(self) -> float:
@@ -53,31 +44,29 @@ class Health:
 
     @property
     def capacity(self) -> Capacity:
-        return self._capacity if host.now() < self._intake_until else replace(self._capacity, intake=None)
+        return self._capacity.at(host.now())
 
     @property
     def queueing_s(self) -> float:
-        return 0.0 if self._probe_s is None else max(0.0, self._probe_s - self._best_probe_s)
+        return self._probes.queueing_s(host.now())
 
     def learn_intake(self, bytes_per_s: float | None) -> None:
-        self._capacity, self._intake_until = replace(self._capacity, intake=bytes_per_s), host.now() + MEMORY_S
+        self._capacity.learn_intake(host.now(), bytes_per_s)
 
     def learn_busy_s(self, each_core_s: float) -> None:
         self._busy.observe(host.now(), each_core_s)
 
     def learn_flops(self, core_flops: float, cores: int) -> None:
-        self._flops.append(core_flops)
-        if len(self._flops) >= FEWEST_SAMPLES:
-            self._capacity = replace(self._capacity, flops=cores * statistics.median(self._flops))
+        self._capacity.learn_flops(core_flops, cores)
 
     def is_failing(self) -> bool:
         """This node's own verdict, which it tells the ledger."""
-        return host.now() < self.degraded_until or self._unheard_ticks >= UNHEARD_TICKS
+        return self._check.is_degraded(host.now()) or self._probes.is_cut_off
 
     def is_degraded(self) -> bool:
         """By its own verdict too: a slow link may carry no word to or from the ledger until it is relieved."""
         view = self._mirror.view
-        knows_it = host.now() < self.degraded_until and len(view.fit - {self._node}) >= view.quorum
+        knows_it = self._check.is_degraded(host.now()) and len(view.fit - {self._node}) >= view.quorum
         return knows_it or view.is_degraded(self._node)
 
     def degraded(self) -> Unavailable:
@@ -91,8 +80,7 @@ class Health:
         """For work that no site waits for."""
         meter = self._meters.for_sites
         rate = meter.rate.so_far(meter.bytes)
-        # Rounded uploads fill the cores long before the link. But a merge that waits for lost data may never catch up.
-        is_behind = (rate > 0 or self._busy.per_s > SPARE_SHARE) and self.merge_backlog() > 0
+        is_behind = background.is_moving(rate, self._busy.per_s) and self.merge_backlog() > 0
         return background.has_room(rate, meter.rate.peak, self.has_queue or is_behind)
 
     async def wait_for_room(self, is_due: Callable[[], object] = bool) -> None:
@@ -107,30 +95,31 @@ class Health:
     def load(self) -> Load:
         received, sent, written = self._meters.received.rate, self._meters.sent.rate, self._meters.written
         # Socket buffers take bytes faster than the link does, so only what was received shows its peak.
-        link = Channel(max(received.per_s, sent.per_s), received.peak, self._probe_s)
+        link = Channel(max(received.per_s, sent.per_s), received.peak, self._probes.delay_s(host.now()))
         disk = Channel(written.rate.per_s, written.rate.peak, written.delays.median_s(host.now()))
-        core_flops = self._flops[-1] if self._flops else None
-        return Load(link, disk, self._disk.awaited_bytes + self.merge_backlog(), core_flops, self._busy.per_s)
+        backlog_bytes = self._disk.awaited_bytes + self.merge_backlog()
+        return Load(link, disk, backlog_bytes, self._capacity.core_flops, self._busy.per_s)
 
-    async def compare(self) -> None:
-        """With a few peers. Only the node itself can do this: a site cannot tell it from its own slow link."""
+    async def probe(self) -> None:
         view = self._mirror.view
         others = view.fit - {self._node} or view.live - {self._node}
-        is_new = self._best_probe_s == math.inf  # The best time is to be had before there is any work.
-        if not others or not (is_new or self.is_working() or self._unheard_ticks or self._peers.is_avoiding_any()):
-            self._probe_s, self._slow_ticks, self._unheard_ticks = None, 0, 0
+        if not others or not (self._probes.is_due or self.is_working() or self._peers.is_avoiding_any()):
+            self._probes.rest()
             return
-        can_be_spared = capacity.can_spare_one(
-            len(view.fit - {self._node}), len(view.live - view.draining), view.copies
-        )
-        poll = await self._peers.poll(others, PROBE_BYTES)
-        self._unheard_ticks = self._unheard_ticks + 1 if poll.is_cut_off else 0
-        self._probe_s = statistics.median(poll.delays_s) if poll.delays_s else None
-        self._best_probe_s = min(self._best_probe_s, math.inf if self._probe_s is None else self._probe_s)
-        own = self.load()
-        is_slow = can_be_spared and self._node in view.fit and capacity.is_slow(own, poll.loads.values())
-        self._slow_ticks = self._slow_ticks + 1 if is_slow else 0
-        if self._slow_ticks >= SLOW_TICKS and host.now() >= self.degraded_until:
-            log.warning("degraded for %.0f s, since this node is slow: %s against %s", DEGRADED_S, own, poll.loads)
-            self.degraded_until = host.now() + DEGRADED_S
+        self._probes.begin(poll := self._peers.new_poll(others))
+        await self._peers.conduct(poll, PROBE_BYTES)
+        self._probes.end(host.now(), self._peers.is_unheard(poll))
+
+    def judge(self) -> None:
+        """Once a tick, and apart from the probes: a slow node's take seconds."""
+        view, now, poll = self._mirror.view, host.now(), self._probes.poll
+        own = self.load() if poll and self._node not in view.draining else None
+        was_degraded = self._check.is_degraded(now)
+        fitness = self._check.observe(now, own, poll.loads.values() if poll else (), _standing(view, self._node))
+        if fitness is Fitness.DEGRADED and not was_degraded:
+            log.warning("degraded for %.0f s, as this node is slow: %s against %s", DEGRADED_S, own, self._check.usual)
+            self.stepped_aside.fire()
+            self._mirror.wake_all()
+        elif was_degraded and fitness is not Fitness.DEGRADED:
+            log.warning("no longer degraded, as too many nodes are")
             self._mirror.wake_all()

@@ -5,9 +5,10 @@ from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
-from typing import Any, NamedTuple, TypeVar, get_args
+from typing import Any, TypeVar, get_args
 
 import aiohttp
+from aiohttp import ClientResponse
 from yarl import URL
 
 from exactmerge import limits
@@ -28,6 +29,7 @@ from exactmerge.flow.constants import (
 )
 from exactmerge.flow.hedging import Move, Race, Verdict, twin_allowance
 from exactmerge.flow.peering import Roster
+from exactmerge.flow.probes import Poll
 from exactmerge.flow.retrying import Allowance
 from exactmerge.formats.api import Problem
 from exactmerge.formats.documents import decode
@@ -44,18 +46,13 @@ MOST_TRIED = 8  # nodes, for one transfer
 PROGRESSING = (Verdict.ON_TIME, Verdict.LATE)
 
 Attempt = Callable[[Transfer], Awaitable[T]]
+Read = Callable[[ClientResponse], Awaitable[bytes]]
 
 
 class NoneLeft(Unavailable):
     """Every node that could do it has been tried."""
 
     code = "no_quorum"
-
-
-class Poll(NamedTuple):
-    is_cut_off: bool  # Most of those asked have answered nothing at all meanwhile. Busy nodes still answer something.
-    loads: dict[str, Load]
-    delays_s: list[float]
 
 
 class Peers:
@@ -81,7 +78,7 @@ class Peers:
         await self._session.close()
 
     @asynccontextmanager
-    async def call(self, node: str, method: str, path: str, **options: Any) -> AsyncIterator[aiohttp.ClientResponse]:
+    async def call(self, node: str, method: str, path: str, **options: Any) -> AsyncIterator[ClientResponse]:
         """Whatever goes wrong at a peer is no fault of the caller, so it is always Unavailable."""
         member = self._mirror.view.members.get(node)
         if member is None:
@@ -106,12 +103,12 @@ class Peers:
         async with self.call(node, method, path, timeout=aiohttp.ClientTimeout(total=timeout_s)) as response:
             return decode(await response.read(), kind, f"the answer of node {node}")
 
-    async def _question(self, lane: Lane, node: str, method: str, path: str) -> bytes:
+    async def _question(self, lane: Lane, node: str, method: str, path: str, read: Read = ClientResponse.read) -> bytes:
         """A small request that is answered at once. If the caller gives up on it, it keeps its connection."""
 
         async def send() -> bytes:
             async with self.call(node, method, path, timeout=aiohttp.ClientTimeout(total=QUESTION_S)) as response:
-                return await response.read()
+                return await read(response)
 
         sent = None
         try:
@@ -139,21 +136,36 @@ class Peers:
             node: answer for node, answer in zip(asked, answers, strict=True) if not isinstance(answer, BaseException)
         }
 
-    async def poll(self, nodes: Collection[str], padding: int = 0) -> Poll:
-        """The load of a few of these nodes. The last to answer is left out, since it may never."""
-        asked, began = host.random().sample(sorted(nodes), min(PEERS_ASKED, len(nodes))), host.now()
-        poll, path = Poll(False, {}, []), f"load?padding={padding}"
+    def new_poll(self, nodes: Collection[str]) -> Poll:
+        return Poll(host.now(), host.random().sample(sorted(nodes), min(PEERS_ASKED, len(nodes))))
+
+    async def poll(self, nodes: Collection[str]) -> Poll:
+        """The load of a few of these nodes."""
+        await self.conduct(poll := self.new_poll(nodes))
+        return poll
+
+    async def conduct(self, poll: Poll, padding: int = 0) -> None:
+        """Fills the poll in as the answers come."""
+        path = f"load?padding={padding}"
+
+        async def read(node: str, response: ClientResponse) -> bytes:
+            text = b""
+            while b"\0" not in text and (chunk := await response.content.readany()):
+                text += chunk
+            poll.loads[node] = decode(text.partition(b"\0")[0], Load, f"the load of node {node}")
+            return await response.read()
 
         async def ask(node: str) -> None:
             with suppress(ExactMergeError):
-                text, _, _ = (await self._question(self._questions[path], node, "GET", path)).partition(b"\0")
-                poll.loads[node] = decode(text, Load, f"the load of node {node}")
-                poll.delays_s.append(host.now() - began)
+                await self._question(self._questions[path], node, "GET", path, partial(read, node))
+                poll.answered(host.now(), node)
 
-        tasks = [spawn(ask(node)) for node in asked]
-        while len(poll.loads) < max(1, len(asked) - 1) and (waiting := [task for task in tasks if not task.done()]):
+        tasks = [spawn(ask(node)) for node in poll.asked]
+        while not poll.is_complete and (waiting := [task for task in tasks if not task.done()]):
             await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
-        return Poll(self._roster.is_cut_off(asked, began), dict(poll.loads), list(poll.delays_s))
+
+    def is_unheard(self, poll: Poll) -> bool:
+        return self._roster.is_cut_off(poll.asked, poll.began)
 
     def avoid(self, node: str) -> None:
         self._roster.failed(node, host.now())
