@@ -5,7 +5,6 @@ import ast
 import sys
 from collections import Counter
 from contextlib import suppress
-from functools import partial
 from itertools import product, starmap
 from random import Random
 
@@ -33,18 +32,19 @@ def time(args: argparse.Namespace) -> bool:
 def spread(args: argparse.Namespace) -> bool:
     """Print what one failed node adds to a round."""
     moments = {"start": (3.0, 15.0), "close": (0.0, 0.5)}
-    kinds = [("none", "start"), *product(args.faults, moments)]
-    cases = list(product(range(args.first, args.first + args.count), args.links, kinds))
+    runs = list(product(range(args.first, args.first + args.count), args.links))
+    at_once = min(len(runs), args.processes)
 
-    def run(seed: int, links: str, kind: tuple[str, str]) -> Run:
-        after_s = Random(f"{seed} {kind}").uniform(*moments[kind[1]])
-        return Run(partial(scenarios.one_fault, sites=args.sites, links=links), (*kind, after_s), seed, 256)
+    def run(seed: int, links: str) -> Run:
+        kinds = product(args.faults, moments)
+        cases = [scenarios.Case(*kind, Random(f"{seed} {kind}").uniform(*moments[kind[1]])) for kind in kinds]
+        return Run(scenarios.each_fault, (cases, args.sites, links, args.processes // at_once), seed, 256)
 
-    for (seed, links, kind), (_, timing) in zip(cases, simulate_each(starmap(run, cases), args.processes), strict=True):
-        if kind[0] == "none":
-            healthy = timing
-        added_s, later_s = timing.turnaround_s - healthy.turnaround_s, timing.published_s - healthy.published_s
-        print(f"seed {seed}, {links}, {kind}: {added_s:+.1f} s, the publish {later_s:+.1f} s; {timing}", flush=True)
+    for (seed, links), timings in zip(runs, simulate_each(starmap(run, runs), at_once), strict=True):
+        print(f"seed {seed}, {links}, healthy: {(healthy := timings.pop(None))}")
+        for (fault, at, after_s), timing in timings.items():
+            added_s, later_s = timing.turnaround_s - healthy.turnaround_s, timing.published_s - healthy.published_s
+            print(f"  {fault}, {after_s:.1f} s after the {at}: {added_s:+.1f} s, the publish {later_s:+.1f} s")
     return True
 
 
@@ -82,7 +82,7 @@ def main() -> int:
     seeded.add_argument("--admins", nargs="+", default=(), choices=ADMINS, help="likewise")
     spreading = add(spread, first=0, count=1, sites=2000, processes=4)
     spreading.add_argument("--links", nargs="+", default=["rush", "clinic"], choices=scenarios.LINKS)
-    spreading.add_argument("--faults", nargs="+", default=["lost", "paused", "slow"], help="see `one_fault`")
+    spreading.add_argument("--faults", nargs="+", default=["lost", "paused", "slow"], choices=scenarios.FAULTS)
     timed = add(time, seed=0, scale=256)
     timed.add_argument("scenario")
     timed.add_argument("options", nargs="*")

@@ -2,14 +2,34 @@
 
 import time
 from dataclasses import replace
+from functools import partial
+from typing import NamedTuple
 
+from exactmerge.bench.workload import RANKS
 from tests.simulation import timing
+from tests.simulation.branches import Branches
 from tests.simulation.cluster import Cluster
 from tests.simulation.substitutes import CORE_FLOPS
 from tests.simulation.timing import Federation, Timing
 from tests.simulation.world import Hardware
 
 LINKS = {"clinic": timing.CLINIC, "mixed": timing.MIXED, "rush": timing.RUSH}
+FAULTS = {
+    "none": lambda node: None,
+    "lost": lambda node: node.kill(loses_power=True),
+    "killed": lambda node: node.kill(),
+    "paused": lambda node: node.pause(),
+    "slow": lambda node: node.slow_down(link=0.1, cores=0.1, disk=0.1),
+    "slow-link": lambda node: node.slow_down(link=0.1),
+    "slow-cores": lambda node: node.slow_down(cores=0.1),
+    "slow-disk": lambda node: node.slow_down(disk=0.05),
+}
+
+
+class Case(NamedTuple):
+    fault: str
+    at: str  # "start" or "close"
+    after_s: float
 
 
 def healthy(cluster: Cluster, nodes=8, sites=100, matrices=28, links="rush", rounds=2, spread_s=0.0) -> list[Timing]:
@@ -45,22 +65,30 @@ def benchmark(
 
 
 def one_fault(
-    cluster: Cluster, fault="lost", at="close", after_s=0.2, nodes=8, sites=100, matrices=28, links="rush"
+    cluster: Cluster, fault="lost", at="close", after_s=0.2, nodes=8, sites=100, matrices=28, links="rush", ranks=RANKS
 ) -> list[Timing]:
     """A healthy round, then one in which a node is lost, paused or slowed, `after_s` from the start or the close."""
     victim = cluster.world.random.choice(cluster.add_nodes(nodes))
-    strike = {
-        "none": lambda: None,
-        "lost": lambda: victim.kill(loses_power=True),
-        "killed": victim.kill,
-        "paused": victim.pause,
-        "slow": lambda: victim.slow_down(link=0.1, cores=0.1, disk=0.1),
-        "slow-link": lambda: victim.slow_down(link=0.1),
-        "slow-cores": lambda: victim.slow_down(cores=0.1),
-        "slow-disk": lambda: victim.slow_down(disk=0.05),
-    }[fault]
-    federation = Federation(cluster, sites, matrices, LINKS[links])
-    return [federation.round(), federation.round(**{f"at_{at}": lambda: (time.sleep(after_s), strike())})]
+    federation = Federation(cluster, sites, matrices, LINKS[links], ranks)
+    return [federation.round(), federation.round(**{f"at_{at}": lambda: (time.sleep(after_s), FAULTS[fault](victim))})]
+
+
+def each_fault(cluster: Cluster, cases: list[Case], sites: int, links: str, processes: int) -> dict:
+    """The second round of `one_fault` for each case, and without a fault under None. They share what comes before."""
+    branches, victim = Branches(cluster, processes), cluster.world.random.choice(cluster.add_nodes(8))
+
+    def branch(case: Case) -> None:
+        if branches.fork(case):
+            FAULTS[case.fault](victim)
+
+    def plan(at: str) -> None:
+        for case in cases:
+            if case.at == at:
+                cluster.after(case.after_s, partial(branch, case))
+
+    federation = Federation(cluster, sites, 28, LINKS[links])
+    federation.round()
+    return branches.gather(federation.round(at_start=partial(plan, "start"), at_close=partial(plan, "close")))
 
 
 def half_speed_node(cluster: Cluster, nodes=8, sites=100, matrices=28, links="rush", rounds=3) -> list[Timing]:

@@ -1,63 +1,111 @@
-"""The incidents of journal/flow.md, full-size.md and rush.md, on virtual time. So the limits hold on any machine."""
+"""The incidents of journal/flow.md, slow-nodes.md and rush.md, on virtual time. So the limits hold on any machine.
+
+Each scenario must keep its limit on several seeds, and must break it with its mechanism switched off.
+"""
 
 import time
+from functools import partial
 
 import pytest
 
-from tests.simulation import scenarios, timing
-from tests.simulation.runner import simulate
+from tests.simulation import scenarios, switches, timing
+from tests.simulation.runner import Run, simulate_each
 from tests.simulation.timing import Federation
+from tests.simulation.world import Hardware
 
-SCALE = 1024
-SMALL = {"nodes": 6, "sites": 60, "matrices": 18}
+SCALE, SEEDS, PROCESSES = 1024, (0, 1, 2), 2
+HEAVY = {"nodes": 6, "sites": 20, "matrices": 48, "ranks": [64]}  # so that a slow node's share takes it long
+
+
+def on_and_off(switch, scenario, *args, **options):
+    """The outcome on each seed, and then that of the first seed without the mechanism."""
+    cases = [(None, seed) for seed in SEEDS] + [(switch, SEEDS[0])]
+    runs = [Run(partial(switches.without, **options), (off, scenario, *args), seed, SCALE) for off, seed in cases]
+    *on, off = simulate_each(runs, PROCESSES)
+    return on, off
 
 
 def test_ninety_slow_senders_at_one_node_take_little_more_than_their_links_need():
-    (round,) = simulate(scenarios.slow_senders, scale=SCALE, matrices=32)
-    assert round.acknowledged_s < 1.2 * round.up_floor_s
+    def over_the_links(rounds):
+        return rounds[0].acknowledged_s / rounds[0].up_floor_s
+
+    on, off = on_and_off(switches.growth, scenarios.slow_senders, matrices=32)
+    assert max(map(over_the_links, on)) < 1.2 < over_the_links(off)
+
+
+def added_s(rounds):
+    healthy, struck = rounds
+    return struck.turnaround_s - healthy.turnaround_s
 
 
 @pytest.mark.parametrize(
-    ("fault", "at", "after_s", "links"),
+    ("fault", "at", "after_s", "links", "switch"),
     [
-        ("slow-link", "start", 0.3, "rush"),
-        ("slow-cores", "start", 0.3, "rush"),
-        ("slow-disk", "start", 0.3, "rush"),
-        ("paused", "close", 0.2, "rush"),
-        ("lost", "close", 0.2, "clinic"),
-        ("slow", "start", 2, "clinic"),
-        ("slow", "close", 0.2, "clinic"),
+        ("slow-link", "start", 0.3, "rush", switches.detection),
+        ("slow-cores", "start", 0.3, "rush", switches.detection),
+        ("slow-disk", "start", 0.3, "rush", switches.detection),
+        ("paused", "close", 0.2, "rush", switches.takeover),
+        ("lost", "close", 0.2, "clinic", switches.takeover),
+        ("slow", "start", 2, "clinic", switches.detection),
+        ("slow", "close", 0.2, "clinic", switches.detection),
+        ("paused", "start", 4, "clinic", switches.asking_elsewhere),
     ],
 )
-def test_one_failing_node_adds_a_few_seconds(fault, at, after_s, links):
-    *_, healthy, struck = simulate(scenarios.one_fault, fault, at, after_s, links=links, scale=SCALE, **SMALL)
-    assert struck.turnaround_s - healthy.turnaround_s < (8 if links == "clinic" else 10)
+def test_one_failing_node_adds_a_few_seconds(fault, at, after_s, links, switch):
+    on, off = on_and_off(switch, scenarios.one_fault, fault, at, after_s, links=links, **HEAVY)
+    assert max(map(added_s, on)) < (8 if links == "clinic" else 10) < added_s(off)
+
+
+def watch_for_unfit(cluster):
+    """A set that grows by each node that is ever degraded or loses its lease."""
+    unfit = set()
+
+    def watch():
+        while True:
+            view = cluster.ledger.view()
+            unfit.update(view.members.keys() - view.fit)
+            time.sleep(0.1)
+
+    cluster.after(0, watch)
+    return unfit
 
 
 def deal_after_a_rush(cluster, speed):
-    nodes = cluster.add_nodes(6)
-    nodes[0].slow_down(link=speed, cores=speed, disk=speed)
-    federation, degraded = Federation(cluster, 100, 24, timing.RUSH), set()
-
-    def watch():
-        for _ in range(200):
-            view = cluster.ledger.view()
-            degraded.update(view.members.keys() - view.fit)
-            time.sleep(0.1)
-
-    rounds = [federation.round(at_start=watch) for _ in range(3)]
-    return cluster.ledger.view().models["model"].round.weights, degraded, rounds
+    cluster.add_nodes(6)[0].slow_down(link=speed, cores=speed, disk=speed)
+    federation, unfit = Federation(cluster, 100, 24, timing.RUSH), watch_for_unfit(cluster)
+    rounds = [federation.round() for _ in range(3)]
+    return cluster.ledger.view().models["model"].round.weights, unfit, rounds
 
 
 def test_a_node_of_half_the_speed_stays_and_is_dealt_half():
-    weights, degraded, rounds = simulate(deal_after_a_rush, 0.5, scale=SCALE)
-    assert (weights, degraded) == ({"node0": 0.5}, set())
-    assert rounds[-1].published_s < rounds[0].published_s
+    on, (unweighed, _, even_rounds) = on_and_off(switches.weighing, deal_after_a_rush, 0.5)
+    for weights, unfit, rounds in on:
+        assert (weights, unfit) == ({"node0": 0.5}, set())
+        assert rounds[-1].published_s < min(rounds[0].published_s, even_rounds[-1].published_s)
+    assert unweighed == {}
 
 
 def test_a_rush_makes_no_healthy_node_seem_slow_and_loads_all_alike():
-    weights, degraded, rounds = simulate(deal_after_a_rush, 1.0, scale=SCALE)
-    assert (weights, degraded) == ({}, set())
-    # Five uploads are a fifth of a round's bytes, so one round alone is uneven by chance.
-    received = [sum(sizes) for sizes in zip(*(round.node_in_bytes for round in rounds), strict=True)]
-    assert max(received) < 1.3 * sum(received) / 6
+    def most_over_mean(rounds):
+        """Five uploads are a fifth of a round's bytes, so one round alone is uneven by chance."""
+        received = [sum(sizes) for sizes in zip(*(round.node_in_bytes for round in rounds), strict=True)]
+        return max(received) / (sum(received) / len(received))
+
+    on, (*_, crowded_rounds) = on_and_off(switches.spreading, deal_after_a_rush, 1.0)
+    for weights, unfit, rounds in on:
+        assert (weights, unfit) == ({}, set())
+        assert most_over_mean(rounds) < 1.3 < most_over_mean(crowded_rounds)
+
+
+def round_on_starved_machines(cluster):
+    """Two hosts steal half the CPU, and those nodes' loops wait for the interpreter, so they answer a second late."""
+    cluster.add_nodes(4)
+    cluster.add_nodes(2, Hardware(speed=0.5, callback_s=0.0012))
+    federation, unfit = Federation(cluster, 60, 24, timing.RUSH, [64], upload_tolerance=0.1), watch_for_unfit(cluster)
+    federation.round()
+    return unfit
+
+
+def test_nodes_that_are_late_because_they_are_at_work_do_not_step_aside():
+    on, off = on_and_off(switches.excuse, round_on_starved_machines)
+    assert not any(on) and off

@@ -1,0 +1,56 @@
+"""Each switches one mechanism of the flow policy off, so that a scenario can show that it needs it."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from exactmerge.client.http import attempt
+from exactmerge.client.http.nodes import Nodes
+from exactmerge.flow import admission, capacity, fitness
+from exactmerge.rounds import placement
+from exactmerge.server.node import membership
+from tests.simulation.cluster import Cluster
+
+
+def detection() -> None:
+    """No node finds that it is slow."""
+    fitness.is_slow = lambda own, usual: False
+
+
+def excuse() -> None:
+    """Cores that are at work excuse no delay."""
+    is_slow = fitness.is_slow
+    fitness.is_slow = lambda own, usual: is_slow(replace(own, busy_share=0.0), usual)
+
+
+def spreading() -> None:
+    """Every site begins with the same node."""
+    make = Nodes.__init__
+    Nodes.__init__ = lambda self, urls, first=None: make(self, urls, 0)
+
+
+def takeover() -> None:
+    """A silent node keeps its matrices for half a minute."""
+    membership.LEASE_S, placement.stands_in = 30, lambda *_: False
+
+
+def asking_elsewhere() -> None:
+    """A site gives up on a silent node only by its own probe."""
+    attempt.DOUBT_S = 3600.0
+
+
+def growth() -> None:
+    """The admission window stays as it begins."""
+    admission.Window.observe = lambda *_: None
+
+
+def weighing() -> None:
+    """No node learns its capacity."""
+    capacity.OwnCapacity.at = lambda *_: capacity.Capacity()
+
+
+def without(cluster: Cluster, switch: Callable[[], None] | None, scenario: Callable, *args: object, **options: object):
+    """The scenario, with that mechanism off. Nothing is undone, so it needs a process of its own; see `runner`."""
+    if switch:
+        switch()
+    return scenario(cluster, *args, **options)
