@@ -19,7 +19,8 @@ class Branches:
         self._own: Path | None = None
         (trunk := self._root / "trunk").mkdir()
         os.chdir(trunk)
-        cluster.folder = Path("/proc/self/cwd")
+        cluster.folder, process = Path("/proc/self/cwd"), os.getpid()
+        os.getpid = lambda: process  # A client that saw the fork would start afresh, and forget which nodes are down.
 
     def fork(self, name: Hashable) -> bool:
         """Returns twice, with True in the new branch. A branch forks no further."""
