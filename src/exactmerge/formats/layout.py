@@ -1,7 +1,6 @@
 """What a model consists of. Fixed when the model is created."""
 
 import math
-from pathlib import PurePosixPath
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -137,7 +136,7 @@ class Layout(Document, frozen=True):
             raise Refused("the layout lists a tensor twice")
         names = {file.name for file in self.files}
         shards = {tensor.file for tensor in self.tensors}
-        folders = {str(folder) for name in names for folder in PurePosixPath(name).parents}
+        folders = {name[:at] for name in names for at, letter in enumerate(name) if letter == "/"}
         if len(names) != len(self.files) or names & shards or folders & (names | shards):
             raise Refused("the layout lists a file twice, or also as a folder")
         for tensor in self.tensors:
