@@ -7,10 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.bench.checks import judge
-from exactmerge.bench.figures import floor_times, node_figures, percentile, round_figures
+from exactmerge.bench.figures import floor_times, percentile, round_figures
 from exactmerge.bench.floors import Floors, Rates
 from exactmerge.bench.plan import Plan
 from exactmerge.bench.records import RoundRecord, VersionId
+from exactmerge.bench.waiting import node_figures
 from tests.bench.commands import report
 
 PLAN = Plan(sites=20, matrices=3, width=128)
@@ -103,7 +104,7 @@ def test_a_node_that_restarted_counts_from_its_restart_and_a_silent_one_is_left_
     first, second, third = record.after.nodes
     fresh = replace(first.usage, cpu_s=0.0, received_bytes=7)
     after = replace(record.after, nodes=[replace(first, usage=fresh), second, replace(third, usage=None)])
-    assert [node.received_bytes for node in node_figures(record.after, after)] == [7, 0]
+    assert [node.received_bytes for node in node_figures(record.after, after, 0)] == [7, 0]
 
 
 def test_the_floor_is_the_slowest_resource_and_then_the_downloads():

@@ -10,19 +10,10 @@ from exactmerge.bench.checks import Verdict
 from exactmerge.bench.floors import Floors
 from exactmerge.bench.plan import Plan
 from exactmerge.bench.records import CallKind, RoundRecord, SiteRun
+from exactmerge.bench.waiting import NodeFigures, Queueing, last_to_end, node_figures, queueing
 from exactmerge.bench.workload import Workload
-from exactmerge.formats.api import ClusterStatus, Usage
 from exactmerge.formats.manifest import KINDS, Kind, Manifest
 from exactmerge.formats.pack import digest
-
-
-class NodeFigures(Struct, frozen=True):
-    name: str
-    received_bytes: int
-    sent_bytes: int
-    written_bytes: int
-    cpu_s: float
-    peak_memory_bytes: int  # since the node started
 
 
 class PullFigures(Struct, frozen=True):
@@ -70,6 +61,7 @@ class RoundFigures(Struct, frozen=True, kw_only=True):
     first_upload_to_publish_s: float
     trained_to_publish_s: float
     close_to_publish_s: float
+    last_byte_to_publish_s: float | None
     publish_to_held_p99_s: float
     dense_scaled_turnaround_s: float | None
     upload_bytes: int
@@ -86,6 +78,7 @@ class RoundFigures(Struct, frozen=True, kw_only=True):
     load_cpu_s: float
     busiest_load_cpu_s: float
     load_longest_stall_s: float
+    load_queueing: Queueing
     redone_in_float64: int
     digest: str
     floor: FloorTimes | None
@@ -114,21 +107,6 @@ def percentile(values: Sequence[float], percent: float) -> float:
 def results_digest(manifest: Manifest) -> str:
     """Equal for two versions with the same bytes, whatever their models are called."""
     return digest(*(result.piece(kind).hash.encode() for result in manifest.matrices for kind in KINDS))
-
-
-def node_figures(before: ClusterStatus, after: ClusterStatus) -> list[NodeFigures]:
-    """For the nodes that still answer. One that restarted counts from its restart."""
-    earlier = {node.name: node.usage for node in before.nodes}
-    figures = []
-    for node in after.nodes:
-        if now := node.usage:
-            then = earlier.get(node.name)
-            if then is None or then.cpu_s > now.cpu_s or then.received_bytes > now.received_bytes:
-                then = Usage(*[0] * len(Usage.__struct_fields__))
-            counters = ("received_bytes", "sent_bytes", "written_bytes", "cpu_s")
-            used = {name: getattr(now, name) - getattr(then, name) for name in counters}
-            figures.append(NodeFigures(node.name, peak_memory_bytes=now.peak_memory_bytes, **used))
-    return figures
 
 
 def floor_times(
@@ -170,9 +148,11 @@ def round_figures(
     uploads, downloads = sum(run.sent_bytes for run in sites), sum(run.received_bytes for run in sites)
     dense = len(sites) * (sizes["head"] + sizes["base"] + sizes["grid"])
     weights = workload.matrices * workload.width**2
-    nodes = node_figures(record.before, record.after)
+    nodes = node_figures(record.before, record.after, record.started_at)
     moved = [node.received_bytes + node.sent_bytes for node in nodes]
 
+    last_fed = last_to_end(nodes, "byte")
+    fed_to_publish_s = version.published_at - record.started_at - last_fed.ended_s["byte"] if last_fed else None
     floor = scaled = None
     if floors:
         # In a spread, the uploads and their products are over when the clock starts.
@@ -198,6 +178,7 @@ def round_figures(
         first_upload_to_publish_s=version.published_at - min(run.trained_at for run in sites),
         trained_to_publish_s=version.published_at - trained_at,
         close_to_publish_s=version.published_at - version.closed_at,
+        last_byte_to_publish_s=fed_to_publish_s,
         publish_to_held_p99_s=percentile(held_at, 99) - version.published_at,
         dense_scaled_turnaround_s=scaled,
         upload_bytes=uploads,
@@ -224,6 +205,7 @@ def round_figures(
         load_cpu_s=sum(load.cpu_s for load in record.loads),
         busiest_load_cpu_s=max(load.cpu_s for load in record.loads),
         load_longest_stall_s=max(load.longest_stall_s for load in record.loads),
+        load_queueing=queueing(sites),
         redone_in_float64=sum(result.precise for result in record.manifest.matrices),
         digest=results_digest(record.manifest),
         floor=floor,

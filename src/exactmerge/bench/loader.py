@@ -82,7 +82,7 @@ class Loader:
     def _site(self, site: int, start: Version) -> LoadSite:
         model = self._setup.model
         # New connections each round, as a site has after training for minutes.
-        transport = self._plan.connect(self._access, self._access.site_token(model, site), first=site)
+        transport = self._plan.connect(self._access, self._access.site_token(model, site))
         if link := self._links[site]:
             transport.traces.append(pacing(link))
         cover = Cover(site_name(site), start.number, start.digest, int(self._work.examples[site]), stamped=True)

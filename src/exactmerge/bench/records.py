@@ -40,6 +40,7 @@ class SiteRun(Struct):
     dense: bool
     link: SiteLink | None = None
     trained_at: float = 0.0
+    queued_s: float = 0.0  # behind other sites of its load process, before its upload was coded
     upload: str = ""
     sent_bytes: int = 0
     received_bytes: int = 0

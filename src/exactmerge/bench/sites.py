@@ -37,6 +37,7 @@ class LoadSite:
     ) -> None:
         await sleep_until(self.run.trained_at)
         async with coding:
+            self.run.queued_s = max(0.0, time.time() - self.run.trained_at)
             header, self._buffers = await asyncio.to_thread(
                 lambda: Draft(self._cover, records, layout).code(heads.__getitem__, self._plan.upload_tolerance)
             )

@@ -3,6 +3,7 @@
 import statistics
 from collections.abc import Iterator
 
+from exactmerge.bench import waiting
 from exactmerge.bench.figures import Report, RoundFigures
 from exactmerge.bench.floors import Floors
 from exactmerge.client.units import size_text as size
@@ -33,6 +34,8 @@ def _times(one: RoundFigures) -> Iterator[tuple[str, str]]:
         yield "unsettled", "the cluster was still copying or collecting at the start"
     p99 = _against(one.turnaround_p99_s, floor.turnaround_s if floor else None)
     yield "turnaround", f"p50 {one.turnaround_p50_s:.2f} s, p99 {p99}"
+    queued = one.load_queueing
+    yield "load's own queueing", f"up to {queued.longest_s:.2f} s; {queued.of_the_last_s:.2f} s for the last upload"
     if links := one.links:
         yield (
             "against the sites' links",
@@ -43,6 +46,9 @@ def _times(one: RoundFigures) -> Iterator[tuple[str, str]]:
     yield "first upload to publish", f"{one.first_upload_to_publish_s:.2f} s"
     yield "last trained to publish", _against(one.trained_to_publish_s, floor.to_publish_s if floor else None)
     yield "close to publish", f"{one.close_to_publish_s:.2f} s"
+    if one.last_byte_to_publish_s is not None:
+        yield "last byte to publish", f"{one.last_byte_to_publish_s:.2f} s"
+    yield from waiting.summary(one.nodes)
     yield "publish to 99% held", _against(one.publish_to_held_p99_s, floor.download_s if floor else None)
     if floor:
         yield (
@@ -102,6 +108,8 @@ def _checks(one: RoundFigures) -> Iterator[tuple[str, str]]:
 
 def round_text(one: RoundFigures) -> str:
     lines = [f"  {name:<26}{value}" for section in (_times, _costs, _checks) for name, value in section(one)]
+    if len(one.nodes) > 1:
+        lines += [f"    {row}" for row in waiting.table(one.nodes)]
     return "\n".join([f"round {one.round}{' (warm-up)' * one.warm_up}", *lines])
 
 

@@ -214,6 +214,11 @@ class Usage(Struct, frozen=True):
     received_bytes: int  # bodies, from sites and peers
     sent_bytes: int
     written_bytes: int
+    idle_s: float = 0.0  # of its machine's cores together, since that started
+    stolen_s: float = 0.0  # likewise, by the machine's host
+    ended_at: dict[
+        str, float
+    ] = {}  # when it last took in a `byte` of an upload, and ended an `upload`, `sum` or `result`
 
 
 class NodeStatus(Struct, frozen=True):

@@ -85,6 +85,7 @@ class Services:
         process, meters, disk = psutil.Process(), self.store.meters, self.store.disk
         with open("/proc/self/status") as status:  # Unlike getrusage, it does not inherit the parent's peak.
             peak_kib = next(int(line.split()[1]) for line in status if line.startswith("VmHWM"))
+        times = psutil.cpu_times()
         return Usage(
             memory_bytes=process.memory_info().rss,
             peak_memory_bytes=peak_kib << 10,
@@ -94,4 +95,7 @@ class Services:
             received_bytes=meters.received.bytes,
             sent_bytes=meters.sent.bytes,
             written_bytes=meters.written.bytes,
+            idle_s=times.idle + times.iowait,
+            stolen_s=times.steal,
+            ended_at=dict(meters.ended_at),
         )

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import Literal
 
 from exactmerge.flow.rates import Delays, Rate
 from exactmerge.server import host
@@ -26,6 +27,11 @@ class Meters:
         self.received, self.sent, self.written = Meter(), Meter(), Meter()
         self.uploads = Meter()  # from sites
         self.for_sites = Meter()  # the uploads, copies, merging and downloads that background work must yield to
+        self.ended_at: dict[str, float] = {}
+
+    def note_end(self, step: Literal["byte", "upload", "sum", "result"]) -> None:
+        """So that a benchmark can tell which node a round waited for."""
+        self.ended_at[step] = host.wall()
 
     def tick(self) -> None:
         for meter in (self.received, self.sent, self.written, self.for_sites):

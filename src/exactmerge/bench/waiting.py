@@ -1,0 +1,81 @@
+"""What a round waited for: each node's part in it, and the load machines' own queueing."""
+
+import statistics
+from collections.abc import Iterator, Sequence
+
+from msgspec import Struct
+
+from exactmerge.bench.records import SiteRun
+from exactmerge.formats.api import ClusterStatus, Usage
+
+COUNTERS = ("received_bytes", "sent_bytes", "written_bytes", "cpu_s", "idle_s", "stolen_s")
+STEPS = ("byte", "upload", "sum", "result")
+
+
+class NodeFigures(Struct, frozen=True, kw_only=True):
+    name: str
+    received_bytes: int
+    sent_bytes: int
+    written_bytes: int
+    cpu_s: float
+    idle_s: float  # of its machine's cores together
+    stolen_s: float
+    peak_memory_bytes: int  # since the node started
+    ended_s: dict[str, float]  # by step, when its last one ended, from the start of the round
+
+
+class Queueing(Struct, frozen=True):
+    """Sites that share a load process code their uploads in turn. Real ones would not wait."""
+
+    longest_s: float
+    of_the_last_s: float  # of the upload that was acknowledged last
+
+
+def node_figures(before: ClusterStatus, after: ClusterStatus, started_at: float) -> list[NodeFigures]:
+    """For the nodes that still answer. One that restarted counts from its restart."""
+    earlier = {node.name: node.usage for node in before.nodes}
+    figures = []
+    for node in after.nodes:
+        if now := node.usage:
+            then = earlier.get(node.name)
+            if then is None or then.cpu_s > now.cpu_s or then.received_bytes > now.received_bytes:
+                then = Usage(0, 0, 0, 0, 0, 0, 0, 0, *((then.idle_s, then.stolen_s) if then else ()))
+            used = {name: getattr(now, name) - getattr(then, name) for name in COUNTERS}
+            ended_s = {step: at - started_at for step, at in now.ended_at.items() if at >= started_at}
+            figures.append(
+                NodeFigures(name=node.name, peak_memory_bytes=now.peak_memory_bytes, ended_s=ended_s, **used)
+            )
+    return figures
+
+
+def queueing(sites: Sequence[SiteRun]) -> Queueing:
+    last = max(sites, key=lambda run: run.done_at("upload") or 0.0)
+    return Queueing(max(run.queued_s for run in sites), last.queued_s)
+
+
+def last_to_end(nodes: Sequence[NodeFigures], step: str) -> NodeFigures | None:
+    return max((node for node in nodes if step in node.ended_s), key=lambda node: node.ended_s[step], default=None)
+
+
+def summary(nodes: Sequence[NodeFigures]) -> Iterator[tuple[str, str]]:
+    """Lines of the report."""
+    for step in STEPS:
+        if last := last_to_end(nodes, step):
+            usual_s = statistics.median(node.ended_s[step] for node in nodes if step in node.ended_s)
+            yield f"last {step}", f"at {last.ended_s[step]:.2f} s on {last.name}; on the median node at {usual_s:.2f} s"
+    if last := last_to_end(nodes, "result"):
+        yield (
+            "the round waited for",
+            f"{last.name}: {last.cpu_s:.1f} CPU s, {last.idle_s:.1f} idle, {last.stolen_s:.1f} stolen",
+        )
+
+
+def table(nodes: Sequence[NodeFigures]) -> Iterator[str]:
+    """A row for each node, the last to record a result first."""
+    yield f"{'node':<16}" + "".join(
+        f"{name:>12}" for name in ("CPU s", "idle s", "stolen s", *(f"last {step}" for step in STEPS))
+    )
+    for node in sorted(nodes, key=lambda node: -node.ended_s.get("result", 0.0)):
+        ends = (f"{node.ended_s[step]:.1f}" if step in node.ended_s else "" for step in STEPS)
+        cells = (*(f"{seconds:.1f}" for seconds in (node.cpu_s, node.idle_s, node.stolen_s)), *ends)
+        yield f"{node.name:<16}" + "".join(f"{cell:>12}" for cell in cells).rstrip()
