@@ -20,7 +20,7 @@ setup(
         Extension(
             ".".join(source.relative_to("src").with_suffix("").parts),
             [str(source)],
-            depends=[STABLE_ABI, *map(str, source.parent.glob("*.h"))],
+            depends=[STABLE_ABI, "src/exactmerge/_runs.h", *map(str, source.parent.glob("*.h"))],
             # No contraction: a fused multiply-add must never change a byte from one processor to the next.
             extra_compile_args=["-O3", "-ffp-contract=off", "-include", STABLE_ABI],
             define_macros=[("Py_LIMITED_API", "0x030B0000")],

@@ -23,7 +23,10 @@ def trained(head=NEW, rank=RANK, step=1e-3):
 
 
 def verdict(b, a, start_rank=RANK):
-    ancestry, factors = Ancestry(2, vouched=False), Factors(b, a, SCALE, start_rank)
+    ancestry, factors = (
+        Ancestry(2, vouched=False),
+        Factors(b.astype(np.float32), a.astype(np.float32), SCALE, start_rank),
+    )
     try:
         ancestry.add(factors, NEW, "layer")
         if ancestry.takes_as_sample(factors):

@@ -9,8 +9,10 @@ static Components blank(Kind kind, size_t rank, size_t length, bool by_columns, 
     return (Components){data, kind, rank, length, by_columns ? 1 : length, by_columns ? rank : 1, divisor};
 }
 
+static const float *units; /* of a counted code */
+
 static Outcome decode(Components start, Components out, bool rounded, const uint8_t *stream, size_t size) {
-    return decode_change(&(Change){.start = start, .values = out}, rounded, stream, size);
+    return decode_change(&(Change){.start = start, .values = out, .units = units}, rounded, stream, size);
 }
 
 int LLVMFuzzerInitialize(int *count, char ***arguments) {
@@ -27,6 +29,10 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     Components start = blank(BF16, rank, length, by_columns, data[0] & 64 ? 3 : 1);
     Components values = blank(kind, rank, length, by_columns, 1);
     Components out = blank(sent_kind, rank, length, by_columns, 1);
+    float some_units[12];
+    for (size_t j = 0; j < rank; j++) some_units[j] = ldexpf(1, -(data[7] + j) % 100);
+    units = rounds && data[0] & 128 ? some_units : NULL;
+    if (units && !by_columns) out.kind = COUNTS;
     start.rank -= data[1] / 12 % (rank + 1);
     const uint32_t mask = *(const AnyU32 *)(data + 3);
     for (size_t i = 0; i < count; i++) {
@@ -39,12 +45,12 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     decode(start, out, rounds, data + 11, rest);
 
     double gram[144], waters[12], misses[288];
-    uint32_t any;
-    bool finite = fill_grams(&values, &start, 1, gram, &any) == DONE;
+    uint32_t any, peaks[12 * TILE] = {0};
+    bool finite = fill_grams(&values, &start, 1, gram, &any, peaks) == DONE;
     for (size_t j = 0; j < rank; j++) finite &= gram[j * rank + j] < 1e36, waters[j] = ldexp(1, -data[7] / 2);
     if (finite) {
         Encoded encoded = {0};
-        Change change = {.values = values, .start = start, .seed = mask};
+        Change change = {.values = values, .start = start, .seed = mask, .units = units};
         change.fraction_bits = 23 - __builtin_ctz(any | 1u << 23);
         if (encode_change(&change, gram, rounds ? waters : NULL, misses, &encoded) != DONE) abort();
         /* In an allocation of exactly its size, so that the sanitizer sees a read past it. */

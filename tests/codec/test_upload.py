@@ -1,16 +1,18 @@
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
-from exactmerge.codec import _change
-from exactmerge.codec.upload import Draft, read_record
+from exactmerge.codec import _change, change
+from exactmerge.codec.upload import Draft, Parsed, decode_to_judge, read_record
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import decode
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.formats.pack import digest
-from exactmerge.formats.upload import Cover, factors_digest, parse_record, upload_buffers
+from exactmerge.formats.upload import Cover, factors_digest, parse_record, record_buffers, upload_buffers
 from tests.codec.test_damage import mutated
 
 COVER = Cover("clinic", 3, "ab" * 32, 10, True)
@@ -146,9 +148,13 @@ def test_an_adapter_is_known_by_its_exact_factors():
     assert covers[1].rounding_norm != covers[2].rounding_norm
 
 
-@pytest.mark.parametrize(("tolerance", "expected"), [(0.0, "9d32a3785ae21fef"), (0.1, "137bf76ffc1d8cd1")])
+@pytest.mark.parametrize(
+    ("tolerance", "counting", "expected"),
+    [(0.0, 0, "9d32a3785ae21fef"), (0.1, 0, "137bf76ffc1d8cd1"), (0.1, change.COUNTING_SHARE, "85d1f1baf322e13b")],
+)
 @pytest.mark.parametrize("lanes", [1, 8, 16])
-def test_the_bytes_are_the_same_on_every_machine(tolerance, expected, lanes, request):
+def test_the_bytes_are_the_same_on_every_machine(tolerance, counting, expected, lanes, request, monkeypatch):
+    monkeypatch.setattr(change, "COUNTING_SHARE", counting)
     request.addfinalizer(lambda: _change.use_lanes(16))
     _change.use_lanes(lanes)
     factors, head = case(640, 513, 64, 64, shared=3.0)
@@ -168,7 +174,7 @@ def test_a_thread_that_flushes_subnormals_makes_the_same_bytes():
         torch.set_flush_denormal(False)
 
 
-@pytest.mark.parametrize("tolerance", [0.0, 0.1])
+@pytest.mark.parametrize("tolerance", [0.0, 0.01, 0.1])
 def test_damage_and_another_head_are_refused(tolerance):
     factors, head = case(70, 90, shared=3.0)
     record, layout, random = bytes(send(factors, head, tolerance)[1]), layout_of(factors), np.random.default_rng(0)
@@ -184,3 +190,38 @@ def test_damage_and_another_head_are_refused(tolerance):
         except Refused:
             continue
     assert passed == 0
+
+
+def parsed(factors, head, tolerance):
+    return parse_record(send(factors, head, tolerance)[1], layout_of(factors), 0)
+
+
+@pytest.mark.parametrize("shape", [SHAPES[0], SHAPES[1], SHAPES[2], SHAPES[3], {"scale": -0.7}])
+def test_a_counted_record_is_judged_by_what_is_merged(shape):
+    factors, head = case(**shape)
+    record, layout = parsed(factors, head, 0.2), layout_of(factors)
+    assert record.units.weight == COVER.examples
+    (judged,) = decode_to_judge([Parsed(record, 0, head)], layout)
+    merged = update(received(factors, head, 0.2)[1], head)
+    assert np.linalg.norm(update(judged, head) - merged) < 1e-5 * np.linalg.norm(merged)
+
+
+def test_counting_is_left_out_where_it_would_cost_bits():
+    factors, head = case()
+    assert parsed(factors, head, 0.1).units and not parsed(factors, head, 0.02).units
+    factors, head = case(4096, 200)
+    factors.b[7] += 1  # One row takes all of int8's range.
+    assert parsed(factors, head, 0.1).rounded and not parsed(factors, head, 0.1).units
+
+
+@pytest.mark.parametrize(
+    "wrong",
+    [{"weight": 0}, {"a": 0.0}, {"a": -1e-4}, {"a": np.nan}, {"a": 1.0}, {"exponents": 30000}, {"exponents": -30000}],
+)
+def test_units_out_of_range_are_refused(wrong):
+    factors, head = case()
+    record = parsed(factors, head, 0.1)
+    fields = {name: np.full_like(getattr(record.units, name), value) for name, value in wrong.items()}
+    record = dataclasses.replace(record, units=dataclasses.replace(record.units, **fields))
+    with pytest.raises(Refused, match="malformed"):
+        read_record(b"".join(record_buffers(record)), layout_of(factors), 0, head)

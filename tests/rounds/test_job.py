@@ -13,6 +13,7 @@ from exactmerge.formats.pack import digest
 from exactmerge.rounds import admin
 from exactmerge.rounds.facts import Cluster
 from exactmerge.server.merger.job import Job, Tools
+from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.mirror import Signals
 from tests.rounds.toy import LAYOUT, Toy
 
@@ -22,7 +23,7 @@ class Node:
 
     def __init__(self, toy):
         self.node, self.mirror, self._toy = "a", self, toy
-        self.writer = self
+        self.writer, self.meters = self, Meters()
 
     def signals(self, model):
         return Signals()

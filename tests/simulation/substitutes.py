@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from exactmerge import limits
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.ancestry import Ancestry
+from exactmerge.arithmetic.counts import Counts
 from exactmerge.client import blas, files
 from exactmerge.client.http import blocking, download, transport
 from exactmerge.server.gateway import app
@@ -27,6 +28,7 @@ from tests.simulation.world import EPOCH_S, World
 
 CORE_FLOPS = 220e9
 MERGE_SHARE = 0.75  # of a core's large product, which a merge reaches
+INTEGER_RATE = 2.2  # likewise, for counted records
 FINISH_S_PER_ENTRY = 45e-9  # from a sum to a head, a residual, a grid and their patches
 DECODE_S_PER_VALUE, CHECK_S_PER_VALUE = 4e-9, 2e-9  # of an upload
 SCALED = ("exactmerge.flow", "exactmerge.server", "exactmerge.client.http", "exactmerge.client.admin.creating")
@@ -59,7 +61,7 @@ def substitute(world: World, network: Network) -> None:
     os.fsync = lambda _: None
 
     usage = Services.usage  # The real memory would set the length of an answer, and so its time.
-    Services.usage = lambda self: replace(usage(self), memory_bytes=0, peak_memory_bytes=0)
+    Services.usage = lambda self: replace(usage(self), memory_bytes=0, peak_memory_bytes=0, idle_s=0, stolen_s=0)
 
     _charge_for_arithmetic(world)
     if world.scale > 1:
@@ -73,12 +75,14 @@ def _no_sockets(*_: object) -> None:
 
 def _charge_for_arithmetic(world: World) -> None:
     """A real matrix stands for one whose sides and ranks are each larger by the root of the scale."""
-    add, check, next_version = Accumulator.add, Ancestry.add, results.next_version
+    add, check, next_version = Accumulator.add_all, Ancestry.add, results.next_version
 
-    def charged_add(self, factors, *args):
-        world.compute(2 * factors.b.size * factors.a.shape[1] * world.scale**1.5 / (MERGE_SHARE * CORE_FLOPS))
-        world.compute(DECODE_S_PER_VALUE * (factors.a.size + factors.b.size) * world.scale)
-        return add(self, factors, *args)
+    def charged_add(self, sites, *args):
+        for factors, _ in sites:
+            rate = INTEGER_RATE if isinstance(factors, Counts) else MERGE_SHARE
+            world.compute(2 * factors.b.size * factors.a.shape[1] * world.scale**1.5 / (rate * CORE_FLOPS))
+            world.compute(DECODE_S_PER_VALUE * (factors.a.size + factors.b.size) * world.scale)
+        return add(self, sites, *args)
 
     def charged_check(self, factors, *args):
         world.compute((DECODE_S_PER_VALUE + CHECK_S_PER_VALUE) * (factors.a.size + factors.b.size) * world.scale)
@@ -89,7 +93,7 @@ def _charge_for_arithmetic(world: World) -> None:
         world.compute(FINISH_S_PER_ENTRY * mean.update.size * world.scale)
         return next_version(*args, **options)
 
-    Accumulator.add, Ancestry.add, results.next_version = charged_add, charged_check, charged_version
+    Accumulator.add_all, Ancestry.add, results.next_version = charged_add, charged_check, charged_version
 
 
 def _scale_sizes(scale: int) -> None:

@@ -4,7 +4,8 @@
 #include <Python.h>
 #include <stdlib.h>
 
-#include "kernels.h"
+#include "../_runs.h"
+#include "arguments.h"
 
 #define SET portable
 #define TARGET
@@ -46,32 +47,14 @@
 
 /* Getting the GIL back can take milliseconds, so a pass of a few microseconds keeps it. */
 #define SHORT_PASS_BYTES (1 << 19)
-#define LONGEST_SIDE ((Size)1 << 30)
 #define LARGEST_RANK ((Size)1 << 16)
 
 static const Kernels *available[3], *kernels;
 static int available_count;
 
-static void release(Py_buffer *buffers, int count) {
-    while (count--) PyBuffer_Release(&buffers[count]);
-}
-
-/* Releases the buffers, and returns None if the call went well. */
-static PyObject *finish(Py_buffer *buffers, int count, int fits) {
-    release(buffers, count);
-    if (!fits) PyErr_SetString(PyExc_ValueError, "the arrays' shapes do not fit each other");
-    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
-}
-
 static PyObject *finish_narrowing(Py_buffer *buffers, int count, int fits, int clipped) {
     if (clipped) PyErr_SetNone(PyExc_OverflowError);
     return finish(buffers, count, fits);
-}
-
-static int within(Size value, Size low, Size high) { return low <= value && value <= high; }
-
-static int holds(const Py_buffer *buffer, Size count, int kind) {
-    return within(kind, 0, KINDS - 1) && buffer->len % ITEM_BYTES[kind] == 0 && buffer->len / ITEM_BYTES[kind] == count;
 }
 
 static int take_panels(Panels *panels, const Py_buffer *left, const Py_buffer *right, Kind kind) {
@@ -100,30 +83,58 @@ static PyObject *squares(PyObject *self, PyObject *args) {
     return PyFloat_FromDouble(sum);
 }
 
-static PyObject *update_square(PyObject *self, PyObject *args) {
-    Py_buffer buffers[4], *b = buffers, *a = buffers + 1, *head_b = buffers + 2, *head_a = buffers + 3;
-    Movement job;
+typedef struct {
+    Py_buffer buffers[4];
+    Movement movement;
+    double square, apart, first_rows, b_squares, a_squares;
+    int lacks_memory;
+} Measuring;
+
+static int take_measuring(PyObject *args, void *into) {
+    Measuring *measuring = into;
+    Py_buffer *b = measuring->buffers, *a = b + 1, *head_b = b + 2, *head_a = b + 3;
+    Movement *job = &measuring->movement;
     int kind;
-    if (!PyArg_ParseTuple(args, "y*y*y*y*innnnnd", b, a, head_b, head_a, &kind, &job.rows, &job.columns, &job.rank,
-                          &job.start_rank, &job.head_rank, &job.scale))
-        return NULL;
-    if (!(within(job.rows, 1, LONGEST_SIDE) && within(job.columns, 1, LONGEST_SIDE) && kind != F64 &&
-          within(job.rank, 1, LARGEST_RANK) && within(job.head_rank, 0, LARGEST_RANK) &&
-          within(job.start_rank, 0, job.head_rank) && holds(b, job.rows * job.rank, kind) &&
-          holds(a, job.rank * job.columns, kind) && holds(head_b, job.rows * job.head_rank, BF16) &&
-          holds(head_a, job.head_rank * job.columns, BF16)))
-        return finish(buffers, 4, 0);
-    job.b = b->buf, job.a = a->buf, job.head_b = head_b->buf, job.head_a = head_a->buf, job.kind = kind;
-    const Size width = padded(job.rank + job.start_rank, PANEL_COLUMNS);
+    if (!PyArg_ParseTuple(args, "y*y*y*y*innnnnnd", b, a, head_b, head_a, &kind, &job->rows, &job->columns, &job->rank,
+                          &job->start_rank, &job->head_rank, &job->first_rows, &job->scale))
+        return 0;
+    const int fits = within(job->rows, 1, LONGEST_SIDE) && within(job->columns, 1, LONGEST_SIDE) &&
+                     within(job->rank, 1, LARGEST_RANK) && within(job->head_rank, 0, LARGEST_RANK) &&
+                     within(job->start_rank, 0, job->head_rank) && holds(b, job->rows * job->rank, kind) &&
+                     holds(a, job->rank * job->columns, kind) && holds(head_b, job->rows * job->head_rank, BF16) &&
+                     holds(head_a, job->head_rank * job->columns, BF16);
+    if (!fits) return finish(measuring->buffers, 4, 0) != NULL;
+    job->b = b->buf;
+    job->a = a->buf;
+    job->head_b = head_b->buf;
+    job->head_a = head_a->buf;
+    job->kind = kind;
+    return 1;
+}
+
+static void measure_one(void *given) {
+    Measuring *measuring = given;
+    const Movement *job = &measuring->movement;
+    const Size width = padded(job->rank + job->start_rank, PANEL_COLUMNS);
     float *scratch = aligned_alloc(64, (2 * width + GRAM_COLUMNS + 16) * width * sizeof(float));
-    double square = 0, apart = 0;
-    PyThreadState *thread = 8 * (a->len + b->len) > SHORT_PASS_BYTES ? PyEval_SaveThread() : NULL;
-    if (scratch) square = kernels->update_square(&job, scratch, &apart);
-    if (thread) PyEval_RestoreThread(thread);
-    release(buffers, 4);
-    if (!scratch) return PyErr_NoMemory();
+    measuring->lacks_memory = !scratch;
+    if (!scratch) return;
+    measuring->b_squares = kernels->squares(job->b, job->kind, job->rows * job->rank);
+    measuring->a_squares = kernels->squares(job->a, job->kind, job->rank * job->columns);
+    measuring->square = kernels->update_square(job, scratch, &measuring->apart, &measuring->first_rows);
     free(scratch);
-    return Py_BuildValue("dd", square, apart);
+}
+
+static void release_measuring(void *job) { release(((Measuring *)job)->buffers, 4); }
+
+static PyObject *measured(const void *given) {
+    const Measuring *job = given;
+    if (job->lacks_memory) return PyErr_NoMemory();
+    return Py_BuildValue("ddddd", job->b_squares, job->a_squares, job->first_rows, job->square, job->apart);
+}
+
+static PyObject *measure(PyObject *self, PyObject *jobs) {
+    return run_jobs(&(JobKind){sizeof(Measuring), take_measuring, measure_one, release_measuring, measured}, jobs);
 }
 
 static PyObject *narrow(PyObject *self, PyObject *args) {
@@ -238,40 +249,65 @@ static PyObject *place(PyObject *self, PyObject *args) {
     return Py_BuildValue("nidd", found.moves, found.extent, found.plain, found.centred);
 }
 
-static PyObject *stack(PyObject *self, PyObject *args) {
-    Py_buffer buffers[9], *head_b = buffers + 2, *head_a = buffers + 3, *drift = buffers + 4, *probes = buffers + 5,
-                          *images = buffers + 6, *b = buffers + 7, *a = buffers + 8;
+typedef struct {
+    Py_buffer buffers[9];
     Panels panels;
     Site site;
-    int kind;
-    if (!PyArg_ParseTuple(args, PANELS "n(y*y*nd)w*y*w*y*y*inndd", PANELS_INTO(panels, buffers), &site.position, head_b,
-                          head_a, &site.head_rank, &site.near, drift, probes, images, b, a, &kind, &site.rank,
-                          &site.start_rank, &site.scale, &site.weight))
-        return NULL;
-    if (!take_panels(&panels, buffers, buffers + 1, F32)) return finish(buffers, 9, 0);
-    Size height = padded(panels.rows, PANEL_ROWS), width = padded(panels.columns, PANEL_COLUMNS);
-    int fits = within(site.position, 0, panels.capacity) && within(site.rank, 0, panels.capacity - site.position) &&
-               within(site.head_rank, 0, LARGEST_RANK) && within(site.start_rank, 0, site.head_rank) &&
-               holds(head_b, height * site.head_rank, F32) && holds(head_a, site.head_rank * panels.columns, BF16) &&
-               holds(drift, site.head_rank * width, F64) && holds(probes, PROBES * width, F64) &&
-               holds(images, height * PROBES, F64) && holds(b, panels.rows * site.rank, kind) &&
-               holds(a, site.rank * panels.columns, kind);
-    if (!fits) return finish(buffers, 9, 0);
+    int lacks_memory;
+} Stacking;
 
-    char *memory = calloc(2 * width + site.rank * (1 + PROBES + PANEL_ROWS) + 8, sizeof(double));
-    if (memory) {
-        site.b = b->buf, site.a = a->buf, site.kind = kind;
-        site.head_b = head_b->buf, site.head_a = head_a->buf;
-        site.drift = drift->buf, site.probes = probes->buf, site.images = images->buf;
-        site.scratch = (double *)(memory + -(uintptr_t)memory % 64);
-        Py_BEGIN_ALLOW_THREADS
-        kernels->stack(&panels, &site);
-        Py_END_ALLOW_THREADS
-        free(memory);
-    } else {
-        PyErr_NoMemory();
-    }
-    return finish(buffers, 9, 1);
+static int take_stacking(PyObject *args, void *into) {
+    Stacking *job = into;
+    Py_buffer *buffers = job->buffers, *head_b = buffers + 2, *head_a = buffers + 3, *drift = buffers + 4,
+              *probes = buffers + 5, *images = buffers + 6, *b = buffers + 7, *a = buffers + 8;
+    Panels *panels = &job->panels;
+    Site *site = &job->site;
+    int kind;
+    if (!PyArg_ParseTuple(args, PANELS "n(y*y*nd)w*y*w*y*y*inndd", PANELS_INTO(job->panels, buffers), &site->position,
+                          head_b, head_a, &site->head_rank, &site->near, drift, probes, images, b, a, &kind, &site->rank,
+                          &site->start_rank, &site->scale, &site->weight))
+        return 0;
+    if (!take_panels(panels, buffers, buffers + 1, F32)) return finish(buffers, 9, 0) != NULL;
+    const Size height = padded(panels->rows, PANEL_ROWS), width = padded(panels->columns, PANEL_COLUMNS);
+    const int fits = within(site->position, 0, panels->capacity) &&
+                     within(site->rank, 0, panels->capacity - site->position) &&
+                     within(site->head_rank, 0, LARGEST_RANK) && within(site->start_rank, 0, site->head_rank) &&
+                     holds(head_b, height * site->head_rank, F32) &&
+                     holds(head_a, site->head_rank * panels->columns, BF16) &&
+                     holds(drift, site->head_rank * width, F64) && holds(probes, PROBES * width, F64) &&
+                     holds(images, height * PROBES, F64) && holds(b, panels->rows * site->rank, kind) &&
+                     holds(a, site->rank * panels->columns, kind);
+    if (!fits) return finish(buffers, 9, 0) != NULL;
+    site->b = b->buf;
+    site->a = a->buf;
+    site->kind = kind;
+    site->head_b = head_b->buf;
+    site->head_a = head_a->buf;
+    site->drift = drift->buf;
+    site->probes = probes->buf;
+    site->images = images->buf;
+    return 1;
+}
+
+static void stack_one(void *given) {
+    Stacking *job = given;
+    const Size width = padded(job->panels.columns, PANEL_COLUMNS);
+    char *memory = calloc(2 * width + job->site.rank * (1 + PROBES + PANEL_ROWS) + 8, sizeof(double));
+    job->lacks_memory = !memory;
+    if (!memory) return;
+    job->site.scratch = (double *)(memory + -(uintptr_t)memory % 64);
+    kernels->stack(&job->panels, &job->site);
+    free(memory);
+}
+
+static void release_stacking(void *job) { release(((Stacking *)job)->buffers, 9); }
+
+static PyObject *stacked(const void *job) {
+    return ((const Stacking *)job)->lacks_memory ? PyErr_NoMemory() : Py_NewRef(Py_None);
+}
+
+static PyObject *stack(PyObject *self, PyObject *jobs) {
+    return run_jobs(&(JobKind){sizeof(Stacking), take_stacking, stack_one, release_stacking, stacked}, jobs);
 }
 
 static PyObject *multiply(PyObject *self, PyObject *args) {
@@ -330,13 +366,13 @@ static PyObject *use(PyObject *self, PyObject *args) {
 
 static PyMethodDef methods[] = {
     {"squares", squares, METH_VARARGS, NULL},
-    {"update_square", update_square, METH_VARARGS, NULL},
+    {"measure", measure, METH_O, NULL},
     {"narrow", narrow, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
     {"fold_at", fold_at, METH_VARARGS, NULL},
     {"survey", survey, METH_VARARGS, NULL},
     {"place", place, METH_VARARGS, NULL},
-    {"stack", stack, METH_VARARGS, NULL},
+    {"stack", stack, METH_O, NULL},
     {"multiply", multiply, METH_VARARGS, NULL},
     {"add_product", add_product, METH_VARARGS, NULL},
     {"instruction_sets", instruction_sets, METH_NOARGS, NULL},

@@ -5,6 +5,13 @@ PANEL_ROWS: int
 PANEL_COLUMNS: int
 PROBES: int
 Grid = tuple[Array | None, Array | None, Array | None, bool]  # cells, row steps, column steps, centred
+# panels, position, (head's b in panels, its a, its rank, NEAR), drift, probes, images, b, a, kind, rank, start rank,
+# scale, weight
+Stacking = tuple[
+    Panels, int, tuple[Array, Array, int, float], Array, Array, Array, Array, Array, int, int, int, float, float
+]
+# b, a, head's b, head's a, kind, rows, columns, rank, start rank, head's rank, first rows, scale
+Measuring = tuple[Array, Array, Array, Array, int, int, int, int, int, int, int, float]
 
 # `narrow`, `fold` and `fold_at` raise OverflowError if they had to clip a value. `out` is complete even so.
 
@@ -20,22 +27,7 @@ def survey(
     head: Panels, original: Array, kind: int, residual: Array, least_normal: float, by_row: Array, by_column: Array, /
 ) -> tuple[float, float]: ...
 def place(grid: Grid, residual: Array, old: Array | None, matrix: int, /) -> tuple[int, int, float, float]: ...
-def stack(
-    panels: Panels,
-    position: int,
-    head: tuple[Array, Array, int, float],
-    drift: Array,
-    probes: Array,
-    images: Array,
-    b: Array,
-    a: Array,
-    kind: int,
-    rank: int,
-    start_rank: int,
-    scale: float,
-    weight: float,
-    /,
-) -> None: ...
+def stack(jobs: list[Stacking], /) -> list[None]: ...
 def multiply(panels: Panels, depth: int, first_row: int, last_row: int, total: Array, keep: bool, /) -> None: ...
 def add_product(factors: Panels, total: Array, scale: float, plus: Array | None, step: float, /) -> float: ...
 def instruction_sets() -> list[str]:
@@ -44,16 +36,5 @@ def instruction_sets() -> list[str]:
 def use(name: str, /) -> None:
     """Switch instruction sets, to compare them."""
 
-def update_square(
-    b: Array,
-    a: Array,
-    head_b: Array,
-    head_a: Array,
-    kind: int,
-    rows: int,
-    columns: int,
-    rank: int,
-    start_rank: int,
-    head_rank: int,
-    scale: float,
-) -> tuple[float, float]: ...
+def measure(jobs: list[Measuring], /) -> list[tuple[float, float, float, float, float]]:
+    """The fields of `movement.Movement`, for each."""

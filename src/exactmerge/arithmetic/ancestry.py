@@ -12,6 +12,7 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from exactmerge.arithmetic.differences import NEAR
+from exactmerge.arithmetic.movement import FIRST_ROWS, Movement, movement_of
 from exactmerge.arithmetic.types import BFLOAT16, Array, Factors, Head
 from exactmerge.errors import Refused
 
@@ -19,7 +20,7 @@ from exactmerge.errors import Refused
 KEPT_DEVIATIONS = 4.0
 KEPT_COSINE = 0.6  # which is enough however short the rows are
 QUICK_COMPONENTS = 4
-CORNER = 8  # rows of B and columns of A, which nearly always show that training has moved them
+CORNER = 4  # rows of B and columns of A, which nearly always show that training has moved them
 # On a scale from -1, for the claimed start, to 1 for an older one.
 RESUMED_LEANING = 1 / 3
 # So few rows are hardly turned by a round's SVD, so training can carry them to where another version has them.
@@ -61,11 +62,9 @@ def multiplies_its_start(factors: Factors, head: Head, pulled_scale: float) -> b
     return abs(held - whole * factors.scale / pulled_scale) < abs(held - whole)
 
 
-def has_lost_its_start(factors: Factors, head: Head) -> bool:
+def has_lost_its_start(factors: Factors, head: Head, movement: Movement) -> bool:
     shared = min(factors.rank, factors.start_rank)
-    quick = min(shared, QUICK_COMPONENTS)
-    moved = np.subtract(factors.a[:quick], head.a[:quick], dtype=np.float32)
-    if np.vdot(moved, moved) <= quick * NEAR**2:  # as after nearly all training
+    if movement.first_rows <= min(shared, FIRST_ROWS) * NEAR**2:  # as after nearly all training
         return False
     kept = _are_kept(factors.a[:shared], head.a[:shared])[factors.a[:shared].any(axis=1)]
     if kept.any() and 2 * kept.sum() >= len(kept):
@@ -166,9 +165,11 @@ class Ancestry:
     _sampled: int = 0
     _comparisons: dict[int, _Comparison] = field(default_factory=dict)
 
-    def add(self, factors: Factors, head: Head, module: str, whole: bool = False) -> None:
+    def add(
+        self, factors: Factors, head: Head, module: str, whole: bool = False, movement: Movement | None = None
+    ) -> None:
         """A tensor that is trained `whole` is sent as its change, which shows nothing of its start."""
-        if has_lost_its_start(factors, head):
+        if has_lost_its_start(factors, head, movement or movement_of(factors, head)):
             raise Refused(
                 f"{module}: the factors did not start from those of version {self.version}, so merging them would "
                 "erase earlier rounds. The adapter was made afresh from the pulled config, or resumed from an old "

@@ -1,27 +1,65 @@
 """Sites' differences, stacked side by side until one wide product adds them to the sum.
 
-Beside the stacks, each batch keeps two float64 sums over all the sites that it has ever held: their drift, and the
-images of the probes under their products.
+Beside the stacks, each batch keeps float64 sums over all the sites that it has ever held: the part of their updates
+that is linear in their changes, and the images of the probes under their products.
 """
+
+from collections.abc import Callable, Sequence
+from typing import Any, Protocol
 
 import numpy as np
 
-from exactmerge.arithmetic import _kernels
+from exactmerge import limits
+from exactmerge.arithmetic import _integers, _kernels
 from exactmerge.arithmetic._kernels import PANEL_COLUMNS, PANEL_ROWS, PROBES
 from exactmerge.arithmetic.blocks import row_blocks
+from exactmerge.arithmetic.counts import Counts
 from exactmerge.arithmetic.differences import NEAR, differences
 from exactmerge.arithmetic.panels import KINDS, aligned, empty_panels, in_panels, padded
-from exactmerge.arithmetic.types import Factors, Float64Matrix, Head
+from exactmerge.arithmetic.types import Array, Factors, Float64Matrix, Head
+
+FLOAT_COMPONENTS = limits.RANK  # Any one site must fit.
+INTEGER_COMPONENTS = 2048  # Each power of two among them costs as much as a dozen more, and there are about twenty.
+WORD = 4  # components that one instruction multiplies
+LINE = 64  # rows that are packed together
+
+# Adds some rows of a product to the sum, or stores them there if it is not to keep what it held.
+Product = Callable[[slice, Float64Matrix, bool], None]
+
+
+class Batch(Protocol):
+    capacity: int
+    depth: int  # components stacked since the last product
+
+    def __init__(self, head: Head, probes: Float64Matrix) -> None: ...
+
+    def stack(self, sites: Sequence[tuple[Any, int]]) -> None:
+        """Each is an adapter and its weight. They must fit."""
+
+    def take_product(self) -> Product:
+        """Empties the batch. The product must be made before anything more is stacked."""
+
+    @property
+    def linear(self) -> list[tuple[Array, Array]]:
+        """Pairs of factors whose products complete the sum."""
+
+    @property
+    def images(self) -> Float64Matrix: ...
+
+
+def _with_the_head(head: Head, drift: Float64Matrix) -> list[tuple[Array, Array]]:
+    return [(head.b, drift)] if head.b.any() and drift.any() else []
 
 
 class Float32Batch:
     """Subtracts in float64 and multiplies in float32."""
 
-    def __init__(self, head: Head, probes: Float64Matrix, capacity: int) -> None:
+    def __init__(self, head: Head, probes: Float64Matrix) -> None:
         rows, columns = len(head.b), head.a.shape[1]
         width = padded(columns, PANEL_COLUMNS)
-        self._panels = empty_panels(rows, columns, capacity)
-        self._head = (in_panels(head.b, PANEL_ROWS), head.a, head.rank, NEAR)
+        self.capacity, self.depth, self._head = FLOAT_COMPONENTS, 0, head
+        self._panels = empty_panels(rows, columns, self.capacity)
+        self._start = (in_panels(head.b, PANEL_ROWS), head.a, head.rank, NEAR)
         self._drift = aligned((head.rank, width), np.float64)
         self._probes = aligned((PROBES, width), np.float64)
         self._images = aligned((len(self._panels.left), PROBES, PANEL_ROWS), np.float64)
@@ -29,16 +67,21 @@ class Float32Batch:
             array.fill(0)
         self._probes[:, :columns] = probes
 
-    def stack(self, position: int, factors: Factors, weight: int) -> None:
-        site = (factors.b, factors.a, KINDS[factors.a.dtype], factors.rank, factors.start_rank, factors.scale)
-        _kernels.stack(self._panels, position, self._head, self._drift, self._probes, self._images, *site, weight)
+    def stack(self, sites: Sequence[tuple[Factors, int]]) -> None:
+        jobs, sums = [], (self._start, self._drift, self._probes, self._images)
+        for factors, weight in sites:
+            site = (factors.b, factors.a, KINDS[factors.a.dtype], factors.rank, factors.start_rank, factors.scale)
+            jobs.append((self._panels, self.depth, *sums, *site, float(weight)))
+            self.depth += factors.rank
+        _kernels.stack(jobs)
 
-    def multiply(self, depth: int, rows: slice, total: Float64Matrix, keep: bool) -> None:
-        _kernels.multiply(self._panels, depth, rows.start, rows.stop, total, keep)
+    def take_product(self) -> Product:
+        depth, self.depth = self.depth, 0
+        return lambda rows, total, keep: _kernels.multiply(self._panels, depth, rows.start, rows.stop, total, keep)
 
     @property
-    def drift(self) -> Float64Matrix:
-        return self._drift[:, : self._panels.columns]
+    def linear(self) -> list[tuple[Array, Array]]:
+        return _with_the_head(self._head, self._drift[:, : self._panels.columns])
 
     @property
     def images(self) -> Float64Matrix:
@@ -48,27 +91,109 @@ class Float32Batch:
 class Float64Batch:
     """The same in float64 throughout."""
 
-    def __init__(self, head: Head, probes: Float64Matrix, capacity: int) -> None:
+    def __init__(self, head: Head, probes: Float64Matrix) -> None:
         rows, columns = len(head.b), head.a.shape[1]
-        self._head = head
-        self._probes = probes
-        self._left = np.empty((rows, capacity))
-        self._right = np.empty((capacity, columns))
-        self.drift = np.zeros((head.rank, columns))
+        self.capacity, self.depth, self._head, self._probes = FLOAT_COMPONENTS, 0, head, probes
+        self._left = np.empty((rows, self.capacity))
+        self._right = np.empty((self.capacity, columns))
+        self._drift = np.zeros((head.rank, columns))
         self.images = np.zeros((rows, PROBES))
 
-    def stack(self, position: int, factors: Factors, weight: int) -> None:
-        parts = differences(factors, self._head)
-        components = slice(position, position + factors.rank)
-        left = np.multiply(parts.left, weight, out=self._left[:, components])
-        self._right[components] = parts.right
-        self.drift[: factors.start_rank] += weight * parts.drift
-        self.images += left @ (parts.right @ self._probes.T)
+    def stack(self, sites: Sequence[tuple[Factors, int]]) -> None:
+        for factors, weight in sites:
+            parts = differences(factors, self._head)
+            components = slice(self.depth, self.depth + factors.rank)
+            left = np.multiply(parts.left, weight, out=self._left[:, components])
+            self._right[components] = parts.right
+            self._drift[: factors.start_rank] += weight * parts.drift
+            self.images += left @ (parts.right @ self._probes.T)
+            self.depth += factors.rank
 
-    def multiply(self, depth: int, rows: slice, total: Float64Matrix, keep: bool) -> None:
-        left, right, total = self._left[rows, :depth], self._right[:depth], total[rows]
-        if not keep:
-            np.matmul(left, right, out=total)
-            return
-        for block in row_blocks(total.shape):
-            total[block] += left[block] @ right
+    def take_product(self) -> Product:
+        depth, self.depth = self.depth, 0
+
+        def multiply(rows: slice, total: Float64Matrix, keep: bool) -> None:
+            left, right, total = self._left[rows, :depth], self._right[:depth], total[rows]
+            if not keep:
+                np.matmul(left, right, out=total)
+                return
+            for block in row_blocks(total.shape):
+                total[block] += left[block] @ right
+
+        return multiply
+
+    @property
+    def linear(self) -> list[tuple[Array, Array]]:
+        return _with_the_head(self._head, self._drift)
+
+
+class IntegerBatch:
+    """For `Counts` whose units were chosen for their weight. Their update is `dB HA + HB dA + dB dA`.
+
+    The first two terms are summed over the sites in float64, and the last is a product of int8.
+    """
+
+    def __init__(self, head: Head, probes: Float64Matrix) -> None:
+        self.capacity, self.depth, self._head, self._probes = INTEGER_COMPONENTS, 0, head, probes
+        self._shape = (len(head.b), head.a.shape[1])
+        # Row 0 pads the words. The last row of each drift takes the components that did not start from the head.
+        self._b, self._a = (np.empty((1 + self.capacity, length), np.int8) for length in self._shape)
+        self._b[0] = self._a[0] = 0
+        self._b_drift, self._a_drift = (np.zeros((head.rank + 1, length)) for length in self._shape)
+        self._images = np.zeros((PROBES, len(head.b)))
+        self._places = np.empty(self.capacity, np.int32)
+        self._exponents = np.empty(self.capacity, np.int32)
+        self._a_units = np.empty(self.capacity)
+        self._weights = np.empty(self.capacity)
+
+    def stack(self, sites: Sequence[tuple[Counts, int]]) -> None:
+        for counts, weight in sites:
+            own = slice(self.depth, self.depth + counts.rank)
+            for stacked, values in ((self._b, counts.b), (self._a, counts.a)):
+                # Unlike numpy, a memoryview keeps the GIL, which costs more to get back than this copy does.
+                stacked[1:][own].data.cast("B")[:] = values.data.cast("B")
+            self._places[own] = self._head.rank
+            self._places[own][: counts.start_rank] = range(counts.start_rank)
+            self._exponents[own], self._weights[own] = counts.units.exponents, weight
+            self._a_units[own] = counts.units.a
+            self.depth += counts.rank
+
+    def take_product(self) -> Product:
+        depth, self.depth = self.depth, 0
+        self._add_sums(depth)
+        (rows, columns), (order, classes) = self._shape, _in_classes(self._exponents[:depth])
+        words = len(order) // WORD
+        left = aligned((padded(rows, LINE), words + len(classes[0])), np.int32)
+        right = aligned((padded(columns, PANEL_COLUMNS), words), np.int32)
+        _integers.pack(self._b, rows, self._a, columns, order, classes, left, right)
+
+        def multiply(block: slice, total: Float64Matrix, keep: bool) -> None:
+            _integers.multiply(left, right, classes, rows, columns, block.start, block.stop, total, keep)
+
+        return multiply
+
+    def _add_sums(self, depth: int) -> None:
+        (rows, columns), places, a_units = self._shape, self._places[:depth], self._a_units[:depth]
+        powers, projections = np.ldexp(1.0, self._exponents[:depth]), np.zeros((depth, PROBES))
+        a_weights, b_weights = self._weights[:depth] * a_units, powers / a_units
+        _integers.add_sums(self._a[1:], columns, places, a_weights, self._a_drift, self._probes, projections, False)
+        projections *= powers[:, None]
+        _integers.add_sums(self._b[1:], rows, places, b_weights, self._b_drift, self._images, projections, True)
+
+    @property
+    def linear(self) -> list[tuple[Array, Array]]:
+        return [*_with_the_head(self._head, self._a_drift[:-1]), (self._b_drift[:-1].T, self._head.a)]
+
+    @property
+    def images(self) -> Float64Matrix:
+        return self._images.T
+
+
+def _in_classes(exponents: Array) -> tuple[Array, "_integers.Classes"]:
+    """The stacked rows by their powers of two, with each class padded to whole words."""
+    by_size = np.argsort(exponents, kind="stable")
+    distinct, members = np.unique(exponents, return_counts=True)
+    padding = -members % WORD
+    order = np.insert(1 + by_size, np.repeat(members.cumsum(), padding), 0).astype(np.int32)
+    ends = ((members + padding).cumsum() // WORD).astype(np.int32)
+    return order, (ends, np.ldexp(1.0, distinct - distinct[-1]).astype(np.float32), 2.0 ** int(distinct[-1]))

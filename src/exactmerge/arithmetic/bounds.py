@@ -6,7 +6,7 @@ import numpy as np
 
 from exactmerge import limits
 from exactmerge.arithmetic import _kernels
-from exactmerge.arithmetic.movement import update_norm
+from exactmerge.arithmetic.movement import Movement, update_norm
 from exactmerge.arithmetic.panels import KINDS
 from exactmerge.arithmetic.types import Array, Factors, Head
 from exactmerge.errors import Refused
@@ -20,11 +20,13 @@ def norm(matrix: Array) -> float:
     return math.sqrt(_kernels.squares(matrix.ravel("K"), KINDS[matrix.dtype], matrix.size))
 
 
-def check_factors(factors: Factors, module: str, largest_update: float, head_norm: float) -> None:
+def check_factors(
+    factors: Factors, module: str, largest_update: float, head_norm: float, movement: Movement | None = None
+) -> None:
     """Refuse factors that cannot be merged. `head_norm` is the head's `norm_bound`."""
     product = abs(factors.scale)
-    for name, factor in (("lora_A", factors.a), ("lora_B", factors.b)):
-        size = norm(factor)
+    sizes = map(math.sqrt, (movement.a, movement.b)) if movement else map(norm, (factors.a, factors.b))
+    for name, size in zip(("lora_A", "lora_B"), sizes, strict=True):
         if not math.isfinite(size):
             value = "NaN" if math.isnan(size) else "Inf"
             raise Refused(f"{module}: {name} holds {value}, which is not finite. Training diverged: {_ADVICE}")
@@ -49,9 +51,11 @@ def check_factors(factors: Factors, module: str, largest_update: float, head_nor
         )
 
 
-def check_update(factors: Factors, head: Head, module: str, largest_update: float) -> float:
+def check_update(
+    factors: Factors, head: Head, module: str, largest_update: float, movement: Movement | None = None
+) -> float:
     """The update's norm, or a refusal if it is over `largest_update`. The factors have passed `check_factors`."""
-    size = update_norm(factors, head)
+    size = update_norm(factors, head, movement)
     if not size <= largest_update:
         raise Refused(
             f"{module}: the update is too large. Its norm is {size:.3g}, and the model's max_update allows "

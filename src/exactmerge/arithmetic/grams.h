@@ -5,8 +5,10 @@ TARGET INLINE void OWN(as_floats)(const char *restrict values, Kind kind, Size c
         for (Size i = 0; i < count; i++) out[i] = from_bfloat16(((const AnyU16 *)values)[i]);
     } else if (kind == F16) {
         for (Size i = 0; i < count; i++) out[i] = from_float16(((const AnyU16 *)values)[i]);
-    } else {
+    } else if (kind == F32) {
         for (Size i = 0; i < count; i++) out[i] = float_of(((const AnyU32 *)values)[i]);
+    } else {
+        for (Size i = 0; i < count; i++) out[i] = (float)((const AnyDouble *)values)[i];
     }
 }
 
@@ -66,8 +68,9 @@ TARGET static void OWN(add_right_gram)(const Movement *job, Size first, Size cou
         }
 }
 
-/* Returns the squared norm, and in `apart` the sum of its components' own squares. */
-TARGET static double OWN(update_square)(const Movement *job, float *scratch, double *apart) {
+/* Returns the squared norm, and in `apart` the sum of its components' own squares. `first_rows` gains the squared
+   distance of those rows of A from their start. */
+TARGET static double OWN(update_square)(const Movement *job, float *scratch, double *apart, double *first_rows) {
     const Size used = job->rank + job->start_rank, width = padded(used, PANEL_COLUMNS);
     float *left = scratch, *right = left + width * width, *block = right + width * width;
     memset(scratch, 0, (2 * width + GRAM_ROWS) * width * sizeof(float));
@@ -81,5 +84,7 @@ TARGET static double OWN(update_square)(const Movement *job, float *scratch, dou
         *apart += (double)left[j * width + j] * right[j * width + j];
         for (Size k = j + 1; k < used; k++) across += (double)left[j * width + k] * right[j * width + k];
     }
+    for (Size j = 0; j < least(job->first_rows, least(job->rank, job->start_rank)); j++)
+        *first_rows += right[(job->rank + j) * (width + 1)];
     return *apart + 2 * across;
 }

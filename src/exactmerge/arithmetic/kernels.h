@@ -64,6 +64,7 @@ typedef struct {
     const char *b, *a, *head_b, *head_a;
     Kind kind;
     Size rows, columns, rank, start_rank, head_rank;
+    Size first_rows; /* of A, whose distance from their start is wanted */
     double scale;
 } Movement;
 
@@ -103,7 +104,7 @@ typedef struct {
 typedef struct {
     const char *name;
     double (*squares)(const char *values, Kind kind, Size count);
-    double (*update_square)(const Movement *job, float *scratch, double *apart);
+    double (*update_square)(const Movement *job, float *scratch, double *apart, double *first_rows);
     int (*narrow)(const Narrowing *job, const char *change, Size first, Size count);
     void (*stack)(const Panels *panels, const Site *site);
     void (*multiply)(const Panels *panels, Size depth, Size first_row, Size last_row, double *total, int keep);

@@ -1,6 +1,8 @@
 """How far a site has moved one matrix, from the factors alone: the update itself is never formed."""
 
 import math
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -11,6 +13,33 @@ from exactmerge.arithmetic.types import Factors, Head
 
 # Of the terms' squares. Below it, so much cancels that float32 would leave the norm under four digits.
 LEAST_LEFT = 0.01
+FIRST_ROWS = 4
+
+
+class Movement(NamedTuple):
+    """The squared norms that settle the checks of nearly every record. Each is NaN or infinite if a value is.
+
+    With H the head,  s B A - HB HA = [s B - HB | HB] [A ; A - HA],  whose norm follows from two small Gram matrices.
+    """
+
+    b: float
+    a: float
+    first_rows: float  # of A - HA
+    update: float  # in float32
+    terms: float  # of that product, each by itself
+
+
+def measure(records: Sequence[tuple[Factors, Head]]) -> list[Movement]:
+    jobs = []
+    for factors, head in records:
+        shapes = (len(factors.b), factors.a.shape[1], factors.rank, factors.start_rank, head.rank)
+        b, a = np.ascontiguousarray(factors.b), np.ascontiguousarray(factors.a)
+        jobs.append((b, a, head.b, head.a, KINDS[factors.a.dtype], *shapes, FIRST_ROWS, factors.scale))
+    return [Movement(*squares) for squares in _kernels.measure(jobs)]
+
+
+def movement_of(factors: Factors, head: Head) -> Movement:
+    return measure([(factors, head)])[0]
 
 
 def precise_norm(factors: Factors, head: Head) -> float:
@@ -21,12 +50,8 @@ def precise_norm(factors: Factors, head: Head) -> float:
     return math.sqrt(max(float(np.vdot(left.T @ left, right @ right.T)), 0.0))
 
 
-def update_norm(factors: Factors, head: Head) -> float:
-    """The Frobenius norm of a site's update. Every upload pays for this, so it is first tried in float32.
-
-    With H the head,  s B A - HB HA = [s B - HB | HB] [A ; A - HA],  whose norm follows from two small Gram matrices.
-    """
-    shapes = (len(factors.b), factors.a.shape[1], factors.rank, factors.start_rank, head.rank)
-    arrays = (factors.b, factors.a, head.b, head.a)
-    square, apart = _kernels.update_square(*arrays, KINDS[factors.a.dtype], *shapes, factors.scale)
-    return math.sqrt(square) if LEAST_LEFT * apart < square < math.inf else precise_norm(factors, head)
+def update_norm(factors: Factors, head: Head, movement: Movement | None = None) -> float:
+    """The Frobenius norm of a site's update."""
+    movement = movement or movement_of(factors, head)
+    is_precise = LEAST_LEFT * movement.terms < movement.update < math.inf
+    return math.sqrt(movement.update) if is_precise else precise_norm(factors, head)

@@ -140,7 +140,7 @@ class Training:
         """The factors after the rounding that the site's upload will give them."""
         if not self.tolerance:
             return factors
-        cover = Cover(site_name(site), self.round - 1, "", 1, stamped=True)
+        cover = Cover(site_name(site), self.round - 1, "", int(self.workload.examples[site]), stamped=True)
         record, _ = code_record(factors, head, self.tolerance, cover, record_digest(factors))
         return decoded(record, self.workload.layout, 0, head)
 

@@ -3,6 +3,7 @@
 #include <Python.h>
 #include <fenv.h>
 
+#include "../_runs.h"
 #include "change.h"
 
 #define MOST_VALUES ((Py_ssize_t)1 << 28)
@@ -20,19 +21,30 @@ typedef struct {
 #define INTO(given) \
     &given.buffer, &given.kind, &given.stored, &given.used, &given.length, &given.by_columns, &given.divisor
 
-static bool take(Components *to, const Given *given) {
-    if (given->kind < BF16 || given->kind > F32 || given->used < 0 || given->used > given->stored ||
+static bool take(Components *to, const Given *given, Kind last_kind) {
+    static const Py_ssize_t item_bytes[] = {[BF16] = 2, [F16] = 2, [F32] = 4, [COUNTS] = 1};
+    if (given->kind < BF16 || given->kind > (int)last_kind || given->used < 0 || given->used > given->stored ||
         given->stored > MOST_RANK || given->length < 1 || given->length > MOST_VALUES / MAX(given->used, 1) ||
-        given->buffer.len != given->stored * given->length * (given->kind == F32 ? 4 : 2))
+        given->buffer.len != given->stored * given->length * item_bytes[given->kind])
         return false;
     const size_t across = given->by_columns ? 1 : given->length, along = given->by_columns ? given->stored : 1;
     *to = (Components){given->buffer.buf, given->kind, given->used, given->length, across, along, given->divisor};
     return true;
 }
 
+static bool match(const Components *values, const Components *start) {
+    return values->rank && start->rank <= values->rank && values->length == start->length;
+}
+
 static bool take_pair(Components *values, const Given *new, Components *start, const Given *old) {
-    return take(values, new) && take(start, old) && values->rank && start->rank <= values->rank &&
-           values->length == start->length;
+    return take(values, new, F32) && take(start, old, F32) && match(values, start);
+}
+
+/* They are None, or a float32 for each component. */
+static bool take_units(Change *change, const Py_buffer *units) {
+    change->units = units->buf;
+    if (!units->buf) return true;
+    return (size_t)units->len == change->values.rank * sizeof(float) && (uintptr_t)units->buf % sizeof(float) == 0;
 }
 
 static bool holds_doubles(const Py_buffer *buffer, size_t count) {
@@ -40,13 +52,20 @@ static bool holds_doubles(const Py_buffer *buffer, size_t count) {
 }
 
 /* A trainer's thread may flush subnormals to zero, which would change the predictions. */
-#define COMPUTE(statement)                                    \
-    do {                                                      \
-        PyThreadState *thread = PyEval_SaveThread();          \
-        fenv_t environment;                                   \
-        fegetenv(&environment), fesetenv(FE_DFL_ENV);         \
-        statement;                                            \
-        fesetenv(&environment), PyEval_RestoreThread(thread); \
+#define IN_PLAIN_IEEE(statement) \
+    do {                         \
+        fenv_t environment;      \
+        fegetenv(&environment);  \
+        fesetenv(FE_DFL_ENV);    \
+        statement;               \
+        fesetenv(&environment);  \
+    } while (0)
+
+#define COMPUTE(statement)        \
+    do {                          \
+        Py_BEGIN_ALLOW_THREADS    \
+        IN_PLAIN_IEEE(statement); \
+        Py_END_ALLOW_THREADS      \
     } while (0)
 
 static bool went_well(bool fits, Outcome outcome) {
@@ -57,16 +76,16 @@ static bool went_well(bool fits, Outcome outcome) {
 
 static PyObject *py_grams(PyObject *module, PyObject *args) {
     Given new, old;
-    Py_buffer out;
+    Py_buffer out, peaks;
     Py_ssize_t count;
-    if (!PyArg_ParseTuple(args, READ READ "nw*", INTO(new), INTO(old), &count, &out)) return NULL;
+    if (!PyArg_ParseTuple(args, READ READ "nw*w*", INTO(new), INTO(old), &count, &out, &peaks)) return NULL;
     Components values, start;
     uint32_t any = 0;
     Outcome outcome = DONE;
     bool fits = take_pair(&values, &new, &start, &old) && count >= 1 && count <= 3 &&
-                holds_doubles(&out, count * values.rank * values.rank);
-    if (fits) COMPUTE(outcome = fill_grams(&values, &start, count, out.buf, &any));
-    PyBuffer_Release(&new.buffer), PyBuffer_Release(&old.buffer), PyBuffer_Release(&out);
+                holds_doubles(&out, count * values.rank * values.rank) && holds_doubles(&peaks, values.rank * TILE / 2);
+    if (fits) COMPUTE(outcome = fill_grams(&values, &start, count, out.buf, &any, peaks.buf));
+    PyBuffer_Release(&new.buffer), PyBuffer_Release(&old.buffer), PyBuffer_Release(&out), PyBuffer_Release(&peaks);
     return went_well(fits, outcome) ? PyLong_FromLong(23 - __builtin_ctz(any | 1u << 23)) : NULL;
 }
 
@@ -77,7 +96,7 @@ static PyObject *py_noises(PyObject *module, PyObject *args) {
     Plan plan = {.rank = waters.len / sizeof(double), .length = length, .rounds = true};
     Outcome outcome = DONE;
     bool fits = plan.rank && plan.rank <= MOST_RANK && length > 0 && holds_doubles(&gram, plan.rank * plan.rank) &&
-                holds_doubles(&waters, plan.rank) && holds_doubles(&out, plan.rank);
+                holds_doubles(&waters, plan.rank) && holds_doubles(&out, 2 * plan.rank);
     if (fits) COMPUTE(outcome = make_plan(&plan, gram.buf, waters.buf, out.buf));
     PyBuffer_Release(&gram), PyBuffer_Release(&waters), PyBuffer_Release(&out);
     return went_well(fits, outcome) ? Py_NewRef(Py_None) : NULL;
@@ -107,29 +126,66 @@ static PyObject *py_encode_exact(PyObject *module, PyObject *args) {
 
 static PyObject *py_encode_rounded(PyObject *module, PyObject *args) {
     Given new, old;
-    Py_buffer gram, waters, misses;
+    Py_buffer gram, waters, units, misses;
     Change change = {0};
-    if (!PyArg_ParseTuple(args, READ READ "y*y*Iw*", INTO(new), INTO(old), &gram, &waters, &change.seed, &misses))
+    if (!PyArg_ParseTuple(args, READ READ "y*y*z*Iw*", INTO(new), INTO(old), &gram, &waters, &units, &change.seed,
+                          &misses))
         return NULL;
     bool fits = take_pair(&change.values, &new, &change.start, &old) && holds_doubles(&gram, new.used *new.used) &&
-                holds_doubles(&waters, new.used) && holds_doubles(&misses, 2 * new.used *new.used);
+                holds_doubles(&waters, new.used) && holds_doubles(&misses, 2 * new.used *new.used) &&
+                take_units(&change, &units);
     PyObject *result = encode(&change, fits, gram.buf, waters.buf, misses.buf);
     PyBuffer_Release(&new.buffer), PyBuffer_Release(&old.buffer);
-    PyBuffer_Release(&gram), PyBuffer_Release(&waters), PyBuffer_Release(&misses);
+    PyBuffer_Release(&gram), PyBuffer_Release(&waters), PyBuffer_Release(&units), PyBuffer_Release(&misses);
     return result;
 }
 
-static PyObject *py_decode(PyObject *module, PyObject *args) {
-    Py_buffer stream;
+typedef struct {
+    Py_buffer stream, units;
     Given old, out;
     int rounded;
+    Outcome outcome;
+} Decoding;
+
+static void release_decoding(void *given) {
+    Decoding *job = given;
+    PyBuffer_Release(&job->stream);
+    PyBuffer_Release(&job->units);
+    PyBuffer_Release(&job->old.buffer);
+    PyBuffer_Release(&job->out.buffer);
+}
+
+static bool set_up(Change *change, const Decoding *job) {
+    const bool is_counted = job->units.buf;
+    return take(&change->values, &job->out, is_counted ? COUNTS : F32) && take(&change->start, &job->old, F32) &&
+           match(&change->values, &change->start) && take_units(change, &job->units) && (job->rounded || !is_counted);
+}
+
+static int take_decoding(PyObject *args, void *into) {
+    Decoding *job = into;
+    if (!PyArg_ParseTuple(args, "y*pz*" READ WRITE, &job->stream, &job->rounded, &job->units, INTO(job->old),
+                          INTO(job->out)))
+        return 0;
+    Change change;
+    if (went_well(set_up(&change, job), DONE)) return 1;
+    release_decoding(job);
+    return 0;
+}
+
+static void decode_one(void *given) {
+    Decoding *job = given;
     Change change = {0};
-    if (!PyArg_ParseTuple(args, "y*p" READ WRITE, &stream, &rounded, INTO(old), INTO(out))) return NULL;
-    bool fits = take_pair(&change.values, &out, &change.start, &old);
-    Outcome outcome = DAMAGED;
-    if (fits) COMPUTE(outcome = decode_change(&change, rounded, stream.buf, stream.len));
-    PyBuffer_Release(&stream), PyBuffer_Release(&old.buffer), PyBuffer_Release(&out.buffer);
-    return went_well(fits, outcome) ? PyBool_FromLong(outcome == DONE) : NULL;
+    set_up(&change, job);
+    IN_PLAIN_IEEE(job->outcome = decode_change(&change, job->rounded, job->stream.buf, job->stream.len));
+}
+
+static PyObject *decoded(const void *given) {
+    const Decoding *job = given;
+    return went_well(true, job->outcome) ? PyBool_FromLong(job->outcome == DONE) : NULL;
+}
+
+static PyObject *py_decode(PyObject *module, PyObject *jobs) {
+    return run_jobs(&(JobKind){sizeof(Decoding), take_decoding, decode_one, release_decoding, decoded}, jobs);
 }
 
 static PyObject *py_use_lanes(PyObject *module, PyObject *args) {
@@ -145,7 +201,7 @@ static PyMethodDef methods[] = {
     {"noises", py_noises, METH_VARARGS, NULL},
     {"encode_exact", py_encode_exact, METH_VARARGS, NULL},
     {"encode_rounded", py_encode_rounded, METH_VARARGS, NULL},
-    {"decode", py_decode, METH_VARARGS, NULL},
+    {"decode", py_decode, METH_O, NULL},
     {NULL, NULL, 0, NULL},
 };
 
@@ -154,6 +210,8 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_change", .m_
 PyMODINIT_FUNC PyInit__change(void) {
     fill_log_table(), choose_lanes(16);
     PyObject *module = PyModule_Create(&definition);
-    if (module && PyModule_AddIntMacro(module, MOST_VALUES) < 0) Py_CLEAR(module);
+    if (module && (PyModule_AddIntMacro(module, MOST_VALUES) < 0 || PyModule_AddIntMacro(module, TILE) < 0 ||
+                   PyModule_AddIntMacro(module, COUNTS) < 0))
+        Py_CLEAR(module);
     return module;
 }

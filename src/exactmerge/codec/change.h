@@ -30,6 +30,30 @@ INLINE void begin_tile(const Change *change, size_t component, size_t first, Til
     for (size_t i = tile->count; i < TILE; i++) tile->tables[i] = change->tables[PADDING];
 }
 
+INLINE void note_misses(Change *change, Tile *restrict tile, const FloatBits *exact, FloatBits *restrict misses) {
+    if (!change->units) {
+        EACH(i) misses[i] = as_bits(as_float(tile->value[i]) - as_float(exact[i]));
+        return;
+    }
+    int8_t counts[TILE];
+    count_tile(change, tile, counts);
+    EACH(i) misses[i] = as_bits(as_float(tile->value[i]) - (as_float(exact[i]) - as_float(tile->start[i])));
+}
+
+/* Counts go straight to the output, and values to the tiles that `store_tiles` takes. */
+INLINE void keep_tile(Change *change, Tile *restrict tile) {
+    int8_t counts[TILE];
+    if (change->units) count_tile(change, tile, counts);
+    if (change->values.kind == COUNTS) {
+        uint8_t *out = change->values.data + tile->component * change->plan.length + tile->first;
+        tile->count == TILE ? memcpy(out, counts, TILE) : memcpy(out, counts, tile->count);
+        return;
+    }
+    if (change->units)
+        EACH(i) tile->value[i] = as_bits(as_float(tile->start[i]) + as_float(tile->value[i]));
+    memcpy(change->tiles + tile->component * TILE, tile->value, sizeof tile->value);
+}
+
 /* Counts every value's context and symbol, keeps the two as its entry, and writes the raw bits.
    A rounded code also adds up its misses: how what the decoder gets differs from the values. */
 WIDE void split_all(Change *change, uint16_t *restrict entries, uint32_t *restrict counts, Writer *raw, Grams *misses) {
@@ -44,10 +68,7 @@ WIDE void split_all(Change *change, uint16_t *restrict entries, uint32_t *restri
             memcpy(tile.value, exact, sizeof tile.value);
             misses ? split_rounded(change, &tile, raw) : split_exact(change, &tile, raw);
             finish_tile(change, &tile);
-            if (misses) {
-                FloatBits *restrict miss = misses->change + j * GRAM_STRIDE + misses->run;
-                EACH(i) miss[i] = as_bits(as_float(tile.value[i]) - as_float(exact[i]));
-            }
+            if (misses) note_misses(change, &tile, exact, misses->change + j * GRAM_STRIDE + misses->run);
             EACH(i) entries[i] = tile.tables[i] + tile.symbols[i];
 #pragma GCC unroll 8
             EACH(i) counts[entries[i]]++;
@@ -71,9 +92,9 @@ WIDE bool join_all(Change *change, Lanes *lanes, const uint8_t *end, const uint3
             if (lanes->words > end) return false;
             change->plan.rounds ? join_rounded(change, &tile, raw) : join_exact(change, &tile, raw);
             finish_tile(change, &tile);
-            memcpy(change->tiles + j * TILE, tile.value, sizeof tile.value);
+            keep_tile(change, &tile);
         }
-        store_tiles(&change->values, first, change->tiles);
+        if (change->values.kind != COUNTS) store_tiles(&change->values, first, change->tiles);
     }
     return lanes->words == end;
 }

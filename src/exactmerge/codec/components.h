@@ -9,7 +9,8 @@
 #define MOST_RANK 256
 #define GRAM_RUN 512
 
-typedef enum { BF16, F16, F32 } Kind; /* In the order of FLOATS in types.py. */
+/* The floats are in the order of FLOATS in types.py. Only a decoder's output can be COUNTS, which are int8. */
+typedef enum { BF16, F16, F32, COUNTS } Kind;
 
 /* Value i of component j is entry j * across + i * along. Components from `rank` on are zero. */
 typedef struct {
@@ -214,8 +215,9 @@ WIDE void add_tiles(Grams *grams, bool last) {
             for (size_t j = 0; j < i; j++) sums[j * rank + i] = sums[i * rank + j];
 }
 
-/* Also gives all the values' bits, or-ed. */
-WIDE Outcome fill_grams(const Components *values, const Components *start, size_t count, double *sums, uint32_t *any) {
+/* Also gives all the values' bits, or-ed. `peaks` is (rank, TILE), and keeps the largest changes as bits. */
+WIDE Outcome fill_grams(const Components *values, const Components *start, size_t count, double *sums, uint32_t *any,
+                        uint32_t *restrict peaks) {
     const size_t rank = values->rank;
     Grams grams;
     if (!begin_grams(&grams, rank, count, sums)) return NO_MEMORY;
@@ -224,7 +226,11 @@ WIDE Outcome fill_grams(const Components *values, const Components *start, size_
         FloatBits *restrict new = grams.change + grams.run, *restrict old = grams.start + grams.run;
         load_tiles(values, first, rank, new, GRAM_STRIDE), load_tiles(start, first, rank, old, GRAM_STRIDE);
         for (size_t j = 0; j < rank; j++, new += GRAM_STRIDE, old += GRAM_STRIDE)
-            EACH(i) seen[i] |= new[i], new[i] = as_bits(as_float(new[i]) - as_float(old[i]));
+            EACH(i) {
+                seen[i] |= new[i];
+                new[i] = as_bits(as_float(new[i]) - as_float(old[i]));
+                peaks[j * TILE + i] = MAX(peaks[j * TILE + i], new[i] & INT32_MAX);
+            }
         add_tiles(&grams, first + TILE >= values->length);
     }
     *any = 0;

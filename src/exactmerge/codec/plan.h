@@ -106,7 +106,8 @@ static void choose_weights(Plan *plan, size_t j, const double *surprises, double
 }
 
 /* A Cholesky factorisation of the change's covariance, with each row's noise added once it is chosen.
-   `waters` is null for a lossless code. Weights are chosen only if the plan has room for them. */
+   `waters` is null for a lossless code. Weights are chosen only if the plan has room for them.
+   `noises` takes the variance that rounding adds to each row, and then each row's step. */
 WIDE Outcome make_plan(Plan *plan, const double *gram, const double *waters, double *noises) {
     const size_t rank = plan->rank;
     double *columns = calloc(2 * rank * rank, sizeof *columns), *surprises = columns + rank * rank;
@@ -123,7 +124,7 @@ WIDE Outcome make_plan(Plan *plan, const double *gram, const double *waters, dou
         /* The sums were float32, and a short component is always explained by enough others. */
         variance = MAX(variance, whole * (j + 8 < plan->length ? 1e-5 : 1));
         const double noise = choose_step(&plan->rows[j], plan->rounds, variance, waters ? waters[j] : 0);
-        if (noises) noises[j] = noise;
+        if (noises) noises[j] = noise, noises[rank + j] = step_of(&plan->rows[j]);
         if (plan->codes) choose_weights(plan, j, surprises, target, variance + noise);
         columns[j * rank + j] = target[j] = plan->rows[j].step ? sqrt(variance + noise) : 0;
     }

@@ -15,6 +15,7 @@ typedef struct {
     Components values, start;  /* The decoder writes the values. */
     uint32_t fraction_bits;    /* That any of the values uses, in a lossless code. */
     uint32_t seed;             /* Of the dither. */
+    const float *units;        /* Of each component's counts, if the code has those. */
     float *surprises;          /* (rank, TILE) */
     uint32_t *starts;          /* likewise */
     uint32_t *tiles;           /* likewise: the decoder's values */
@@ -225,4 +226,25 @@ INLINE void join_rounded(const Change *change, Tile *restrict tile, Reader *raw)
         tile->value[i] = rounded_value(tile->guess[i], steps, tile->dither[i], step, centring);
     }
     EACH_FLAGGED(i, flags) tile->value[i] = get_bits(raw, 32);
+}
+
+/* Counted. A rounded change is rounded once more, at random, to a whole number of units that int8 holds. The lowest
+   bits of the dither decide, which the first rounding has not used. */
+
+#define MOST_COUNT 127
+
+/* Leaves the change, and not the values, in the tile. */
+INLINE void count_tile(Change *restrict change, Tile *restrict tile, int8_t *restrict counts) {
+    const float unit = change->units[tile->component], inverse = 1 / unit;
+    const uint32_t *restrict starts = tile->start, highest = as_bits(2 * MOST_COUNT), infinity = 255u << 23;
+    EACH(i) {
+        const float chance = ((float)(int32_t)(tile->dither[i] & 511) + 0.5f) / 512;
+        const uint32_t lifted = as_bits((as_float(tile->value[i]) - as_float(starts[i])) * inverse + chance + MOST_COUNT);
+        /* Above infinity lie NaN, whose sign varies by processor, and the negative numbers. */
+        const uint32_t kept = choose(lifted > infinity, 0, choose(lifted > highest, highest, lifted));
+        const int32_t count = (int32_t)as_float(kept) - MOST_COUNT;
+        counts[i] = (int8_t)count;
+        tile->value[i] = as_bits((float)count * unit);
+        change->sums[i] += tile->value[i];
+    }
 }

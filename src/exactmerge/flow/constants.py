@@ -82,6 +82,6 @@ YIELD_S = 2.0  # without background copies, after a source has said that it is b
 # Work in flight
 LANES = 16  # results, or reads of the previous version, at once. It hides the syncs, and leaves time for heartbeats.
 WAVES = 5  # of slices that are read ahead, so that one slow holder does not idle the cores
-GATHER_S = 0.25  # for more uploads to join a wave while the round is open, since a request costs more than a slice
+GATHER_S = 2.0  # for more uploads to join a wave while the round is open, since a request costs more than a slice
+GATHER_BYTES = 16 * MIB  # A wave of this size goes at once, so the close never finds more than a moment's work waiting.
 WAVE_LOOK_S = 0.0625  # between looks for uploads that could start a further wave
-LEAST_GATHER_S = 0.025  # so that the wait for a wave never spins

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import NamedTuple, TypeVar
 
 from exactmerge import limits
+from exactmerge.arithmetic.batches import INTEGER_COMPONENTS
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.limits import MIB
@@ -78,8 +79,9 @@ class MemoryPlan:
 
 
 def sum_bytes(matrix: Matrix) -> int:
-    """The float64 sum, and one batch of factors."""
-    return 8 * (matrix.rows * matrix.columns + limits.RANK * (matrix.rows + matrix.columns))
+    """The float64 sum, and one batch each of floats and of integers."""
+    batch_bytes = 8 * limits.RANK + 2 * INTEGER_COMPONENTS
+    return 8 * matrix.rows * matrix.columns + batch_bytes * (matrix.rows + matrix.columns)
 
 
 def head_bytes(layout: Layout, matrix: int) -> int:

@@ -3,6 +3,7 @@
     rank (u16), start rank (u16), tag (4 ASCII bytes, padded with zeros), scale (f64), and then
     if it is plain:  A (rank, in), then B (out, rank), then zeros up to a multiple of 16 bytes
     if it is coded:  the size of B's stream (u32), B's stream, A's stream
+    if it is counted: the weight (u64), each unit of A (bfloat16), each exponent (i16), and then as if it were coded
 
 A record needs only its own matrix's head, so a merger reads only the parts for its own matrices.
 """
@@ -17,7 +18,8 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from exactmerge import limits
-from exactmerge.arithmetic.types import FLOATS, Factors, raw_bytes
+from exactmerge.arithmetic.counts import Units
+from exactmerge.arithmetic.types import BFLOAT16, FLOATS, Factors, raw_bytes
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.layout import Layout
@@ -27,6 +29,8 @@ RECORD = struct.Struct("<HH4sd")
 ALIGNMENT = 16
 COVER_BYTES = 2048
 STREAM_BYTES = struct.Struct("<I")
+WEIGHT = struct.Struct("<Q")
+COUNTED = b"nI8\0"
 FACTOR_DTYPES = {name.encode().ljust(4, b"\0"): FLOATS[name] for name in ("F32", "F16", "BF16")}
 _TAGS = {dtype: tag for tag, dtype in FACTOR_DTYPES.items()}
 # The dtype that a coded record decodes to, and whether it was rounded.
@@ -49,12 +53,16 @@ class Coded:
     dtype: np.dtype[Any]
     rounded: bool
     streams: tuple[Buffer, Buffer]  # of B and of A
+    units: Units | None = None  # if the rounded change is rounded once more, to counts of these
 
 
 class Cover(Document, frozen=True):
-    """Uploads of format 1 have only plain records. Those that were stored are still read, and no new one is taken."""
+    """Uploads of format 1 have only plain records. Those that were stored are still read, and no new one is taken.
 
-    NEWEST: ClassVar[int] = 2
+    Format 3 adds counted records.
+    """
+
+    NEWEST: ClassVar[int] = 3
     site: str
     version: Annotated[int, Meta(ge=0)]  # that the site trained from; the upload belongs to the next round
     manifest: str  # the digest of that version's manifest
@@ -67,7 +75,7 @@ class Cover(Document, frozen=True):
 
 
 def check_format(cover: Cover) -> None:
-    if cover.format < Cover.NEWEST:
+    if cover.format == 1:
         raise Refused(
             "this upload was made by a release before 0.4.0; run `pip install -U exactmerge` and push again", "upgrade"
         )
@@ -84,8 +92,10 @@ def record_buffers(factors: Factors | Coded | None) -> list[Buffer]:
         return []
     if isinstance(factors, Coded):
         tag, (first, second) = _CODED_TAGS[factors.dtype, factors.rounded], factors.streams
-        lead = RECORD.pack(factors.rank, factors.start_rank, tag, factors.scale) + STREAM_BYTES.pack(len(first))
-        return [lead, first, second]
+        lead = RECORD.pack(factors.rank, factors.start_rank, COUNTED if factors.units else tag, factors.scale)
+        if units := factors.units:
+            lead += WEIGHT.pack(units.weight) + units.a.tobytes() + units.exponents.tobytes()
+        return [lead + STREAM_BYTES.pack(len(first)), first, second]
     lead = RECORD.pack(factors.rank, factors.start_rank, _TAGS[factors.a.dtype], factors.scale)
     a, b = raw_bytes(factors.a), raw_bytes(factors.b)
     return [lead, a, b, bytes(-(len(a) + len(b)) % ALIGNMENT)]
@@ -175,18 +185,28 @@ def _check_lead(rank: int, start_rank: int, scale: float, layout: Layout, matrix
         raise Refused(f"{module}: the scale {scale} is not a finite number up to {limits.SCALE:g}")
 
 
+def _streams(data: memoryview) -> tuple[Buffer, Buffer]:
+    end = STREAM_BYTES.size + STREAM_BYTES.unpack_from(data)[0]
+    return data[STREAM_BYTES.size : end], data[end:]
+
+
 def parse_record(data: Buffer, layout: Layout, matrix: int) -> Factors | Coded | None:
     """Views of `data`. Values and streams are not looked at."""
     if not len(data):
         return None
-    spec, streams = layout.matrices[matrix], memoryview(data)[RECORD.size + STREAM_BYTES.size :]
-    if not streams:
+    spec, rest = layout.matrices[matrix], memoryview(data)[RECORD.size :]
+    if len(rest) <= STREAM_BYTES.size:
         raise Refused(f"{spec.module}: the record is cut short")
     rank, start_rank, tag, scale = RECORD.unpack_from(data)
     _check_lead(rank, start_rank, scale, layout, matrix)
     if tag in _CODED:
-        (first,) = STREAM_BYTES.unpack_from(data, RECORD.size)
-        return Coded(rank, start_rank, scale, *_CODED[tag], (streams[:first], streams[first:]))
+        return Coded(rank, start_rank, scale, *_CODED[tag], _streams(rest))
+    if tag == COUNTED:
+        if len(rest) <= (end := WEIGHT.size + 4 * rank) + STREAM_BYTES.size:
+            raise Refused(f"{spec.module}: the record is cut short")
+        fields = np.frombuffer(rest[WEIGHT.size : end], np.int16).copy()
+        units = Units(WEIGHT.unpack_from(rest)[0], fields[:rank].view(BFLOAT16), fields[rank:])
+        return Coded(rank, start_rank, scale, FLOATS["F32"], True, _streams(rest[end:]), units)
     dtype = FACTOR_DTYPES.get(tag)
     if dtype is None:
         raise Refused(f"{spec.module}: factors must be float32, float16 or bfloat16")

@@ -162,6 +162,7 @@ class Incoming:
             return rules.accept(view, offer, placed, host.wall())
 
         await services.mirror.transact(decide, "accept", wait=False)
+        store.meters.note_end("upload")
         return Receipt(offer.model, self.site, self.round, self.name, offer.cover.examples, offer.cover.rounding_error)
 
     async def _write(
@@ -171,9 +172,9 @@ class Incoming:
 
         def prepare(parts: range, chunks: list[bytes], heads: dict[int, Head]) -> Sequence[Buffer]:
             data = b"".join(chunks)
-            for part, record in zip(parts, header.split(data, parts), strict=True):
-                if inspection and record:
-                    inspection.check(part - 1, record, heads[part])
+            records = dict(zip(parts, header.split(data, parts), strict=True))
+            if inspection:
+                inspection.check((part - 1, records[part], head) for part, head in heads.items())
             return [data]
 
         services = self.call.services
@@ -181,10 +182,11 @@ class Incoming:
         for parts in intake.runs_of_parts(header, 1, unkept):
             heads = {part: await inspection.head(part - 1) for part in parts if inspection and header.sizes[part]}
             chunks = await source.take(header.offsets[parts.stop] - header.offsets[parts.start])
+            services.store.meters.note_end("byte")
             on = functools.partial(services.admission.compute, partial.size - partial.written)
             await partial.append(functools.partial(prepare, parts, chunks, heads), on)
             if inspection:
-                await inspection.compare()
+                await inspection.compare(on)
             self._check_wanted()
         if inspection:
             inspection.finish()

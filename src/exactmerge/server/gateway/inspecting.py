@@ -1,17 +1,19 @@
 """Judges an upload's records as they arrive. One that could not be merged would block its round for ever."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
 
 from exactmerge.arithmetic.ancestry import Ancestry, has_moved
 from exactmerge.arithmetic.bounds import check_factors, check_rounding, check_update
+from exactmerge.arithmetic.movement import Movement, measure
 from exactmerge.arithmetic.sketch import Sketch
 from exactmerge.arithmetic.types import Factors, Head
-from exactmerge.codec.upload import decoded
+from exactmerge.codec.upload import Parsed, decode_to_judge, in_runs
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats import upload
 from exactmerge.formats.manifest import Manifest, Origin
@@ -19,12 +21,13 @@ from exactmerge.formats.pack import Buffer
 from exactmerge.formats.review import Measures
 from exactmerge.rounds.rules import Offer
 from exactmerge.server.gateway.call import Call
+from exactmerge.server.store.disk import Runner
 
 VERSIONS_FOR_A_FORM = 16
 
 
 class Inspection:
-    """For each run of records: `await head` for each, `check` each on a thread, `await compare`. Then `finish`."""
+    """For each run of records: `await head` for each, `check` them on a thread, `await compare`. Then `finish`."""
 
     def __init__(self, call: Call, origin: Origin, start: Manifest, offer: Offer, from_form: bool) -> None:
         self._call, self._origin, self._start, self._offer = call, origin, start, offer
@@ -45,23 +48,33 @@ class Inspection:
         version = self._start.version if version is None else version
         return await services.heads.get(services.catalog, self._call.model, version, matrix)
 
-    def check(self, matrix: int, record: Buffer, head: Head) -> None:
+    def check(self, records: Iterable[tuple[int, Buffer, Head]]) -> None:
+        """Each is a matrix, its record and its head."""
         layout = self._origin.layout
-        if (parsed := upload.parse_record(record, layout, matrix)) is None:
-            return
-        spec, rounded = layout.matrices[matrix], isinstance(parsed, upload.Coded) and parsed.rounded
+        for run in in_runs(self._parsed(records), layout):
+            pairs = list(zip(decode_to_judge(run, layout), (parsed.head for parsed in run), strict=True))
+            for parsed, (factors, _), movement in zip(run, pairs, measure(pairs), strict=True):
+                self._judge(parsed, factors, movement)
+
+    def _parsed(self, records: Iterable[tuple[int, Buffer, Head]]) -> Iterator[Parsed]:
+        for matrix, data, head in records:
+            if (record := upload.parse_record(data, self._origin.layout, matrix)) is not None:
+                yield Parsed(record, matrix, head)
+
+    def _judge(self, parsed: Parsed, factors: Factors, movement: Movement) -> None:
+        record, matrix, head = parsed
+        spec, rounded = self._origin.layout.matrices[matrix], isinstance(record, upload.Coded) and record.rounded
         module = spec.module
         if rounded and not self._offer.cover.rounding_error:
             raise Refused(f"{module}: the record is rounded, but the cover states no error")
         if rounded and spec.whole:
             raise Refused(f"{module}: the record is rounded, but a module that is trained whole is sent exactly")
-        factors = decoded(parsed, layout, matrix, head)
         largest_update = self._offer.max_update * self._origin.update_scale(matrix)
-        check_factors(factors, module, largest_update, self._start.matrices[matrix].head_norm)
-        norm = check_update(factors, head, module, largest_update)
+        check_factors(factors, module, largest_update, self._start.matrices[matrix].head_norm, movement)
+        norm = check_update(factors, head, module, largest_update, movement)
         if rounded:
             self._rounded_square += norm**2
-        self._ancestry.add(factors, head, module, spec.whole)
+        self._ancestry.add(factors, head, module, spec.whole, movement)
         if not (spec.whole or self._offer.cover.stamped):
             self.sketch.add(factors)
         self._rank = max(self._rank, 0 if spec.whole else factors.rank)
@@ -71,11 +84,11 @@ class Inspection:
         if self._older and self._ancestry.takes_as_sample(factors):
             self._to_compare.append((matrix, factors, head))
 
-    async def compare(self) -> None:
+    async def compare(self, on: Runner) -> None:
         samples, self._to_compare = self._to_compare, []
         if samples:
             older = [await self._older_heads(matrix) for matrix, _, _ in samples]
-            await self._call.services.threads.run(self._compare, samples, older)
+            await on(partial(self._compare, samples, older))
 
     def _compare(self, samples: Sequence[tuple[int, Factors, Head]], older: Sequence[dict[int, Head]]) -> None:
         for (_, factors, head), heads in zip(samples, older, strict=True):

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import AsyncGenerator, Callable, Collection
 from dataclasses import dataclass
 
-from exactmerge.flow.constants import GATHER_S, LEAST_GATHER_S, WAVE_LOOK_S, WAVES
+from exactmerge.flow.constants import GATHER_BYTES, GATHER_S, WAVE_LOOK_S, WAVES
 from exactmerge.formats.manifest import Receipt
 from exactmerge.rounds.facts import BlobId
 from exactmerge.server import host
@@ -55,7 +55,8 @@ async def follow(
                 sizes[blob] = share * mirror.view.upload_copies(blob).size
                 if (room := room - sizes[blob]) <= 0:
                     break
-            if room > 0 and model.round.open and host.now() < next_wave_at:
+            is_worth_it = room <= 0 or len(sizes) == WAVE_UPLOADS or sum(sizes.values()) >= GATHER_BYTES
+            if not is_worth_it and model.round.open and host.now() < next_wave_at:
                 break
             next_wave_at = host.now() + GATHER_S
             waves.append(spawn(read(counted[started : started + len(sizes)], sizes)))
@@ -67,7 +68,7 @@ async def follow(
             if not waves and started == len(mirror.view.model(name).counted):
                 await signals.changed.wait(None)
             elif not waves:
-                await signals.milestone.wait(max(next_wave_at - host.now(), LEAST_GATHER_S))
+                await signals.milestone.wait(WAVE_LOOK_S)
             elif (await asyncio.wait([waves[0]], timeout=WAVE_LOOK_S))[0]:
                 wave = waves.popleft().result()
                 start_waves()

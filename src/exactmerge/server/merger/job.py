@@ -12,12 +12,13 @@ from exactmerge import failpoints
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.types import FLOATS, Head
-from exactmerge.codec.upload import read_record
+from exactmerge.codec.upload import Parsed, decode_to_merge, in_runs
 from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import LANES, SAMPLES, TICK_S
 from exactmerge.flow.memory import MemoryPlan, earlier_bytes, finishing_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.upload import parse_record
 from exactmerge.rounds import placement, rules
 from exactmerge.rounds.facts import Recorded
 from exactmerge.rounds.view import Model
@@ -175,9 +176,11 @@ class Job:
 
         def add(lane: Sequence[tuple[int, Accumulator]], group: Sequence[Slice], spread: Spread) -> None:
             for matrix, accumulator in lane:
-                for item in group:
-                    if factors := read_record(item.records[matrix], self._layout, matrix, accumulator.head):
-                        accumulator.add(factors, item.receipt.examples, spread)
+                present = [item for item in group if item.records[matrix]]
+                weights = (item.receipt.examples for item in present)
+                records = (parse_record(item.records[matrix], self._layout, matrix) for item in present)
+                for run in in_runs((Parsed(one, matrix, accumulator.head) for one in records if one), self._layout):
+                    accumulator.add_all([(one, next(weights)) for one in decode_to_merge(run, self._layout)], spread)
 
         sums = dict(await all_of(*map(start, sorted(matrices))))
         uploads = self._summed = []
@@ -192,6 +195,7 @@ class Job:
                 spread = self._spread(len(sums)) if large else map
                 await all_of(*(self._tools.threads.run(add, work[lane::lanes], group, spread) for lane in range(lanes)))
                 uploads += [item.receipt for item in group]
+        self._store.meters.note_end("sum")
         return sums, uploads
 
     async def _merge(self, matrices: set[int], precise: bool) -> set[int]:
@@ -254,3 +258,4 @@ class Job:
         failpoints.reach("after_result")
         recorded = Recorded(inputs, self._store.node, made.result)
         await self._mirror.transact(lambda view: rules.record(view, self._name, matrix, recorded, placed), "record")
+        self._store.meters.note_end("result")

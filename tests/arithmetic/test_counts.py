@@ -1,0 +1,82 @@
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from exactmerge.arithmetic import _integers, accumulate
+from exactmerge.arithmetic.accumulate import Accumulator
+from exactmerge.arithmetic.counts import LARGEST_CHANGE, Counts, Units
+from tests.arithmetic import twin
+
+
+def counted(rng, head, rank, weight, start_rank=None, size=1e-3):
+    b_peaks, a_peaks = size * rng.lognormal(0, 1, (2, rank))
+    b, a = (rng.integers(-127, 128, (rank, length), np.int8) for length in (len(head.b), head.a.shape[1]))
+    start_rank = min(rank, head.rank) if start_rank is None else start_rank
+    return Counts(b, a, Units.holding(b_peaks, a_peaks, weight), start_rank), weight
+
+
+def error(result, sites, head, total_weight):
+    plain = [(one.factors(head) if isinstance(one, Counts) else one, weight) for one, weight in sites]
+    exact = twin.mean(plain, head, total_weight)
+    return twin.size(result.update - exact) / twin.size(exact)
+
+
+@pytest.fixture(params=sorted({0, _integers.IS_AVAILABLE}), ids=lambda has: "integers" if has else "floats")
+def products(request, monkeypatch):
+    monkeypatch.setattr(_integers, "IS_AVAILABLE", request.param)
+
+
+@pytest.mark.parametrize("weight", [1, 3, 4096, 10**12])
+def test_units_hold_the_change_and_multiply_to_a_power_of_two(weight):
+    b_peaks, a_peaks = np.random.default_rng(0).lognormal(-8, 1.5, (2, 500))
+    units = Units.holding(b_peaks, a_peaks, weight)
+    assert weight * units.b * twin.wide(units.a) == pytest.approx(np.ldexp(1.0, units.exponents), rel=1e-15)
+    for counts in (b_peaks / units.b, a_peaks / twin.wide(units.a)):
+        assert counts.min() > LARGEST_CHANGE / 1.43 and counts.max() < 126
+
+
+@pytest.mark.parametrize("shape", twin.SHAPES)
+@pytest.mark.usefixtures("products")
+def test_counts_merge_as_their_factors_do_beside_other_sites(shape):
+    rng = np.random.default_rng(1)
+    head, sites = twin.random_head(rng, shape), []
+    for number, rank in enumerate([64, 4, 7, 1, 256, 33] * 7):  # over one batch
+        weight = int(rng.lognormal(7, 2)) + 1
+        sites.append(counted(rng, head, rank, weight, start_rank=0 if number % 5 == 4 else None))
+        if number % 8 == 3:
+            sites += [(twin.trained(rng, head, 8), weight), (counted(rng, head, 5, weight + 1)[0], weight)]
+    total_weight = sum(weight for _, weight in sites)
+    result = twin.attempt(sites, head, total_weight)
+    assert result.trusted and error(result, sites, head, total_weight) < 3e-7
+    assert error(twin.attempt(sites, head, total_weight, precise=True), sites, head, total_weight) < 1e-11
+
+
+@pytest.mark.usefixtures("products")
+def test_the_largest_counts_of_one_class_do_not_overflow():
+    head = twin.random_head(np.random.default_rng(2), (40, 70))
+    units = Units.holding(np.ones(256), np.ones(256), 1)
+    sites = [(Counts(np.full((256, 40), -127, np.int8), np.full((256, 70), 127, np.int8), units, 0), 1)] * 9
+    assert error(twin.attempt(sites, head, 9), sites, head, 9) < 3e-7
+
+
+@pytest.mark.usefixtures("products")
+def test_counts_that_cancel_leave_the_small_site_whole():
+    rng = np.random.default_rng(3)
+    head = twin.random_head(rng, (90, 70))
+    large = [counted(rng, head, 256, 7, start_rank=0, size=1.0) for _ in range(8)]
+    undone = [(Counts(-one.b, one.a, one.units, 0), 7) for one, _ in large]
+    sites = [*large, counted(rng, head, 4, 1, start_rank=0), *undone]
+    assert error(twin.merge(sites, head, 113), sites, head, 113) < 1e-6
+
+
+@pytest.mark.usefixtures("products")
+def test_the_bytes_do_not_depend_on_runs_or_threads(monkeypatch):
+    monkeypatch.setattr(accumulate, "TASK_ENTRIES", 8 * 130)
+    rng = np.random.default_rng(4)
+    head = twin.random_head(rng, (100, 130))
+    sites = [counted(rng, head, 64, at + 1) if at % 3 else (twin.trained(rng, head, 64), 5) for at in range(90)]
+    at_once = Accumulator(head, 1)
+    with ThreadPoolExecutor(4) as pool:
+        at_once.add_all(sites, pool.map)
+        assert at_once.mean(99, pool.map).update.tobytes() == twin.attempt(sites, head, 99).update.tobytes()
