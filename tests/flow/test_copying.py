@@ -31,10 +31,11 @@ def test_a_spare_copy_waits_for_room_until_its_deadline_and_a_needed_one_does_no
 
 
 def test_what_holds_up_a_publish_goes_first_and_only_that_may_crowd_a_busy_node():
-    result = NEEDED._replace(is_merging=True)
+    result = NEEDED._replace(is_merging=True, holder_is_down=False)
     shorts = {"spare": SPARE, "upload": result._replace(is_upload=True), "old": NEEDED, "result": result}
     assert CopyPlan().due(0, shorts, True, 3, anyone) == ["result", "old", "upload", "spare"]
     assert [copies_at_once(short, is_busy=True) for short in shorts.values()] == [1, 1, 1, 4]
+    assert copies_at_once(NEEDED._replace(is_merging=True), is_busy=True) == 1
     assert copies_at_once(NEEDED, is_busy=False) == 4
 
 

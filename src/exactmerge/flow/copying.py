@@ -36,7 +36,8 @@ class Shortfall(NamedTuple):
 
     @property
     def holds_up_a_publish(self) -> bool:
-        return self.is_merging and not self.is_upload and self.reachable < self.quorum
+        """A result that has lost a copy for good. One whose holder is only down is still durable."""
+        return self.is_merging and not (self.is_upload or self.holder_is_down) and self.reachable < self.quorum
 
     @property
     def order(self) -> tuple[int, ...]:
