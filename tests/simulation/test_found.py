@@ -107,3 +107,37 @@ def rot_while_a_merge_is_stuck(cluster):
 
 def test_a_merge_that_waits_for_a_lost_upload_does_not_stop_the_scrub():
     assert simulate(rot_while_a_merge_is_stuck)
+
+
+def held_version(cluster):
+    nodes = cluster.add_nodes(5)
+    load = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16, policy={"min_sites": 1, "hold": True}))
+    site, admin = Trainer(load, *load.create().popitem()), Admin(nodes[0].url, cluster.token)
+    site.pull()
+    site.train()
+    site.push()
+    admin.close_round("notes", 1)
+    return admin
+
+
+def short_of_copies_while_held(cluster):
+    admin = held_version(cluster)
+    time.sleep(5)
+    return bool(admin.model_status("notes").held), admin.status().blobs_short_of_copies
+
+
+def test_a_held_version_gets_its_third_copies_as_soon_as_the_nodes_are_idle():
+    assert simulate(short_of_copies_while_held) == (True, 0)
+
+
+def approval_beside_a_silent_node(cluster):
+    admin = held_version(cluster)
+    cluster.network.cuts[cluster.nodes[0].machine, cluster.nodes[1].machine] = 1
+    began = time.monotonic()
+    assert admin.approve("notes", 1).published
+    return time.monotonic() - began
+
+
+def test_an_approval_waits_only_for_a_quorum():
+    """Or any admin who changes the round more often than that wait would always come first."""
+    assert simulate(approval_beside_a_silent_node) < 0.5

@@ -108,7 +108,7 @@ async def approve_version(call: Call) -> api.Closed:
     """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is being merged."""
     name, number, manifest = call.model.name, call.number("round"), (await call.json(api.Approval)).manifest
     store = call.services.store
-    answering = {store.node, *await store.peers.ask_all("GET", "usage", api.Usage)}
+    answering = {store.node, *await store.peers.ask_all("GET", "usage", api.Usage, enough=store.mirror.view.quorum - 1)}
 
     def decide(view: View) -> Transaction | None:
         return admin.approve(view, name, number, manifest, host.wall(), answering)

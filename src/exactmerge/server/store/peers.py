@@ -1,6 +1,7 @@
 """Calls to other nodes: a bounded number at once, hedged when late, and retried within an allowance."""
 
 import asyncio
+import math
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
@@ -123,18 +124,23 @@ class Peers:
                 self._roster.failed(node, host.now())
             raise Unreachable(f"node {node} did not answer in {ASK_S:g} s") from None
 
-    async def ask_all(self, method: str, path: str, kind: type[T], nodes: Iterable[str] | None = None) -> dict[str, T]:
-        """The answers of those nodes that give one in time; by default of all the other live nodes."""
-        lane = self._questions[path.partition("/")[0]]
+    async def ask_all(
+        self, method: str, path: str, kind: type[T], nodes: Iterable[str] | None = None, enough: float = math.inf
+    ) -> dict[str, T]:
+        """The answers of those nodes that give one in time, or the first `enough`. By default all others are asked."""
+        lane, answers = self._questions[path.partition("/")[0]], dict[str, T]()
 
-        async def ask(node: str) -> T:
-            return decode(await self._question(lane, node, method, path), kind, f"the answer of node {node}")
+        async def ask(node: str) -> None:
+            with suppress(ExactMergeError):
+                answer = await self._question(lane, node, method, path)
+                answers[node] = decode(answer, kind, f"the answer of node {node}")
 
         asked = sorted(self._mirror.view.live - {self._node} if nodes is None else nodes)
-        answers = await asyncio.gather(*map(ask, asked), return_exceptions=True)
-        return {
-            node: answer for node, answer in zip(asked, answers, strict=True) if not isinstance(answer, BaseException)
-        }
+        for asking in asyncio.as_completed([spawn(ask(node)) for node in asked]):
+            await asking
+            if len(answers) >= enough:
+                break
+        return dict(sorted(answers.items()))
 
     def new_poll(self, nodes: Collection[str]) -> Poll:
         return Poll(host.now(), host.random().sample(sorted(nodes), min(PEERS_ASKED, len(nodes))))
