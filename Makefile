@@ -45,8 +45,8 @@ dist: $(VENV)/.installed
 # One wheel serves every Python, so wheels are used across versions both ways. Debian 12's Python builds dist/.
 test-wheel: $(foreach version,$(OLDEST) $(IMMORTAL) $(NEWEST),build/python$(version)/bin/python) test-programs dist
 	rm -rf build/wheels
-	for version in $(IMMORTAL) $(NEWEST); do build/python$$version/bin/python -m pip wheel --quiet --no-deps \
-		--no-cache-dir --wheel-dir build/wheels/$$version dist/*.tar.gz || exit; done
+	printf '%s\n' $(IMMORTAL) $(NEWEST) | xargs -P 2 -I VERSION env build/pythonVERSION/bin/python -m pip wheel --quiet \
+		--no-deps --no-cache-dir --wheel-dir build/wheels/VERSION dist/*.tar.gz
 	tests/try_wheel.sh build/python$(NEWEST)/bin/python dist/*.whl
 	tests/try_wheel.sh build/python$(OLDEST)/bin/python build/wheels/*/*.whl
 

@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 
 from setuptools import Extension, setup
+from setuptools.command.build_ext import build_ext
 
 if sys.platform == "win32":
     sys.exit(
@@ -15,7 +16,15 @@ if sys.platform == "win32":
 PUMP = Path("src/exactmerge/wire/_pump.c")
 STABLE_ABI = "src/exactmerge/_stable_abi.h"
 
+
+class BuildForAllPythons(build_ext):
+    def get_ext_filename(self, fullname: str) -> str:
+        """Python 3.15 would put the platform into the name, and no earlier one finds such a file."""
+        return f"{Path(*fullname.split('.'))}.abi3.so"
+
+
 setup(
+    cmdclass={"build_ext": BuildForAllPythons},
     ext_modules=[
         Extension(
             ".".join(source.relative_to("src").with_suffix("").parts),
