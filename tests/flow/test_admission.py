@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from exactmerge.flow.admission import IntakeSample, Window
+from exactmerge.flow.admission import IntakeMeter, IntakeSample, Reading, Window
 from exactmerge.flow.constants import PROBE_BYTES, TICK_S
 from exactmerge.limits import MIB
 
@@ -111,3 +111,14 @@ def test_a_node_that_is_not_saturated_claims_no_capacity():
     window = Window(450 * MIB)
     play(window, [(50e6, CLINIC)] * 31)
     assert window.capacity is None
+
+
+def test_a_tick_is_sampled_from_what_began_and_ended_in_it():
+    meter = IntakeMeter(checkers=2)
+    meter.count_checks(3)
+    meter.begin_tick(Reading(10, 1000, 5000))
+    meter.hold(10.25, 400)
+    assert meter.end_tick(Reading(10.5, 1100, 5300), True, 0.01) == IntakeSample(200, True, 200, 600, 0.01, True)
+    meter.count_checks(-1)  # For a moment no check waits.
+    meter.count_checks(1)
+    assert meter.end_tick(Reading(12.5, 1100, 5300), False, 0.01) == IntakeSample(400, False, 0, 0, 1.5, False)

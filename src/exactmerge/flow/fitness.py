@@ -110,6 +110,10 @@ class SelfCheck:
         self._slow_ticks = 0
         self._degraded_until = 0.0
 
+    @property
+    def is_suspect(self) -> bool:
+        return self._slow_ticks > 0
+
     def is_degraded(self, now: float) -> bool:
         return now < self._degraded_until
 
@@ -123,4 +127,4 @@ class SelfCheck:
         if self._slow_ticks >= SLOW_TICKS and standing.may_step_aside:
             self._slow_ticks, self._degraded_until = 0, now + DEGRADED_S
             return Fitness.DEGRADED
-        return Fitness.SUSPECT if self._slow_ticks else Fitness.FIT
+        return Fitness.SUSPECT if self.is_suspect else Fitness.FIT

@@ -101,6 +101,11 @@ class Health:
         return Load(link, disk, backlog_bytes, self._capacity.core_flops, self._busy.per_s)
 
     async def probe(self) -> None:
+        await self._poll()
+        if self._check.is_suspect:  # Or one hiccup would stand as the latest word for two more ticks.
+            await self._poll()
+
+    async def _poll(self) -> None:
         view = self._mirror.view
         others = view.fit - {self._node} or view.live - {self._node}
         if not others or not (self._probes.is_due or self.is_working() or self._peers.is_avoiding_any()):
