@@ -13,6 +13,7 @@ from tests.simulation import scenarios
 from tests.simulation.nemesis import FAULTS
 from tests.simulation.runner import Run, simulate, simulate_each
 from tests.simulation.seeds import combined
+from tests.simulation.storms import lose_a_third
 
 
 def literal(text: str) -> object:
@@ -21,11 +22,20 @@ def literal(text: str) -> object:
     return text
 
 
+def options(args: argparse.Namespace) -> dict[str, object]:
+    return {name: literal(value) for name, value in (option.split("=") for option in args.options)}
+
+
 def time(args: argparse.Namespace) -> bool:
     """Run a function of scenarios.py, with options as NAME=VALUE, and print each round."""
-    options = {name: literal(value) for name, value in (option.split("=") for option in args.options)}
-    for timing in simulate(getattr(scenarios, args.scenario), seed=args.seed, scale=args.scale, **options):
+    for timing in simulate(getattr(scenarios, args.scenario), seed=args.seed, scale=args.scale, **options(args)):
         print(timing)
+    return True
+
+
+def storm(args: argparse.Namespace) -> bool:
+    """Lose a third of the nodes in a round, with the options of storms.py as NAME=VALUE."""
+    print(simulate(lose_a_third, seed=args.seed, scale=args.scale, **options(args)))
     return True
 
 
@@ -86,6 +96,7 @@ def main() -> int:
     timed = add(time, seed=0, scale=256)
     timed.add_argument("scenario")
     timed.add_argument("options", nargs="*")
+    add(storm, seed=0, scale=1024).add_argument("options", nargs="*")
     args = parser.parse_args()
     return 0 if args.run(args) else 1
 
