@@ -75,7 +75,7 @@ depend on who is asked. Now the request for a peer's load is padded to 256 KiB a
 
 That held in the simulator and failed on 64 machines with rounded uploads, which are few bytes and much work. A node that was still merging answered its own
 probes late and moved little, so 13 healthy nodes degraded themselves in one round, and each loaded the rest with its sums. Busy cores now excuse a late probe, and one node in
-sixteen may be degraded where a quarter could. The next such round had none.
+sixteen may be degraded where a quarter could. The next such round had none. [Slow nodes](slow-nodes.md) tells what this still missed.
 
 ## The loop's share of the interpreter
 

@@ -69,5 +69,6 @@ One round each, unless it says otherwise. Rounds of the same code differ by 25 s
 | The upload with most left is checked first; stolen time lowers a node's weight; third copies wait for the merge; the interpreter's default switch interval | 40, 39, 70 s | 74, 82, 101 s | Rank 64 took 23 s, and a node's CPU fell from 116 to 100 s. We did not measure the four apart, nor trace the third round. |
 
 We first blamed the allocator's lock for the collapse, from a profile in which threads queued on it. They queued because hedging had multiplied the requests.
-A weight cannot follow stolen time well, since the hosts starved other nodes in each round. Exempting busy nodes has a price too: in the
-[simulator](simulator.md), a node that is slowed to a tenth during the uploads now takes a minute to step aside, and adds 118 s. That is the next thing to mend.
+A weight cannot follow stolen time well, since the hosts starved other nodes in each round. In the
+[simulator](simulator.md), a node that was slowed to a tenth during the uploads then took a minute to step aside, and added 118 s. We blamed the exemption for
+busy nodes, without a trace. That was wrong: [its polls timed out](slow-nodes.md), and it took that for health.

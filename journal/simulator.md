@@ -82,7 +82,7 @@ so it is a weak test. Given the machines' floors instead, the simulator was unde
 factor fitted to so few rounds would predict nothing. For 0.3.0 we ran the commit that had 0.3.0's pacing on a host that can be simulated.
 
 The spread was first run with 500 sites of rank 64, which send as much as the usual 2,000 and simulate far sooner. A slowed node then added 1.4 s
-to a rush. With the usual ranks it added 23 s, and 118 s on clinic links, with four times the ledger's writes. Small scenarios hide this. The node took about a minute to find itself slow.
+to a rush. With the usual ranks it added 23 s, and 118 s on clinic links, with four times the ledger's writes. Small scenarios hide this. The node took about a minute to [find itself slow](slow-nodes.md).
 
 One timed seed with 2,000 sites gave 27.3 s on one machine and 27.8 s on another. We suspected the real memory that nodes report, but
 a timed round never asks for it. The cause is not known; a set that is ordered by addresses is the next suspect. Runs of 150 sites

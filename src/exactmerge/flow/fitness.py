@@ -12,16 +12,16 @@ from typing import NamedTuple
 from exactmerge.flow.capacity import Channel, Load
 from exactmerge.flow.constants import (
     DEGRADED_S,
+    EXCUSING_SHARE,
+    LEAST_SLOWER,
     MOST_DEGRADED,
+    MOST_STOLEN_TIMES,
     SLOW_CORES_TIMES,
     SLOW_S,
     SLOW_TICKS,
     SLOW_TIMES,
     SPARE_SHARE,
 )
-
-LEAST_SLOWER = 2  # its delay over theirs, however little it moves
-MOST_STOLEN_TIMES = 2  # Hosts have taken up to half of a healthy node's CPU.
 
 
 class Fitness(Enum):
@@ -97,7 +97,7 @@ def is_slow(own: Load, usual: Load) -> bool:
     # A node whose cores are at work answers late and may move few bytes, and it is getting on all the same.
     # The time that its host steals is missing from its own count of that work.
     busy_share = own.busy_share * min(MOST_STOLEN_TIMES, max(1.0, weaker))
-    if busy_share > SPARE_SHARE and 2 * busy_share > usual.busy_share:
+    if busy_share > SPARE_SHARE and busy_share > EXCUSING_SHARE * usual.busy_share:
         return False
     return _lags(own.link, usual.link) or _lags(own.disk, usual.disk)
 

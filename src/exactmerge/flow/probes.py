@@ -5,7 +5,7 @@ import statistics
 from collections.abc import Sequence
 
 from exactmerge.flow.capacity import Load
-from exactmerge.flow.constants import UNHEARD_TICKS
+from exactmerge.flow.constants import UNHEARD_POLLS
 
 
 class Poll:
@@ -46,7 +46,7 @@ class Probes:
 
     @property
     def is_cut_off(self) -> bool:
-        return self._unheard >= UNHEARD_TICKS
+        return self._unheard >= UNHEARD_POLLS
 
     def begin(self, poll: Poll) -> None:
         self.poll, self._is_polling = poll, True
