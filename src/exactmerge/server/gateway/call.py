@@ -105,7 +105,7 @@ class Call:
         if staged := self.staged:
             return self.services.staging.body(self.staging_key(staged.name), staged.start, staged.end)
         self.invite()
-        return intake.body_chunks(self.request.content, idle_s, self.services.store.meters.received, *meters)
+        return intake.body_chunks(self.request, idle_s, self.services.store.meters.received, *meters)
 
     def length(self, limit: int) -> int:
         length = staged.end - staged.start if (staged := self.staged) else self.request.content_length

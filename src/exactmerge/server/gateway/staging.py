@@ -90,7 +90,7 @@ class Staging:
                 yield await self.read(key, first, last)
                 continue
             async with self._store.peers.call(node, "GET", f"staged/{key}?start={first}&end={last}") as response:
-                data = await Source(body_chunks(response.content, limits.IDLE_S)).read(last - first)
+                data = await Source(body_chunks(response, limits.IDLE_S)).read(last - first)
             yield data
 
 

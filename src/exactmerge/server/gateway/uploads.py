@@ -85,7 +85,7 @@ async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[byte
         if node is None:
             raise Unavailable("the start of this upload is gone; ask for the offset again", "resume")
         async with store.peers.call(node, "GET", f"starts/{blob}?size={offset}", timeout=START_TIMEOUT) as response:
-            async for chunk in intake.body_chunks(response.content, START_IDLE_S, store.meters.received):
+            async for chunk in intake.body_chunks(response, START_IDLE_S, store.meters.received):
                 yield chunk
     async for chunk in call.body(limits.IDLE_S, store.meters.for_sites, store.meters.uploads):
         yield chunk

@@ -19,7 +19,7 @@ from exactmerge.server import host
 from exactmerge.server.files import File, Files
 from exactmerge.server.host import Threads
 from exactmerge.server.store.meter import Meter
-from exactmerge.server.store.waiting import Signal, spawn
+from exactmerge.server.store.waiting import spawn
 
 T = TypeVar("T")
 Runner = Callable[[Callable[[], Any]], Awaitable[Any]]  # runs work on some thread
@@ -233,23 +233,26 @@ class Partial:
     def __init__(self, disk: Disk, blob: BlobId, size: int, is_cold: bool) -> None:
         self.blob, self.size, self.written, self._is_cold = blob, size, 0, is_cold
         self.path = disk.folder / "partial" / f"{blob}.{host.token(4)}"
-        self._disk, self._synced, self._grew = disk, 0, Signal()
+        self._disk, self._synced = disk, 0
+        self._next_step: asyncio.Future[Sequence[Buffer]] = asyncio.Future()
         self._file: File | None = None
 
     async def append(self, prepare: Callable[[], Sequence[Buffer]], on: Runner | None = None) -> None:
         """Write what `prepare` returns. It runs on the same thread, while the bytes are in that core's cache."""
 
-        def work() -> tuple[File, int]:
+        def work() -> tuple[File, Sequence[Buffer]]:
             buffers = prepare()
             file = self._file or self._disk.files.create(self.path)
             if self._file is None and self not in self._disk.arriving:  # Abandoned before there was a file to remove.
                 self._disk.files.remove(self.path)
             file.append(buffers)
-            return file, sum(map(len, buffers))
+            return file, buffers
 
-        self._file, size = await self._disk.run(work, on)
-        self.written += size
-        self._grew.fire()
+        self._file, buffers = await self._disk.run(work, on)
+        self.written += sum(map(len, buffers))
+        self._next_step.set_result(buffers)
+        self._next_step = asyncio.Future()
+        del buffers  # Only those who read along keep them through a sync.
         every_bytes = COLD_SYNC_BYTES if self._is_cold else SYNC_EVERY_BYTES
         if self.written - self._synced >= every_bytes and self.written < self.size:
             await self._sync(lambda: None)
@@ -303,12 +306,15 @@ class Partial:
         else:
             self._disk.waiters.submit(self._disk.files.remove, self.path)
 
-    async def follow(self) -> AsyncIterator[bytes]:
-        """The whole blob, as fast as it arrives."""
+    async def follow(self) -> AsyncIterator[Buffer]:
+        """The whole blob, as fast as it arrives. Only a reader that has fallen behind needs the file."""
         done = 0
         while done < self.size:
-            while self._file is None or self.written == done:
-                await self._grew.wait(60)
-            async for data in self._disk.stream(self._file, [(done, self.written - done)]):
-                done += len(data)
-                yield data
+            if self._file and done < self.written:
+                async for stored in self._disk.stream(self._file, [(done, self.written - done)]):
+                    done += len(stored)
+                    yield stored
+            else:
+                for fresh in await asyncio.shield(self._next_step):
+                    done += len(fresh)
+                    yield fresh

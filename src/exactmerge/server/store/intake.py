@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Iterator, Sequence
 
-from aiohttp import ClientError, StreamReader
+from aiohttp import ClientError, ClientResponse, web
 from aiohttp.http import HttpProcessingError
 
 from exactmerge import limits
@@ -12,6 +12,7 @@ from exactmerge.formats import pack
 from exactmerge.formats.pack import Checker, Header
 from exactmerge.server import host
 from exactmerge.server.store.disk import STEP_BYTES, Partial
+from exactmerge.server.store.gathering import Body
 from exactmerge.server.store.meter import Meter
 
 
@@ -21,13 +22,13 @@ class Cut(Unavailable):
     code = "cut"
 
 
-async def body_chunks(body: StreamReader, idle_s: float, *meters: Meter) -> AsyncIterator[bytes]:
-    left_s, gained = idle_s, 0
+async def body_chunks(message: web.Request | ClientResponse, idle_s: float, *meters: Meter) -> AsyncIterator[bytes]:
+    body, left_s, gained = Body.of(message), idle_s, 0
     try:
-        while not body.at_eof():
+        while not message.content.at_eof():
             started = host.now()
             async with asyncio.timeout(left_s):
-                chunk, _ = await body.readchunk()
+                chunk = await body.read()
             # A byte now and then must not hold a buffer for ever.
             left_s, gained = left_s - (host.now() - started), gained + len(chunk)
             if gained >= limits.PROGRESS_BYTES:

@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager
 from functools import partial
 from typing import TypeVar
 
-from aiohttp import StreamReader
+from aiohttp import ClientResponse
 
 from exactmerge import limits
 from exactmerge.errors import Damaged, Refused, Unavailable
@@ -89,11 +89,11 @@ class Reader:
     async def get(self, transfer: Transfer, path: str) -> AsyncIterator[Source]:
         """The body of a peer's answer. If the transfer is abandoned, the rest is read and dropped."""
 
-        async def chunks(body: StreamReader) -> AsyncIterator[bytes]:
-            async for chunk in intake.body_chunks(body, limits.IDLE_S, self._meters.received):
+        async def chunks(response: ClientResponse) -> AsyncIterator[bytes]:
+            async for chunk in intake.body_chunks(response, limits.IDLE_S, self._meters.received):
                 transfer.moved(len(chunk))
                 if not transfer.is_abandoned:
-                    transfer.is_on_the_wire = not body.is_eof()
+                    transfer.is_on_the_wire = not response.content.is_eof()
                     yield chunk
                 transfer.wait()
             if transfer.is_abandoned:
@@ -103,6 +103,6 @@ class Reader:
         try:
             async with self._peers.call(transfer.node, "GET", path) as response:
                 transfer.size = response.content_length
-                yield Source(chunks(response.content))
+                yield Source(chunks(response))
         finally:
             transfer.is_on_the_wire = False
