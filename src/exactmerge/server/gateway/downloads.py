@@ -2,30 +2,30 @@
 
 import re
 from bisect import bisect_left, bisect_right
-from collections.abc import Awaitable, Callable, Sequence
-from contextlib import nullcontext, suppress
+from collections.abc import Awaitable, Callable
+from contextlib import nullcontext
 
 from aiohttp import web
 from msgspec import Struct
 
 from exactmerge import limits
-from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
+from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
+from exactmerge.formats.names import SiteName
 from exactmerge.formats.pack import Buffer
 from exactmerge.rounds import exposure, rules, status
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
+from exactmerge.server.gateway.access import check_site_token
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, BadRange, Call, Number, Routes, Wait
 from exactmerge.server.gateway.crowding import CROWD
-from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, Address, Catalog, PieceFile, version_blob
-from exactmerge.server.store.waiting import all_of
+from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, PieceFile, version_blob
 from exactmerge.wire.transport import PAUSE_BYTES
 
 # `private`, so that no cache hands weights to a caller whose token it has not had checked.
 IMMUTABLE = "private, max-age=31536000, immutable"
 RESEND_AFTER_S = 4.0
-WARMING_LANES = 12
 SMALL_PIECE_BYTES = 128 << 10
 LARGE_PIECE_BYTES = 4 * limits.MIB
 
@@ -42,16 +42,22 @@ class FileQuery(Struct):
     id: str | None = None  # the digest of the version's manifest
 
 
-@routes.add("GET", MODEL + "/latest", Access.MODEL, query=LatestQuery, answer=Latest)
+@routes.add("GET", MODEL + "/latest", Access.MODEL, query=LatestQuery, answer=Latest, current=False)
 async def latest(call: Call) -> Latest:
     """The newest version. With `after` and `wait`, the answer comes as soon as there is a newer one."""
-    asked, services = call.query(LatestQuery), call.services
+    asked, services, mirror = call.query(LatestQuery), call.services, call.services.mirror
+    # The answer needs a view that is current as of the request. Sites that wait can share one write for that.
+    syncs_begun = mirror.syncs_begun
+    services.check_serving()
+    if call.site is None:
+        await mirror.sync()
+    await mirror.check(lambda _: call.model)
 
     def resend() -> bool:
         if call.site is None or not rules.wanted_again(services.view, call.model, call.site):
             return False
         copies = services.view.upload_copies(call.model.blob(call.model.entries[call.site].upload))
-        return not services.mirror.just_left(copies.holders, RESEND_AFTER_S)
+        return not mirror.just_left(copies.holders, RESEND_AFTER_S)
 
     def has_news() -> bool:
         return asked.after is None or call.model.version > asked.after or resend() or services.stopping
@@ -60,9 +66,15 @@ async def latest(call: Call) -> Latest:
     takes_a_place = call.site and asked.wait and not has_news()
     async with call.request.app[CROWD].waits.claim(1, 0) if takes_a_place else nullcontext():
         while not has_news() and host.now() < until and call.request.transport:
-            await services.mirror.signals(call.model.name).milestone.wait(min(3.0, until - host.now()))
-            if services.mirror.problem or host.now() - services.mirror.confirmed_at > 5:
-                await services.mirror.sync()  # A node that is cut off must send its waiters elsewhere.
+            if mirror.problem or host.now() - mirror.confirmed_at > 5:
+                await mirror.sync()  # A node that is cut off must send its waiters elsewhere.
+            elif not call.model.round.open:
+                await mirror.sync_since(syncs_begun)  # Now, so that the news of the publish waits for no write.
+            if not has_news():
+                await mirror.signals(call.model.name).milestone.wait(min(3.0, until - host.now()))
+    await mirror.sync_since(syncs_begun)
+    if call.site:
+        check_site_token(services.view, SiteName(call.path("model"), call.site), call.token)
     model = call.model
     if model.version < asked.seen:
         raise Unavailable(
@@ -217,23 +229,3 @@ async def version_file(call: Call) -> web.StreamResponse:
     else:
         raise Refused(f"version {number} has no file {quote(file)}", "not_found")
     return await _send(call, f"{manifest}-{file}", pieces)
-
-
-async def warm(catalog: Catalog, model: Model) -> None:
-    """Fetch a new version before it is asked for. Each node takes its own order, or all would ask the same holder."""
-
-    async def fetch(lane: Sequence[Address]) -> None:
-        for address in lane:
-            with suppress(ExactMergeError):
-                async with catalog.updates.hold(address):
-                    pass
-
-    version = model.version
-    catalog.updates.forget(lambda blob: blob.model_id == model.round.model_id and blob.round < version)
-    results, wanted = (await catalog.manifest(model, version)).matrices, []
-    for kind in ("head_patch", "head", "patch", "grid"):
-        pieces = await catalog.addresses(model, version, kind)
-        wanted += [address for address, result in zip(pieces, results, strict=True) if kind in result.update]
-    host.random().shuffle(wanted)
-    if sum(address.size for address in wanted) <= catalog.updates.limit_bytes:
-        await all_of(*(fetch(wanted[lane::WARMING_LANES]) for lane in range(WARMING_LANES)))

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from functools import partial
 from typing import Any, cast
 
 from aiohttp import web
@@ -18,9 +19,9 @@ from exactmerge.rounds.witness import Witness
 from exactmerge.server.gateway.app import build_app
 from exactmerge.server.gateway.crowding import Crowd
 from exactmerge.server.gateway.dashboard import keep_history
-from exactmerge.server.gateway.downloads import warm
 from exactmerge.server.gateway.heads import Heads
 from exactmerge.server.gateway.services import Services
+from exactmerge.server.gateway.warming import warm, warm_early
 from exactmerge.server.host import Host
 from exactmerge.server.merger.job import Tools
 from exactmerge.server.merger.publishing import Driver
@@ -179,6 +180,7 @@ async def _tend_models(tools: Tools, services: Services) -> None:
                     tended[name, view.generation(model)] = [
                         tasks.create_task(Scheduler(tools, name).run()),
                         tasks.create_task(forever(Driver(store, catalog, name).step, 0, "moving the round on")),
+                        tasks.create_task(forever(partial(warm_early, store, catalog, name), 0, "reading results")),
                     ]
                 elif model.version > versions.get(name, 0) and not store.health.is_degraded():
                     spawn(warm(catalog, model))

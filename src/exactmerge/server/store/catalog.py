@@ -230,6 +230,11 @@ class Catalog:
 def _address(model: Model, version: int, result: Result, first: Result, kind: Kind) -> Address:
     if kind == "base" and result.base == first.base:
         version, result = 0, first
+    return address_in(model, version, result, kind)
+
+
+def address_in(model: Model, version: int, result: Result, kind: Kind) -> Address:
+    """The version's own blob has every piece but a base that equals version 0's."""
     return Address(model.blob(result.blob, version), KINDS.index(kind), result.piece(kind).size)
 
 

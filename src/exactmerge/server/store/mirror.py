@@ -48,6 +48,7 @@ class Mirror:
         self._following: asyncio.Task[None] | None = None
         self._next_sync: asyncio.Task[None] | None = None
         self._syncing = asyncio.Lock()
+        self.syncs_begun = self._last_synced = 0
 
     @property
     def witness(self) -> Witness:
@@ -158,6 +159,11 @@ class Mirror:
         """
         await asyncio.shield(self.sync_soon())
 
+    async def sync_since(self, syncs_begun: int) -> None:
+        """The same for everything that was committed before `syncs_begun` was read. Any later write will do."""
+        if self._last_synced <= syncs_begun:
+            await self.sync()
+
     def sync_soon(self) -> "asyncio.Task[None]":
         if self._next_sync is None:
             self._next_sync = spawn(self._sync())
@@ -166,10 +172,10 @@ class Mirror:
     async def _sync(self) -> None:
         async with self._syncing:
             self._next_sync = None
-            started = host.now()
+            started, self.syncs_begun = host.now(), self.syncs_begun + 1
             revision = await self._commit(Transaction((), (Put(f"beat/{self._node}", b"1"),)))
             await self.reach(revision or 0)
-            self.confirmed_at = started
+            self.confirmed_at, self._last_synced = started, self.syncs_begun
 
     async def transact(self, decide: Callable[[View], Transaction | None], step: str = "", wait: bool = True) -> None:
         """Try a rule until its write lands or it has nothing to do. With `wait`, the view then shows the write.

@@ -1,0 +1,69 @@
+"""Fills the cache with a version's updates before sites ask for them."""
+
+import asyncio
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+
+from exactmerge.errors import ExactMergeError
+from exactmerge.formats.manifest import Result
+from exactmerge.rounds.view import Model
+from exactmerge.server import host
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.catalog import Address, Catalog, PieceCache, address_in
+from exactmerge.server.store.waiting import all_of
+
+LANES = 12
+EARLY_LANES = 4  # before the publish, while the holders may still be making and copying results
+LOOK_S = 0.25  # between looks for new results. A round that is published sooner is not worth it.
+
+
+def _updates(model: Model, version: int, results: Iterable[Result]) -> list[Address]:
+    pieces = ((result, kind) for result in results for kind in result.update if kind != "base")
+    return [address_in(model, version, result, kind) for result, kind in pieces]
+
+
+async def _fetch(cache: PieceCache, wanted: list[Address], lanes: int, goes_on: Callable[[], bool]) -> None:
+    """Empties `wanted`. Each node takes its own order, or all would ask the same holder."""
+
+    async def lane() -> None:
+        while wanted and goes_on():
+            with suppress(ExactMergeError):
+                async with cache.hold(wanted.pop()):
+                    pass
+
+    host.random().shuffle(wanted)
+    await all_of(*(lane() for _ in range(lanes)))
+
+
+async def warm(catalog: Catalog, model: Model) -> None:
+    """For a version that has just been published."""
+    version = model.version
+    catalog.updates.forget(lambda blob: blob.model_id == model.round.model_id and blob.round < version)
+    wanted = _updates(model, version, (await catalog.manifest(model, version)).matrices)
+    if sum(address.size for address in wanted) <= catalog.updates.limit_bytes:
+        await _fetch(catalog.updates, wanted, LANES, lambda: True)
+
+
+async def warm_early(store: Store, catalog: Catalog, name: str) -> None:
+    """For a closed round, result by result. Most nodes are idle then, while the last few finish."""
+    model, milestone = store.mirror.view.model(name), store.mirror.signals(name).milestone
+    current, taken, room_bytes = model.round, set[str](), catalog.updates.limit_bytes // 2
+    wanted: list[Address] = []
+
+    def is_merging() -> bool:
+        is_followed = store.mirror.view.models.get(name) is model  # A view that is read afresh has new objects.
+        return is_followed and model.round == current and not current.open and not model.held
+
+    def is_free() -> bool:
+        return is_merging() and not (store.health.is_finishing() or store.health.is_degraded())
+
+    if not is_merging():
+        return await milestone.wait(None)
+    while room_bytes >= 0 and is_merging():  # The other half of the cache is for the heads that the merge reads.
+        await _fetch(catalog.updates, wanted, EARLY_LANES, is_free)
+        await asyncio.sleep(LOOK_S)
+        results = [item.result for item in model.results.values() if item.result and item.blob not in taken]
+        taken.update(result.blob for result in results)
+        fresh = _updates(model, current.number, results)
+        wanted, room_bytes = wanted + fresh, room_bytes - sum(address.size for address in fresh)
+    await milestone.until(lambda: not is_merging(), None)

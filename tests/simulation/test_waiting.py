@@ -1,0 +1,100 @@
+"""What sites cost, and are told, while they wait for a version."""
+
+import asyncio
+import time
+
+from exactmerge import Admin
+from exactmerge.client.http import blocking
+from exactmerge.client.http.transport import Transport, route
+from exactmerge.client.http.versions import wait_for_version
+from exactmerge.errors import Refused
+from exactmerge.formats.api import Latest
+from exactmerge.server.gateway import warming
+from tests.faults.workload import Shape, Trainer
+from tests.simulation.runner import simulate
+from tests.simulation.seeds import SimulatedWorkload
+
+SITES, WAIT_S = 20, 40
+
+
+def set_up(cluster, sites):
+    nodes = cluster.add_nodes(5)
+    load = SimulatedWorkload(cluster, Shape(sites=sites, layers=2, width=16, policy={"min_sites": 1}))
+    return nodes, load, load.create()
+
+
+def push(load, site, token):
+    trainer = Trainer(load, site, token)
+    trainer.pull()
+    trainer.train()
+    trainer.push()
+
+
+def writes_while_sites_wait(cluster):
+    nodes, _, tokens = set_up(cluster, SITES)
+
+    async def wait(number, token):
+        await asyncio.sleep(number / 3)
+        async with Transport(nodes[0].url, token) as transport:
+            await wait_for_version(transport, "notes", 0, timeout_s=WAIT_S)
+
+    async def wait_all():
+        await asyncio.gather(*(wait(*item) for item in enumerate(tokens.values())))
+
+    time.sleep(10)
+    before = len(cluster.ledger.history)
+    blocking.run(wait_all())
+    return sum(change.key.startswith("beat/") for change in cluster.ledger.history[before:])
+
+
+def test_waiting_sites_share_their_writes():
+    assert 0 < simulate(writes_while_sites_wait) <= 10  # They make 100 polls.
+
+
+def poll_at_a_node_that_is_behind(cluster, revokes):
+    nodes, load, tokens = set_up(cluster, 1)
+    (site, token), admin = tokens.popitem(), Admin(nodes[1].url, cluster.token)
+    push(load, site, token)
+    if revokes:
+        cluster.ledger.lag_s[nodes[0].machine] = 2.0
+        admin.revoke_token("notes", site)
+    else:
+        admin.close_round("notes", 1)
+        cluster.ledger.lag_s[nodes[0].machine] = 2.0
+        while cluster.ledger.view().model("notes").version < 1:
+            time.sleep(0.01)
+
+    async def poll():
+        async with Transport(nodes[0].url, token) as transport:
+            assert nodes[0].node.store.mirror.view.revision < cluster.ledger.revision
+            return await transport.get(route("models", "notes", "latest", after=0, wait=0), Latest, hold_s=5)
+
+    try:
+        return blocking.run(poll()).version
+    except Refused as refusal:
+        return refusal.code
+
+
+def test_a_poll_that_ends_without_news_still_names_the_newest_version():
+    assert simulate(poll_at_a_node_that_is_behind, False) == 1
+
+
+def test_a_poll_is_refused_if_its_token_was_revoked_before_it_began():
+    assert simulate(poll_at_a_node_that_is_behind, True) == "unauthorized"
+
+
+def pieces_at_hand_before_the_publish(cluster):
+    nodes, load, tokens = set_up(cluster, 1)
+    push(load, *tokens.popitem())
+    slow = max(nodes, key=lambda node: node.name)
+    slow.traps["before_record"] = slow.pause
+    cluster.admin().close_round("notes", 1)
+    time.sleep(2)
+    model = cluster.ledger.view().model("notes")
+    wanted = warming._updates(model, 1, [recorded.result for recorded in model.results.values()])
+    caches = [node.node.services.catalog.updates for node in nodes if node is not slow]
+    return model.version, bool(wanted), all(cache.peek(address) is not None for cache in caches for address in wanted)
+
+
+def test_nodes_fetch_the_results_that_are_there_while_the_round_waits_for_one():
+    assert simulate(pieces_at_hand_before_the_publish) == (0, True, True)
