@@ -93,7 +93,8 @@ def test_a_repeat_does_not_reach_the_next_round_unless_it_is_named(federation, a
         act()
     assert [row.excluded for row in admin.round_report(model, 3).sites] == [False, False]
     act(round=3)
-    assert [row.site for row in admin.round_report(model, 3).sites if row.excluded][:1] == ["a"]
+    set_aside = {row.site for row in admin.round_report(model, 3).sites if row.excluded}
+    assert set_aside == ({"a"} if action == "exclude" else {"a", "b"})
 
 
 def test_a_base_that_is_named_like_a_model_of_the_hub_is_refused_unless_it_is_a_true_copy(federation):

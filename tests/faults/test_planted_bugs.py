@@ -14,6 +14,7 @@ from tests.faults.workload import DEADLINE_S, Shape, Target, Workload
     ("bug", "rule"),
     [
         ("no_duplicate_check", "counted twice"),
+        ("publish_past_a_stuck_matrix", "inexact"),
         ("record_a_short_set", "inexact"),
         ("stale_newest_version", "stale version"),
     ],
@@ -28,13 +29,6 @@ def test_the_ordinary_workload_shows_a_bug(tmp_path, bug, rule):
 
         with load:
             assert wait_until(caught, DEADLINE_S, 1)
-
-
-def test_a_round_that_is_published_without_its_last_matrix_is_inexact(tmp_path, script):
-    with Cluster(tmp_path, patch="publish_past_a_stuck_matrix") as cluster:
-        run = script(cluster)
-        run.round(1)
-        assert "inexact" in {violation.rule for violation in run.violations()}
 
 
 @pytest.mark.parametrize(
