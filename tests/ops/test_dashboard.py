@@ -331,6 +331,8 @@ def test_the_table_has_the_sites_of_its_round_and_finds_a_name_as_it_is_typed(cl
     for typed, first in {" hopital sainte-therese\u200e ": odd[0], "LODZ\xa0STRASSE": odd[1], "Ward": odd[2]}.items():
         page.get_by_label("Find a site").fill(typed)
         expect(names.first).to_have_text(first)
+    page.get_by_label("Find a site").fill("Sainte\u2013Thérèse")
+    expect(names).to_have_text(odd[:1])
     page.get_by_label("Find a site").fill("")
     page.get_by_label("Which round").select_option("1")
     expect(names).to_have_text(["a", "b"])
@@ -375,3 +377,30 @@ def test_means_say_what_they_score_who_sent_them_and_where_a_rollback_lies(clust
         assert "4 (1 of 5 sites)" in text and "(of version 8)" in text
     assert "rolled back to version 1" in by_round.splitlines()[4]
     assert [item.round for item in admin.metrics(model)] == [1, 2, 3, 5, 6, 7, 8, 9]
+
+
+def test_all_that_a_leaver_causes_is_shown_where_the_lead_decides(cluster, tmp_path, page, command):
+    federation = with_sites(cluster, tmp_path, "abcd", min_sites=3)
+    admin, model = federation.admin, federation.model
+    upload_all(federation, "abcd", 1, {})
+    federation.close()
+    admin.rollback(model, 0)
+    admin.set_policy(model, close_at=4, hold=True)
+    upload_all(federation, "abc", 1, {})
+    assert "lower --close-at (4)" in command(cluster, "site", "revoke", model, "d")
+    scraped = request(cluster.url, "GET", "/metrics", cluster.admin_token).body.decode()
+    assert f'exactmerge_model_round_stalled{{model="{model}"}} 1' in scraped
+    open_at(page, federation)
+    expect(page.locator("#obstacles")).to_contain_text("No other site can upload to it")
+    expect(page.locator("#flagged-title")).to_have_text("1 flagged site in round 3")
+
+    admin.set_policy(model, close_at=None)
+    admin.revoke_token(model, "c")
+    assert "3 of 3 sites have uploaded" in command(cluster, "status", model)
+    expect(page.locator("#waiting")).to_have_text("It waits for you to close it.")
+    expect(page.locator("#obstacles")).to_contain_text("2 sites can still take part")
+    decide(page, "Close the round", "Close")
+    ask_for(page, "Approve version 3", f"Publish version 3 of {model}?")
+    expect(page.get_by_role("dialog")).to_contain_text("gives away the earlier update of d")
+    expect(page.locator("#obstacles")).to_contain_text("2 sites can still take part")
+    assert "first 12 characters" in command(cluster, "round", "approve", model, "--manifest", "0d3090c", code=3)

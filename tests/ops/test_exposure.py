@@ -16,14 +16,15 @@ def test_a_restore_says_what_it_revives_and_what_it_may_give_away(start_cluster,
     admin.delete_model(model, admin.model_status(model).id)
     said = command(cluster, "restore", "--from", tmp_path / "backup")
     assert "revoked or rotated since the backup work again" in said
-    assert "pulled a version 1" in said and "give away" in said
+    assert "pulled a version 1" in said and "give away" in said and "Discarding round 1 is no cure" in said
 
 
 def test_a_rollback_says_what_it_may_give_away_and_a_discard_has_nothing_to_say(cluster, tmp_path, command):
     federation = Federation(cluster, tmp_path)
     federation.advance()
     assert "give away" not in command(cluster, "round", "discard", federation.model)
-    assert "give away" in command(cluster, "round", "rollback", federation.model, "--to", 0)
+    said = command(cluster, "round", "rollback", federation.model, "--to", 0)
+    assert "give away" in said and "only while version 1 is kept" in said
 
 
 def test_a_clinic_that_leaves_does_not_publish_the_round_and_a_misspelt_one_does_not_block_it(

@@ -1,10 +1,11 @@
 """Who must stand behind a version, with how much weight, and the way out of each round that falls short."""
 
 import pytest
+from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds import admin, backup, obstacles, rules, status
-from exactmerge.rounds.facts import Enrolment
+from exactmerge.rounds import admin, backup, obstacles, resuming, rules, status
+from exactmerge.rounds.facts import Enrolment, Exposure
 from tests.rounds.toy import Toy
 
 BOTH, FIRST, NEITHER = b"\xc0", b"\x80", b"\x00"
@@ -185,3 +186,55 @@ def test_an_exclusion_that_leaves_too_few_takes_effect_and_the_round_can_be_disc
     assert not toy.model().is_set_aside("x")
     with pytest.raises(Refused, match="set aside"):
         rules.earlier_receipt(toy.model(), "y", 1, toy.model().entries["y"].upload)
+
+
+def test_a_round_says_when_the_uploads_that_it_waits_for_cannot_come():
+    def waiting():
+        return status.waiting_for(toy.view(), toy.model(), [], [], 0)
+
+    toy = Toy(sites="abc", min_sites=None)
+    upload(toy, a=1, b=1)
+    assert waiting() == "1 more upload, to reach the minimum of 3"
+    assert toy.commit(admin.exclude(toy.view(), "m", 1, ["a"], 0))
+    assert "Only 1 more site can upload to it: enrol more, discard the round" in waiting()
+
+    toy = Toy(sites="abcde", min_sites=None, close_at=5)
+    upload(toy, a=1, b=1, c=1, d=1)
+    assert toy.commit(admin.set_token(toy.view(), "m", "a", None, 0))
+    assert waiting() == "1 more upload"
+    assert toy.commit(admin.set_token(toy.view(), "m", "e", None, 0))
+    assert "No other site can upload to it" in waiting() and "--close-at" in waiting()
+
+
+def test_a_discarded_round_has_not_set_aside_a_site_that_it_never_had():
+    toy = Toy(sites="ab")
+    upload(toy, a=1)
+    assert toy.commit(toy.closing())
+    toy.finish()
+    upload(toy, b=1)
+    assert toy.commit(admin.rollback(toy.view(), "m", 2, 1, True, 0))
+    toy.finish()
+    assert admin.exclude(toy.view(), "m", 2, ["b"], 0) is None
+    with pytest.raises(Refused, match="too late"):
+        admin.exclude(toy.view(), "m", 2, ["a"], 0)
+
+
+def test_a_ledger_from_before_a_leavers_first_pull_keeps_the_minimum_once_accepted():
+    toy = Toy(sites="ab", min_sites=None)
+    assert toy.commit(admin.add_sites(toy.view(), "m", {"c": Enrolment("hash", unused=True)}, 0))
+    older = dict(toy.keys)
+    assert toy.commit(admin.join(toy.view(), "m", "c"))
+    assert toy.commit(admin.set_token(toy.view(), "m", "c", None, 0))
+    noted, toy.keys = resuming.note(toy.view(), 0), older
+    for step in resuming.steps(noted, 0):
+        assert not (mending := step(toy.view())) or toy.commit(mending)
+    assert (toy.model().valid_tokens, obstacles.min_sites(toy.model())) == (2, 3)
+
+
+def test_an_exposed_site_whose_entry_a_ledger_has_lost_stops_no_publish():
+    toy = Toy(sites="ab")
+    toy.put("model/m", replace(toy.model().round, exposed={"b": Exposure(0, "cause")}))
+    upload(toy, a=1)
+    assert toy.commit(toy.closing())
+    toy.finish()
+    assert toy.model().version == 1 and "b" in toy.model().round.exposed

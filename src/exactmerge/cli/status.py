@@ -56,7 +56,7 @@ def model_text(model: "ModelStatus") -> str:
         return f"Model {model.name} is being created, and is waiting for {model.waiting_for}."
     if model.open:
         until = f" until {moment(model.deadline)}" if model.deadline else ""
-        state = f"is open{until}; {model.accepted:,} of {model.sites:,} sites have uploaded"
+        state = f"is open{until}; {model.accepted:,} of {model.accepted + model.awaited:,} sites have uploaded"
     else:
         state = f"is closed with {model.accepted:,} uploads; {model.merged} of {model.matrices} matrices are merged"
     lines = [f"Model {model.name} is at version {model.version}. {policy_text(model.policy)}"]

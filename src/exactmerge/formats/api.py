@@ -155,10 +155,11 @@ class Drop(Request, frozen=True):
     sites: Annotated[list[str], Meta(min_length=1, max_length=limits.SITES_PER_REQUEST)]
 
 
+MANIFEST_START = r"^[0-9a-f]{12,64}\Z"
+
+
 class Approval(Request, frozen=True):
-    manifest: Annotated[str, Meta(pattern=r"^[0-9a-f]{12,64}\Z")] | None = (
-        None  # or its start, as the dashboard shows it
-    )
+    manifest: Annotated[str, Meta(pattern=MANIFEST_START)] | None = None  # or its start, as the dashboard shows it
 
 
 class Rollback(Request, frozen=True):
@@ -201,6 +202,7 @@ class ModelStatus(Struct, frozen=True):
     held: VersionStatus | None = None  # the round's version, if it is merged and waits for approval
     metrics: tuple[RoundMetrics, ...] = ()  # of every published round that had any
     rollbacks: dict[int, int] = {}  # by version, the earlier one whose weights it went back to
+    awaited: int = 0  # sites with a valid token that can still upload to the round under way
 
 
 class Usage(Struct, frozen=True):

@@ -147,8 +147,12 @@ def _enrolment(view: View, name: str, site: str) -> Enrolment:
     return enrolment
 
 
-def set_token(view: View, name: str, site: str, token_hash: str | None, now: float) -> Transaction | None:
-    changed = replace(_enrolment(view, name, site), token_hash=token_hash)
+def set_token(
+    view: View, name: str, site: str, token_hash: str | None, now: float, was_used: bool = False
+) -> Transaction | None:
+    """`was_used` tells of a use of the old token that the ledger has lost."""
+    enrolment = _enrolment(view, name, site)
+    changed = replace(enrolment, token_hash=token_hash, unused=enrolment.unused and not was_used)
     action = "rotate_token" if token_hash else "revoke_token"
     return logged(_set(view, f"site/{name}/{site}", encode(changed)), now, action, f"{name}: {quote(site)}")
 
@@ -193,7 +197,7 @@ def exclude(view: View, name: str, number: int, sites: Sequence[str], now: float
     model = view.model(name)
     rules.check_round(model, number)
     if number < model.round.number:
-        if all(site in model.entries and model.round.sets_aside(site, number) for site in sites):
+        if all(model.is_set_aside(site) and model.entries[site].round == number for site in sites):
             return None
         raise Refused(f"round {number} is published, so it is too late to exclude from it; roll back", "conflict")
     uploaded = {receipt.site for receipt in model.accepted}

@@ -93,8 +93,11 @@ def under_way(model: Model) -> dict[str, str]:
 
 def after_publish(model: Model) -> dict[str, Exposure]:
     """What sites are to be told once the round under way is published. Each hears of it until it uploads again."""
-    last_round = {site: model.entries[site].round for site in model.round.exposed}
-    earlier = {site: item for site, item in model.round.exposed.items() if last_round[site] <= item.version}
+    earlier = {
+        site: item
+        for site, item in model.round.exposed.items()
+        if site not in model.entries or model.entries[site].round <= item.version  # An older ledger may lack the entry.
+    }
     return earlier | {site: Exposure(model.round.number, cause) for site, cause in under_way(model).items()}
 
 

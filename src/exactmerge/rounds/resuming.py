@@ -74,7 +74,7 @@ class _Mending:
             return None
         if model.sites[site].token_hash in (None, self.seen.sites[site].token_hash):
             return None
-        return admin.set_token(view, name, site, None, self.now)
+        return admin.set_token(view, name, site, None, self.now, was_used=not self.seen.sites[site].unused)
 
     def _kept_facts(self) -> list[Put]:
         """Blobs are listed with no holder. Each node that has one on its disk then checks it and says so."""
@@ -99,9 +99,8 @@ class _Mending:
         key, version, writes = f"model/{model.name}", model.version, list[Put | Delete]()
         if self._is_stranded(model):
             following = Round(was.model_id, was.layout, was.version_bytes, was.number, True, self.now)
-            following = replace(
-                following, precedent=was.precedent, dropped_earlier=was.dropped_earlier, discarded=was.discarded
-            )
+            following = replace(following, precedent=was.precedent, exposed=was.exposed)
+            following = replace(following, dropped_earlier=was.dropped_earlier, discarded=was.discarded)
             version = self.seen.version
             writes += [
                 Put(key, encode(following)),

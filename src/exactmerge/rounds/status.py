@@ -13,7 +13,11 @@ from exactmerge.rounds.view import Model, View
 
 def waiting_for(view: View, model: Model, modules: Sequence[str], lost: list[str], now: float) -> str:
     """Why the round under way is not published yet, and what may keep that from coming."""
-    causes, least = [_next_step(view, model, modules, lost, now)], obstacles.min_sites(model)
+    return ". ".join([_next_step(view, model, modules, lost, now), *hindrances(view, model)])
+
+
+def hindrances(view: View, model: Model) -> list[str]:
+    causes, least = [], obstacles.min_sites(model)
     if unreachable := placement.unreachable_inputs(view, model):
         causes.append(_missing(view, unreachable))
     if full := sorted(node for node in view.live if view.presence[node].full):
@@ -23,7 +27,22 @@ def waiting_for(view: View, model: Model, modules: Sequence[str], lost: list[str
         )
     if (remaining := model.valid_tokens) < min(least, len(model.sites)):
         causes.append(obstacles.too_few_remain(model.name, remaining, least, model.policy.close_at))
-    return ". ".join(causes)
+    elif in_vain := waits_in_vain(model):
+        causes.append(in_vain)
+    return causes
+
+
+def waits_in_vain(model: Model) -> str | None:
+    """Whether a round that has begun needs more uploads than its sites can still send, and the ways out."""
+    if not (model.round.open and model.accepted):
+        return None
+    awaited, close_at = model.awaited, model.policy.close_at
+    cause = f"Only {counted(awaited, 'more site')} can upload to it" if awaited else "No other site can upload to it"
+    if len(model.counted) + awaited < obstacles.min_sites(model):
+        return f"{cause}: enrol more, discard the round, or lower --min-sites"
+    if close_at and model.deadline is None and len(model.accepted) + awaited < close_at:
+        return f"{cause}: enrol more, close the round yourself, or lower --close-at"
+    return None
 
 
 def _missing(view: View, blobs: Sequence[BlobId]) -> str:
@@ -131,6 +150,7 @@ def model_status(view: View, model: Model, modules: Sequence[str], now: float) -
         held=described(model.round.number, model.held) if model.held else None,
         metrics=tuple(model.metrics),
         rollbacks=model.rollbacks,
+        awaited=model.awaited,
     )
 
 

@@ -105,6 +105,13 @@ class Model:
         return sum(enrolment.token_hash is not None for enrolment in self.sites.values())
 
     @property
+    def awaited(self) -> int:
+        """How many more uploads the round under way can get."""
+        if not self.round.open:
+            return 0
+        return self.valid_tokens - sum(self.sites[receipt.site].token_hash is not None for receipt in self.accepted)
+
+    @property
     def deadline(self) -> float | None:
         every_s = self.policy.round_every_s
         return self.round.opened_at + every_s if every_s and self.round.open else None

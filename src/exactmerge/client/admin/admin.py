@@ -4,6 +4,7 @@ import contextlib
 import functools
 import logging
 import math
+import re
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -262,6 +263,8 @@ class Admin(Client):
         self._do("DELETE", _model(model, "sites", check_site_name(site), "token"))
         if (left := self.model_status(model)).sites < left.min_sites:
             log.warning("%s", too_few_remain(model, left.sites, left.min_sites, left.policy.close_at))
+        elif left.sites < (left.policy.close_at or 0):
+            log.warning("only %d sites can still take part, so lower --close-at (%d)", left.sites, left.policy.close_at)
 
     def cap_site(self, model: str, site: str, max_examples: int | None) -> list[str]:
         """Returns the sites whose accepted uploads are now over a cap. The round waits until none is."""
@@ -291,8 +294,9 @@ class Admin(Client):
             if version < number - 1:
                 log.warning(
                     "sites keep the versions that they have pulled. If the round after this one repeats round %d with "
-                    "one site more or less, the two versions give away that site's update; see `round report` before "
-                    "it closes",
+                    "one site more or less, the two versions give away that site's update. `round report` flags "
+                    "that only while version %d is kept",
+                    version + 1,
                     version + 1,
                 )
             return self._follow(model, closed, wait, math.inf)
@@ -321,6 +325,8 @@ class Admin(Client):
 
     def approve(self, model: str, round: int | None = None, manifest: str | None = None) -> api.Closed:
         """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is merged again."""
+        if manifest is not None and not re.match(api.MANIFEST_START, str(manifest)):
+            raise Refused(f"{manifest!r} is no manifest: give at least the first 12 characters that `export` printed")
         request = _request(api.Approval, {"manifest": manifest})
         if manifest and round is None and (latest := self.latest(model)).open and latest.manifest.startswith(manifest):
             round = latest.version or None  # A repeat

@@ -282,7 +282,8 @@ def _warn_of_restore(model: SavedModel) -> None:
     )
     log.warning(
         "if sites have already pulled a version %d of %s, making it anew with one site more or less will give away "
-        "that site's update to them; have the same sites push again, or discard round %d",
+        "that site's update to them; have the same sites push again. Discarding round %d is no cure, since the next "
+        "trains from the same weights",
         model.round.number,
         model.name,
         model.round.number,

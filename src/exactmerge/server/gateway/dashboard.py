@@ -59,6 +59,7 @@ class Overview(Struct, frozen=True):
     time: float
     revision: int
     model: ModelStatus
+    hindrances: list[str]  # the sentences that end the model's `waiting_for`
     current: RoundReport
     sites: list[SiteStatus]
     matrices: list[MatrixProgress]
@@ -126,6 +127,7 @@ async def overview(call: Call) -> Overview:
         time=host.wall(),
         revision=view.revision,
         model=described,
+        hindrances=status.hindrances(view, model),
         current=report.under_way(model),
         sites=status.site_statuses(model),
         matrices=[_progress(view, model, number, spec.module) for number, spec in enumerate(layout.matrices)],

@@ -2,6 +2,7 @@
 
 import { ask, ofModel } from "./api.js";
 import { $, count, counted, element, fill, named, sentence } from "./dom.js";
+import { exposedByAbsence } from "./sites.js";
 
 const MOST_NAMED = 8;
 
@@ -14,7 +15,11 @@ const uploadsOf = ({ current }) => current.sites.filter((row) => !row.excluded);
 
 function stillFlagged(state) {
   const sites = uploadsOf(state).filter((row) => row.flagged).map(({ site }) => site);
-  return sites.length ? [[`It includes ${counted(sites.length, "flagged site")}: `, ...listed(sites), "."]] : [];
+  const absent = exposedByAbsence(state.current).map(([site]) => site);
+  return [
+    ...(sites.length ? [[`It includes ${counted(sites.length, "flagged site")}: `, ...listed(sites), "."]] : []),
+    ...(absent.length ? [["It gives away the earlier update of ", ...listed(absent), " to the other sites."]] : []),
+  ];
 }
 
 const ending = ({ policy }) => (policy.hold ? "held for your approval" : "published to all sites");

@@ -10,10 +10,10 @@ export function showRound({ model, overview, current }) {
   fill("round", `Round ${model.round} ${STATES[current.state] ?? "is published"}`);
   // An open round that is merely short of uploads needs no decision.
   const obstacles = model.obstacles.filter(({ code }) => !(model.open && code === "too_few_sites"));
-  $("waiting").hidden = obstacles.length > 0 || Boolean(model.held);
-  const byButton = model.waiting_for.includes("`exactmerge round close ");
-  fill("waiting", `It waits for ${byButton ? "you to close it" : model.waiting_for}.`);
-  fill("obstacles", ...obstacles.map(({ message, sites }) =>
+  const [step] = model.waiting_for.split(overview.hindrances.length ? `. ${overview.hindrances[0]}` : undefined);
+  $("waiting").hidden = /^(a decision|an admin's approval)/.test(step); // The obstacles or the heading say that.
+  fill("waiting", `It waits for ${step.startsWith("an admin to run") ? "you to close it" : step}.`);
+  fill("obstacles", ...[...obstacles, ...overview.hindrances.map((message) => ({ message, sites: [] }))].map(({ message, sites }) =>
     element("li", {}, sentence(message), sites.length ? excluding(sites.length > 1 ? "Exclude them" : "Exclude it", sites) : "")));
 
   const uploads = model.accepted - model.excluded.length, stuck = model.obstacles.length > 0;

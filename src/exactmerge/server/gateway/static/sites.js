@@ -20,8 +20,8 @@ export function toggleAllRows() {
   mostRows = mostRows === FIRST_ROWS ? Infinity : FIRST_ROWS;
 }
 
-// Without case, accents, spaces, or the invisible marks that come along with a pasted name
-const plain = (text) => text.normalize("NFKD").toUpperCase().replace(/[\p{Mn}\p{Cf}\s]/gu, "").replace(/./gu, (letter) => STROKED[letter] ?? letter);
+// Without case, accents, spaces, punctuation, or the invisible marks that come along with a pasted name
+const plain = (text) => text.normalize("NFKD").toUpperCase().replace(/[\p{Mn}\p{Cf}\p{P}\s]/gu, "").replace(/./gu, (letter) => STROKED[letter] ?? letter);
 
 // How well a name matches, best first, or -1.
 function matching(typed) {
@@ -38,6 +38,11 @@ export function excluding(label, sites, more = {}) {
 
 const excludingOne = (site) => excluding("Exclude", [site], { ariaLabel: `Exclude ${site}` });
 
+// Pairs of a site that has no upload which counts, and why the version gives its earlier update away all the same.
+export function exposedByAbsence({ exposed, sites }) {
+  return Object.entries(exposed).filter(([name]) => !sites.some((row) => row.site === name && !row.excluded));
+}
+
 export function showFlagged({ flagged: { round, report, note: lack } }) {
   if (!report) {
     fill("flagged-title", `Flagged sites in round ${round}`);
@@ -46,7 +51,8 @@ export function showFlagged({ flagged: { round, report, note: lack } }) {
   }
   const flagged = report.sites.filter((row) => row.flagged).sort((a, b) => a.excluded - b.excluded);
   const open = report.state === "published" ? [] : flagged.filter((row) => !row.excluded).map(({ site }) => site);
-  fill("flagged-title", span(open.length ? "bad" : "", flagged.length ? counted(flagged.length, "flagged site") : "No flagged site"), ` in round ${report.round}`);
+  const absent = exposedByAbsence(report).filter(([name]) => !flagged.some((row) => row.site === name)), all = flagged.length + absent.length;
+  fill("flagged-title", span(open.length || absent.length ? "bad" : "", all ? counted(all, "flagged site") : "No flagged site"), ` in round ${report.round}`);
   // That a version gives an update away is no fault of the upload, and excluding it may expose the next.
   const suspects = flagged.filter((row) => row.suspect && open.includes(row.site)).map(({ site }) => site);
   const label = suspects.length < open.length ? `Exclude the ${count(suspects.length)} that stand apart` : `Exclude all ${count(open.length)}`;
@@ -55,11 +61,11 @@ export function showFlagged({ flagged: { round, report, note: lack } }) {
     const about = element("div", {}, named(row.site), ...row.flags.map((flag) => element("div", {}, sentence(flag))));
     return element("li", {}, about, open.includes(row.site) ? excludingOne(row.site) : span("quiet", row.excluded ? "excluded" : "counted"));
   });
-  for (const [site, cause] of Object.entries(report.exposed).filter(([name]) => !flagged.some((row) => row.site === name))) {
+  for (const [site, cause] of absent) {
     items.push(element("li", {}, element("div", {}, named(site), element("div", {}, `It is not in this round, but the version gives its earlier update away, since ${cause}.`))));
   }
   const note = (words) => items.push(element("li", { className: "quiet" }, words));
-  if (!flagged.length) note("A site is flagged when its loss, or the size of its update, stands apart from the others'.");
+  if (!all) note("A site is flagged when its loss or its update stands apart, its adapter is another's, or the version gives its update away.");
   if (flagged.length > MOST_FLAGGED) note(`${count(flagged.length - MOST_FLAGGED)} more are in the table of sites.`);
   fill("flagged", ...items);
 }
