@@ -12,7 +12,7 @@ from exactmerge.codec.patch import (
     encode_patch,
     encode_trace,
     follow_patch,
-    follow_trace,
+    follow_traces,
 )
 from exactmerge.errors import Damaged
 from tests.codec.samples import DTYPES, MATRIX, grids, heads, normal_head
@@ -32,7 +32,7 @@ def coded(request):
     if request.param == "trace":
         old, new = grids(SHAPE, rms=1e-4)[-2:]
         data = encode_trace(follow_patch(old, encode_patch(old, new, MATRIX), MATRIX))
-        return data, lambda data: follow_trace(old, data).grid.cells.astype(np.int32)
+        return data, lambda data: follow_traces(old, [data]).grid.cells.astype(np.int32)
     if request.param == "head":
         return encode_head(normal_head(*SHAPE, 6)), lambda data: decode_head(data, *SHAPE, 6).a
     last, head = heads(*SHAPE, 6)

@@ -1,4 +1,4 @@
-from itertools import pairwise
+from itertools import combinations, pairwise
 
 import numpy as np
 import pytest
@@ -15,7 +15,7 @@ from exactmerge.codec.patch import (
     encode_patch,
     encode_trace,
     follow_patch,
-    follow_trace,
+    follow_traces,
     parse_plain_grid,
 )
 from exactmerge.errors import Damaged
@@ -32,7 +32,7 @@ def test_a_grid_survives_every_form(dtype, shape, rms):
         assert plain(parse_plain_grid(plain(new), *shape)) == plain(new)
         if new.steps is old.steps:
             patched = follow_patch(old, encode_patch(old, new, MATRIX), MATRIX)
-            for grid, moved in (patched, follow_trace(old, encode_trace(patched))):
+            for grid, moved in (patched, follow_traces(old, [encode_trace(patched)])):
                 assert plain(grid) == plain(new)
                 assert np.array_equal(moved, np.flatnonzero(old.cells >> 4 != new.cells >> 4))
 
@@ -47,10 +47,19 @@ def test_patches_can_overwrite_the_cells_that_they_start_from(traces, rms, width
         patch = encode_patch(old, new, MATRIX)
         trace, last = encode_trace(follow_patch(old, patch, MATRIX)), held
         held, _ = (
-            follow_trace(last, trace, scratch.empty) if traces else follow_patch(last, patch, MATRIX, scratch.empty)
+            follow_traces(last, [trace], scratch.empty) if traces else follow_patch(last, patch, MATRIX, scratch.empty)
         )
         assert plain(held) == plain(new)
     assert np.shares_memory(held.cells, last.cells)
+
+
+@pytest.mark.parametrize("rms", [1e-6, 1e-5, 2e-4])
+def test_traces_in_one_pass_give_what_their_patches_give(rms):
+    found = grids((61, 203), rms=rms, rounds=12)
+    found.insert(4, found[3])  # A version in which nothing moved ages nothing.
+    traces = [encode_trace(follow_patch(old, encode_patch(old, new, MATRIX), MATRIX)) for old, new in pairwise(found)]
+    for first, last in combinations(range(len(found)), 2):
+        assert plain(follow_traces(found[first], traces[first:last]).grid) == plain(found[last])
 
 
 def test_a_patch_can_widen_the_cells():

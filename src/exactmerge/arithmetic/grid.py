@@ -15,9 +15,12 @@ from ml_dtypes import finfo
 
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.panels import KINDS, head_panels
+from exactmerge.arithmetic.turns import in_turn
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 
 CELLS: tuple[np.dtype[Any], ...] = tuple(map(np.dtype, (np.int8, np.int16, np.int32)))
+FRESH = 7  # the bits of a cell that age
+AGED_AT_ONCE = 1 << 18  # cells
 SCALES = (-16, 12)  # in quarter octaves
 SHORTEST_LINE = 32  # The size of a shorter row or column is mostly chance.
 
@@ -29,6 +32,7 @@ AIM = 0.92  # of the limit, so that a grid lasts while the weights drift
 COARSEST = 5.0
 
 _QUARTERS = np.array([1.0, 1.189207115002721, 1.4142135623730951, 1.681792830507429])  # No libm, whose bits vary.
+_POWERS = np.ldexp(np.tile(_QUARTERS, 64), np.arange(256).astype(np.int8) >> 2)  # by scale; negative ones from the end
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,8 +44,7 @@ class Steps:
     column_scales: Array
 
     def by_line(self) -> tuple[Array, Array]:
-        rows, columns = (np.ldexp(_QUARTERS[each & 3], each >> 2) for each in (self.row_scales, self.column_scales))
-        return rows * self.size, columns
+        return (_POWERS * self.size).take(self.row_scales), _POWERS.take(self.column_scales)
 
     def equals(self, other: "Steps") -> bool:
         return all(map(np.array_equal, self.by_line(), other.by_line()))
@@ -84,13 +87,17 @@ def survey(original: Array, residual: Float64Matrix, head: Head, dtype: np.dtype
     squares, fourths = _kernels.survey(head_panels(head, 0, np.float32), *weights, least, by_row, by_column)
     chance = CHANCE * math.sqrt(fourths) / squares
     allowed = unit**2 * squares * max(LIMIT - chance, LEAST_LIMIT)
+    steps = _steps(by_row, by_column, allowed * max(AIM - chance, 1 / 2), unit, least)
+    return Survey(unit**2 * squares, chance, allowed, steps)
 
-    # A line's size is the square of its mean root, which neither a few huge weights nor many zeros move far.
+
+@in_turn
+def _steps(by_row: Array, by_column: Array, squared_error: float, unit: float, least: float) -> Steps:
+    """A line's size is the square of its mean root, which neither a few huge weights nor many zeros move far."""
     typical = max((float(np.median(by_row)) / len(by_column)) ** 2, least)
     shape = Steps(1.0, _scales(by_row, len(by_column)), _scales(by_column, len(by_row)))
     spread = math.prod(float(line @ line) for line in shape.by_line())
-    size = math.sqrt(12 * allowed * max(AIM - chance, 1 / 2) / spread)
-    return Survey(unit**2 * squares, chance, allowed, replace(shape, size=min(size, COARSEST * unit * typical)))
+    return replace(shape, size=min(math.sqrt(12 * squared_error / spread), COARSEST * unit * typical))
 
 
 def _scales(roots: Array, length: int) -> Array:
@@ -109,3 +116,19 @@ def place(residual: Float64Matrix, steps: Steps, old: Array | None, matrix: int)
         if extent <= np.iinfo(width).max:
             return Grid(steps, cells if moves or old is None else old, centred < plain), min(plain, centred)
         width = next(wider for wider in CELLS if extent <= np.iinfo(wider).max)
+
+
+def age(cells: Array, versions: int, out: Array) -> None:
+    """What so many versions do to cells whose counts stay. `out` may be the cells themselves."""
+    cells, out = cells.reshape(-1), out.reshape(-1)
+    # Arrays, since numpy is several times slower with a scalar.
+    mask, least, most = (
+        np.full(min(cells.size, AGED_AT_ONCE), each, cells.dtype) for each in (FRESH, 1, min(versions + 1, FRESH))
+    )
+    for first in range(0, cells.size, AGED_AT_ONCE):
+        part = cells[first : first + AGED_AT_ONCE]
+        falls: Array = part & mask[: len(part)]
+        np.minimum(falls, most[: len(part)], out=falls)
+        np.maximum(falls, least[: len(part)], out=falls)
+        falls -= least[: len(part)]
+        np.subtract(part, falls, out=out[first : first + AGED_AT_ONCE], casting="unsafe")

@@ -7,6 +7,7 @@ import numpy as np
 
 from exactmerge.arithmetic.blocks import row_blocks
 from exactmerge.arithmetic.panels import add_product
+from exactmerge.arithmetic.turns import in_turn
 from exactmerge.arithmetic.types import BFLOAT16, Array, Float64Matrix, Head
 
 OVERSAMPLING = 8
@@ -76,6 +77,7 @@ def advance(
     return following, update
 
 
+@in_turn
 def norm_bound(head: Head) -> float:
     """At least the Frobenius norm of the first k components, for every k."""
     b, a = head.b.astype(np.float64), head.a.astype(np.float64)
@@ -100,10 +102,7 @@ def _leading(target: Float64Matrix, norm: float, old_a: Float64Matrix, seed: int
 
     A randomized SVD with one power step. It starts from the old head's rows, near which the sites' updates lie.
     """
-    rank, columns = old_a.shape
-    fresh = np.random.default_rng(seed).standard_normal((min(OVERSAMPLING, columns - rank), columns))
-    start = np.vstack([old_a, _orthonormal(fresh - (fresh @ old_a.T) @ old_a)], dtype=np.float32)
-    blocks = row_blocks(target.shape)
+    start, blocks = _oversampled(old_a, seed), row_blocks(target.shape)
 
     powered = np.float32(SHIFT) * start
     start /= norm
@@ -115,7 +114,20 @@ def _leading(target: Float64Matrix, norm: float, old_a: Float64Matrix, seed: int
     scaled = basis.T.astype(np.float32) / norm
     earlier = (target[rows].astype(np.float32) @ scaled for rows in blocks[:-1])
     image = np.vstack([*earlier, block @ scaled], dtype=np.float64)  # The last block is still at hand.
-    rotation = np.linalg.eigh(image.T @ image).eigenvectors[:, ::-1][:, :rank]
+    return _strongest(image, basis, old_a)
+
+
+@in_turn
+def _oversampled(old_a: Float64Matrix, seed: int) -> Array:
+    rank, columns = old_a.shape
+    fresh = np.random.default_rng(seed).standard_normal((min(OVERSAMPLING, columns - rank), columns))
+    return np.vstack([old_a, _orthonormal(fresh - (fresh @ old_a.T) @ old_a)], dtype=np.float32)
+
+
+@in_turn
+def _strongest(image: Float64Matrix, basis: Float64Matrix, old_a: Float64Matrix) -> tuple[Array, Array]:
+    """The leading components of `image @ basis`, whose rows are orthonormal."""
+    rotation = np.linalg.eigh(image.T @ image).eigenvectors[:, ::-1][:, : len(old_a)]
     a = rotation.T @ basis
     # A component that keeps its sign keeps most of its bits, and a site's optimizer state stays meaningful.
     signs = np.where(np.einsum("ij,ij->i", a, old_a) < 0, -1.0, 1.0)
@@ -123,6 +135,7 @@ def _leading(target: Float64Matrix, norm: float, old_a: Float64Matrix, seed: int
     return image @ (rotation * signs), a
 
 
+@in_turn
 def _orthonormal(rows: Float64Matrix) -> Float64Matrix:
     """Cholesky QR, several times faster than Householder's. The shift keeps it defined; the second pass undoes that."""
     for _ in range(2):
@@ -132,6 +145,7 @@ def _orthonormal(rows: Float64Matrix) -> Float64Matrix:
     return rows
 
 
+@in_turn
 def _published(b: Float64Matrix, a: Float64Matrix, norm: float, scale: Scale) -> Head:
     """`norm * b` and `a` in bfloat16, no finer than is worth sending."""
     strengths = np.linalg.norm(b, axis=0)

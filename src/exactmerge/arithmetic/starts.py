@@ -16,6 +16,7 @@ from exactmerge.arithmetic.bounds import norm
 from exactmerge.arithmetic.grid import Grid, Shared, Steps, place, survey
 from exactmerge.arithmetic.panels import add_product
 from exactmerge.arithmetic.rounding import dense_base, fold_tail, start_at
+from exactmerge.arithmetic.turns import in_turn
 from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head
 
 OUTGROWN = 2.0  # how much finer than it need be a grid may get
@@ -142,6 +143,7 @@ def _sample(b: Array, a: Array, grid: Grid, matrix: int) -> tuple[Array, Array, 
     return rows, columns, 1 / (count * chances)
 
 
+@in_turn
 def _excess(
     original: Array, residual: Float64Matrix, head: Head, grid: Grid, dtype: np.dtype[Any], matrix: int, usual: float
 ) -> float:

@@ -77,23 +77,6 @@ static PyObject *py_decode_moves(PyObject *module, PyObject *args) {
     return result;
 }
 
-static PyObject *py_replay_moves(PyObject *module, PyObject *args) {
-    Py_buffer lists, old, new;
-    Py_ssize_t count, entries;
-    Moves moves;
-    if (!PyArg_ParseTuple(args, "w*ny*w*n", &lists, &count, &old, &new, &entries)) return NULL;
-    PyObject *result = NULL;
-    if (set_shape(&(Model){0}, &lists, 2, count, 4) && set_cells(&moves, &old, &new, entries, 0)) {
-        moves.count = count, moves.positions = lists.buf, moves.values = (int32_t *)lists.buf + count;
-        PyThreadState *thread = PyEval_SaveThread();
-        bool whole = replay_moves(moves);
-        PyEval_RestoreThread(thread);
-        result = PyBool_FromLong(whole);
-    }
-    PyBuffer_Release(&lists), PyBuffer_Release(&old), PyBuffer_Release(&new);
-    return result;
-}
-
 static PyObject *py_encode_integers(PyObject *module, PyObject *args) {
     Py_buffer contexts, values;
     if (!PyArg_ParseTuple(args, "y*y*", &contexts, &values)) return NULL;
@@ -202,7 +185,6 @@ static PyMethodDef methods[] = {
     {"unpack_values", py_unpack_values, METH_VARARGS, NULL},
     {"encode_moves", py_encode_moves, METH_VARARGS, NULL},
     {"decode_moves", py_decode_moves, METH_VARARGS, NULL},
-    {"replay_moves", py_replay_moves, METH_VARARGS, NULL},
     {"encode_integers", py_encode_integers, METH_VARARGS, NULL},
     {"decode_integers", py_decode_integers, METH_VARARGS, NULL},
     {"encode_factor", py_encode_factor, METH_VARARGS, NULL},

@@ -1,13 +1,6 @@
 /* Float64 values that lie on a grid, as whole numbers of no more bits than they need. Lossless for any values. */
 
-#include <stdbool.h>
-#include <stddef.h>
-#include <stdint.h>
-#include <string.h>
-
-#if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
-#error The format is little-endian.
-#endif
+#include "bits.h"
 
 enum {
     GRID_RUN = 1024,     /* values that share a step and a width */
@@ -32,7 +25,7 @@ static uint8_t *put_run_header(uint8_t *out, int width, int exponent) {
     return out + GRID_RUN_HEADER;
 }
 
-static uint8_t *pack_run(const double *values, size_t count, uint8_t *out) {
+WIDE uint8_t *pack_run(const double *values, size_t count, uint8_t *out) {
     int16_t top = 0;
     for (size_t i = 0; i < count; i++) {
         int16_t exponent = word_of(values[i]) >> 52 & 0x7ff;
@@ -73,7 +66,7 @@ static size_t pack_grid(const double *values, size_t count, uint8_t *out) {
 }
 
 /* Returns the size that pack_grid had, or 0 if the stream does not begin with so many values. */
-static size_t unpack_grid(const uint8_t *stream, size_t size, double *values, size_t total) {
+WIDE size_t unpack_grid(const uint8_t *stream, size_t size, double *values, size_t total) {
     const uint8_t *const start = stream;
     for (size_t first = 0; first < total; first += GRID_RUN) {
         const size_t count = total - first < GRID_RUN ? total - first : GRID_RUN;

@@ -161,18 +161,6 @@ WIDE void age_cells(Cells old, Cells new, size_t first, size_t count) {
     store_cells(new, first, count, cells);
 }
 
-/* Ages the cells and sets the listed ones. The positions come as gaps, and are summed in place. */
-static bool replay_moves(const Moves moves) {
-    for (size_t first = 0; first < moves.entries; first += BLOCK)
-        age_cells(moves.old, moves.new, first, MIN(BLOCK, moves.entries - first));
-    for (size_t i = 0, position = 0; i < moves.count; i++) {
-        if ((position += moves.positions[i]) >= moves.entries) return false;
-        moves.positions[i] = (uint32_t)position;
-        store_cells(moves.new, position, 1, moves.values + i);
-    }
-    return true;
-}
-
 /* Codes from the last flag to the first, writes words downwards from `words`, and returns the lowest. */
 WIDE uint8_t *push_flags(int32_t *restrict states, uint8_t *restrict words, const Stretch *restrict at) {
     for (size_t group = (at->count + FLAG_LANES - 1) / FLAG_LANES; group--;) {

@@ -2,11 +2,12 @@
 
 import math
 import struct
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from exactmerge.arithmetic.grid import CELLS, SCALES, Grid, Steps
+from exactmerge.arithmetic.grid import CELLS, FRESH, SCALES, Grid, Steps, age
 from exactmerge.arithmetic.types import Array, Empty, raw_bytes
 from exactmerge.codec import _entropy
 from exactmerge.codec.framing import split_header
@@ -25,6 +26,13 @@ _WIDTHS = {dtype.itemsize: dtype for dtype in CELLS}
 class Patched(NamedTuple):
     grid: Grid
     moved: Array  # the positions of the counts that changed, in the flattened grid and in order
+
+
+class _Trace(NamedTuple):
+    width: int
+    centred: bool
+    moved: Array
+    cells: Array  # that those now have
 
 
 def encode_patch(old: Grid, new: Grid, matrix: int) -> bytes:
@@ -52,14 +60,28 @@ def encode_trace(patched: Patched) -> bytes:
     return header + (encode_integers(values, _sides(len(moved), len(moved))) if len(moved) else b"")
 
 
-def follow_trace(old: Grid, trace: Buffer, empty: Empty = np.empty) -> Patched:
+def follow_traces(old: Grid, traces: Sequence[Buffer], empty: Empty = np.empty) -> Patched:
+    """One or more, oldest first, in one pass over the cells. `moved` is that of the last."""
+    read = [_read_trace(trace, old.cells.size) for trace in traces]
+    cells, moving = old.cells, [trace for trace in read if len(trace.moved)]
+    if moving:
+        cells = empty(old.cells.shape, _WIDTHS[moving[-1].width])
+        age(old.cells, len(moving), cells)
+    for number, trace in enumerate(moving, 1):
+        # A cell that has just moved is as fresh as can be.
+        cells.reshape(-1)[trace.moved] = trace.cells - min(len(moving) - number, FRESH - 1)
+    return Patched(Grid(old.steps, cells, read[-1].centred), read[-1].moved.astype(np.intp))
+
+
+def _read_trace(trace: Buffer, entries: int) -> _Trace:
     (width, centred, count), stream = split_header(trace, _TRACE, VERSION, "trace")
     if not (count or len(stream)):
-        return Patched(Grid(old.steps, old.cells, bool(centred)), np.empty(0, np.intp))
-    if width in _WIDTHS and 0 < count <= old.cells.size:
-        lists, cells = decode_integers(stream, _sides(count, count), "trace"), empty(old.cells.shape, _WIDTHS[width])
-        if _entropy.replay_moves(lists, count, old.cells, cells, cells.size):
-            return Patched(Grid(old.steps, cells, bool(centred)), lists[:count].astype(np.intp))
+        return _Trace(width, bool(centred), *np.empty((2, 0), np.intp))
+    if width in _WIDTHS and 0 < count <= entries:
+        gaps, cells = decode_integers(stream, _sides(count, count), "trace").reshape(2, count)
+        moved = np.cumsum(gaps, dtype=np.int32).view(np.uint32)
+        if moved.max() < entries:
+            return _Trace(width, bool(centred), moved, cells.astype(_WIDTHS[width]))
     raise Damaged("The trace of a patch is damaged.")
 
 
