@@ -12,6 +12,7 @@ import psutil
 import pytest
 
 from exactmerge import ExactMergeError, Refused, Site, Unavailable
+from exactmerge.client.site import rebuilding
 from exactmerge.client.site.history import History
 from exactmerge.client.site.rebuilding import WRITE_EVERY_FOLDING
 from tests.client.federation import WEIGHTS, Federation, contents, distance, pull_until_killed, weights, with_adapter
@@ -58,7 +59,8 @@ def test_patches_end_in_the_bytes_of_a_first_pull(cluster, tmp_path):
     assert len(site.workspace.pieces.names()) == len(federation.site(folder="new-6").workspace.pieces.names())
 
 
-def test_a_site_that_follows_fetches_patches_and_seldom_writes_a_grid(cluster, tmp_path):
+def test_a_site_that_follows_fetches_patches_and_seldom_writes_a_grid(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(rebuilding, "SMALL_ENTRIES", 0)
     federation = Federation(cluster, tmp_path, width=256, max_rank=8, keep_versions=2, keep_uploads=0)
     site, written, bases, sparse = federation.site(), set(), {}, []
 
@@ -85,6 +87,36 @@ def test_a_site_that_follows_fetches_patches_and_seldom_writes_a_grid(cluster, t
         assert sum(name.startswith("manifest") for name in site.workspace.pieces.names()) <= WRITE_EVERY_FOLDING
     assert len(written) == 3 and len(sparse) >= rounds
     assert held(start) == held(federation.site(folder="new").pull(rank=8))
+
+
+def test_a_trainer_writes_each_grid_in_its_turn_from_the_first_version_on(cluster, tmp_path):
+    federation = Federation(cluster, tmp_path, width=256, max_rank=8, keep_versions=2, keep_uploads=0)
+    site, bases, kept = federation.site(), {}, set()
+    version = site.fetch()
+    for number in (1, 2, 4, 5):  # It misses one.
+        federation.advance(number - version.version, step=2e-4)
+        version = site.fetch(since=version, each=lambda matrix, change, _: bases.update({matrix: change.whole()}))
+        names = site.workspace.pieces.names()
+        written = {int(name.split(".")[1]) for name in names if name.startswith("cells")}
+        assert written <= {matrix for matrix in bases if -matrix % rebuilding.WRITE_EVERY in range(2, number + 1)}
+        kept |= {name for name in names if name.startswith("grid")}
+    assert len(kept) == len(bases)  # No grid came whole a second time.
+    with federation.site(folder="new") as new:
+        fresh = new.fetch()
+        assert all(np.array_equal(fresh.base(matrix), base) for matrix, base in bases.items())
+
+
+def test_a_pull_of_small_matrices_makes_two_files_for_each(cluster, tmp_path, monkeypatch):
+    federation = Federation(cluster, tmp_path, width=256, max_rank=8)
+    site, written = federation.site(), []
+    federation.advance(2, step=2e-4)
+    site.pull(rank=4)
+    federation.advance(step=2e-4)
+    write = site.workspace.pieces.write
+    monkeypatch.setattr(site.workspace.pieces, "write", lambda name, data: (written.append(name), write(name, data)))
+    site.pull(rank=4)
+    assert {name.split(".")[0] for name in written} == {"manifest", "head", "cells"}
+    assert site.workspace.pieces.names() == set(os.listdir(site.workspace.pieces.folder))
 
 
 def test_a_workspace_with_every_piece_damaged_is_mended_by_one_pull(cluster, tmp_path):

@@ -38,9 +38,9 @@ def jobs_at_once(bytes_per_job: int) -> int:
 
 
 @contextlib.asynccontextmanager
-async def workers(bytes_per_job: int) -> AsyncIterator[ThreadPoolExecutor]:
+async def workers(bytes_per_job: int, most: int = MOST_THREADS) -> AsyncIterator[ThreadPoolExecutor]:
     """On leaving, no job is running any more, so their files can be removed."""
-    pool = ThreadPoolExecutor(jobs_at_once(bytes_per_job), "matrix")
+    pool = ThreadPoolExecutor(min(most, jobs_at_once(bytes_per_job)), "matrix")
     try:
         yield pool
     finally:

@@ -10,7 +10,7 @@ from exactmerge.formats.manifest import Kind
 
 
 class Way(NamedTuple):
-    source: Span | str  # the wanted piece whole, or the name of one that the workspace holds
+    source: Span | str  # a piece as it is served whole, or the name of one that the workspace has rebuilt
     patches: tuple[Span, ...] = ()  # oldest first
 
     @property
@@ -55,6 +55,8 @@ def ways_of(matrix: int, chain: Sequence[Version], have: Set[str], served: Set[i
         for age, state in enumerate(states):
             if state in have:
                 return Way(state, tuple(reversed(steps)))
+            if name_of(served_whole := chain[age].spans(kind)[matrix]) in have:
+                return Way(served_whole, tuple(reversed(steps)))
             if states[age + 1 : age + 2] != [state]:
                 patch = chain[age].spans(patch_kind)[matrix]
                 steps.append(patch := trace_of(patch) if name_of(trace_of(patch)) in have else patch)
@@ -62,7 +64,7 @@ def ways_of(matrix: int, chain: Sequence[Version], have: Set[str], served: Set[i
                     cost += patch.size if patch.size and chain[age].number in served else price + 1
                 if cost > price:
                     return Way(whole)
-        open_ended.add(_series(states[0]))
+        open_ended.update(map(_series, (states[0], name_of(whole))))
         return Way(whole)
 
     head = cheapest("head", "head_patch", [name_of(version.spans("head")[matrix]) for version in chain])

@@ -1,26 +1,31 @@
 """A workspace's own copy of the original weights, the grids, their patches and the heads: one file for each piece.
 
 A file's name holds its hash and it is checked whenever it is used. So nothing here is synced, no index can
-disagree with the files, and a pull that was cut finds what it had already fetched.
+disagree with the files, and a pull that was cut finds what it had already fetched. Only short patches
+stay in memory, since a file costs more than applying them does.
 """
 
 import contextlib
+import mmap
 import os
 from collections.abc import Callable, Iterable
-from functools import partial
 from pathlib import Path
 
 import numpy as np
 
-from exactmerge.arithmetic.types import Array
 from exactmerge.client.files import write_whole
 from exactmerge.client.http.download import Span
 from exactmerge.client.http.versions import Version
 from exactmerge.errors import Damaged
 from exactmerge.formats.manifest import Result
 from exactmerge.formats.pack import Buffer, digest
+from exactmerge.limits import MIB
 
 TRACE = "trace"
+PATCHES = ("patch", "head_patch")
+SHORT_BYTES = MIB // 8  # of a patch
+MOST_HELD = 512  # short patches
+MAP_BYTES = MIB  # A shorter file is quicker to copy than to map.
 
 
 def name_of(span: Span) -> str:
@@ -45,9 +50,19 @@ def origin_name(origin_digest: str) -> str:
     return f"origin.{origin_digest}"
 
 
+def _copied(descriptor: int) -> memoryview:
+    with open(descriptor, "rb", closefd=False) as file:
+        return np.fromfile(file, np.uint8).data
+
+
+def _mapped(descriptor: int) -> memoryview:
+    return memoryview(mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ))
+
+
 class Pieces:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
+        self._held: dict[str, bytes] = {}
 
     def chain(self, version: Version) -> list[Version]:
         """The version, then as many of its ancestors as have their manifests here."""
@@ -58,20 +73,27 @@ class Pieces:
         return chain
 
     def names(self) -> set[str]:
-        return set(os.listdir(self.folder))
+        return {*os.listdir(self.folder), *self._held.copy()}
 
     def read(self, name: str, check: bool = True) -> memoryview:
-        """A copy in memory. A damaged file is deleted."""
-        return self._load(name, check, np.fromfile)
+        """A copy in memory, to be read only. A damaged file is deleted."""
+        return self._load(name, check, _copied)
 
     def map(self, name: str, check: bool = True) -> memoryview:
-        """Like `read`, for brief use: it copies nothing, and is read-only."""
-        return self._load(name, check, partial(np.memmap, mode="r"))
+        """Like `read`, for brief use: it copies no large file."""
+        return self._load(name, check, _mapped)
 
-    def _load(self, name: str, check: bool, load: Callable[[Path, type], Array]) -> memoryview:
+    def _load(self, name: str, check: bool, load_large: Callable[[int], memoryview]) -> memoryview:
+        if (held := self._held.get(name)) is not None:
+            return memoryview(held)
         try:
-            data = load(self.folder / name, np.uint8).data
-        except (OSError, ValueError) as error:  # An empty file cannot be mapped.
+            descriptor = os.open(f"{self.folder}/{name}", os.O_RDONLY)
+            try:
+                size = os.fstat(descriptor).st_size
+                data = memoryview(os.read(descriptor, size)) if size < MAP_BYTES else load_large(descriptor)
+            finally:
+                os.close(descriptor)
+        except OSError as error:
             self.discard([name])
             raise Damaged(f"cannot read {self.folder / name}: {error}") from error
         if check and digest(data) != name.rpartition(".")[2]:
@@ -86,10 +108,18 @@ class Pieces:
                 with contextlib.suppress(Damaged):
                     self.map(path.name)
 
+    def hold(self, span: Span, buffers: Iterable[Buffer]) -> bool:
+        """Keep a piece that has been checked in memory, if it is a short patch and there is room."""
+        if span.kind not in PATCHES or span.size > SHORT_BYTES or len(self._held) >= MOST_HELD:
+            return False
+        self._held[name_of(span)] = b"".join(buffers)
+        return True
+
     def write(self, name: str, buffers: Iterable[Buffer]) -> None:
         with contextlib.suppress(FileNotFoundError):  # Another process's pull has tidied the draft away.
             write_whole(self.folder / name, buffers, durable=False)
 
     def discard(self, names: Iterable[str]) -> None:
         for name in names:
-            (self.folder / name).unlink(missing_ok=True)
+            if self._held.pop(name, None) is None:
+                (self.folder / name).unlink(missing_ok=True)

@@ -25,6 +25,9 @@ from exactmerge.formats.pack import Buffer
 log = logging.getLogger(__name__)
 
 PASSES = 3
+# A matrix takes some fifty short calls, and work in proportion to its entries. More threads than one for so many
+# entries would only queue for the interpreter's lock.
+ENTRIES_PER_THREAD, LEAST_THREADS = 1 << 18, 2
 Bars = Callable[[str, int], AbstractContextManager[Progress | None]]
 
 
@@ -74,7 +77,9 @@ class Pull:
         self.downloaded_bytes = 0
 
     async def run(self, kept: Sequence[int], bars: Bars) -> None:
-        async with workers(4 * max(matrix.size for matrix in self._layout.matrices)) as pool:
+        specs = self._layout.matrices
+        useful = sum(spec.rows * spec.columns for spec in specs) // (len(specs) * ENTRIES_PER_THREAD)
+        async with workers(4 * max(spec.size for spec in specs), max(useful, LEAST_THREADS)) as pool:
             for number in range(PASSES):
                 await self._pass(pool, kept, bars, first=number == 0)
                 damaged = len(self._matrices_left) + len(self._chunks_left)
@@ -92,10 +97,11 @@ class Pull:
         needed = {name_of(span) for span in (*self._bases, *version.spans("head"), *self._fixed)}
         for ways in plan(self._chain, have, set()).ways:
             needed.update(ways.grid.names if ways.grid else ())
-        wanted = {name for name in needed if name.startswith("cells.")}
+        wanted = {name for name in needed if name.startswith(("cells.", "grid."))}
         for older in self._chain:
             needed.add(manifest_name(older))
-            if not (wanted := wanted - {cells_name(*each) for each in enumerate(older.manifest.matrices)}):
+            wanted -= {cells_name(*each) for each in enumerate(older.manifest.matrices)}
+            if not (wanted := wanted - set(map(name_of, older.spans("grid")))):
                 break
         self._pieces.discard(have - needed - {origin_name(version.manifest.origin)})
 
@@ -134,7 +140,8 @@ class Pull:
         need_space(self._pieces.folder, needed, "this pull")
 
         async def receive(span: Span, buffers: list[Buffer]) -> None:
-            await asyncio.to_thread(self._pieces.write, name_of(span), buffers)
+            if not self._pieces.hold(span, buffers):
+                await asyncio.to_thread(self._pieces.write, name_of(span), buffers)
             self.downloaded_bytes += span.size
             arrivals[span].set()
 

@@ -1,20 +1,22 @@
 """Makes a matrix's head and shared base from a workspace's pieces, and keeps what the next version starts from."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
 
 from exactmerge.arithmetic.grid import Grid, Shared
 from exactmerge.arithmetic.types import FLOATS, Array, Empty, Head
+from exactmerge.client.http.download import Span
 from exactmerge.client.http.versions import Version
 from exactmerge.client.site.catchup import Way, Ways
 from exactmerge.client.site.pieces import TRACE, Pieces, cells_name, name_of, trace_of
 from exactmerge.client.workers import Scratch
 from exactmerge.codec.head import decode_head, encode_head
 from exactmerge.codec.head_patch import apply_head_patch
-from exactmerge.codec.patch import decode_grid, encode_trace, follow_patch, follow_trace, parse_plain_grid, plain_grid
+from exactmerge.codec.patch import decode_grid, encode_trace, follow_patch, follow_traces, parse_plain_grid, plain_grid
 from exactmerge.errors import Damaged
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.formats.pack import Buffer, digest
@@ -22,7 +24,8 @@ from exactmerge.formats.pack import Buffer, digest
 # A grid is written out once in so many versions, each matrix in its own turn. Meanwhile traces lead to it.
 # A pull that folds writes far more than that anyway, and has less time to spare for traces.
 WRITE_EVERY, WRITE_EVERY_FOLDING = 12, 6
-DENSE_BITS = 0.5  # a weight. After a longer patch, writing the grid is quicker than following traces.
+SMALL_ENTRIES = 1 << 20  # Such a pull writes every smaller grid, which is quicker than opening its traces.
+DENSE_BITS = 0.5  # a weight. After a longer patch or whole grid, writing the grid is quicker than following traces.
 
 
 class Rebuilt(NamedTuple):
@@ -41,11 +44,16 @@ def as_head(data: Buffer, layout: Layout, matrix: int) -> Head:
     return decode_head(data, layout.matrices[matrix].rows, layout.matrices[matrix].columns, layout.head_rank(matrix))
 
 
+def _in_passes(patches: Sequence[Span]) -> Iterator[list[Span]]:
+    """A patch takes a pass over the cells, and so does a whole run of traces."""
+    return (list(run) for _, run in groupby(patches, lambda span: span.kind == TRACE or span))
+
+
 class Rebuilder:
     """Only outcomes are hashed: if one is right, so was all that went into it. If not, all of that is deleted."""
 
     def __init__(self, pieces: Pieces, layout: Layout, version: Version, folding: bool = False) -> None:
-        self._period = WRITE_EVERY_FOLDING if folding else WRITE_EVERY
+        self._folding = folding
         # A fold is done with a grid before its thread takes the next. A trainer may keep one.
         self._empty: Empty = Scratch().empty if folding else np.empty
         self._pieces, self._layout, self._version = pieces, layout, version
@@ -74,23 +82,21 @@ class Rebuilder:
         if way is None:
             return None, None
         spec, result = self._layout.matrices[matrix], self._version.manifest.matrices[matrix]
-        shape, whole, moved, traces = (spec.rows, spec.columns), not isinstance(way.source, str), None, {}
-        in_turn = way.patches and (self._version.number + matrix) % self._period == 0
-        dense = any(8 * span.size > DENSE_BITS * spec.rows * spec.columns for span in way.patches)
-        writes = whole or in_turn or len(way.patches) >= self._period or dense
+        shape, whole, moved = (spec.rows, spec.columns), not isinstance(way.source, str), None
+        traces: dict[Span, bytes] = {}
+        writes = self._writes(matrix, way)
         with self._using(way):
             data = self._pieces.map(way.names[0], check=False)
             grid = decode_grid(data, *shape, matrix) if whole else parse_plain_grid(data, *shape)
-            for span in way.patches:
-                data = self._pieces.read(name_of(span), check=False)
-                patched = (
-                    follow_trace(grid, data, self._empty)
-                    if span.kind == TRACE
-                    else follow_patch(grid, data, matrix, self._empty)
-                )
-                if span.kind != TRACE and not writes:
-                    traces[span] = encode_trace(patched)
-                grid, moved = patched.grid, patched.moved if patched.grid.centred == grid.centred else None
+            for spans in _in_passes(way.patches):
+                datas = [self._pieces.read(name_of(span), check=False) for span in spans]
+                if spans[0].kind == TRACE:
+                    patched = follow_traces(grid, datas, self._empty)
+                else:
+                    patched = follow_patch(grid, datas[0], matrix, self._empty)
+                    traces |= {} if writes else {spans[0]: encode_trace(patched)}
+                is_known = len(spans) == 1 and patched.grid.centred == grid.centred
+                grid, moved = patched.grid, patched.moved if is_known else None
             plain = plain_grid(grid)
             self._check(matrix, digest(*plain), result.grid_hash)
         for span, trace in traces.items():
@@ -99,6 +105,18 @@ class Rebuilder:
             self._pieces.write(cells_name(matrix, result), plain)
         self._pieces.discard(way.names if writes else map(name_of, traces))
         return grid, moved
+
+    def _writes(self, matrix: int, way: Way) -> bool:
+        """Whether to keep the grid in its plain form, in place of the way to it."""
+        if not way.spans:
+            return False
+        entries = self._layout.matrices[matrix].rows * self._layout.matrices[matrix].columns
+        if self._folding and (entries <= SMALL_ENTRIES or not isinstance(way.source, str)):
+            return True
+        period = WRITE_EVERY_FOLDING if self._folding else WRITE_EVERY
+        is_due = way.patches and (self._version.number + matrix) % period == 0
+        is_dense = any(8 * span.size > DENSE_BITS * entries for span in way.spans)
+        return bool(is_due or is_dense or len(way.patches) >= period)
 
     def _check(self, matrix: int, found: str, wanted: str) -> None:
         if found != wanted:
