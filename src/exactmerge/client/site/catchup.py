@@ -46,7 +46,7 @@ def plan(chain: Sequence[Version], have: Set[str], served: Set[int]) -> Plan:
 
 def ways_of(matrix: int, chain: Sequence[Version], have: Set[str], served: Set[int]) -> tuple[Ways, set[str]]:
     """And the series of pieces in which an older one than the chain shows would be a cheaper source."""
-    open_ended = set()
+    open_ended: set[str] = set()
 
     def cheapest(kind: Kind, patch_kind: Kind, states: list[str]) -> Way:
         """Each version's patch leads to its state from the state before it."""
