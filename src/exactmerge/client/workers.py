@@ -5,17 +5,25 @@ import contextlib
 import math
 import os
 import threading
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 
 from exactmerge.arithmetic.types import Array
+from exactmerge.formats.layout import Layout
 from exactmerge.limits import MIB
 
 MEMORY_BYTES = 1024 * MIB
 MOST_THREADS = 8
+# A matrix takes some fifty short calls, and work that grows with its entries. More threads than one for so many
+# entries would only queue for the interpreter's lock.
+ENTRIES_PER_THREAD, LEAST_THREADS = 1 << 18, 2
+RUNS_PER_THREAD = 8
+
+T = TypeVar("T")
+R = TypeVar("R")
 
 
 class Scratch(threading.local):
@@ -35,6 +43,26 @@ class Scratch(threading.local):
 def jobs_at_once(bytes_per_job: int) -> int:
     cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     return max(1, min(cores, MOST_THREADS, MEMORY_BYTES // bytes_per_job))
+
+
+def useful_threads(layout: Layout) -> int:
+    entries = sum(spec.rows * spec.columns for spec in layout.matrices)
+    return max(LEAST_THREADS, entries // (len(layout.matrices) * ENTRIES_PER_THREAD))
+
+
+@contextlib.contextmanager
+def in_runs(most: int) -> Iterator[Callable[..., Iterable[Any]]]:
+    """A `map` on threads that hands them runs of items, since handing one over can cost more than its work."""
+    threads = min(most, jobs_at_once(1))
+
+    def spread(function: Callable[[T], R], items: Iterable[T]) -> list[R]:
+        listed = list(items)
+        length = max(1, len(listed) // (threads * RUNS_PER_THREAD))
+        runs = (listed[first : first + length] for first in range(0, len(listed), length))
+        return [result for results in pool.map(lambda run: list(map(function, run)), runs) for result in results]
+
+    with ThreadPoolExecutor(threads, "code") as pool:
+        yield spread
 
 
 @contextlib.asynccontextmanager

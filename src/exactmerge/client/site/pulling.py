@@ -17,7 +17,7 @@ from exactmerge.client.site.catchup import Ways, plan
 from exactmerge.client.site.pieces import TRACE, Pieces, cells_name, manifest_name, name_of, origin_name
 from exactmerge.client.site.rebuilding import Rebuilder, Rebuilt
 from exactmerge.client.site.space import pull_bytes
-from exactmerge.client.workers import workers
+from exactmerge.client.workers import useful_threads, workers
 from exactmerge.errors import Damaged, ExactMergeError, Refused
 from exactmerge.formats.manifest import Origin
 from exactmerge.formats.pack import Buffer
@@ -25,9 +25,6 @@ from exactmerge.formats.pack import Buffer
 log = logging.getLogger(__name__)
 
 PASSES = 3
-# A matrix takes some fifty short calls, and work in proportion to its entries. More threads than one for so many
-# entries would only queue for the interpreter's lock.
-ENTRIES_PER_THREAD, LEAST_THREADS = 1 << 18, 2
 Bars = Callable[[str, int], AbstractContextManager[Progress | None]]
 
 
@@ -77,9 +74,8 @@ class Pull:
         self.downloaded_bytes = 0
 
     async def run(self, kept: Sequence[int], bars: Bars) -> None:
-        specs = self._layout.matrices
-        useful = sum(spec.rows * spec.columns for spec in specs) // (len(specs) * ENTRIES_PER_THREAD)
-        async with workers(4 * max(spec.size for spec in specs), max(useful, LEAST_THREADS)) as pool:
+        largest = max(matrix.size for matrix in self._layout.matrices)
+        async with workers(4 * largest, useful_threads(self._layout)) as pool:
             for number in range(PASSES):
                 await self._pass(pool, kept, bars, first=number == 0)
                 damaged = len(self._matrices_left) + len(self._chunks_left)

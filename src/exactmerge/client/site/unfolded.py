@@ -18,6 +18,7 @@ from exactmerge.client.http.download import Span, download
 from exactmerge.client.http.versions import Version, fixed_spans
 from exactmerge.client.site.catchup import ways_of
 from exactmerge.client.site.pieces import Pieces, name_of
+from exactmerge.client.site.pulling import load_origin, load_version
 from exactmerge.client.site.rebuilding import Rebuilder, as_head, as_matrix
 from exactmerge.client.units import whole_number
 from exactmerge.codec.patch import decode_grid
@@ -36,6 +37,11 @@ class Unfolded:
         self._client, self._pieces = client, pieces
         self.origin, self.layout, self.published = origin, origin.layout, version
         self.version = version.number
+
+    @classmethod
+    def load(cls, client: Client, pieces: Pieces, model: str, number: int, manifest: str) -> "Unfolded":
+        version = client.run(load_version(client.transport, pieces, model, number, manifest))
+        return cls(client, pieces, client.run(load_origin(client.transport, pieces, version)), version)
 
     def stamp(self, rank: int, targets: Sequence[str] | None = None) -> Stamp:
         """The start of a site that trains these matrices from the first `rank` components of their heads."""
