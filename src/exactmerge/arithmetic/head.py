@@ -77,7 +77,6 @@ def advance(
     return following, update
 
 
-@in_turn
 def norm_bound(head: Head) -> float:
     """At least the Frobenius norm of the first k components, for every k."""
     b, a = head.b.astype(np.float64), head.a.astype(np.float64)
@@ -124,7 +123,6 @@ def _oversampled(old_a: Float64Matrix, seed: int) -> Array:
     return np.vstack([old_a, _orthonormal(fresh - (fresh @ old_a.T) @ old_a)], dtype=np.float32)
 
 
-@in_turn
 def _strongest(image: Float64Matrix, basis: Float64Matrix, old_a: Float64Matrix) -> tuple[Array, Array]:
     """The leading components of `image @ basis`, whose rows are orthonormal."""
     rotation = np.linalg.eigh(image.T @ image).eigenvectors[:, ::-1][:, : len(old_a)]
@@ -135,7 +133,6 @@ def _strongest(image: Float64Matrix, basis: Float64Matrix, old_a: Float64Matrix)
     return image @ (rotation * signs), a
 
 
-@in_turn
 def _orthonormal(rows: Float64Matrix) -> Float64Matrix:
     """Cholesky QR, several times faster than Householder's. The shift keeps it defined; the second pass undoes that."""
     for _ in range(2):

@@ -125,41 +125,58 @@ def _are_within_a_unit(
     return True
 
 
-def _sample(b: Array, a: Array, grid: Grid, matrix: int) -> tuple[Array, Array, Array]:
-    """Rows, columns, and how many entries each stands for. Half go by the weights' sizes, and half by the head's."""
-    if grid.cells.size <= SAMPLED:
-        rows, columns = np.divmod(np.arange(grid.cells.size), a.shape[1])
-        return rows, columns, np.ones(len(rows))
-    sizes = [[np.square(line) for line in grid.steps.by_line()]]
-    if b.any():
-        squares = np.square(b)
-        sizes.append([squares.sum(axis=1), squares.sum(axis=0) @ np.square(a)])
-    odds = [[line / line.sum() for line in pair] for pair in sizes]
-    random, count = np.random.default_rng(matrix), SAMPLED // len(odds)
-    rows, columns = (
-        np.concatenate([random.choice(len(line), count, p=line) for line in lines]) for lines in zip(*odds, strict=True)
-    )
-    chances = np.sum([by_row[rows] * by_column[columns] for by_row, by_column in odds], axis=0)
-    return rows, columns, 1 / (count * chances)
-
-
 @in_turn
+def _sample(squares: tuple[Array, Array] | None, grid: Grid, matrix: int) -> tuple[Array, Array, Array]:
+    """Rows, columns, and how many entries each stands for. Half go by the weights' sizes, and half by the head's.
+
+    `squares` has the head's by row and by column, unless it is zero.
+    """
+    if grid.cells.size <= SAMPLED:
+        rows, columns = np.divmod(np.arange(grid.cells.size), grid.cells.shape[1])
+        return rows, columns, np.ones(len(rows))
+    sizes = [tuple(map(np.square, grid.steps.by_line())), *([squares] if squares else [])]
+    odds = [np.stack([line / line.sum() for line in lines]) for lines in zip(*sizes, strict=True)]
+    count = SAMPLED // len(sizes)
+    draws = np.random.default_rng(matrix).random((2, len(sizes), count))
+    rows, columns = (
+        np.concatenate([edges[:-1].searchsorted(at, "right") for edges, at in zip(lines.cumsum(1), drawn, strict=True)])
+        for lines, drawn in zip(odds, draws, strict=True)
+    )
+    return rows, columns, 1 / (count * np.einsum("ki,ki->i", odds[0][:, rows], odds[1][:, columns]))
+
+
 def _excess(
     original: Array, residual: Float64Matrix, head: Head, grid: Grid, dtype: np.dtype[Any], matrix: int, usual: float
 ) -> float:
     """What to allow in the squared error, at the worst rank, beyond the grid's and a sixth of the squared units."""
-    b, a = head.b.astype(np.float64), head.a.astype(np.float64)
-    rows, columns, counts = _sample(b, a, grid, matrix)
-    shared = start_at(Shared(original, grid), rows * a.shape[1] + columns, FLOATS["F64"], matrix, "")
-    parts = np.hstack([b[rows] * a.T[columns], shared[:, None]])
-    frozen = np.cumsum(parts[:, ::-1], axis=1)[:, ::-1]  # a column for each rank
-    merged = original[rows, columns].astype(np.float64) + residual[rows, columns] + frozen[:, 0] - shared
-    units, excesses = _units(merged, dtype), []
-    for rank in {0, int(np.argmax(counts @ np.square(frozen))), head.rank}:
-        own = _units(frozen[:, rank], dtype)
-        cut = np.abs(frozen[:, rank]) / own % 1
-        # Only an entry whose unit differs counts, so that sampling adds no noise where the head is small.
-        excess = float(counts @ ((cut * (1 - cut) * own**2 - units**2 / 6) * (own != units))) - usual
-        squares = np.square(FLOAT32_ROUNDING * b[:, :rank])  # Their errors take a fifth of these, and chance the rest.
-        excesses.append(max(excess, EXCESS_TIMES * excess) + float(squares.sum() / 5 + np.linalg.norm(squares)))
-    return max(excesses)
+    b, a = head.b.astype(np.float64), head.a.T.astype(np.float64, order="C")
+    squares = np.square(b)
+    strengths, fourths = squares.sum(axis=0), np.einsum("ij,ij->j", squares, squares)
+    by_line = (squares.sum(axis=1), np.square(a) @ strengths) if strengths.any() else None
+    rows, columns, counts = _sample(by_line, grid, matrix)
+    positions = rows * len(a) + columns
+    shared = start_at(Shared(original, grid), positions, FLOATS["F64"], matrix, "")
+    parts = b.take(rows, axis=0)
+    parts *= a.take(columns, axis=0)
+    # How the squared norm of what a site freezes grows with each component, from the last to the first.
+    gram, crossed = (parts.T * counts) @ parts, (counts * shared) @ parts
+    growth = 2 * (crossed + np.triu(gram).sum(axis=1)) - gram.diagonal()
+    ranks = np.array([0, np.append(growth[::-1].cumsum()[::-1], 0).argmax(), head.rank])
+    is_frozen = np.arange(head.rank) >= ranks[:, None]
+    tails = is_frozen @ parts.T
+    merged = original.take(positions).astype(np.float64) + residual.take(positions) + tails[0]
+    excess = _rounding_excess(tails + shared, merged, counts, dtype) - usual
+    # The errors of a pulled B take a fifth of their squares, and chance the rest.
+    pulled = FLOAT32_ROUNDING**2 * (~is_frozen @ strengths / 5 + np.sqrt(~is_frozen @ fourths))
+    return float((np.maximum(excess, EXCESS_TIMES * excess) + pulled).max())
+
+
+@in_turn
+def _rounding_excess(frozen: Array, merged: Array, counts: Array, dtype: np.dtype[Any]) -> Array:
+    """For each row of `frozen`, by how much the squared error of rounding it exceeds that of rounding `merged`."""
+    own, units = _units(frozen, dtype), _units(merged, dtype)
+    cut = np.abs(frozen) / own
+    cut -= np.floor(cut)
+    # Only an entry whose unit differs counts, so that sampling adds no noise where the head is small.
+    excess: Array = ((cut * (1 - cut) * own**2 - units**2 / 6) * (own != units)) @ counts
+    return excess

@@ -18,7 +18,7 @@ os.register_at_fork(before=_turn.acquire, after_in_parent=_turn.release, after_i
 
 
 def in_turn(function: Callable[P, T]) -> Callable[P, T]:
-    """For work on a head's factors. A pass over a whole matrix is long enough to be worth a core of its own."""
+    """For calls of up to some 50 µs each. Longer ones are worth a core of their own."""
 
     @functools.wraps(function)
     def taking_turns(*args: P.args, **kwargs: P.kwargs) -> T:
