@@ -84,6 +84,7 @@ async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[byte
         node = store.peers.best([node for node, size in (await _starts(store, blob)).items() if size >= offset])
         if node is None:
             raise Unavailable("the start of this upload is gone; ask for the offset again", "resume")
+        call.invite()  # The site's link need not idle while the start is fetched, which takes seconds under load.
         async with store.peers.call(node, "GET", f"starts/{blob}?size={offset}", timeout=START_TIMEOUT) as response:
             async for chunk in intake.body_chunks(response, START_IDLE_S, store.meters.received):
                 yield chunk
