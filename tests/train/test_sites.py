@@ -7,6 +7,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import dp_accounting
 import pytest
 import torch
 from opacus.accountants import PRVAccountant
@@ -43,10 +44,12 @@ def lines_of(process):
 
 
 def independent_epsilon(budget):
-    """By Opacus's accountant, from the releases that are on disk. Its upper bound, less twice its error."""
-    accountant = PRVAccountant()
-    accountant.history = [(each["noise"], each["rate"], each["steps"]) for each in (budget["count"], *budget["rounds"])]
-    return accountant.get_epsilon(budget["goal"]["delta"], eps_error=0.001) - 0.002
+    """From the releases that are on disk. Opacus shares no code with the product, and Google's leaves no slack."""
+    opacus, google, delta = PRVAccountant(), dp_accounting.pld.PLDAccountant(), budget["goal"]["delta"]
+    opacus.history = [(each["noise"], each["rate"], each["steps"]) for each in (budget["count"], *budget["rounds"])]
+    for noise, rate, count in opacus.history:
+        google.compose(dp_accounting.PoissonSampledDpEvent(rate, dp_accounting.GaussianDpEvent(noise)), count)
+    return max(opacus.get_epsilon(delta, eps_error=0.001) - 0.002, google.get_epsilon(delta) - 1e-8)
 
 
 def test_a_four_bit_a_two_process_a_private_and_a_plain_site_train_together(cluster, tiny_model, tmp_path, launch):
