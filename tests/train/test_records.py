@@ -1,3 +1,4 @@
+import copy
 import gzip
 import json
 
@@ -126,6 +127,11 @@ def test_the_loss_can_cover_the_answers_only(tiny_model, template, expected):
         ("a.jsonl", '{"text": "x", "title": "secret"}', "line 1.*'title'.*--ignore"),
         ("a.jsonl", '{"text": "x", "Text": "secret"}', "line 1.*--ignore"),
         ("a.jsonl", '{"prompt": "x", "response": "y", "reasoning": ["secret"]}', "line 1.*'reasoning'"),
+        ("a.jsonl", '{"question": "secret", "answer": ["x"]}', "line 1.*field 'answer'.*no 'role'"),
+        ("a.jsonl", json.dumps({"messages": str([{"role": "user", "content": "secret"}])}), "'messages'.*not JSON"),
+        ("a.jsonl", '{"prompt": "x", "response": "secret", "train": false}', "line 1.*'train'.*--ignore"),
+        ("a.jsonl", json.dumps({"messages": CHAT, "loss_mask": [0, 1]}), "line 1.*'loss_mask'.*--ignore"),
+        ("a.jsonl", '{"messages": [{"role": "user", "content": [{"text": null}]}]}', "must be text"),
         ("a.jsonl", "[" * 100_000, "too deep"),
         ("a.txt", "secret é".encode("cp1252"), "UTF-8"),
         ("a.txt", "secret".encode("utf-16-le"), "UTF-8"),
@@ -133,12 +139,43 @@ def test_the_loss_can_cover_the_answers_only(tiny_model, template, expected):
         ("a.csv", "id,text\n1,secret", "table"),
         ("a.txt", " \n\n", "no text"),
     ],
-    ids=range(13),
+    ids=range(18),
 )
 def test_a_bad_file_is_refused_without_quoting_a_record(tmp_path, name, content, cause):
     with pytest.raises(Refused, match=cause) as refusal:
         read(tmp_path, name, content)
     assert "secret" not in str(refusal.value)
+
+
+@pytest.mark.parametrize(
+    "record",
+    [
+        {"messages": json.dumps(CHAT), "weight": 72.5},
+        {"Messages": [{"Role": turn["role"].title(), "Content": turn["content"]} for turn in CHAT]},
+    ],
+)
+def test_a_conversation_that_went_through_a_table_is_read(tmp_path, record):
+    assert read(tmp_path, "a.jsonl", json.dumps(record))[0].messages == CHAT
+    marked = {"messages": json.dumps([CHAT[0], CHAT[1] | {"train": "FALSE"}])}
+    assert read(tmp_path, "a.jsonl", json.dumps(marked), "messages")[0].untrained == (1,)
+
+
+@pytest.mark.parametrize("turns", [{"instruction": "Dose?", "output": "5 mg"}, {"messages": CHAT}])
+def test_completions_only_does_not_train_on_the_prompt_within_a_text(tmp_path, tiny_model, turns):
+    tokenizer = AutoTokenizer.from_pretrained(tiny_model())
+    records = read(tmp_path, "a.jsonl", json.dumps(turns | {"text": "user: Dose? assistant: 5 mg"}))
+    assert tokenize(records, tokenizer, 64) == tokenize(["user: Dose? assistant: 5 mg"], tokenizer, 64)
+    with pytest.raises(Refused, match=r"line 1.*--ignore 'text'"):
+        tokenize(copy.deepcopy(records), tokenizer, 64, True)
+    assert read_records(tmp_path / "a.jsonl", ignore=["text"])[0].messages == CHAT
+
+
+def test_an_empty_answer_is_passed_over(tiny_model):
+    template = "{% for m in messages %}{{ m.role }} {{ m.content }}<end>{% endfor %}"
+    template += "{% if add_generation_prompt %}assistant {% endif %}"
+    tokenizer = AutoTokenizer.from_pretrained(tiny_model(), chat_template=template)
+    (piece,) = tokenize([Conversation([CHAT[0], CHAT[1] | {"content": ""}, *CHAT])], tokenizer, 64, True)
+    assert [label for label in piece.labels if label >= 0] == tokenizer("5 mg<end>").input_ids
 
 
 def test_a_long_record_loses_no_token(tiny_model):

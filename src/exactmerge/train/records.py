@@ -18,12 +18,21 @@ class Conversation(NamedTuple):
     untrained: tuple[int, ...] = ()  # the messages that are marked as context only
 
 
+class Flattened(str):
+    """A record's text, where its turns are given beside it. Nothing shows which part of the text is an answer."""
+
+    where: str
+    field: str
+
+
 Record = str | Conversation
 
 FILE_BYTES = 1 << 30
 JSON_SUFFIXES = (".jsonl", ".ndjson", ".json")
 TABLE_SUFFIXES = (".csv", ".tsv", ".xlsx", ".xls", ".parquet")
-TEXT_FIELDS = ("text", "content", "messages", "conversations")
+CHAT_FIELDS = ("messages", "conversations")
+TEXT_FIELDS = ("text", "content", *CHAT_FIELDS)
+TURN_FIELDS = ("role", "from", "content", "value")
 SYSTEM_FIELDS = ("system", "system_prompt")
 # In the order in which they are joined to make the user's turn.
 ASKING_FIELDS = ("instruction", "prompt", "context", "input", "question", "query")
@@ -102,7 +111,7 @@ def _skip_space(text: str, position: int) -> int:
 
 
 def _is_chat(value: list[Any]) -> bool:
-    return all(isinstance(turn, dict) and ("role" in turn or "from" in turn) for turn in value)
+    return all(isinstance(turn, dict) and not {"role", "from"}.isdisjoint(map(_plain, turn)) for turn in value)
 
 
 def texts_in(value: Any) -> Iterator[str]:
@@ -127,7 +136,7 @@ def _record(value: Any, field: str | None, ignore: Collection[str], where: str) 
         key = field if field in value else next((key for key in value if _plain(key) == _plain(field)), None)
         if key is None:
             raise _lacks(f"field {quote(field)}", value, where)
-        content = _content(value[key], ignore, where)
+        content = _field(key, value[key], ignore, where)
     else:
         return _whole_record({key: item for key, item in value.items() if _plain(key) not in ignore}, ignore, where)
     return _as_record(content, None, where)
@@ -136,11 +145,10 @@ def _record(value: Any, field: str | None, ignore: Collection[str], where: str) 
 def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -> Record:
     keys, left = {_plain(key): key for key in fields}, dict(fields)
 
-    def take(*names: str) -> list[Any]:
-        return [left.pop(keys[name]) for name in names if name in keys]
+    def take(*names: str) -> list[str | list[Message]]:
+        return [_field(keys[name], left.pop(keys[name]), ignore, where) for name in names if name in keys]
 
-    def turns(role: str, values: list[Any]) -> list[Message]:
-        parts = [_content(value, ignore, where) for value in values]
+    def turns(role: str, parts: list[str | list[Message]]) -> list[Message]:
         text = "\n\n".join(part for part in parts if part and isinstance(part, str))
         messages = [message for part in parts if isinstance(part, list) for message in part]
         return messages + ([{"role": role, "content": text}] if text else [])
@@ -154,24 +162,33 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
     if answers and present(ASKING_FIELDS) and not fields.get(keys.get("text", "")):
         body = turns("user", take(*ASKING_FIELDS)) + turns("assistant", take(answers[0]))
     elif bodies:
-        body = _content(take(bodies[0])[0], ignore, where)
+        body = take(bodies[0])[0]
     else:
         raise _lacks("text, messages, or prompt and completion", fields, where)
     tools = None
     if isinstance(body, list):
-        body = turns("user", [_history(value) for value in take("history")]) + body
+        body = turns("user", take("history")) + body
         body = [turn for turn in turns("system", take(*SYSTEM_FIELDS)) if turn not in body] + body
-        tools = next(filter(None, map(_parsed, take("tools"))), None)
+        tools = _parsed(left.pop(keys.get("tools", ""), None)) or None
         if tools and not isinstance(tools, list):
             raise Refused(f"{where}: the field 'tools' must be a list")
     trained = "\n".join(texts_in(body)) if left else ""
     for key, item in left.items():
+        # Any other weight may be a patient's.
+        if _plain(key) in MARKS and (isinstance(mark := _mark(item), list) or mark == MARKS[_plain(key)]):
+            raise Refused(
+                f"{where}: the record's {quote(key)} would not be followed, since only a message can be marked as not "
+                f"to be trained on. Remove the record, mark its messages, or add --ignore {quote(key)}"
+            )
         # Many data sets repeat the prompt beside the whole text.
         if not LABELS.fullmatch(_plain(key)) and any(text not in trained for text in texts_in(item)):
             raise Refused(
                 f"{where}: the text in the field {quote(key)} would not be trained on. Move it into the record's "
                 f"text or messages, or leave it out with --ignore {quote(key)}"
             )
+    if isinstance(body, str) and any(left.get(keys.get(name, "")) for name in (*ANSWER_FIELDS, *CHAT_FIELDS)):
+        body = Flattened(body)
+        body.where, body.field = where, keys[bodies[0]]
     return _as_record(body, tools, where)
 
 
@@ -184,7 +201,7 @@ def _as_record(body: str | list[Message], tools: list[Any] | None, where: str) -
 
 
 def _is_untrained(message: Message, where: str) -> bool:
-    marks = {key: _parsed(value) for key, value in message.items() if _plain(key) in MARKS}
+    marks = {key: _mark(value) for key, value in message.items() if _plain(key) in MARKS}
     for key, value in marks.items():
         if value not in (0, 1):
             raise Refused(
@@ -192,6 +209,11 @@ def _is_untrained(message: Message, where: str) -> bool:
                 f"whole or not at all. If the field means something else, leave it out with --ignore {quote(key)}"
             )
     return any(value == MARKS[_plain(key)] for key, value in marks.items())
+
+
+def _mark(value: Any) -> Any:
+    """A spreadsheet writes FALSE, and as text."""
+    return _parsed(value.lower()) if isinstance(value, str) else value
 
 
 def _lacks(wanted: str, fields: dict[str, Any], where: str) -> Refused:
@@ -216,20 +238,34 @@ def _parsed(value: Any) -> Any:
         return value
 
 
-def _content(value: Any, ignore: Collection[str], where: str) -> str | list[Message]:
+def _field(key: str, value: Any, ignore: Collection[str], where: str) -> str | list[Message]:
+    name = _plain(key)
+    # A table's cell holds a list as text.
+    if name in (*CHAT_FIELDS, "history") and isinstance(value, str) and re.match(r"\s*\[\s*[\[\]{]", value):
+        value = _parsed(value)
+        if isinstance(value, str):
+            raise Refused(f"{where}: the field {quote(key)} holds a list as text that is not JSON; save it as JSON")
+    return _content(_history(value) if name == "history" else value, ignore, where, f" in the field {quote(key)}")
+
+
+def _content(value: Any, ignore: Collection[str], where: str, within: str = "") -> str | list[Message]:
     if value is None or isinstance(value, str):
         return (value or "").strip()
     if isinstance(value, list) and _is_chat(value):
         return [_message(turn, ignore, where) for turn in value]
-    raise Refused(f"{where}: expected text or a list of messages, and found {type(value).__name__}")
+    found = "a list whose items have no 'role'" if isinstance(value, list) else type(value).__name__
+    raise Refused(f"{where}: expected text or a list of messages{within}, and found {found}")
 
 
 def _message(turn: Message, ignore: Collection[str], where: str) -> Message:
     rest = {key: value for key, value in turn.items() if value is not None and _plain(key) not in ignore}
+    for key in [key for key in rest if _plain(key) in TURN_FIELDS]:
+        if _plain(key) not in rest:
+            rest[_plain(key)] = rest.pop(key)
     role = rest.pop("role" if "role" in rest else "from", None)
     content = rest.pop("content" if "content" in rest else "value", "")
-    if isinstance(content, list) and all(isinstance(part, dict) and "text" in part for part in content):
-        content = "".join(str(part["text"]) for part in content)
+    if isinstance(content, list) and all(isinstance(p, dict) and isinstance(p.get("text"), str) for p in content):
+        content = "".join(part["text"] for part in content)
     if not isinstance(role, str) or not isinstance(content, str):
         raise Refused(f"{where}: each message needs a role, and its 'content' must be text")
     for call in calls if isinstance(calls := rest.get("tool_calls"), list) else ():

@@ -9,7 +9,7 @@ from jinja2 import TemplateError
 
 from exactmerge.errors import Refused, quote
 from exactmerge.train.answers import TAG, Answers, Span
-from exactmerge.train.records import LABELS, ROLES, Conversation, Message, Record, texts_in
+from exactmerge.train.records import LABELS, ROLES, Conversation, Flattened, Message, Record, texts_in
 
 IGNORED = -100  # the label that transformers leaves out of the loss
 
@@ -43,10 +43,15 @@ def tokenize(records: Sequence[Record], tokenizer: Any, length: int, completions
 
 
 def _encode(record: Record, tokenizer: Any, answers: Answers, completions_only: bool) -> tuple[list[int], list[int]]:
+    if isinstance(record, Flattened) and completions_only:
+        raise Refused(
+            f"{record.where}: --completions-only cannot find the answer within the field {quote(record.field)}. To "
+            f"train on the turns beside it, add --ignore {quote(record.field)}"
+        )
     if isinstance(record, str):
         tokens, _ = _tokens(record, tokenizer, templated=False, located=False)
         return tokens, tokens
-    numbers = _picked(record, completions_only)
+    numbers = [number for number in _picked(record, completions_only) if not _is_empty(record.messages[number])]
     if tokenizer.chat_template:
         text = _render(tokenizer, record)
         _check_whole(record, text, tokenizer)
@@ -96,6 +101,10 @@ def _other_fields(message: Message) -> list[str]:
     """Those with text beside the content, such as reasoning and tool calls."""
     names = (name for name in message if name not in ("role", "content", "name", "type"))
     return [name for name in names if not LABELS.fullmatch(name) and any(texts_in(message[name]))]
+
+
+def _is_empty(message: Message) -> bool:
+    return not (message["content"] or _other_fields(message))
 
 
 def _join(chat: Conversation) -> tuple[str, list[Span]]:
