@@ -26,6 +26,16 @@ faster way here. A GPU and a large model were not measured.
 **Choice.** The `Learner` stays in memory all the same, for reasons other than speed: the tail is not rounded, the site
 keeps no second copy of the base on disk, and the user's model object, with its device and hooks, lives on.
 
+**Saving.** An adapter is wrong on any base but its own, which exists only in memory. So `save_pretrained` writes that base too.
+
+| Option | Outcome |
+| --- | --- |
+| The adapter alone | It does not load. Kept for a Trainer's `checkpoint-N`, which are written unasked. |
+| Name the workspace's base | Not built. It must be written all the same, and the next version would put another under that name. |
+| A wider adapter on the original base | Not built. The residual has full rank, so it would be another model. |
+| The whole base at each save, under one name | Built first. For DistilBERT it adds 256 MB to an adapter of 2.6 MB, each time. A copy of the folder loaded a later save's base without a word, and a save that was cut short left a base of zeros beside the old adapter. |
+| The whole base once a version, under a name of that start, renamed into place after the adapter, and linked by later saves | Chosen. |
+
 **Following the change.** The `Learner` first copied every changed matrix whole, after the download. It now takes each matrix
 on the pull's threads as it arrives, and puts in only the entries that moved. Milliseconds of CPU for a bfloat16 matrix of
 4096 x 4096, at a download of 110 MB at full size, on 4 cores of a busy machine:

@@ -68,6 +68,26 @@ def test_every_route_has_the_named_files_and_the_rest_is_listed(cluster, tmp_pat
         assert all((folder / name).read_bytes() == (embedder / name).read_bytes() for name in NAMED)
 
 
+@pytest.mark.parametrize(
+    ("file", "auto_map"),
+    [("tokenizer_config.json", {"AutoTokenizer": ["own.Own"] * 2}), ("config.json", {"AutoConfig": "own.Own"})],
+)
+def test_a_models_code_is_announced_and_never_run(cluster, tmp_path, tiny_model, caplog, monkeypatch, file, auto_map):
+    base = shutil.copytree(tiny_model(), tmp_path / "base")
+    config = json.loads((base / file).read_text()) | {"auto_map": auto_map, "tokenizer_class": "Own"}
+    config.pop("model_type", None)
+    write(base, {file: config, "own.py": f"open({str(tmp_path / 'ran')!r}, 'w')"})
+    federation = Federation(cluster, tmp_path, base)
+    assert "gets the Python code that the configs name: 'own.py'" in caplog.text
+    for _ in range(2):
+        Site(federation.url, federation.token("a"), tmp_path / "a").pull(rank=2)
+    assert caplog.text.count("Python code from its admin: 'own.py'") == 1
+    monkeypatch.setattr("builtins.input", lambda _: "y")
+    with pytest.raises(Refused, match="own Python code"):
+        _ = federation.learner("b").tokenizer
+    assert not (tmp_path / "ran").exists()
+
+
 def test_a_hub_model_is_fetched_with_what_its_configs_name(tmp_path, embedder, monkeypatch):
     def download(name, allow_patterns, ignore_patterns=(), revision=None):
         for file in listing(embedder):

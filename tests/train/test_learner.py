@@ -1,4 +1,6 @@
 import copy
+import errno
+import shutil
 import threading
 import time
 from unittest import mock
@@ -10,7 +12,8 @@ from opacus import GradSampleModule
 from peft import AutoPeftModelForCausalLM
 from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
 
-from exactmerge import Refused
+from exactmerge import ExactMergeError, Refused
+from exactmerge.checkpoints.writer import CheckpointWriter
 from exactmerge.deploy.local import down
 from exactmerge.train import steps
 from examples.clinic_notes import CLINICS, held_out_notes, training_notes
@@ -231,6 +234,28 @@ def test_a_saved_folder_loads_as_the_whole_model_even_rounds_later(cluster, tiny
         federation.close()
     assert gap(AutoPeftModelForCausalLM.from_pretrained(tmp_path / "saved"), saved) < 1e-5
     assert not any(path.is_dir() for path in (tmp_path / "checkpoint-3").iterdir())
+
+
+def test_a_base_is_saved_once_a_round_and_never_stands_in_for_another(federation, tmp_path):
+    learner, saved = federation.learner("site", rank=2), tmp_path / "saved"
+    rounds = learner.rounds()
+    train(learner, round := next(rounds))
+    for folder in (saved, saved, tmp_path / "best"):
+        round.model.save_pretrained(folder)
+    assert [file.stat().st_nlink for file in saved.rglob("model.safetensors")] == [2]
+    shutil.copytree(saved, tmp_path / "copy")
+    round.push(5)
+    federation.close()
+    train(learner, round := next(rounds))
+    full = mock.patch.object(CheckpointWriter, "write_matrix", side_effect=OSError(errno.ENOSPC, "full"))
+    with full, pytest.raises(ExactMergeError, match="no space left for the adapter's base"):
+        round.model.save_pretrained(saved)
+    for folder in (saved, tmp_path / "copy"):
+        with pytest.raises(OSError, match="exactmerge-base"):
+            AutoPeftModelForCausalLM.from_pretrained(folder)
+    assert learner.site.push(saved, 5, learner.site.pull(rank=2)) == round.push(5)
+    round.model.save_pretrained(saved)
+    assert gap(AutoPeftModelForCausalLM.from_pretrained(saved), round.model) < 1e-5
 
 
 def test_a_frozen_reference_adapter_may_be_added_in_each_round(cluster, tiny_model, tmp_path):

@@ -121,13 +121,13 @@ class Checkpoint:
         return sentences
 
     def remarks(self) -> list[str]:
-        """A sentence for each way in which the model is not the folder that it was made from."""
-        sent = {*self._files, *_weight_files(self.folder)[0], INDEX}
-        if not (left := companions.left_behind(self.folder, sent)):
-            return self._remarks
-        more = f" and {len(left) - LISTED} more" if len(left) > LISTED else ""
-        names = ", ".join(map(quote, left[:LISTED])) + more
-        return [*self._remarks, f"these stay here, and no pull or export will have them: {names}"]
+        """A sentence for each way in which the model is not the folder that it was made from, and for its code."""
+        sentences, sent = list(self._remarks), {*self._files, *_weight_files(self.folder)[0], INDEX}
+        if code := companions.code_among(self._files):
+            sentences.append(f"every site and export gets the Python code that the configs name: {_listed(code)}")
+        if left := companions.left_behind(self.folder, sent):
+            sentences.append(f"these stay here, and no pull or export will have them: {_listed(left)}")
+        return sentences
 
     def read(self, chunk: Chunk) -> Buffer:
         if (made := self._made.get((chunk.kind, chunk.name))) is not None:
@@ -232,6 +232,10 @@ def select(layout: Layout, targets: Sequence[str] | None) -> list[int]:
     if not chosen:
         raise Refused(f"the targets {quote(names)} match none of the model's matrices. {_choices([*modules.values()])}")
     return chosen
+
+
+def _listed(names: Sequence[str]) -> str:
+    return ", ".join(map(quote, names[:LISTED])) + (f" and {len(names) - LISTED} more" if len(names) > LISTED else "")
 
 
 def _weight_files(folder: Path) -> tuple[list[str], set[str]]:

@@ -6,7 +6,7 @@ name that the libraries look for, or because one of the model's configs names it
 
 import glob
 import re
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path, PurePosixPath
 from typing import Any
 
@@ -54,6 +54,10 @@ def travelling(folder: Path, embedder: bool = True) -> list[str]:
                 "Convert them with SentenceTransformer(source).save(folder)"
             )
     return sorted(names - pickles)
+
+
+def code_among(names: Iterable[str]) -> list[str]:
+    return [name for name in names if name.endswith(".py")]
 
 
 def left_behind(folder: Path, sent: Collection[str]) -> list[str]:

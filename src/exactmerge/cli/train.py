@@ -69,7 +69,8 @@ def run(args: argparse.Namespace) -> None:
         notes.setFormatter(logging.Formatter("exactmerge: %(message)s"))
         log.addHandler(notes)
         log.setLevel(logging.INFO)
-        log.propagate = False  # Opacus gives the root logger a handler, which would print each line again.
+        # Opacus gives the root logger a handler, which would print each line again, the client's too.
+        (ours := logging.getLogger("exactmerge")).propagate = False
         try:
             log.info("read %d records from %s", len(source.records), args.file)
             import transformers
@@ -85,7 +86,7 @@ def run(args: argparse.Namespace) -> None:
             ) from error
         finally:
             log.removeHandler(notes)
-            log.propagate = True
+            ours.propagate = True
 
 
 def _above(bound: int, kind: Callable[[str], float]) -> Callable[[str], float]:

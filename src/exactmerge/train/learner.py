@@ -30,11 +30,11 @@ from exactmerge.train import frozen, steps
 from exactmerge.train.deadline import Deadline, Uplink
 from exactmerge.train.group import own_group
 from exactmerge.train.live import LiveModel, Lora
-from exactmerge.train.loading import Load, default_loader
+from exactmerge.train.loading import Load, default_loader, without_code
 from exactmerge.train.patience import patiently
 from exactmerge.train.records import read_records
 from exactmerge.train.round import Round
-from exactmerge.train.saving import save_with_base
+from exactmerge.train.saving import SavedBase, save_with_base
 from exactmerge.train.weights import unthreaded
 
 log = logging.getLogger(__name__)
@@ -106,14 +106,14 @@ class Learner:
     def tokenizer(self) -> Any:
         if not any(path.name.startswith(("tokenizer", "vocab", "spiece")) for path in self._files.iterdir()):
             raise Refused("the model was created from a folder with no tokenizer; create it from one that has it")
-        tokenizer = AutoTokenizer.from_pretrained(self._files)
+        tokenizer = without_code(AutoTokenizer, self._files)
         self._setup.watch(tokenizer)
         return tokenizer
 
     @functools.cached_property
     def processor(self) -> Any:
         """For a model that hears or sees."""
-        return AutoProcessor.from_pretrained(self._files)  # type: ignore[no-untyped-call]
+        return without_code(AutoProcessor, self._files)
 
     def check(self) -> None:
         """Refuse a model or tokenizer that has changed in a way that no upload carries. `push` calls this."""
@@ -193,7 +193,7 @@ class Learner:
         self._stamp = self.group.lead("load_newest", lambda: patiently(fetch), apply)
         self.live.attach(lora, self._stamp)
         if self._loaded:
-            save_with_base(self.live.model, functools.partial(self._loaded.write_base, stamp=self._stamp))
+            save_with_base(self.live.model, SavedBase(self._stamp, self._loaded.write_base))
         self._ready = True
         return self._stamp
 

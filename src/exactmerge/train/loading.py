@@ -1,5 +1,6 @@
 """Makes a model from a folder, in the class that its checkpoint was made for."""
 
+import functools
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -15,13 +16,25 @@ Load = Callable[[Path], Any]
 BY_TASK = {"CAUSAL_LM": "AutoModelForCausalLM", "SEQ_2_SEQ_LM": "AutoModelForSeq2SeqLM"}
 
 
+def without_code(kind: Any, folder: Path, **options: Any) -> Any:
+    """Left to itself, transformers asks whether to run the code that the admin sent, here beside the records."""
+    try:
+        return kind.from_pretrained(folder, trust_remote_code=False, **options)
+    except ValueError as error:
+        if "trust_remote_code" not in str(error):
+            raise
+        raise Refused(
+            f"{kind.__name__} needs the model's own Python code, which exactmerge never runs. Read that code in "
+            f"{folder}. If you trust it, load with trust_remote_code=True, after a pull or in a Learner's `load`"
+        ) from None
+
+
 def default_loader(layout: Layout) -> Load:
     name = layout.model_class or BY_TASK.get(layout.task_type or "", "AutoModel")
     kind = getattr(transformers, name, None)
     if not isinstance(kind, type):
         raise Refused(f"transformers {transformers.__version__} has no class {name}; upgrade it")
-    load: Load = kind.from_pretrained  # type: ignore[attr-defined]
-    return load
+    return functools.partial(without_code, kind)
 
 
 def language_loader(device_name: str | None, dtype_name: str | None, quantize: str | None) -> Load:
@@ -47,12 +60,12 @@ def language_loader(device_name: str | None, dtype_name: str | None, quantize: s
         )
 
     def load(folder: Path) -> Any:
-        config = transformers.AutoConfig.from_pretrained(folder)
+        config = without_code(transformers.AutoConfig, folder)
         if config.is_encoder_decoder or not any(type(config) in mapping for mapping in _language_models()):
             raise Refused(f"this command trains causal language models only, and {config.model_type} needs a Learner")
         causal = type(config) in transformers.MODEL_FOR_CAUSAL_LM_MAPPING
         kind = transformers.AutoModelForCausalLM if causal else transformers.AutoModelForImageTextToText
-        model = kind.from_pretrained(folder, **options)
+        model = without_code(kind, folder, **options)
         if (
             getattr(model.config, "is_decoder", None) is False
             and type(config) in transformers.MODEL_FOR_MASKED_LM_MAPPING

@@ -1,9 +1,12 @@
 """A Learner's model saves a folder that loads by itself.
 
 An adapter is only the first components of the head. Its base is the version with all the rest folded in, which exists
-in memory alone, and the next version has another. So the base is saved with it.
+in memory alone, and the next version has another. So the base is saved with it. See journal/training-tail.md.
 """
 
+import contextlib
+import logging
+import os
 import re
 import shutil
 from collections.abc import Callable
@@ -11,26 +14,66 @@ from pathlib import Path
 from types import MethodType
 from typing import Any
 
-from exactmerge.client.files import disk_errors
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.client.files import DRAFT, Listing, disk_errors, listing, sync_tree
+from exactmerge.client.units import size_text
+from exactmerge.formats.pack import digest
+
+log = logging.getLogger(__name__)
 
 BASE = "exactmerge-base"  # a name that no folder of the user's has, since each save replaces it
 # A Trainer saves these unasked in each round, and resumes from them with the model that it has.
 TRAINER_CHECKPOINT = re.compile(r"(tmp-)?checkpoint-\d+")
 
 
-def save_with_base(model: Any, write_base: Callable[[Path], None]) -> None:
+class SavedBase:
+    """One start's base. It is written once, and further saves link to the same files."""
+
+    def __init__(self, stamp: Stamp, write: Callable[[Path, Stamp], None]) -> None:
+        self._stamp, self._write = stamp, write
+        self._last: tuple[Path, Listing] | None = None
+        # An adapter that outlives its base must fail to load, and not find another in its place.
+        self.name = f"v{stamp.version}-{digest(stamp.text().encode())[:12]}"
+
+    def put(self, base: Path) -> None:
+        """It appears whole or not at all, since a checkpoint that is partly written loads with zeros."""
+        if self._last == (base, listing(base)):
+            return
+        shutil.rmtree(base.parent, ignore_errors=True)  # A model that has mapped the old files keeps them.
+        draft = base.with_suffix(DRAFT)
+        try:
+            if not self._linked(draft):
+                self._write(draft, self._stamp)
+                size = size_text(sum(size for size, _ in listing(draft).values()))
+                log.warning("saved the adapter's base with it, which takes %s in %s", size, base.parent)
+            sync_tree(draft)
+            draft.rename(base)
+        finally:
+            shutil.rmtree(draft, ignore_errors=True)
+        self._last = base, listing(base)
+
+    def _linked(self, draft: Path) -> bool:
+        if self._last and listing(self._last[0]) == self._last[1]:
+            with contextlib.suppress(OSError):  # Links do not cross disks.
+                shutil.copytree(self._last[0], draft, copy_function=os.link)
+                return True
+            shutil.rmtree(draft, ignore_errors=True)
+        return False
+
+
+def save_with_base(model: Any, saved_base: SavedBase) -> None:
     def save_pretrained(self: Any, save_directory: str | Path, *arguments: Any, **options: Any) -> None:
         folder, config = Path(save_directory).absolute(), self.active_peft_config
-        before, base = config.base_model_name_or_path, folder / BASE
-        if options.get("is_main_process", True) and not TRAINER_CHECKPOINT.fullmatch(folder.name):
-            with disk_errors(folder, "the adapter's base"):
-                shutil.rmtree(base, ignore_errors=True)  # A model that has mapped the old files keeps them.
-                write_base(base)
-            config.base_model_name_or_path = str(base)
+        before, base = config.base_model_name_or_path, folder / BASE / saved_base.name
+        with_base = options.get("is_main_process", True) and not TRAINER_CHECKPOINT.fullmatch(folder.name)
+        config.base_model_name_or_path = str(base) if with_base else before
         try:
             # An embedding as it is in memory lacks its tail, and would be loaded over the base's.
             type(self).save_pretrained(self, save_directory, *arguments, **{"save_embedding_layers": False, **options})
         finally:
             config.base_model_name_or_path = before
+        if with_base:  # Last, so that a disk without room for it still has the training.
+            with disk_errors(folder, "the adapter's base"):
+                saved_base.put(base)
 
     model.save_pretrained = MethodType(save_pretrained, model)

@@ -2,13 +2,16 @@
 
 import logging
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from exactmerge.checkpoints.companions import code_among
 from exactmerge.client.settings import EPSILON, asked_epsilon
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.api import Latest
+from exactmerge.formats.layout import Layout
 from exactmerge.formats.review import METRICS_A_PUSH, Metrics
 
 log = logging.getLogger(__name__)
@@ -34,6 +37,16 @@ def warn_unless_private(latest: Latest, metrics: Metrics) -> None:
             "the admin's settings ask for an epsilon of %s, and a push adds no noise. Use `train --epsilon`, "
             "or, if this adapter was trained privately, send what was spent as the metric epsilon",
             quote(asked),
+        )
+
+
+def warn_of_new_code(layout: Layout, base: Path) -> None:
+    """`base` is that of the pull before."""
+    if code := [name for name in code_among(file.name for file in layout.files) if not (base / name).exists()]:
+        log.warning(
+            "this model comes with Python code from its admin: %s. Read it before you load the model, since "
+            "trust_remote_code runs it, and older releases of sentence-transformers do so unasked",
+            ", ".join(map(quote, code)),
         )
 
 

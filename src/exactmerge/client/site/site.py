@@ -19,7 +19,7 @@ from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import PATIENCE_S, route
 from exactmerge.client.site.changes import Changes, Each
 from exactmerge.client.site.folding import Folding, Scaling
-from exactmerge.client.site.notes import checked_metrics
+from exactmerge.client.site.notes import checked_metrics, warn_of_new_code
 from exactmerge.client.site.pulling import Output, Pull
 from exactmerge.client.site.sending import Sender
 from exactmerge.client.site.unfolded import Unfolded
@@ -116,6 +116,7 @@ class Site(Client):
 
         def fold(version: Unfolded, kept: Sequence[int]) -> Start:
             stamp = version.stamp(rank, targets)
+            warn_of_new_code(version.layout, self.workspace.base)
             with self.workspace.new_start(stamp) as folder:
                 folding = Folding(folder, self.workspace.base, version.layout, stamp, scaling)
                 downloaded_bytes = self._update(version, kept, folding)
