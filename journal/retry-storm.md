@@ -47,6 +47,12 @@ over the interpreter's lock. Its storm also ends in the end, where the real one 
 
 That 31% is 4% at a loop's real speed. Most of it is the probes that a node sends while it has a backlog.
 
+We simulated the full size once, with the new store only and loops at their usual speed: 64 nodes, 2,000 sites, 224 matrices, and 21
+nodes away for 40 s. It took about 25 minutes and 7 GB. The round was published 11 s after their return. No survivor lost its lease, the
+busiest loop ran at 7% while it waited, none had over 532 sockets, and `status` took 0.4 s at most.
+
+The slots cost a healthy round of 24 nodes nothing that we can tell from noise: 40.8 s with them, and 40.6 s without.
+
 ## What each mechanism gains
 
 `python -m tests.simulation storm nodes=24 sites=240 matrices=36 away_s=20 slower=16 is_light=True off=...`, one seed each.
