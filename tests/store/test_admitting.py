@@ -139,3 +139,15 @@ async def test_a_busy_node_refuses_only_the_copies_that_can_wait(has_queue, can_
     health.has_queue = has_queue
     with pytest.raises(Unavailable if is_refused else EOFError):
         await internal.get_blob(call)
+
+
+async def test_a_full_queue_turns_uploads_away_at_once(monkeypatch):
+    monkeypatch.setattr(admission, "MOST_QUEUED", 2)
+    gate, _ = gate_for("a")
+
+    async def upload():
+        async with gate.slot(100, 1):
+            await asyncio.sleep(0.01)
+
+    outcomes = await asyncio.gather(*(upload() for _ in range(5)), return_exceptions=True)
+    assert [outcome and outcome.code for outcome in outcomes] == [None] * 3 + ["busy"] * 2

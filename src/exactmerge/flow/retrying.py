@@ -1,9 +1,11 @@
 """How soon, and how often, failed work is tried again. See journal/retry-storm.md."""
 
+from collections import OrderedDict
+from collections.abc import Hashable
 from dataclasses import dataclass
 from random import Random
 
-from exactmerge.flow.constants import FIRST_PAUSE_S, LONGEST_PAUSE_S
+from exactmerge.flow.constants import FIRST_PAUSE_S, LONGEST_PAUSE_S, LONGEST_RETURN_S, RETURNS_PER_S
 
 
 @dataclass
@@ -42,3 +44,21 @@ class Backoff:
     def next_s(self) -> float:
         most_s, self._most_s = self._most_s, min(LONGEST_PAUSE_S, 2 * self._most_s)
         return self._random.uniform(most_s / 2, most_s)
+
+
+class Returns:
+    """When the sites that a busy node turns away should come back.
+
+    With one pause for all, their requests would grow as the square of their number, and leave no time to serve any.
+    """
+
+    def __init__(self) -> None:
+        self._due: OrderedDict[Hashable, float] = OrderedDict()  # A site counts once, however often it asks.
+
+    def pause_s(self, now: float, site: Hashable) -> int:
+        self._due.pop(site, None)
+        while self._due and next(iter(self._due.values())) < now:
+            self._due.popitem(last=False)
+        pause_s = min(LONGEST_RETURN_S, 1 + len(self._due) // RETURNS_PER_S)
+        self._due[site] = now + pause_s
+        return pause_s

@@ -131,6 +131,7 @@ class Latest(Struct, frozen=True):
     max_update: float | None = None  # which a site's rounding must not take its update over
     metrics: Metrics = {}  # that the calling site sent with its receipt's upload
     exposed: str = ""  # in words, how a version gives the calling site's update away, if one does
+    poll_s: float = 0.0  # the least `wait` that the node would like, for the number of sites that wait there
 
 
 class UploadState(Struct, frozen=True):

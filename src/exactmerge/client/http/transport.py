@@ -162,8 +162,9 @@ class Transport:
                 unusable.add(url)
                 if unusable.issuperset(self.nodes.urls):
                     raise ExactMergeError(f"{attempt.link}: {failure}", failure.code) from None
-            if failure.code == "busy":
-                alive_at = now
+            asked_s = failure.retry_after_s if isinstance(failure, Postponed) else 0.0
+            if failure.code == "busy":  # A crowded node may ask for more time than the patience.
+                alive_at = now + max(0.0, asked_s - LONGEST_BACKOFF_S)
             left_s = min(alive_at + self.patience_s, stuck_at + BUSY_PATIENCE * self.patience_s) - now
             if left_s <= 0:
                 advice = f"gave up after {now - stuck_at:.0f} s without progress; it is safe to try again"
@@ -173,7 +174,6 @@ class Transport:
                 log.warning("%s: %s; still trying", attempt.link, failure)
             if len(tried) >= min(3, len(self.nodes)):
                 backoff_s = min(2 * backoff_s, LONGEST_BACKOFF_S)
-                asked_s = failure.retry_after_s if isinstance(failure, Postponed) else 0.0
                 # Time in a node's queue has spaced the attempts already, and by now another node may be idle.
                 queued_s = now - began_at if failure.code == "busy" else 0.0
                 await asyncio.sleep(min(max(backoff_s, asked_s) * random.uniform(0.2, 1.0) - queued_s, left_s))

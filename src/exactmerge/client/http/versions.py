@@ -79,13 +79,14 @@ async def wait_for_version(
     """Returns once there is a version above `after`, a request for a resend or other news, or the time is up."""
     clock = asyncio.get_running_loop().time
     deadline = clock() + (math.inf if timeout_s is None else timeout_s)
+    poll_s = POLL_S
     while True:
-        wait_s = max(0.0, min(POLL_S, deadline - clock()))
+        wait_s = max(0.0, min(poll_s, deadline - clock()))
         path = route("models", model, "latest", seen=seen, after=after, wait=f"{wait_s:.3f}")
         latest = _heeded(transport, await transport.get(path, Latest, hold_s=wait_s, probes=False))
         if latest.version > after or latest.resend or (is_news and is_news(latest)) or clock() >= deadline:
             return latest
-        seen = latest.version
+        seen, poll_s = latest.version, max(POLL_S, latest.poll_s)
 
 
 async def get_document(transport: Transport, path: str, expected: str | None) -> bytes:

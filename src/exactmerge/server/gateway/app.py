@@ -63,10 +63,10 @@ def _json(value: object, status: int = 200) -> web.Response:
     return web.Response(body=encode(value), status=status, content_type="application/json", headers=headers)
 
 
-def _problem(error: ExactMergeError, down: tuple[str, ...] = ()) -> web.Response:
+def _problem(error: ExactMergeError, down: tuple[str, ...] = (), pause_s: int = 1) -> web.Response:
     if isinstance(error, Unavailable):
         response = _json(Problem("unavailable", error.code, str(error), down), 503)
-        response.headers["Retry-After"] = "1"
+        response.headers["Retry-After"] = str(pause_s)
         return response
     refused = isinstance(error, Refused)
     problem = Problem("refused" if refused else "error", error.code, str(error))
@@ -156,7 +156,10 @@ def _failure(call: Call, route: Route, error: Exception) -> web.StreamResponse:
         if call.request.transport:
             call.request.transport.abort()
         return call.response
-    return _problem(error, call.services.down() if call.site and error.code == "busy" else ())
+    if call.site and error.code == "busy":
+        pause_s = call.request.app[CROWD].returns[route.path].pause_s(host.now(), (call.generation, call.site))
+        return _problem(error, call.services.down(), pause_s)
+    return _problem(error)
 
 
 def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:

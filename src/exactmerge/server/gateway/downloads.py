@@ -62,16 +62,17 @@ async def latest(call: Call) -> Latest:
     def has_news() -> bool:
         return asked.after is None or call.model.version > asked.after or resend() or services.stopping
 
-    until = host.now() + min(asked.wait, limits.LONGEST_WAIT_S)
+    until, crowd = host.now() + min(asked.wait, limits.LONGEST_WAIT_S), call.request.app[CROWD]
     takes_a_place = call.site and asked.wait and not has_news()
-    async with call.request.app[CROWD].waits.claim(1, 0) if takes_a_place else nullcontext():
+    async with crowd.waits.claim(1, 0) if takes_a_place else nullcontext():
         while not has_news() and host.now() < until and call.request.transport:
             if mirror.problem or host.now() - mirror.confirmed_at > 5:
                 await mirror.sync()  # A node that is cut off must send its waiters elsewhere.
             elif not call.model.round.open:
                 await mirror.sync_since(syncs_begun)  # Now, so that the news of the publish waits for no write.
             if not has_news():
-                await mirror.signals(call.model.name).milestone.wait(min(3.0, until - host.now()))
+                look_s = min(max(3.0, crowd.poll_s / 2), until - host.now())
+                await mirror.signals(call.model.name).milestone.wait(look_s)
     await mirror.sync_since(syncs_begun)
     if call.site:
         check_site_token(services.view, SiteName(call.path("model"), call.site), call.token)
@@ -101,6 +102,7 @@ async def latest(call: Call) -> Latest:
         settings=model.policy.settings,
         upload_tolerance=model.policy.upload_tolerance,
         max_update=model.policy.max_update,
+        poll_s=crowd.poll_s,
         metrics=model.entries[call.site].measures.metrics if call.site in model.entries else {},
         exposed=exposure.told_to(model, call.site or ""),
     )

@@ -8,7 +8,7 @@ from typing import TypeVar
 from exactmerge import limits
 from exactmerge.errors import Unavailable
 from exactmerge.flow.admission import IntakeMeter, Reading, Window, redirect_after_s
-from exactmerge.flow.constants import LEAST_SLOT_BYTES, TICK_S
+from exactmerge.flow.constants import LEAST_SLOT_BYTES, MOST_QUEUED, TICK_S
 from exactmerge.server import host
 from exactmerge.server.host import Threads
 from exactmerge.server.store.health import Health
@@ -25,7 +25,7 @@ class Admission:
         self._checking = Budget(2 * checkers.count, "checks")  # Each thread has its next one at hand.
         self._mirror, self._meters, self._health = mirror, meters, health
         self._window = Window(memory_bytes)
-        self._budget = Budget(self._window.size, "uploads")
+        self._budget = Budget(self._window.size, "uploads", MOST_QUEUED)
         self._under_way: dict[asyncio.Timeout, None] = {}
         self._began = Signal()
 
@@ -70,9 +70,8 @@ class Admission:
                 return
             except Unavailable:
                 wait_s = TICK_S
-                if not self._window.is_growing or host.now() > until:
+                if not self._window.is_growing or host.now() > until or self._budget.waiting >= MOST_QUEUED:
                     raise
-                await asyncio.sleep(0)  # A full queue refuses without waiting.
 
     def _reading(self) -> Reading:
         return Reading(host.now(), self._meters.uploads.bytes, self._meters.received.bytes)

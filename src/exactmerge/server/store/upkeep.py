@@ -52,6 +52,7 @@ class Upkeep:
             if rule(self._mirror.view):
                 await self._mirror.transact(rule, "collect")
         self._collected = revision
+        await asyncio.sleep(len(view.blobs) / SWEPT_BLOBS_PER_S)
 
     async def _sweep(self) -> None:
         """Bring the disk and the ledger into agreement."""

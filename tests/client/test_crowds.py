@@ -1,0 +1,54 @@
+"""However many sites wait for a node, they leave it the time to serve them."""
+
+import time
+
+import msgspec
+from aiohttp import web
+
+from exactmerge.client.http import transport as transporting
+from exactmerge.client.http.transport import Transport
+from exactmerge.client.http.versions import POLL_S, wait_for_version
+from exactmerge.flow.constants import LONGEST_RETURN_S, RETURNS_PER_S
+from exactmerge.flow.retrying import Returns
+from exactmerge.formats.api import Latest
+from tests.client.test_core import problem, serve  # noqa: F401
+
+
+def test_the_pause_grows_with_the_crowd_and_goes_with_it():
+    returns = Returns()
+    pauses = [returns.pause_s(0.0, site) for site in range(200 * RETURNS_PER_S)]
+    assert (pauses[0], pauses[10 * RETURNS_PER_S], pauses[-1]) == (1, 11, LONGEST_RETURN_S)
+    assert returns.pause_s(LONGEST_RETURN_S + 1, "late") == 1
+
+
+def test_one_site_cannot_lengthen_the_pause_of_others():
+    returns = Returns()
+    assert {returns.pause_s(0.0, site) for site in ["noisy"] * 10_000 + ["quiet"]} == {1}
+
+
+async def test_a_site_stays_away_for_longer_than_its_patience_if_asked(serve, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(transporting, "LONGEST_BACKOFF_S", 0.05)
+    monkeypatch.setattr(transporting.random, "uniform", max)
+    asked_at = []
+
+    async def handler(request):
+        asked_at.append(time.monotonic())
+        answer = problem(503, "busy") if len(asked_at) == 1 else web.Response(text="1")
+        answer.headers["Retry-After"] = "2"
+        return answer
+
+    async with Transport(await serve(handler), "token", patience_s=0.2) as transport:
+        assert await transport.get("/v1/x", int) == 1
+    assert asked_at[1] - asked_at[0] > 1
+
+
+async def test_a_site_polls_for_as_long_as_a_crowded_node_would_like(serve):  # noqa: F811
+    waits, answers = [], [Latest(0, "", True, None, [], poll_s=poll_s) for poll_s in (20, 0)]
+
+    async def handler(request):
+        waits.append(float(request.query["wait"]))
+        return web.Response(body=msgspec.json.encode(answers.pop(0) if answers else Latest(1, "", True, None, [])))
+
+    async with Transport(await serve(handler), "token") as transport:
+        await wait_for_version(transport, "m", 0)
+    assert waits == [POLL_S, 20, POLL_S]
