@@ -12,7 +12,9 @@ def fair_rates(node_of, is_active, capacity):
         at_nodes, at_sites = np.bincount(node_of[is_rising], minlength=NODES), is_rising.sum(axis=1)
         node_room = capacity - np.bincount(node_of.ravel(), rates.ravel(), NODES)
         site_room = SITE_MB_S - rates.sum(axis=1)
-        rise = np.minimum((node_room / np.maximum(1, at_nodes))[node_of], (site_room / np.maximum(1, at_sites))[:, None])
+        rise = np.minimum(
+            (node_room / np.maximum(1, at_nodes))[node_of], (site_room / np.maximum(1, at_sites))[:, None]
+        )
         rates += np.where(is_rising, rise, 0)
         is_rising &= rise > 0.005
     return rates
