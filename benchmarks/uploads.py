@@ -14,6 +14,7 @@ import numpy as np
 from exactmerge.arithmetic.head import first_head, starting_factors
 from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
 from exactmerge.bench.workload import Workload
+from exactmerge.client.blas import one_blas_thread
 from exactmerge.codec.upload import Draft, read_record
 from exactmerge.formats.upload import Cover
 
@@ -65,4 +66,5 @@ def main():
 
 
 if __name__ == "__main__":
-    main()
+    with one_blas_thread():  # Its idle threads would spin on the cores that are being timed.
+        main()

@@ -15,7 +15,6 @@ from ml_dtypes import finfo
 
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.panels import KINDS, head_panels
-from exactmerge.arithmetic.turns import in_turn
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 
 CELLS: tuple[np.dtype[Any], ...] = tuple(map(np.dtype, (np.int8, np.int16, np.int32)))
@@ -91,7 +90,6 @@ def survey(original: Array, residual: Float64Matrix, head: Head, dtype: np.dtype
     return Survey(unit**2 * squares, chance, allowed, steps)
 
 
-@in_turn
 def _steps(by_row: Array, by_column: Array, squared_error: float, unit: float, least: float) -> Steps:
     """A line's size is the square of its mean root, which neither a few huge weights nor many zeros move far."""
     typical = max((float(np.median(by_row)) / len(by_column)) ** 2, least)

@@ -7,7 +7,6 @@ import numpy as np
 
 from exactmerge.arithmetic.blocks import row_blocks
 from exactmerge.arithmetic.panels import add_product
-from exactmerge.arithmetic.turns import in_turn
 from exactmerge.arithmetic.types import BFLOAT16, Array, Float64Matrix, Head
 
 OVERSAMPLING = 8
@@ -116,7 +115,6 @@ def _leading(target: Float64Matrix, norm: float, old_a: Float64Matrix, seed: int
     return _strongest(image, basis, old_a)
 
 
-@in_turn
 def _oversampled(old_a: Float64Matrix, seed: int) -> Array:
     rank, columns = old_a.shape
     fresh = np.random.default_rng(seed).standard_normal((min(OVERSAMPLING, columns - rank), columns))
@@ -142,7 +140,6 @@ def _orthonormal(rows: Float64Matrix) -> Float64Matrix:
     return rows
 
 
-@in_turn
 def _published(b: Float64Matrix, a: Float64Matrix, norm: float, scale: Scale) -> Head:
     """`norm * b` and `a` in bfloat16, no finer than is worth sending."""
     strengths = np.linalg.norm(b, axis=0)

@@ -8,7 +8,6 @@ from numpy.typing import DTypeLike
 
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic._kernels import PANEL_COLUMNS, PANEL_ROWS
-from exactmerge.arithmetic.turns import in_turn
 from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head
 
 KINDS = {dtype: kind for kind, dtype in enumerate(FLOATS.values())}
@@ -55,7 +54,6 @@ def in_panels(factor: Array, side: int, dtype: DTypeLike = np.float32) -> Array:
     return panels
 
 
-@in_turn
 def head_panels(head: Head, first: int, dtype: DTypeLike) -> Panels:
     """The components from `first` on, such that their product is the same on every processor."""
     left, right = in_panels(head.b[:, first:], PANEL_ROWS, dtype), in_panels(head.a[first:].T, PANEL_COLUMNS, dtype)

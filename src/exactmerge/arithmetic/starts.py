@@ -16,7 +16,6 @@ from exactmerge.arithmetic.bounds import norm
 from exactmerge.arithmetic.grid import Grid, Shared, Steps, place, survey
 from exactmerge.arithmetic.panels import add_product
 from exactmerge.arithmetic.rounding import dense_base, fold_tail, start_at
-from exactmerge.arithmetic.turns import in_turn
 from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head
 
 OUTGROWN = 2.0  # how much finer than it need be a grid may get
@@ -125,7 +124,6 @@ def _are_within_a_unit(
     return True
 
 
-@in_turn
 def _sample(squares: tuple[Array, Array] | None, grid: Grid, matrix: int) -> tuple[Array, Array, Array]:
     """Rows, columns, and how many entries each stands for. Half go by the weights' sizes, and half by the head's.
 
@@ -171,7 +169,6 @@ def _excess(
     return float((np.maximum(excess, EXCESS_TIMES * excess) + pulled).max())
 
 
-@in_turn
 def _rounding_excess(frozen: Array, merged: Array, counts: Array, dtype: np.dtype[Any]) -> Array:
     """For each row of `frozen`, by how much the squared error of rounding it exceeds that of rounding `merged`."""
     own, units = _units(frozen, dtype), _units(merged, dtype)

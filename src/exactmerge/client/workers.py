@@ -17,9 +17,9 @@ from exactmerge.limits import MIB
 
 MEMORY_BYTES = 1024 * MIB
 MOST_THREADS = 8
-# A matrix takes some fifty short calls, and work that grows with its entries. More threads than one for so many
-# entries would only queue for the interpreter's lock.
-ENTRIES_PER_THREAD, LEAST_THREADS = 1 << 18, 2
+# Rebuilding a matrix takes some fifty short calls, and work that grows with its entries. More threads than one for
+# so many entries would only queue for the interpreter's lock.
+ENTRIES_PER_THREAD, LEAST_THREADS = 1 << 18, 3
 RUNS_PER_THREAD = 8
 
 T = TypeVar("T")
@@ -51,9 +51,9 @@ def useful_threads(layout: Layout) -> int:
 
 
 @contextlib.contextmanager
-def in_runs(most: int) -> Iterator[Callable[..., Iterable[Any]]]:
+def in_runs() -> Iterator[Callable[..., Iterable[Any]]]:
     """A `map` on threads that hands them runs of items, since handing one over can cost more than its work."""
-    threads = min(most, jobs_at_once(1))
+    threads = jobs_at_once(1)
 
     def spread(function: Callable[[T], R], items: Iterable[T]) -> list[R]:
         listed = list(items)

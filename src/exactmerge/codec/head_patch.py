@@ -12,7 +12,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactmerge.arithmetic.turns import in_turn
 from exactmerge.arithmetic.types import BFLOAT16, Array, Head
 from exactmerge.codec import _prediction
 from exactmerge.codec.framing import bits_of, split_header
@@ -94,7 +93,6 @@ def _least_squares(old: Array, new: Array) -> _Fit | None:
     return _Fit(grids, basis @ basis.T, basis @ steps.T, np.vecdot(steps, steps), new.shape[1])
 
 
-@in_turn
 def _tables(fits: list[_Fit]) -> Array:
     """Both factors' recipes as they are sent. The unit of a mix is an exponent, counted from its grid's."""
     grids, gram, overlaps, squares, lengths = map(np.array, zip(*fits, strict=True))
@@ -111,7 +109,6 @@ def _tables(fits: list[_Fit]) -> Array:
     return np.concatenate([fields, np.rint(np.ldexp(mix.mT, -units[..., None]))], axis=2).astype(np.int32)
 
 
-@in_turn
 def _recipes(tables: Array) -> list[_Recipe]:
     fields = tables[..., :_FIELDS].cumsum(axis=1).clip(-200, 200)
     grids, units, misses = fields.transpose(2, 0, 1).astype(np.int32, order="C")
