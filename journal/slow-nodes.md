@@ -58,12 +58,13 @@ A site that waits for the next version at a silent node still takes up to 10.5 s
 
 ## What is left
 
-With 2,000 sites, [every case in a rush](../docs/simulator.md#one-failed-node) adds under 6 s. On clinic links three cases at the peak miss the goal of 8 s: slowed adds 9.7, lost 8.8 and paused 8.3.
+With 2,000 sites, [every case in a rush](../docs/simulator.md#one-failed-node) adds under 6 s. On clinic links three cases at the peak miss the goal of 8 s: slowed added 9.7, lost 8.8 and paused 8.3.
 Lost had added 7.8, before the simulator charged for requests and the retries were bounded; we did not trace the difference. A first round hides this, since it is 6 s slower when healthy.
 
 We traced the uploads of rank 64 with 400 sites on a fifth of the nodes' links. The site left a lost node 3 s after the fault. But it had sent 8 MB, and the second holder had only 2:
 a saturated node is that far behind, and in a healthy round it catches up later. So finding the fault costs 3 s, and sending those bytes again 2.5 s. The site then waited 1.2 to 2 s more while its new node
-fetched the start. It is now invited at once, which gained 0.5 s there. A slowed node also holds up each resume by about 0.9 s, because it is asked for its start until the ledger calls it degraded.
+fetched the start. It is now invited at once, which gained 0.5 s there. With 2,000 sites, and other changes
+since, the three then added 8.5, 9.0 and 9.3, so one run each shows no gain. A slowed node also holds up each resume by about 0.9 s, because it is asked for its start until the ledger calls it degraded.
 Untried: letting the largest uploads and their copies go first on a saturated link, so that less of them is in buffers.
 
 ## Tests that could not fail
