@@ -19,7 +19,7 @@ from exactmerge.formats.upload import Coded, Cover
 
 # A lossless code is tried as well if rounding takes more than this a value. It seldom takes less.
 MANY_BITS = 5.0
-RUN_VALUES = 1 << 19  # are decoded in one call. That is about a millisecond, and they stay in the caches.
+RUN_VALUES = 1 << 22  # are decoded in one call. That takes 10 ms, and getting the GIL back on a busy node takes 2.
 SURE = 0.99  # of a limit. The cluster measures an update by other sums than the site does.
 
 
