@@ -56,3 +56,16 @@ def test_copies_follow_the_nodes_but_never_fall_below_the_founding_number():
         toy.start(node)
         toy.stop(node)
     assert toy.view().copies == 3
+
+
+def test_a_matrix_is_watched_by_the_node_that_would_inherit_it():
+    costs, weights = (1, 1, 4) * 70, (("node3", 0.5),)
+    before, heirs = (deal("m", costs, NODES, NODES, weights) for deal in (placement.owners, placement.heirs))
+    for matrix, owner in enumerate(before):
+        assert heirs[matrix] == placement.owners("m", costs, NODES, NODES - {owner}, weights)[matrix]
+    assert placement.heirs("m", costs, frozenset("a"), frozenset("a")) == {}
+
+
+@pytest.mark.parametrize("number", [1, 2, 62, 63, 500])
+def test_each_node_takes_the_results_of_exactly_one_other(number):
+    assert {placement.partner(node, NODES - {node}, number) for node in NODES} == NODES

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from exactmerge.client.http import attempt
 from exactmerge.client.http.nodes import Nodes
-from exactmerge.flow import admission, capacity, fitness
+from exactmerge.flow import admission, capacity, covering, fitness
 from exactmerge.rounds import placement
 from exactmerge.server.node import membership
 from tests.simulation.cluster import Cluster
@@ -32,6 +32,18 @@ def spreading() -> None:
 def takeover() -> None:
     """A silent node keeps its matrices for half a minute."""
     membership.LEASE_S, placement.stands_in = 30, lambda *_: False
+    cover()
+
+
+def cover() -> None:
+    """No node sums the matrices of one that is behind."""
+    covering.Lags.is_behind = lambda *_: False
+
+
+def relief() -> None:
+    """Either is enough for a slow node whose link still carries its clinics."""
+    detection()
+    cover()
 
 
 def asking_elsewhere() -> None:

@@ -46,7 +46,7 @@ def added_s(rounds):
         ("slow-disk", "start", 0.3, "rush", switches.detection),
         ("paused", "close", 0.2, "rush", switches.takeover),
         ("lost", "close", 0.2, "clinic", switches.takeover),
-        ("slow", "start", 2, "clinic", switches.detection),
+        ("slow", "start", 2, "clinic", switches.relief),
         ("slow", "close", 0.2, "clinic", switches.detection),
         ("paused", "start", 4, "clinic", switches.asking_elsewhere),
     ],
@@ -83,6 +83,18 @@ def test_a_node_of_half_the_speed_stays_and_is_dealt_half():
         assert (weights, unfit) == ({"node0": 0.5}, set())
         assert rounds[-1].published_s < min(rounds[0].published_s, even_rounds[-1].published_s)
     assert unweighed == {}
+
+
+def round_with_a_starved_node(cluster):
+    """Too quick to step aside. Its weight is from the round before, when it was well."""
+    node = cluster.add_nodes(8)[0]
+    federation = Federation(cluster, 100, 28, timing.CLINIC, [64], upload_tolerance=0.1)
+    return [federation.round(), federation.round(at_start=lambda: node.slow_down(cores=0.25))]
+
+
+def test_a_node_that_falls_behind_has_its_sums_made_elsewhere_too():
+    on, off = on_and_off(switches.cover, round_with_a_starved_node)
+    assert max(map(added_s, on)) < 4 < added_s(off)
 
 
 def test_a_rush_makes_no_healthy_node_seem_slow_and_loads_all_alike():

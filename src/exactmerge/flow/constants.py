@@ -59,6 +59,9 @@ LAPSED_SILENCE_S = 2.0  # the same once the peer's lease has ended
 MOST_AVOIDED = 1 / 8  # of the peers, or one. If a node finds more at fault, the fault is more likely its own.
 RETURN_S = 10.0  # for a failed node to come back, while it is avoided and its copies wait; by then its lease has told
 OVERDUE_S = 6.0  # with no new result in a closed round, after which idle nodes repeat the work; twice a lease
+BEHIND_S = 8.0  # by which a peer's sums trail this node's before it makes them too. At 4, a fifth were made twice.
+BEHIND_AFTER_CLOSE_S = 3.0  # Nobody gathers then, and no peak is left to pass.
+LEVEL_S = 3.0  # A sum that trails by less is keeping up: gathering and a slow read take that.
 FIRST_OVERDUE_S = 15.0  # the same before the first result, when there is no sign of how long one takes
 
 # Requests to peers. See journal/retry-storm.md.
@@ -74,7 +77,7 @@ FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 1.0  # at most, before work that no node 
 # Background
 SPARE_SHARE = 0.25  # Below this share of its peak rate, a node is as good as idle.
 IDLE_BYTES_PER_S = 8 * MIB  # So is it below this, since a peak says little until the node has been busy.
-DOWNLOADS_FIRST_S = 1.0  # after a publish, for the downloads to begin before background work looks for room
+DOWNLOADS_FIRST_S = 2.0  # after a publish, for sites to connect. Until then an idle link is no sign of room.
 DEADLINE_S = 120.0  # the longest that a copy beyond a quorum waits for idle nodes
 
 # Repair

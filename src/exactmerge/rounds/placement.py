@@ -3,15 +3,18 @@
 import hashlib
 import zlib
 from bisect import bisect
-from collections.abc import Collection, Iterable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import lru_cache
-from itertools import accumulate
+from itertools import accumulate, chain
 
 from exactmerge.errors import Refused
 from exactmerge.flow import memory
 from exactmerge.formats.layout import Layout
 from exactmerge.rounds.facts import BlobId, Copies
 from exactmerge.rounds.view import Model, View
+
+Dealing = tuple[str, tuple[int, ...], frozenset[str], frozenset[str], tuple[tuple[str, float], ...]]  # for `owners`
 
 
 @lru_cache(maxsize=16384)
@@ -33,15 +36,47 @@ def owners(
     Matrices are first dealt to all members, working or not. Then those of the absent are dealt again, so a
     failure moves only the matrices that it must, and every other sum stays where it is.
     """
-    load, weight = dict.fromkeys(members | working, 0), dict.fromkeys(members | working, 1.0) | dict(weights)
-    owner = [""] * len(costs)
+    load, owner = Counter[str](), [""] * len(costs)
     for nodes in (members | working, working):
-        for matrix in sorted(range(len(costs)), key=lambda matrix: -costs[matrix]):
-            if owner[matrix] not in nodes:
-                order, cost = rendezvous_order(f"{model}/{matrix}", nodes), costs[matrix]
-                owner[matrix] = min(order, key=lambda node: (load[node] + cost) / weight[node])
-                load[owner[matrix]] += cost
+        absent = [matrix for matrix, node in enumerate(owner) if node not in nodes]
+        for matrix, node in _deal(model, costs, absent, nodes, dict(weights), load):
+            owner[matrix] = node
     return tuple(owner)
+
+
+def _deal(
+    model: str,
+    costs: Sequence[int],
+    matrices: Iterable[int],
+    nodes: frozenset[str],
+    weights: dict[str, float],
+    load: Counter[str],
+    without: str = "",
+) -> Iterator[tuple[int, str]]:
+    for matrix in sorted(matrices, key=lambda matrix: -costs[matrix]):
+        order, cost = rendezvous_order(f"{model}/{matrix}", nodes), costs[matrix]
+        node = min(
+            (node for node in order if node != without), key=lambda node: (load[node] + cost) / weights.get(node, 1.0)
+        )
+        load[node] += cost
+        yield matrix, node
+
+
+@lru_cache(maxsize=1024)
+def heirs(
+    model: str,
+    costs: tuple[int, ...],
+    members: frozenset[str],
+    working: frozenset[str],
+    weights: tuple[tuple[str, float], ...] = (),
+) -> dict[int, str]:
+    """Who would be dealt each matrix if its owner alone failed."""
+    owner, load, owned = owners(model, costs, members, working, weights), Counter[str](), defaultdict(list)
+    for matrix, node in enumerate(owner):
+        load[node] += costs[matrix]
+        owned[node].append(matrix)
+    dealt = (_deal(model, costs, owned[node], working, dict(weights), load.copy(), node) for node in owned)
+    return dict(chain.from_iterable(dealt)) if len(working) > 1 else {}
 
 
 def too_small(view: View, layout: Layout) -> set[str]:
@@ -67,17 +102,30 @@ def check_memory(view: View, layout: Layout) -> None:
         raise Refused(f"{lack_of_memory(view, layout, min(small))}; {advice}", "too_large")
 
 
-def matrices_of(view: View, model: str, layout: Layout, node: str) -> set[int]:
+def _dealing(view: View, model: str, layout: Layout, node: str) -> Dealing | None:
     costs, small = tuple(spec.rows * spec.columns for spec in layout.matrices), too_small(view, layout)
     if node in small:
-        return set()
+        return None
     # A node that has only lost its lease keeps its sums: it may be back in a moment.
     working = view.fit if node in view.live or node in view.draining else view.fit | {node}
     weights = tuple(view.model(model).round.weights.items())
-    dealt = owners(
-        model, costs, frozenset(view.members) - small, working - small or (view.live | {node}) - small, weights
-    )
-    return {matrix for matrix, owner in enumerate(dealt) if owner == node}
+    return model, costs, frozenset(view.members) - small, working - small or (view.live | {node}) - small, weights
+
+
+def matrices_of(view: View, model: str, layout: Layout, node: str) -> set[int]:
+    dealing = _dealing(view, model, layout, node)
+    return {matrix for matrix, owner in enumerate(owners(*dealing)) if owner == node} if dealing else set()
+
+
+def wards_of(view: View, model: str, layout: Layout, node: str, matrices: Iterable[int]) -> dict[str, set[int]]:
+    """By owner, those of these matrices that this node would inherit."""
+    wards = defaultdict(set)
+    if dealing := _dealing(view, model, layout, node):
+        owner, heir = owners(*dealing), heirs(*dealing)
+        for matrix in sorted(matrices):
+            if heir.get(matrix) == node:
+                wards[owner[matrix]].add(matrix)
+    return wards
 
 
 def stands_in(view: View, model: str, matrix: int, node: str, depth: int) -> bool:
@@ -104,6 +152,16 @@ def in_other_zones(view: View, candidates: Collection[str], holders: Collection[
     apart = [node for node in free if view.members[node].zone not in used]
     has_few_zones = len(_zones(view, view.members.keys() - view.draining)) < view.copies
     return apart or (free if len(holders) < (view.copies if has_few_zones else view.quorum) else [])
+
+
+def partner(node: str, candidates: Collection[str], number: int) -> str:
+    """Who holds the second copy of a node's results in round `number`.
+
+    All nodes send theirs in the same second, before any load could show. So each picks the one that is equally far
+    along a ring, and every node takes in as much as it sends.
+    """
+    ring = sorted(candidates)
+    return ring[(bisect(ring, node) + number) % len(ring)]
 
 
 def is_spread(view: View, holders: Collection[str]) -> bool:

@@ -152,6 +152,12 @@ async def usage(call: Call) -> Usage:
     return call.services.usage()
 
 
+@routes.add("GET", "/peer/summed/{name}/{round}/{matrix}", Access.PEER)
+async def summed(call: Call) -> int:
+    """How many of a round's uploads this node has added for one matrix."""
+    return call.services.summed(call.path("name"), call.number("round"), call.number("matrix"))
+
+
 @routes.add("GET", "/peer/load", Access.PEER)
 async def load(call: Call) -> web.Response:
     """How this node's link and disk are doing, with zeros after it so that the caller can time its own link."""

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -37,6 +38,7 @@ class Services:
     bulk: Budget  # of memory, for large requests
     forms: Budget  # of memory, for making uploads of forms
     heads: Heads
+    summed: Callable[[str, int, int], int]  # uploads, by model, round and matrix
     stopping: bool = False
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
     pending: dict[str, asyncio.Task[web.StreamResponse]] = field(default_factory=dict)  # slow requests, by ticket

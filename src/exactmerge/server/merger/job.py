@@ -22,6 +22,7 @@ from exactmerge.formats.upload import parse_record
 from exactmerge.rounds import placement, rules
 from exactmerge.rounds.facts import Recorded
 from exactmerge.rounds.view import Model
+from exactmerge.server import host
 from exactmerge.server.host import Pool, Threads
 from exactmerge.server.merger import results
 from exactmerge.server.merger.following import Slice, follow
@@ -74,20 +75,28 @@ class Tools:
     def backlog_bytes(self) -> float:
         return sum(job.backlog_bytes() for job in self.summing)
 
+    def jobs_of(self, name: str, number: int) -> list["Job"]:
+        return [job for job in self.summing if (job.name, job.round.number) == (name, number)]
+
+    def summed(self, name: str, number: int, matrix: int) -> int:
+        """How many of that round's uploads this node has added for the matrix."""
+        return max((len(job.summed) for job in self.jobs_of(name, number) if matrix in job.matrices), default=0)
+
 
 class Job:
     def __init__(self, tools: Tools, model: Model, layout: Layout, matrices: Collection[int]) -> None:
         self.round = model.round
         self.matrices = set(matrices)  # those still wanted; others may remove from it at any time
-        self._tools, self._name, self._layout = tools, model.name, layout
+        self._tools, self.name, self._layout = tools, model.name, layout
         self._store, self._catalog, self._mirror = tools.store, tools.catalog, tools.store.mirror
         self._read_early: dict[int, asyncio.Task[Earlier]] = {}
         self._sides = [spec.rows + spec.columns for spec in layout.matrices]
-        self._summed: list[Receipt] = []
+        self.summed: list[Receipt] = []
+        self.busy_s = 0.0  # that the sums have taken, without their waits for uploads
 
     @property
     def _model(self) -> Model:
-        return self._mirror.view.model(self._name)
+        return self._mirror.view.model(self.name)
 
     async def run(self) -> None:
         if (start := self.round.restores) is not None:
@@ -101,7 +110,7 @@ class Job:
             await self._start_early_reads(stack)
             # Beyond that, a round with no upload yet costs nothing, however many models share the cluster.
             while self._is_idle():
-                await self._mirror.signals(self._name).changed.wait(None)
+                await self._mirror.signals(self.name).changed.wait(None)
             await stack.enter_async_context(self._room())
             self._tools.summing[self] = None
             stack.callback(self._tools.summing.pop, self)
@@ -115,16 +124,16 @@ class Job:
     def _is_urgent(self) -> bool:
         """A round that is open, or that waits for lost data, must not keep the others out of the memory."""
         view = self._mirror.view
-        model = view.models.get(self._name)
+        model = view.models.get(self.name)
         return not (model is None or model.round.open or placement.unreachable_inputs(view, model))
 
     def backlog_bytes(self) -> float:
         """About how much of the accepted uploads this job has still to add."""
         view = self._mirror.view
-        model = view.models.get(self._name)
+        model = view.models.get(self.name)
         if model is None or model.round.number != self.round.number:
             return 0
-        waiting = model.counted[len(self._summed) :]
+        waiting = model.counted[len(self.summed) :]
         sizes = [view.upload_copies(model.blob(receipt.upload)).size for receipt in waiting[:SAMPLES]]
         return self._share(self.matrices) * len(waiting) * statistics.fmean(sizes) if sizes else 0
 
@@ -137,7 +146,7 @@ class Job:
 
     async def _wait_for_room(self) -> None:
         """A round opens just as every site wants the last one's version, and they come first."""
-        changed = self._mirror.signals(self._name).changed
+        changed = self._mirror.signals(self.name).changed
         while not await changed.until(lambda: not self._is_idle(), TICK_S) and not self._store.health.has_room():
             pass
 
@@ -183,17 +192,19 @@ class Job:
                     accumulator.add_all([(one, next(weights)) for one in decode_to_merge(run, self._layout)], spread)
 
         sums = dict(await all_of(*map(start, sorted(matrices))))
-        uploads = self._summed = []
+        uploads = self.summed = []
         share = self._share(matrices)
         async with aclosing(
-            follow(self._store, self._name, number, matrices, share, self._tools.window_bytes)
+            follow(self._store, self.name, number, matrices, share, self._tools.window_bytes)
         ) as groups:
             async for group in groups:
                 sums = {matrix: sums[matrix] for matrix in sums if matrix in matrices}
                 work, lanes = list(sums.items()), min(len(sums), self._tools.threads.count)
                 large = any(specs[matrix].rows * specs[matrix].columns > 1 << 22 for matrix in sums)
                 spread = self._spread(len(sums)) if large else map
+                began = host.now()
                 await all_of(*(self._tools.threads.run(add, work[lane::lanes], group, spread) for lane in range(lanes)))
+                self.busy_s += host.now() - began
                 uploads += [item.receipt for item in group]
         self._store.meters.note_end("sum")
         return sums, uploads
@@ -257,5 +268,5 @@ class Job:
         placed = await self._store.writer.put(self.round.model_id, self.round.number, made.parts, made.header)
         failpoints.reach("after_result")
         recorded = Recorded(inputs, self._store.node, made.result)
-        await self._mirror.transact(lambda view: rules.record(view, self._name, matrix, recorded, placed), "record")
+        await self._mirror.transact(lambda view: rules.record(view, self.name, matrix, recorded, placed), "record")
         self._store.meters.note_end("result")

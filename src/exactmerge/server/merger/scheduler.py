@@ -1,9 +1,10 @@
 """Keeps a node's jobs in step with the matrices that the ledger's view gives it."""
 
 import asyncio
+import logging
 from collections.abc import Iterator
 
-from exactmerge.flow.constants import LOOK_S
+from exactmerge.flow.constants import LOOK_S, TICK_S
 from exactmerge.flow.hedging import MergeWatch
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.formats.layout import Layout
@@ -12,15 +13,22 @@ from exactmerge.rounds import placement, rules
 from exactmerge.rounds.facts import Round
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
+from exactmerge.server.merger.covering import Lookout
 from exactmerge.server.merger.job import Job, Tools
-from exactmerge.server.store.waiting import forever, spawn
+from exactmerge.server.store.waiting import all_of, forever, spawn
 
 SLICE_BYTES = 16 * MIB  # the most of one upload that a job reads at once, unless one matrix takes more
 RESTART_S = 10.0  # for a job that gave up its memory while the round is open
 
+log = logging.getLogger(__name__)
+
 
 def _same_work(one: Round, other: Round) -> bool:
     return (one.number, one.dropped, one.restores) == (other.number, other.dropped, other.restores)
+
+
+def _missing(view: View, model: Model, layout: Layout) -> set[int]:
+    return {matrix for matrix in range(len(layout.matrices)) if not rules.has_result(view, model, matrix)}
 
 
 def _groups(layout: Layout, matrices: set[int], memory: MemoryPlan) -> Iterator[list[int]]:
@@ -46,10 +54,11 @@ class Scheduler:
         self._tools, self._name, self._mirror, self._node = tools, name, tools.store.mirror, tools.store.node
         self._jobs: dict[Job, asyncio.Task[None]] = {}
         self._watch: tuple[Round, MergeWatch] | None = None
+        self._lookout: Lookout | None = None
 
     async def run(self) -> None:
         try:
-            await forever(self.step, 0, "scheduling the merge")
+            await all_of(forever(self.step, 0, "scheduling the merge"), forever(self.look, 0, "watching other mergers"))
         finally:
             for task in self._jobs.values():
                 task.cancel()
@@ -58,11 +67,15 @@ class Scheduler:
         layout = await self._tools.catalog.layout(self._mirror.view.model(self._name))
         view = self._mirror.view
         model = view.model(self._name)
-        missing = {matrix for matrix in range(len(layout.matrices)) if not rules.has_result(view, model, matrix)}
+        missing = _missing(view, model, layout)
         dealt = placement.matrices_of(view, self._name, layout, self._node)
         is_degraded = self._tools.store.health.is_degraded()
         wanted = set() if is_degraded else dealt & missing
-        stood_in = [matrix for job in self._jobs for matrix in sorted(job.matrices & missing - wanted)]
+        lookout, others = self._lookout_for(model, layout), missing - wanted
+        # An owner that has died since is no longer behind, and its matrices are among those dealt.
+        caught_up = lookout.covered - lookout.behind if model.round.open else set()
+        begun = [matrix for job in self._jobs for matrix in sorted(job.matrices - caught_up)]
+        stood_in = [matrix for matrix in dict.fromkeys([*begun, *sorted(lookout.behind)]) if matrix in others]
         spare = 0  # how many of those go on. Without a bound, nodes that come and go would pile up work here.
         if not model.round.open:
             # A sum is too near its end to give up because its first owner has come back.
@@ -70,12 +83,14 @@ class Scheduler:
         elif model.accepted and self._node in view.fit and not is_degraded:
             # A node that comes back may well be slow again, and its stand-ins would then have to start over.
             spare = 1 + len(wanted) // 2
+        kept = wanted.union(stood_in[:spare])
         for job, task in list(self._jobs.items()):
-            job.matrices &= wanted.union(stood_in[:spare])
+            job.matrices &= kept
             if task.done() or not job.matrices or not _same_work(job.round, model.round):
                 task.cancel()
                 del self._jobs[job]
         overdue = self._overdue(view, model, missing)
+        wanted |= set() if is_degraded else lookout.behind & kept
         if not self._jobs and not wanted:
             wanted = overdue
         for group in _groups(layout, wanted.difference(*(job.matrices for job in self._jobs)), self._tools.memory):
@@ -86,6 +101,30 @@ class Scheduler:
             await signals.changed.wait(None)  # No job has memory to give up yet, so an idle model costs nothing.
         else:
             await signals.milestone.wait(RESTART_S if model.round.open else LOOK_S)
+
+    async def look(self) -> None:
+        """Apart from `step`, since a node that is behind is slow to say so."""
+        layout = await self._tools.catalog.layout(self._mirror.view.model(self._name))
+        view, signals = self._mirror.view, self._mirror.signals(self._name)
+        model = view.model(self._name)
+        lookout = self._lookout_for(model, layout)
+        missing = _missing(view, model, layout) if model.counted and model.round.restores is None else set()
+        wards = placement.wards_of(view, self._name, layout, self._node, missing) if missing else {}
+        if lookout.is_at_rest(model, wards):
+            await signals.changed.wait(None)
+        else:
+            before = lookout.behind
+            await lookout.look(model, placement.matrices_of(view, self._name, layout, self._node) & missing, wards)
+            if lookout.behind - before:
+                log.info("also summing matrices %s, whose owners are behind", sorted(lookout.behind - before))
+            if lookout.behind != before and model.round.open:
+                signals.milestone.fire()
+        await asyncio.sleep(TICK_S)
+
+    def _lookout_for(self, model: Model, layout: Layout) -> Lookout:
+        if self._lookout is None or not _same_work(self._lookout.round, model.round):
+            self._lookout = Lookout(self._tools, model, layout)
+        return self._lookout
 
     def _overdue(self, view: View, model: Model, missing: set[int]) -> set[int]:
         """For a merger that holds its lease and still gets nowhere, such as one that is cut off from the blobs."""

@@ -9,7 +9,7 @@ from typing import Any, cast
 from aiohttp import web
 
 from exactmerge import limits
-from exactmerge.flow.constants import DOWNLOADS_FIRST_S, LEAST_SLOT_BYTES, TICK_S
+from exactmerge.flow.constants import LEAST_SLOT_BYTES, TICK_S
 from exactmerge.flow.files import FilePlan
 from exactmerge.flow.memory import plan_for
 from exactmerge.formats.names import token_hash
@@ -84,6 +84,7 @@ class Node:
             bulk=Budget(memory.transfers, "large requests", 1000),
             forms=Budget(memory.forms, "forms"),
             heads=Heads(memory.heads),
+            summed=self._tools.summed,
         )
         self._runner = web.AppRunner(
             build_app(self.services, Crowd(files, host.accepted)),
@@ -153,7 +154,6 @@ async def _work(membership: Membership, tools: Tools, services: Services, accept
 
 async def _read_heads(services: Services, model: Model, version: int) -> None:
     """While the sites train. Otherwise the first uploads would wait for every head to be fetched and decoded."""
-    await asyncio.sleep(DOWNLOADS_FIRST_S)
     for matrix, unkept in enumerate(services.heads.unkept_bytes(await services.catalog.layout(model))):
         await services.store.health.wait_for_room(lambda: model.accepted or model.version != version)
         if unkept or model.accepted or model.version != version:
@@ -183,6 +183,7 @@ async def _tend_models(tools: Tools, services: Services) -> None:
                         tasks.create_task(forever(partial(warm_early, store, catalog, name), 0, "reading results")),
                     ]
                 elif model.version > versions.get(name, 0) and not store.health.is_degraded():
+                    store.health.expect_downloads()
                     spawn(warm(catalog, model))
                     spawn(_read_heads(services, model, model.version))
                 if model.version >= 0:

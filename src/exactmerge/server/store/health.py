@@ -7,7 +7,7 @@ from collections.abc import Callable
 from exactmerge.errors import Unavailable
 from exactmerge.flow import background
 from exactmerge.flow.capacity import Capacity, Channel, Load, OwnCapacity
-from exactmerge.flow.constants import DEGRADED_S, PROBE_BYTES, TICK_S
+from exactmerge.flow.constants import DEGRADED_S, DOWNLOADS_FIRST_S, PROBE_BYTES, TICK_S
 from exactmerge.flow.fitness import Fitness, SelfCheck, Standing
 from exactmerge.flow.probes import Probes
 from exactmerge.flow.rates import Rate
@@ -36,6 +36,7 @@ class Health:
         self.merge_backlog: Callable[[], float] = float  # in bytes
         self.is_finishing: Callable[[], bool] = bool  # results, which moves no bytes until they are made
         self.stepped_aside = Signal()
+        self._downloads_by = 0.0
         self._capacity, self._busy, self._probes, self._check = OwnCapacity(), Rate(), Probes(), SelfCheck()
 
     @property
@@ -76,12 +77,16 @@ class Health:
         if self.is_degraded():
             raise self.degraded()
 
+    def expect_downloads(self) -> None:
+        self._downloads_by = host.now() + DOWNLOADS_FIRST_S
+
     def has_room(self) -> bool:
         """For work that no site waits for."""
         meter = self._meters.for_sites
         rate = meter.rate.so_far(meter.bytes)
         is_behind = background.is_moving(rate, self._busy.per_s) and self.merge_backlog() > 0
-        return background.has_room(rate, meter.rate.peak, self.has_queue or is_behind)
+        expects_sites = host.now() < self._downloads_by
+        return background.has_room(rate, meter.rate.peak, self.has_queue or is_behind or expects_sites)
 
     async def wait_for_room(self, is_due: Callable[[], object] = bool) -> None:
         while not (is_due() or self.has_room()):
