@@ -14,7 +14,7 @@ from pathlib import Path
 from tests.drivers.programs import ISOLATE
 from tests.independent import judge
 from tests.independent.governed import LOADS
-from tests.independent.steering import hold, note_faults, read
+from tests.independent.steering import hold, note_faults, read, show_progress
 from tests.independent.storm import storm
 from tests.independent.walk import walk
 
@@ -31,7 +31,8 @@ def remote(args):
     load = LOADS[args.model](args.dir, args.url.split(","), args.token, args.ca, args.sites, args.seed)
     load.on_phase, load.awaited = partial(hold, load), partial(read, args.dir / "hold")
     load.start()
-    threading.Thread(target=note_faults, args=(load,), daemon=True).start()
+    for job in (note_faults, show_progress):
+        threading.Thread(target=job, args=(load,), daemon=True).start()
     load.until((args.dir / "stop").exists, args.seconds)
     return report(load.finish())
 

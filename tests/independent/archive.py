@@ -8,7 +8,7 @@ from exactmerge import Admin
 from tests.drivers.programs import run
 from tests.independent import tensors
 from tests.independent.hosts import EXACTMERGE
-from tests.independent.load import Line
+from tests.independent.line import Line
 
 BACKUP_EVERY_S = 6
 MOST_RESTORES = 8

@@ -113,6 +113,23 @@ def capped(seen):
     return faults, sum(e["subject"].startswith("cap") and bool(e["value"]) for e in seen.done("change")), "caps"
 
 
+def as_shown(seen):
+    """An action is refused if what its sender was shown no longer holds"""
+    calls = seen.calls("conditional")
+    faults = [f"round {e['round']}: done despite {e['condition']}" for e in seen.done("conditional", false=True)]
+    for close in seen.done("conditional", false=False):
+        uploads = len(seen.counted.get(close["round"], []) + seen.dropped.get(close["round"], []))
+        if close["round"] in seen.counted and uploads != close["uploads"]:
+            faults.append(f"round {close['round']} closed with {uploads} uploads, {close['condition']}")
+    return faults, len(calls), f"conditional actions, {len(seen.done('conditional'))} done"
+
+
+def leaver(seen):
+    """Revoking a site that has pulled does not lower the default `min_sites`"""
+    faults = [f"a round closed with 2 of 3 sites at {e['ended']:.2f}" for e in seen.done("close short")]
+    return faults, len(seen.calls("close short", outcome="refused")), "refused closes"
+
+
 def _strays(seen, state, began, ended):
     """What differs from the admin's latest changes."""
     subjects = {e["subject"] for e in seen.done("change") if e["ended"] < began}
@@ -155,4 +172,4 @@ def restored(seen):
     return faults, len(seen.done("restore")), f"restores, {going} with a round under way"
 
 
-PROMISES = [set_aside, told, held, rolled_back, covered, capped, last_word, restored]
+PROMISES = [set_aside, told, held, rolled_back, covered, capped, as_shown, leaver, last_word, restored]

@@ -8,8 +8,9 @@ import secrets
 import tarfile
 from functools import partial
 
-from tests.independent import archive
-from tests.independent.load import SHORT, Line, Load
+from tests.independent import archive, bystanders
+from tests.independent.line import Line
+from tests.independent.load import SHORT, Load
 
 # The checkpoint's dtype, and that of what sites pull.
 DTYPES = [("F16", "bfloat16"), ("F32", "bfloat16"), ("F16", None), ("F32", None)]
@@ -27,6 +28,7 @@ class Governed(Load):
         self.aimed_at = self.urls[0]
         plays = [self.exclude_when_held, self.cap_and_exclude, self.discard, self.guest, self.exclude_while_merging]
         plays += [self.finish_round, self.cap_when_held, self.roll_back, self.exclude_while_open, self.hold]
+        plays.insert(1, self.close_as_shown)
         self.plays = itertools.cycle(plays)
 
     def create(self):
@@ -35,7 +37,8 @@ class Governed(Load):
         self.onlooker = self.admin.add_sites(self.model, ["onlooker", "dormant"])["onlooker"]
 
     def jobs(self):
-        return [*super().jobs(), (archive.keep_backups, self)]
+        leaver = bystanders.close_without_the_leaver, self, bystanders.enrol_a_leaver(self)
+        return [*super().jobs(), (archive.keep_backups, self), leaver]
 
     def save_record(self):
         def log(event):
@@ -64,6 +67,7 @@ class Governed(Load):
         event["state"] = archive.state_of(self.admin, self.model)
 
     def examine(self, number):
+        self.candidate = None
         super().examine(number)
         self.insist("state", self.read_state)
         self.pull_an_archive(number)
@@ -81,10 +85,13 @@ class Governed(Load):
         self.abandon_changes(number)
         self.set_policy("upload_tolerance", tolerance)
         self.set_policy("hold", False)
+        self.act_on_what_is_not_so(number)
         if self.stopping.is_set():
             self.finish_round(number)
         elif self.awaited() in ("held", "excluded"):
             self.exclude_when_held(number)
+        elif self.awaited() == "about to approve":
+            self.hold(number)
         else:
             next(self.plays)(number)
         self.closed = number
@@ -125,6 +132,27 @@ class Governed(Load):
         self.set_policy("settings", {"steps": number})
         self.revoke("dormant", False)
         self.on_phase("changed")
+
+    def act_if(self, number, action, condition, body=None, **facts):
+        with self.call("conditional", "admin", round=number, condition=condition, may=("http",), **facts) as event:
+            line = Line(self.rng.choice(self.urls), self.token, self.ca)
+            line.ask(f"{self.path}/rounds/{number}/{action}?{condition}", "POST", body and json.dumps(body))
+        return event["outcome"]
+
+    def act_on_what_is_not_so(self, number):
+        self.act_if(number, "close", "if_hold=true", false=True)
+        self.act_if(number, "exclude", "if_uploads=999", {"sites": [self.victim(number)]}, false=True)
+        self.act_if(number, "rollback", "if_uploads=999", {"version": number - 1, "discard_uploads": True}, false=True)
+
+    def close_as_shown(self, number):
+        """A race with the uploads that are still arriving."""
+        for _ in range(5):
+            status = self.insist("shown", lambda e: e.update(uploads=self.admin.model_status(self.model).accepted))
+            shown = status.get("uploads")
+            self.stopped.wait(0.1)
+            if self.act_if(number, "close", f"if_uploads={shown}", false=False, uploads=shown) != "refused":
+                break
+        self.finish_round(number)
 
     def victim(self, number):
         return self.rng.choice(sorted(self.acknowledged.get(number, ["site-0"])))
@@ -188,6 +216,7 @@ class Governed(Load):
         self.set_policy("hold", True)
         if not (closed := self.close_or_discard(number, wait=True)):
             return None
+        self.candidate = number, closed["held"]
         self.on_phase("held")
         file = self.rng.choice(("manifest", "head", "patch", "grid", "pull.tar"))
         with self.call("peek", "onlooker", round=number, file=file, may=("http",)):
@@ -202,6 +231,7 @@ class Governed(Load):
 
     def hold(self, number):
         if manifest := self.await_hold(number):
+            self.on_phase("about to approve")
             self.approve(number, manifest)
 
     def exclude_when_held(self, number):

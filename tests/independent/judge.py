@@ -8,6 +8,8 @@ from tests.independent import decisions, oracle, rounding
 from tests.independent.evidence import MIN_SITES, RECOVERY_S, Evidence, disagreements
 from tests.independent.tensors import FIXED
 
+CLOSES = ("close", "conditional", "rollback")
+
 
 def durable(seen):
     """1 An acknowledged upload is never lost"""
@@ -44,13 +46,25 @@ def refusals(seen):
 def forward(seen):
     """3 Once any client has a version, no later call gives an older one"""
     faults, newest = [], 0
-    ended = sorted(seen.sightings, key=lambda e: e["ended"], reverse=True)
+    ended = sorted(seen.sightings + seen.proofs, key=lambda e: e["ended"], reverse=True)
     for event in sorted(seen.sightings, key=lambda e: e["began"]):
         while ended and ended[-1]["ended"] < event["began"]:
             newest = max(newest, ended.pop()["version"])
         if event["version"] < newest:
             faults.append(f"{event['who']} got version {event['version']} after {newest}, at {event['began']:.2f}")
-    return faults, len(seen.sightings), "answers"
+    return faults, len(seen.sightings), f"answers, {len(seen.done('latest', waited=True))} to long polls"
+
+
+def not_early(seen):
+    """3 A site gets nothing of a version before it is closed and, if it is held, approved"""
+    faults, held = [], {e["round"] for e in seen.done("close") if e["held"]}
+    for event in seen.done("early"):
+        round = event["version"]
+        kinds = ["rollback", *(["approve"] if round in held else ["close", "conditional"])]
+        releases = [e for kind in kinds for e in seen.calls(kind, round=round) if e["outcome"] != "refused"]
+        if not any(e["began"] < event["ended"] for e in releases):
+            faults.append(f"{event['who']} served {event['file']} of version {round} at {event['ended']:.2f}")
+    return faults, len(seen.calls("early")), f"requests for the next version, {len(seen.done('early'))} served"
 
 
 def one_chain(seen):
@@ -85,7 +99,7 @@ def closed(seen):
 
 
 def quorum(seen):
-    """5 Without a quorum nothing new is acknowledged or closed"""
+    """5 Without a quorum nothing new is acknowledged, closed or approved"""
     faults, tried = [], 0
     for fault in (e for e in seen.done("fault") if e["outage"]):
         start, end = fault["began"], fault["ended"]
@@ -93,15 +107,20 @@ def quorum(seen):
         tried += len(fresh)
         acknowledged = [e for e in seen.done("push") if e["examples"] in fresh and e["ended"] < end]
         faults += [f"{fault['name']}: acknowledged {e['receipt']}" for e in acknowledged]
-        asked = [e["round"] for e in seen.events if e["kind"] in ("close", "rollback") and e["began"] < start]
+        asked = [e["round"] for e in seen.events if e["kind"] in CLOSES and e["began"] < start and not e.get("false")]
+        for round in {e["round"] for e in seen.calls("approve")}:
+            if start < min(e["began"] for e in seen.calls("approve", round=round)) < end:
+                tried += 1
+                if seen.newest_by(end) >= round or any(e["ended"] < end for e in seen.done("approve", round=round)):
+                    faults.append(f"{fault['name']}: round {round} was approved")
         if seen.newest_by(end) > max(asked, default=0):
             faults.append(f"{fault['name']}: version {seen.newest_by(end)} was closed and published")
-    return faults, tried, "uploads begun without a quorum"
+    return faults, tried, "uploads and approvals begun without a quorum"
 
 
 def identical(seen):
     """6 Nodes and sites hold identical bytes"""
-    files = [((e["version"], e["file"]), e["digest"]) for e in seen.done("file")]
+    files = [((e["version"], e["file"]), e["digest"]) for e in seen.done("file") + seen.done("early")]
     pulls = [((e["version"], e["settings"]), e["digest"]) for e in seen.starts]
     repeats = len(files + pulls) - len(dict(files + pulls))
     return disagreements(files + pulls), repeats, "comparisons"
@@ -144,7 +163,7 @@ def honest_errors(seen):
 
 
 def live(seen):
-    """Rounds go on around one failure, and within 90 s of each healing"""
+    """7 Rounds go on around one failure, and within 90 s of each healing, however many nodes were away"""
     faults = [e["why"] for e in seen.done("stuck")]
     for fault in seen.done("fault"):
         if seen.newest_by(fault["ended"] + RECOVERY_S) < seen.newest_by(fault["ended"]) + 2:
@@ -166,7 +185,7 @@ def repaired(seen):
 
 
 PROMISES = [
-    *(durable, once, refusals, forward, one_chain, exact, closed, quorum, identical, whole_start, repaired),
+    *(durable, once, refusals, forward, not_early, one_chain, exact, closed, quorum, identical, whole_start, repaired),
     *(guarded, honest_errors, live),
     *rounding.PROMISES,
     *decisions.PROMISES,

@@ -2,24 +2,22 @@
 
 import contextlib
 import hashlib
-import http.client
 import itertools
 import json
 import pickle
 import secrets
 import shutil
-import ssl
 import threading
 import time
 import traceback
 from functools import partial
-from urllib.parse import urlsplit
 
 import numpy as np
 
 from exactmerge import Admin, ExactMergeError, Refused, Site
-from tests.independent import tensors
+from tests.independent import bystanders, sent, tensors
 from tests.independent.evidence import MIN_SITES, RECOVERY_S
+from tests.independent.line import Denied, Line, NoAnswer
 
 PATIENCE_S = 8
 RECEIPT = ("model", "site", "round", "upload", "examples", "rounding_error")
@@ -37,39 +35,6 @@ SHORT = ("too_few_sites", "exposed_update")
 VERSION_FILES = ("manifest", "head", "base", "residual", "receipts", "patch", "grid", "head_patch")
 
 
-class Line:
-    """Plain HTTP to one URL, with no retry and no memory of versions."""
-
-    def __init__(self, url, token, ca, timeout=3):
-        self.headers = {"Authorization": f"Bearer {token}"}
-        address = urlsplit(url)
-        if address.scheme == "https":
-            context = ssl.create_default_context(cafile=ca)
-            self.connection = http.client.HTTPSConnection(address.netloc, timeout=timeout, context=context)
-        else:
-            self.connection = http.client.HTTPConnection(address.netloc, timeout=timeout)
-
-    def ask(self, path, method="GET", body=None, headers=None):
-        try:
-            self.connection.request(method, path, body, self.headers | (headers or {}))
-            response = self.connection.getresponse()
-            body = response.read()
-        except (OSError, http.client.HTTPException) as error:
-            self.connection.close()
-            raise NoAnswer(repr(error)) from error
-        if response.status not in (200, 204):
-            raise (Denied if 400 <= response.status < 500 else NoAnswer)(f"{response.status} {path} {body[:300]}")
-        return body
-
-
-class NoAnswer(Exception):
-    pass
-
-
-class Denied(Exception):
-    code = "http"
-
-
 class Load:
     """A bfloat16 model with lossless uploads, whose admin only closes rounds."""
 
@@ -82,6 +47,7 @@ class Load:
         self.admin = Admin(urls, token, ca=ca, patience_s=PATIENCE_S, progress=False)
         self.events, self.threads, self.held = [], [], {}
         self.newest = self.closed = self.examined = 0
+        self.candidate = None  # the number and manifest of a held version
         self.acknowledged, self.origin = {}, time.monotonic()
         self.lines = itertools.cycle([Line(url, token, ca) for url in urls])
         self.serial = itertools.count(1)
@@ -125,10 +91,12 @@ class Load:
 
     def jobs(self):
         names = [f"site-{i}" for i in range(self.sites)]
-        tokens = self.admin.add_sites(self.model, [*names, "careless", "lagging"])
+        tokens = self.admin.add_sites(self.model, [*names, "careless", "lagging", "bystander"])
         # The first two sites each run twice at once, with different uploads.
         jobs = [(self.site, i, name, tokens[name]) for i, name in enumerate(names + names[:2])]
         jobs += [(self.careless_site, tokens["careless"]), (self.closer,), *((self.reader, url) for url in self.urls)]
+        for job in (bystanders.wait_for_versions, bystanders.ask_too_early):
+            jobs += [(job, self, url, tokens["bystander"]) for url in self.urls]
         return [*jobs, (self.lagging_site, "lagging", tokens["lagging"])]
 
     def start(self):
@@ -331,7 +299,9 @@ class Load:
             versions = self.admin.model_status(self.model).versions
             event["rounding_error"] = next(v.rounding_error for v in versions if v.version == number)
 
-        self.insist("receipts", receipts, version=number)
+        counted = self.insist("receipts", receipts, version=number).get("counted", [])
+        if rounded := [receipt for receipt in counted if receipt["rounding_error"]]:
+            self.insist("sent", partial(sent.read_uploads, self, rounded), version=number)
         self.insist("export", partial(self.export, version=number), version=number)
         self.insist("report", report, version=number)
 

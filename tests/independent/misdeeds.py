@@ -216,7 +216,42 @@ def refuse_as_set_aside_unasked(events):
     events.append({**push, "outcome": "refused", "code": "set_aside", "error": ""})
 
 
+def send_something_else(events):
+    factors = next(iter(find(events, "sent")["tensors"].values()))
+    b, a = factors[KEY]
+    factors[KEY] = b * (1 + 1e-4), a
+
+
+def serve_a_prefetched_file(events):
+    approval = find(events, "approve")
+    add(events, "early", find(events, "close", held=approval["manifest"])["ended"], version=approval["round"], file="")
+
+
+def approve_without_a_quorum(events):
+    approval = find(events, "approve")
+    began = min(e["began"] for e in Evidence(events).calls("approve", round=approval["round"]))
+    events[:] = [e for e in events if e["kind"] != "push"]
+    add(events, "fault", began=began - 1e-6, ended=approval["ended"] + 1e-6, name="made up", outage=True)
+
+
+def ignore_a_condition(events):
+    find(events, "conditional", outcome="refused", false=True)["outcome"] = "done"
+
+
+def close_with_more_than_was_shown(events):
+    add(events, "conditional", round=1, false=False, condition="", uploads=len(counted(events, 1)) - 1)
+
+
+def lower_the_minimum_for_a_leaver(events):
+    add(events, "close short")
+
+
 CORRUPTIONS = {
+    rounding.as_sent: [send_something_else, understate_a_sites_error, hide_a_merge_error_under_the_rounding],
+    judge.not_early: [serve_a_prefetched_file],
+    judge.quorum: [approve_without_a_quorum],
+    decisions.as_shown: [ignore_a_condition, close_with_more_than_was_shown],
+    decisions.leaver: [lower_the_minimum_for_a_leaver],
     rounding.steps: [round_beyond_the_tolerance, round_an_extra, round_though_the_site_declined],
     rounding.sole_rounder: [understate_a_sites_error, hide_a_merge_error_under_the_rounding],
     rounding.stated: [understate_a_versions_error],

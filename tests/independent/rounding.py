@@ -77,6 +77,31 @@ def sole_rounder(seen):
     return faults, cases, "rounds"
 
 
+def as_sent(seen):
+    """4 Each rounded upload is within its tolerance and states its true error, and their mean is merged exactly"""
+    faults, tolerance, rounds = [], tolerance_of(seen), {e["version"]: e for e in seen.done("sent")}
+    for version, receipts, mean, error in _rounded_rounds(seen):
+        if version not in rounds:
+            faults.append(f"round {version}'s uploads could not be read")
+            continue
+        total, explained = sum(r["examples"] for r in receipts), dict.fromkeys(mean, 0.0)
+        for receipt in (r for r in receipts if r["rounding_error"]):
+            upload, misses = seen.uploads[receipt["examples"]], []
+            for key, (b, a) in rounds[version]["tensors"][receipt["examples"]].items():
+                misses.append(b @ a - oracle.product(upload["adapter"], key))
+                explained[key] += receipt["examples"] / total * misses[-1]
+                if not norm(misses[-1:]) <= (tolerance(upload) + TOLERANCE) * norm([oracle.update(upload, key)]):
+                    faults.append(f"round {version}: {key} of {upload['site']} is rounded beyond its tolerance")
+            true = norm(misses) / norm(oracle.update(upload, key) for key in mean)
+            if not abs(true / receipt["rounding_error"] - 1) <= 1e-3:
+                faults.append(f"round {version}: a receipt says {receipt['rounding_error']}, and the error is {true}")
+        for key in mean:
+            if not norm([error[key] - explained[key]]) <= TOLERANCE * norm([mean[key] + explained[key]]):
+                faults.append(f"round {version}: {key} is not the mean of what was sent")
+    uploads, int8 = sum(len(e["tensors"]) for e in rounds.values()), sum(e["int8"] for e in rounds.values())
+    return faults, uploads, f"rounded uploads, with {int8} records in int8"
+
+
 def stated(seen):
     """A version states its rounding error"""
     claims = {e["version"]: e["rounding_error"] for e in seen.done("report")}
@@ -134,4 +159,4 @@ def audited(seen):
     return [f"version {e['version']}: {e['output']}" for e in audits if e["verdict"] != "passed"], len(audits), "audits"
 
 
-PROMISES = [steps, sole_rounder, stated, unbiased, reported, audited]
+PROMISES = [steps, sole_rounder, as_sent, stated, unbiased, reported, audited]

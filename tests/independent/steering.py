@@ -1,16 +1,21 @@
-"""Two files in the record's folder, by which whoever breaks a real cluster aims a fault and has it judged.
+"""Files in the record's folder, by which whoever breaks a real cluster aims a fault and has it judged.
 
 hold     "uploading" keeps the round open with about half its uploads. "published" stops just after a publish.
-         "held" and "excluded" stop the governed model with a held version, and just after an exclusion from one.
+         "held", "excluded" and "about to approve" stop the governed model at those steps of a held version.
 fault    "tolerated NAME" or "outage NAME". Write it once the fault is in force, and remove it before the healing.
          Rounds must go on during the first kind. Nothing may be acknowledged or closed during the second.
+
+The check writes two more.
+
+holding  Exists while the load has stopped at the phase in `hold`.
+progress The newest version, and the last round that was closed.
 """
 
 import time
 
 STOPS = {
     "uploading": ("rest to upload", "about to close"),
-    **{phase: (phase,) for phase in ("published", "held", "excluded")},
+    **{phase: (phase,) for phase in ("published", "held", "excluded", "about to approve")},
 }
 
 
@@ -26,9 +31,17 @@ def hold(load, phase):
         return phase in STOPS.get(read(load.folder / "hold"), ())
 
     if held():
-        print(f"holding at '{phase}'; remove {load.folder / 'hold'} to go on", flush=True)
-    while held():
-        time.sleep(0.05)
+        (load.folder / "holding").touch()
+        while held():
+            time.sleep(0.05)
+        (load.folder / "holding").unlink(missing_ok=True)
+
+
+def show_progress(load):
+    draft = load.folder / "progress.new"
+    while not load.stopped.wait(0.1):
+        draft.write_text(f"{load.newest} {load.closed}\n")
+        draft.replace(load.folder / "progress")
 
 
 def note_faults(load):

@@ -11,7 +11,7 @@ from tests.drivers.programs import paused, run
 from tests.independent.evidence import RECOVERY_S
 from tests.independent.governed import Governed
 from tests.independent.hosts import build, cut_power, programs_of
-from tests.independent.load import Line, NoAnswer
+from tests.independent.line import Line, NoAnswer
 
 PHASES = ("uploading", "merging", "published")
 
@@ -131,6 +131,7 @@ def plan(hosts, load, rng):
             one("two-way partition of", cut_off, members, "excluded"),
             one("kill of", kill, phase="held"),
             one("slow link of", slow),
+            ("kill of four nodes", "about to approve", kill_programs(rng.sample(hosts, 4), "node"), 4),
             ("kill of all ledger members", "uploading", kill_programs(members, "ledger"), 4),
         ]
         losses = [
@@ -149,6 +150,7 @@ def plan(hosts, load, rng):
             one("slow link of", slow),
             ("pause of two ledger hosts", "uploading", pause(rng.sample(members, 2)), 4),
             ("kill of four nodes", "uploading", kill_programs(rng.sample(hosts, 4), "node"), 4),
+            ("power cut of four", "merging", power(rng.sample(hosts, 4)), 30),
         ]
         losses = [
             one("destruction of", destroy, members, "uploading"),

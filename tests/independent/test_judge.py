@@ -17,7 +17,7 @@ from tests.independent.misdeeds import KEY, counted, find
 def has_every_case(load):
     """But those of faults, and those that are gathered at the end."""
     seen = Evidence(list(load.events))
-    promises = set(misdeeds.CORRUPTIONS) - {decisions.restored}
+    promises = set(misdeeds.CORRUPTIONS) - {decisions.restored, judge.quorum}
     return seen.done("approve") and all(promise(seen)[1] for promise in promises)
 
 
@@ -76,6 +76,11 @@ def give_another_receipt(events):
 def go_back(events):
     later = find(events, "latest", version=2)["ended"] + 0.001
     events.append({**find(events, "latest", version=1), "began": later, "ended": later})
+
+
+def forget_a_version_whose_file_was_served(events):
+    early = {**find(events, "latest", version=1), "kind": "early", "version": 2, "began": 0, "ended": 0}
+    events.append(early)
 
 
 def fork(events):
@@ -154,7 +159,7 @@ CORRUPTIONS = {
     judge.durable: [lose_an_upload],
     judge.once: [count_in_two_rounds, count_in_the_wrong_round, count_what_nobody_sent],
     judge.refusals: [refuse_what_counts, give_another_receipt],
-    judge.forward: [go_back],
+    judge.forward: [go_back, forget_a_version_whose_file_was_served],
     judge.one_chain: [fork],
     judge.exact: [miss_by_two_millionths, export_nan, export_one_old_matrix, merge_at_half_the_scale],
     judge.closed: [accept_after_the_close, lose_an_upload],

@@ -1,0 +1,29 @@
+"""What the sites sent in a round, as the cluster holds it. Only here does the check use the product's reader."""
+
+import numpy as np
+
+from exactmerge.client.http.versions import get_origin, get_version
+from exactmerge.client.site.rebuilding import as_head
+from exactmerge.codec.upload import read_record
+from exactmerge.formats.pack import Header
+from exactmerge.formats.upload import parse_record
+
+
+def read_uploads(load, receipts, event):
+    """Records the factors of each rounded upload by key, with the scale in B, and how many records were int8."""
+    admin, number, line = load.admin, event["version"], next(load.lines)
+    before = admin.run(get_version(admin.transport, load.model, number - 1))
+    layout = admin.run(get_origin(admin.transport, before.manifest)).layout
+    data = line.ask(f"{load.path}/versions/{number - 1}/head")
+    heads = [as_head(data[s.offset : s.offset + s.size], layout, s.item) for s in before.spans("head")]
+    parts = list(range(1, len(heads) + 1))
+    event.update(tensors={}, int8=0)
+    for receipt in receipts:
+        path = f"{load.path}/rounds/{number}/uploads/{receipt['upload']}/pack?parts={','.join(map(str, parts))}"
+        pack = memoryview(line.ask(path))
+        header, found = Header.parse(pack, receipt["upload"]), event["tensors"].setdefault(receipt["examples"], {})
+        for matrix, record in enumerate(header.split(pack[len(header.raw) :], parts)):
+            spec = layout.matrices[matrix]
+            if spec.kind != "whole" and (factors := read_record(record, layout, matrix, heads[matrix])):
+                found[spec.key] = factors.scale * factors.b.astype(np.float64), factors.a.astype(np.float64)
+                event["int8"] += getattr(parse_record(record, layout, matrix), "units", None) is not None
