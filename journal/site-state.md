@@ -92,7 +92,7 @@ old start open loses nothing. The old start's disk space comes back a moment aft
 
 What lost:
 
-- Replaying a trace natively gained nothing by itself (7 ms either way). It stays because it needs no array of sums. Writing a trace's
+- Replaying a trace natively gained nothing by itself (7 ms either way), and [has gone](small-cases.md). Writing a trace's
   lists in place gained nothing either, and was taken out.
 - `O_DIRECT` writes a matrix for 1 CPU ms in place of 18. But the trainer then reads 7.5 GB from the disk, so the pull would look
   quicker and the site be ready later.

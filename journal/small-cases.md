@@ -1,0 +1,79 @@
+# Small models, and a site's pull
+
+## The problem
+
+0.4.0 made everything small slower than 0.3.0 (`b617721`): the pilot twice, and the pull of a model with 120 matrices of 576 x 576
+2.4 times. The aim was to be no slower than 0.3.0. **The pull now is quicker. The push, the close and the pilot are not.**
+
+Three runs in turns on a quiet machine of 32 cores. The small model has three local nodes and sites of ranks 8, 32 and 64, and each
+figure is the median of four rounds. The pilot is `exactmerge bench --preset pilot --rounds 4`.
+
+| Seconds | 0.3.0 | 0.4.0, measured apart | `d1e29c5` |
+|---|---|---|---|
+| Pull | 1.05, 0.79, 0.86 | 2.19 | **0.59, 0.66, 0.70** |
+| Push | 0.18, 0.11, 0.13 | 0.34 | 0.42, 0.45, 0.54 |
+| Close | 1.19, 1.07, 1.05 | 1.9 | 1.70, 1.70, 1.75 |
+| Pilot, turnaround p99 | 1.05, 1.06, 1.12 | 2.3 | 1.85, 1.84, 1.86; worst round 1.89 |
+
+The last column also has other changes since 0.4.0, among them a check of the starts of every rank, which is a tenth of finishing a small matrix.
+
+## The pull
+
+We had suspected writes and syncs. The syncs take 0.04 s. The native work is about 4 ms a matrix, and the pull slept 420 times for
+each, since every short array call and system call hands over the interpreter's lock. On a busy machine it took 2.1 s on one thread and 4.0 on eight.
+
+| Change | Without | With |
+|---|---|---|
+| The head's patch in four native loops: apply, and encode, at width 576 | 2.5 and 6.1 ms | 1.0 and 2.6, with the same bytes |
+| The same at width 4096 | 13 and 25 ms | 8 and 15 |
+| Short patches stay in memory, and a small grid is written in place of its traces | 4 new files a matrix, at up to 1 ms each | 2 |
+| Threads by the size of the matrices. The whole pull on 1, 2, 3, 4 and 8, medians of three, quiet | 1.03 s on 8 | 0.78, 0.78, **0.68**, 0.81 |
+| All of them, on a busy machine | 50,000 sleeps | 3,000 to 6,000 |
+
+Small files are also read and not mapped. That was not timed apart, nor were the two files.
+The head's patch was 28% of a pull's work on a matrix, which is why it may be C. Fitting the mix and reading the recipes stay in Python.
+The first C was slower than numpy (`code/small/head_patch_in_numpy.py`), since an unrolling hint and three conditionals kept the compiler from using vectors.
+
+A pull that is killed now loses the patches of up to 128 KiB that it had not yet applied, and fetches those again.
+
+## The close and the pilot
+
+Finishing a matrix of 576 x 576 takes about 20 ms on one thread, so 2.5 of the 9 to 10 CPU s that the nodes spend on a close (7 in 0.3.0).
+By `perf`, 30% of those are the kernel, mostly switching threads, and 25% the interpreter. By samples of who holds the interpreter's lock,
+half is the event loop, which stores, copies, fetches and records each result, a sixth the threads of the disk and the ledger, and a third the finishers.
+So a node is bound by that lock, and the arithmetic is the smaller part. What is left to try is one blob and one ledger write for a run of small results.
+
+The pilot's uploads end at 0.55 s, and its sums at 0.8. From the close to the publish takes 1.1 s, against 0.7.
+
+| Tried | Result |
+|---|---|
+| One thread at a time in work that is many short calls (`code/small/turns.py`) | **Lost.** Sleeps fell from 525 a matrix to 94, and on a busy machine CPU time by up to 45%. On a quiet one the close took 1.97 s against 1.90 without, and the pilot 1.86 against 1.86 |
+| Four finishers in place of eight, with the turns | The close 1.63 s against 1.97, and the pilot the same. Not shipped, since it would halve the pace of large matrices on a large node |
+| The check of the starts in fewer calls | 2.5 to 2.0 ms, with the same figures |
+| The residual packed by wide vectors | 57 ms to under 40 at width 4096 |
+| Leaving the whole grid off the critical path | Not built. It is a tenth of finishing, but the manifest holds its size and hash |
+
+We believed the count of sleeps for too long. It predicts the time only where a wake-up must also wait for a core.
+
+## The push
+
+A push now hands its threads runs of records. It still reads and decodes each head, and codes each record: 0.3 CPU s, and 0.45 on eight threads,
+against 0.05 in 0.3.0. Two threads took as long as eight. On a busy machine 0.2 s of a push was that coding, and 0.23 the wait for the receipt,
+in which the gateway decodes and checks it. So the push misses even with its coding allowed for.
+
+## Deleting `replay_moves`
+
+A run of traces now ages the cells in one pass, in numpy. At width 4096 with 2% of the cells moving, in turns on a busy machine:
+
+| Traces | In C, one at a time | In numpy |
+|---|---|---|
+| 1 | 11 ms | 15 |
+| 3 | 30 | 37 |
+| 6 | 58 | 63 |
+
+One at a time in numpy cost 4 ms more for every trace, a tenth of a site's time. The other native calls of the patch's coder are each a pass over a whole matrix, and stay.
+
+## A Learner's first round
+
+Its first grid comes whole, and it wrote that out at once: 3.8 GB. A whole grid of at most half a bit a weight is now kept as it came, and traces
+lead on from it until the matrix's turn. That costs a decoding in each of those rounds. A dense one, as a late joiner gets, is still written.
