@@ -52,6 +52,8 @@ codes 28 sites' uploads in turn, 12 s of merging the uploads of rank 64, which a
 
 ## What the cores allow within 0.1
 
+*This diagnosis was wrong.* The cores were idle for 45% of the round; [the wait](cluster-wait.md) has the causes.
+
 Rounded uploads bring a round's whole work in 19 s. A node has 3.7 TFLOP of products, which is 29 CPU s at its measured peak, and decodes 0.9 G values twice.
 It spent 100 CPU s in all. The tunnel leaves about 3.3 cores, so an even cluster of these machines needs 30 s, and 4 s to finish and 12 to send: 46 s at best.
 To do better takes quicker or more machines, cheaper products, or [merging before acceptance](flow.md), which would fill the first 6 s, in which most cores idle.

@@ -63,7 +63,14 @@ class World:
 
     def call(self, name, caller, **changes):
         method, path = name.split()
-        values = {"model": self.federation.model, "site": "owner", "round": 2, "version": 1, "name": self.upload}
+        values = {
+            "model": self.federation.model,
+            "site": "owner",
+            "round": 2,
+            "version": 1,
+            "matrix": 0,
+            "name": self.upload,
+        }
         values |= {"file": "page.js" if "static" in path else "head", "node": "node0", "number": 0, "blob": self.blob}
         values |= {"key": "none", "ticket": "00"}
         path += f"?id={self.model_id}" if name == f"DELETE {MODEL}" else ""

@@ -1,0 +1,42 @@
+# Not waiting for the slowest node
+
+## The problem
+
+The first full-size round with [integer products](integer-products.md) took 54 s, although the median node had recorded its results at 27.7 s.
+The new table of nodes showed why. One node's host had stolen 119 s of its four cores' time. Its sums ended at 39 s. It was not slow enough to
+[step aside](slow-nodes.md), and others repeated its matrices only after 6 s with no new result. They then needed just 4 to 5 s for a whole matrix.
+The same cluster took 39.5 s in the next round, when that node had stepped aside.
+
+So a repeat is cheap, and the fault was to begin it late.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Weights from the last round | Already there. They help against a host that is always slow, and hosts starve other nodes in each round. |
+| Step aside sooner | Not tried again. It once cascaded through 13 nodes, and a node at half its speed still carries uploads and downloads. |
+| Deal parts of a matrix | Not built. The head's SVD needs the whole sum, so 128 MiB of float64 for each part would cross the network after the close. |
+| Hand over a partial sum | Not built. The slow node would have to send it, and the bytes would depend on the moment. |
+| The lagging node tells the ledger | Not built. It needs a new fact, and a node that is starved is late to say so. |
+| **The node that would inherit a matrix watches its owner, and sums it too** | Shipped. It needs no agreement: both make the same bytes, and the first record wins. |
+
+A sum's *lag* is the age of the first upload that it lacks. The heir asks the owner only when its last answer would make it seem behind, so a
+healthy round costs a node about one request a second at most, and silence counts as no progress. If the owner then dies, its heirs have the sums already.
+
+## The threshold
+
+| Trailing the heir by | On 64 machines |
+|---|---|
+| 4 s, and never given up | About a fifth of the matrices were summed twice. At the peak, around 13 s, healthy nodes trail by 4 to 6 s and then catch up. CPU a node rose from 57.5 to 62.7 s, and nodes had up to six results to finish. |
+| 8 s while the round is open, 3 s after the close, and given up once the owner is level | Shipped. [The wait](cluster-wait.md) has its rounds. |
+
+In the simulator, with 8 nodes and one slowed to a quarter of its cores as the round starts, the close is followed by the publish after 2.1 s when
+all are well, 7.0 s without covering, and 4.3 to 4.9 s with it. `tests/simulation/test_flow.py` holds that.
+
+It cannot help where a node keeps up until the close and is then slow to finish. A fresh sum and its result take about 6 s, which is as long as a node at half its speed needs.
+
+## Where results are copied
+
+Every node sends its 3 or 4 results of 53 MB in the same second, and each asked three peers for the least backlog. All of them still had none, so
+the choice was random, and the unluckiest of 64 takes about nine. Each node now sends to the one that is equally far along a ring, unless that one is lighter than itself.
+We did not measure this apart. The copies still take 0.6 to 2.5 s, and up to 4.4 s where the partner's host is starving it.
