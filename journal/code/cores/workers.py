@@ -1,7 +1,7 @@
 """The gateway's hashing, decoding and checks in worker processes. It lost: see journal/runs-of-records.md.
 
 A checking thread writes a run of records to the upload's file, and sends a worker their place and the inspection's
-state. Heads, the origin and the manifest are in shared memory. A prototype: it never frees those, nor replaces a worker.
+state. Heads, the origin and the manifest are in shared memory. It never frees those, nor replaces a worker.
 """
 
 import functools
@@ -12,6 +12,7 @@ import queue
 import socket
 import subprocess
 import sys
+import tempfile
 
 import numpy as np
 import threadpoolctl
@@ -32,7 +33,8 @@ NICENESS = 2
 
 
 def share(data):
-    descriptor = os.memfd_create("shared")
+    descriptor, name = tempfile.mkstemp(dir="/dev/shm")
+    os.unlink(name)
     os.write(descriptor, data)
     return f"/proc/{os.getpid()}/fd/{descriptor}"
 
@@ -93,7 +95,9 @@ def serve(channel):
 class Workers:
     def __init__(self, count):
         self._idle, pairs = queue.SimpleQueue(), [socket.socketpair(type=socket.SOCK_SEQPACKET) for _ in range(count)]
-        self.processes = [subprocess.Popen([sys.executable, __file__, str(upload.RUN_VALUES)], stdin=b) for _, b in pairs]
+        self.processes = [
+            subprocess.Popen([sys.executable, __file__, str(upload.RUN_VALUES)], stdin=b) for _, b in pairs
+        ]
         for ours, theirs in pairs:
             theirs.close()
             ours.recv(MESSAGE_BYTES)
