@@ -1,6 +1,7 @@
 """Builds the native modules. Everything else about the package is in pyproject.toml."""
 
 import sys
+import sysconfig
 from pathlib import Path
 
 from setuptools import Extension, setup
@@ -15,6 +16,8 @@ if sys.platform == "win32":
 # Only nodes need it, so a site can install without Linux or OpenSSL's headers.
 PUMP = Path("src/exactmerge/wire/_pump.c")
 STABLE_ABI = "src/exactmerge/_stable_abi.h"
+# A free-threaded Python does not have the stable ABI of the others, so it gets a wheel of its own.
+IS_STABLE = not sysconfig.get_config_var("Py_GIL_DISABLED")
 
 
 class BuildForAllPythons(build_ext):
@@ -24,7 +27,7 @@ class BuildForAllPythons(build_ext):
 
 
 setup(
-    cmdclass={"build_ext": BuildForAllPythons},
+    cmdclass={"build_ext": BuildForAllPythons if IS_STABLE else build_ext},
     ext_modules=[
         Extension(
             ".".join(source.relative_to("src").with_suffix("").parts),
@@ -32,12 +35,12 @@ setup(
             depends=[STABLE_ABI, "src/exactmerge/_runs.h", *map(str, source.parent.glob("*.h"))],
             # No contraction: a fused multiply-add must never change a byte from one processor to the next.
             extra_compile_args=["-O3", "-ffp-contract=off", "-include", STABLE_ABI],
-            define_macros=[("Py_LIMITED_API", "0x030B0000")],
-            py_limited_api=True,
+            define_macros=[("Py_LIMITED_API", "0x030B0000")] if IS_STABLE else [],
+            py_limited_api=IS_STABLE,
             libraries=["ssl", "crypto"] if source == PUMP else [],
             optional=source == PUMP,
         )
         for source in sorted(Path("src").rglob("_*.c"))
     ],
-    options={"bdist_wheel": {"py_limited_api": "cp311"}},
+    options={"bdist_wheel": {"py_limited_api": "cp311"}} if IS_STABLE else {},
 )

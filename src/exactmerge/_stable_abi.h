@@ -13,3 +13,15 @@
 #define Py_RETURN_TRUE return Py_NewRef(Py_True)
 #define Py_RETURN_FALSE return Py_NewRef(Py_False)
 #define Py_RETURN_NOTIMPLEMENTED return Py_NewRef(Py_NotImplemented)
+
+/* A free-threaded Python turns its GIL back on for a module that does not say otherwise. None of ours needs it: each
+   fills its tables when it is imported, and only the event loop's thread calls a pump, apart from `run`. */
+#ifdef Py_GIL_DISABLED
+static inline PyObject *create_without_gil(PyModuleDef *definition) {
+    PyObject *module = PyModule_Create(definition);
+    if (module && PyUnstable_Module_SetGIL(module, Py_MOD_GIL_NOT_USED) < 0) Py_CLEAR(module);
+    return module;
+}
+#undef PyModule_Create
+#define PyModule_Create create_without_gil
+#endif

@@ -3,6 +3,7 @@
 python rounds.py PYTHON SRC CHANGES FIRST_CORE [options of `exactmerge bench`]
 
 The nodes run node.py on that interpreter and source folder. The load runs on this one, and on this process's cores.
+LEDGER=etcd in the environment replaces SQLite.
 """
 
 import json
@@ -20,10 +21,13 @@ from exactmerge.deploy import local, processes
 
 WORK = "--sites 500 --matrices 28 --width 1024 --upload-tolerance 0.1 --pulls 0 --full-checks 1 --processes 8 --seed 1"
 python, source, changes, first_core, *options = sys.argv[1:]
+ledger = os.environ.get("LEDGER", "sqlite")
 free_cores, start = iter(range(int(first_core), os.cpu_count(), 4)), processes.start
 
 
 def start_changed(command, *files):
+    if "node" not in command:
+        return start(command, *files)
     first = next(free_cores)
     prefix = ["taskset", "-c", f"{first}-{first + 3}", "env", f"PYTHONPATH={source}", python]
     start([*prefix, str(Path(__file__).resolve().with_name("node.py")), changes, *command[3:]], *files)
@@ -31,7 +35,7 @@ def start_changed(command, *files):
 
 def measure(folder):
     began = time.monotonic()
-    cluster = local.up(folder / "cluster", 2, "sqlite")
+    cluster = local.up(folder / "cluster", 2, ledger)
     start_s = time.monotonic() - began
     workers = [child for node in cluster.nodes for child in psutil.Process(node.pid).children(recursive=True)]
     access = ["--url", ",".join(node.url for node in cluster.nodes), f"--token={cluster.admin_token}"]
