@@ -11,6 +11,7 @@ WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 3 ? 1 : cores / 3)))
 OLDEST := 3.11
 NEWEST := 3.15
 IMMORTAL := 3.12
+FREE_THREADED := 3.14
 SOURCES := pyproject.toml setup.py $(shell find src -name '*.[ch]')
 # Each is a program that the tests run, and its Debian package.
 TEST_PROGRAMS := etcd:etcd-server etcdctl:etcd-client nginx:nginx-light haproxy:haproxy chromium:chromium \
@@ -21,7 +22,7 @@ APT := $(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive 
 
 export PATH := $(abspath $(BIN)):$(PATH):/usr/sbin:/sbin
 
-.PHONY: demo test lint dist test-wheel test-sanitized clean test-programs
+.PHONY: demo test lint dist test-wheel test-free-threaded test-sanitized clean test-programs
 
 demo: $(VENV)/.installed
 	$(BIN)/exactmerge demo
@@ -43,12 +44,20 @@ dist: $(VENV)/.installed
 	rm dist/*-linux_*.whl
 
 # One wheel serves every Python, so wheels are used across versions both ways. Debian 12's Python builds dist/.
-test-wheel: $(foreach version,$(OLDEST) $(IMMORTAL) $(NEWEST),build/python$(version)/bin/python) test-programs dist
+test-wheel: $(foreach version,$(OLDEST) $(IMMORTAL) $(NEWEST),build/python$(version)/bin/python) test-programs dist test-free-threaded
 	rm -rf build/wheels
 	printf '%s\n' $(IMMORTAL) $(NEWEST) | xargs -P 2 -I VERSION env build/pythonVERSION/bin/python -m pip wheel --quiet \
 		--no-deps --no-cache-dir --wheel-dir build/wheels/VERSION dist/*.tar.gz
 	tests/try_wheel.sh build/python$(NEWEST)/bin/python dist/*.whl
 	tests/try_wheel.sh build/python$(OLDEST)/bin/python build/wheels/*/*.whl
+
+# One import that does not declare itself safe would turn the GIL back on, with only a warning.
+test-free-threaded: dist
+	micromamba create --yes --quiet --prefix $(abspath build/free) --override-channels --channel conda-forge \
+		python-freethreading=$(FREE_THREADED) pip
+	build/free/bin/python -m pip install --quiet --no-cache-dir dist/*.tar.gz
+	build/free/bin/python -I -c 'import sys, exactmerge.server.node.main; sys.exit(sys._is_gil_enabled())'
+	cd build/free && bin/python -I -m exactmerge demo
 
 build/python%/bin/python:
 	@command -v micromamba >/dev/null || { echo >&2 "test-wheel needs micromamba, to get Python $* from conda-forge." \
