@@ -7,6 +7,7 @@ The site dies in the middle of its training in round 3, and is started again wit
 """
 
 import argparse
+import functools
 import json
 import os
 import signal
@@ -14,9 +15,12 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
+import peft
+import torch
 import transformers
 
 from exactmerge import Admin, Site
@@ -73,7 +77,20 @@ def measure(observer: Learner, held_out: list[list[int]]) -> dict:
     return row
 
 
-def federate(base: str, folder: Path, rounds: int, options: list[str], ledger: str, clinics=CLINICS) -> list[dict]:
+def compare_exports(admin: Admin, base: str, folder: Path, ranks: Sequence[int], held_out: list[list[int]]) -> None:
+    """The held-out loss of the whole model, and of an adapter of each rank on the original base."""
+    load = functools.partial(transformers.AutoModelForCausalLM.from_pretrained, dtype=torch.float32)
+    for rank in (None, *ranks):
+        done = admin.export(MODEL, folder, dtype="float32", lora=rank)
+        model = peft.PeftModel.from_pretrained(load(base), folder) if rank else load(folder)
+        name = f"rank {rank}, {done.left_out:.1%} left out" if rank else "whole"
+        size = sum(file.stat().st_size for file in folder.glob("*.safetensors"))
+        print(f"export, {name}: {size / 1e6:.0f} MB, held-out loss {steps.evaluate(model, held_out):.3f}", flush=True)
+
+
+def federate(
+    base: str, folder: Path, rounds: int, options: list[str], ledger: str, clinics=CLINICS, lora=()
+) -> list[dict]:
     with ExitStack() as stack:
         stack.callback(down, folder / "cluster")
         cluster = up(folder / "cluster", nodes=3, ledger=ledger)
@@ -106,7 +123,10 @@ def federate(base: str, folder: Path, rounds: int, options: list[str], ledger: s
             rows.append(measure(observer, held_out))
             wait_until(lambda: accepted() == len(sites), sites)
             admin.close_round(MODEL, number, wait=True)
-        return [*rows, measure(observer, held_out)]
+        rows.append(measure(observer, held_out))
+        if lora:
+            compare_exports(admin, base, folder / "export", lora, held_out)
+        return rows
 
 
 def main() -> None:
@@ -117,11 +137,12 @@ def main() -> None:
     parser.add_argument("--learning-rate", default="1e-3")
     parser.add_argument("--dtype", default="float32", help="bfloat16 is faster on processors that have it")
     parser.add_argument("--ledger", choices=("sqlite", "etcd"), default="sqlite")
+    parser.add_argument("--lora", type=int, nargs="+", default=(), metavar="RANK", help="score exports of these ranks")
     args = parser.parse_args()
     transformers.logging.disable_progress_bar()
     options = ["--steps", args.steps, "--learning-rate", args.learning_rate, "--dtype", args.dtype]
     with tempfile.TemporaryDirectory() as folder:
-        federate(args.base, Path(folder), args.rounds, options, args.ledger)
+        federate(args.base, Path(folder), args.rounds, options, args.ledger, lora=args.lora)
 
 
 if __name__ == "__main__":

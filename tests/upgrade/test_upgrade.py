@@ -59,6 +59,8 @@ def go_on(cluster, model, folder):
 
     for version in range(4):
         assert distance(exported(version), weights(folder / f"version-{version}")) == 0
+    lora = admin.export(model, folder / "lora", version=2, lora=256).folder
+    assert distance(with_adapter(folder / "version-0", lora), weights(folder / "version-2")) < 1e-7
     assert not audit(admin, model, 3).problems  # A backup lacks the uploads that would complete it.
 
     counted = "ab" if model == "merged" else "abc"

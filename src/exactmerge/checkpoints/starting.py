@@ -38,15 +38,20 @@ def adapter_config(layout: Layout, stamp: Stamp, alpha: float, rslora: bool, bas
         raise Refused(f"rank {stamp.rank} is outside the model's range of 1 to {layout.max_rank}")
     if not 1 / limits.SCALE <= scale(stamp.rank, alpha, rslora) <= limits.SCALE:
         raise Refused(f"alpha is {alpha}; it must be positive, with a scale of at most {limits.SCALE:g}")
-    matrices = [layout.matrices[matrix] for matrix in stamp.matrices]
+    return lora_config(layout, [layout.matrices[matrix] for matrix in stamp.matrices], stamp.rank, alpha, rslora) | {
+        "base_model_name_or_path": base_path,
+        "revision": replace(stamp, scale=scale(stamp.rank, alpha, rslora)).text(),
+    }
+
+
+def lora_config(layout: Layout, matrices: Sequence[Matrix], rank: int, alpha: float, rslora: bool) -> dict[str, Any]:
+    """All of an adapter's config but its base."""
     return {
         "peft_type": "LORA",
         "task_type": layout.task_type,
         "auto_mapping": layout.model_class
         and {"base_model_class": layout.model_class, "parent_library": "transformers"},
-        "base_model_name_or_path": base_path,
-        "revision": replace(stamp, scale=scale(stamp.rank, alpha, rslora)).text(),
-        "r": stamp.rank,
+        "r": rank,
         "lora_alpha": int(alpha) if alpha == int(alpha) else alpha,
         "use_rslora": rslora,
         "target_modules": target_modules(layout, matrices),

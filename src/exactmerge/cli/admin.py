@@ -53,8 +53,13 @@ def register(commands: Commands) -> None:
     export.add_argument("--out", required=True, metavar="FOLDER", help="a new folder, or an earlier export")
     export.add_argument("--version", type=int, help="by default the newest")
     export.add_argument("--held", action="store_true", help="the version that waits for approval")
-    export.add_argument("--dtype", help="bfloat16, float16, float32 or float64 (by default the checkpoint's)")
+    export.add_argument(
+        "--dtype", help="bfloat16, float16, float32 or float64 (by default the checkpoint's; float32 for --lora)"
+    )
     export.add_argument("--adapter", action="store_true", help="write base/ and adapter/ instead of merged weights")
+    export.add_argument(
+        "--lora", type=int, metavar="RANK", help="write the best adapter of this rank for the original base"
+    )
 
     versions = add_group(commands, "version", "list, pin and unpin versions")
     add_model_command(versions, "list", "list the versions that are kept", _list_versions)
@@ -211,8 +216,12 @@ def _list_sites(args: argparse.Namespace) -> None:
 
 def _export(args: argparse.Namespace) -> None:
     spare_blas_threads()
-    done = open_admin(args).export(args.model, args.out, args.version, args.dtype, adapter=args.adapter, held=args.held)
-    show(args, done, f"Exported version {done.version} of {args.model} to {done.folder}.\nManifest: {done.manifest}")
+    options = {"adapter": args.adapter, "held": args.held, "lora": args.lora}
+    done = open_admin(args).export(args.model, args.out, args.version, args.dtype, **options)
+    text = f"Exported version {done.version} of {args.model} to {done.folder}.\nManifest: {done.manifest}"
+    if done.left_out is not None:
+        text += f"\nRank {args.lora} leaves out {100 * done.left_out:.3g}% of the change, in Frobenius norm."
+    show(args, done, text)
 
 
 def _list_versions(args: argparse.Namespace) -> None:

@@ -103,6 +103,8 @@ class Layout(Document, frozen=True):
     # Of all that sites pull. With BF16, a float16 checkpoint's rounds are a quarter of the download. By default it is
     # the checkpoint's, since starts would otherwise lose bits. Set it if sites train in bfloat16. See journal/grid.md.
     site_dtype: Literal["F32", "F16", "BF16"] | None = None
+    source: Annotated[str, Meta(max_length=512)] = ""  # the base's name on the hub, or its folder's without the path
+    revision: Annotated[str, Meta(max_length=64)] = ""  # its commit, if it is from the hub
 
     def largest_rank(self, matrix: int) -> int:
         """Of an upload's record. The change of a whole tensor is sent as a product with one or two identities."""

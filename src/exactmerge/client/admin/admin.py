@@ -38,6 +38,7 @@ class Exported(msgspec.Struct, frozen=True):
     version: int
     manifest: str
     folder: Path
+    left_out: float | None = None  # with `lora`: the share of the change since version 0, in Frobenius norm
 
 
 def _plain(value: Any) -> Any:
@@ -166,7 +167,7 @@ class Admin(Client):
         """
         # These load numpy, which most admin commands can start without.
         from exactmerge.checkpoints.base import Checkpoint
-        from exactmerge.client.admin.creating import base_folder, create_model, served_in
+        from exactmerge.client.admin.creating import base_folder, create_model, served_in, with_source
         from exactmerge.client.site.unfolded import target_list
 
         check_name(name, "model")
@@ -174,7 +175,7 @@ class Admin(Client):
         max_rank = whole_number(max_rank, "max_rank", 1, limits.RANK)
         checkpoint = Checkpoint(base_folder(base), task, target_list(labels) if isinstance(labels, str) else labels)
         layout = checkpoint.layout(target_list(targets), max_rank, extras or ())
-        layout = served_in(layout, site_dtype)
+        layout = with_source(served_in(layout, site_dtype), checkpoint.folder)
         for sentence in checkpoint.skipped(target_list(targets)):
             log.warning("%s", sentence)
         with self.progress_bar("upload", sum(chunk.size for chunk in layout.chunks())) as bar:
@@ -381,25 +382,41 @@ class Admin(Client):
         *,
         adapter: bool = False,
         held: bool = False,
+        lora: int | None = None,
     ) -> Exported:
         """Write a version, by default the newest, as a Hugging Face folder; with `adapter`, as base/ and adapter/.
 
+        With `lora`, write only a PEFT adapter for the original base: the best of that rank.
         The version that waits for approval is named by its number, or by `held`; its merge is waited for.
         `out` must be new, empty, or an earlier export that nobody has changed.
         """
+        from exactmerge.checkpoints.model_card import CARD
         from exactmerge.client import files
         from exactmerge.client.admin import exporting
+        from exactmerge.client.admin.card import model_card
+        from exactmerge.client.admin.lora import MOST_RANK, LoraWriter
 
+        rank = None if lora is None else whole_number(lora, "the rank that --lora (lora) takes", 1, MOST_RANK)
+        if rank and adapter:
+            raise Refused("--lora is for the original base, and --adapter writes a base of its own; choose one")
         code, folder = exporting.dtype_code(dtype), Path(out).expanduser().resolve()
         with files.disk_errors(folder, "the export"):
             exporting.check_replaceable(folder)
             number, known = self._to_export(model, version, held)
             wanted = self.run(get_version(self.transport, model, number, known))
             origin = self.run(get_origin(self.transport, wanted.manifest))
-            job = exporting.Export(origin, self.run(get_version(self.transport, model, 0)), wanted, code, adapter)
+            first = self.run(get_version(self.transport, model, 0))
+            merged = self.run(exporting.last_merged(self.transport, wanted))
+            writer = LoraWriter(origin.layout, rank, code) if rank else None
+            job = (
+                exporting.LoraExport(origin, first, wanted, writer)
+                if writer
+                else exporting.Export(origin, first, wanted, code, adapter)
+            )
             with exporting.replacing(folder, wanted) as draft, self.progress_bar("export", job.download_bytes) as bar:
                 self.run(job.write(self.transport, draft, folder, bar))
-        return Exported(number, wanted.digest, folder)
+                (draft / CARD).write_text(model_card(origin.layout, wanted, merged, writer), encoding="utf-8")
+        return Exported(number, wanted.digest, folder, writer.left_out if writer else None)
 
     def _to_export(self, model: str, version: int | None, held: bool) -> tuple[int, str | None]:
         """The version's number, and its manifest where that is known."""

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import os
+import re
 import secrets
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -28,6 +30,7 @@ LANES = 8
 BATCH_BYTES = 8 * MIB
 STORING_S = 120.0  # for which a node may be silent while it makes a chunk or the first version durable
 HUB_FILES = ["*.safetensors", INDEX, *companions.KNOWN, *companions.EMBEDDER]
+HUB_CACHE = re.compile(r".*/models--([^/]+)/snapshots/([0-9a-f]{40})")
 LOG_IN = "log in with `hf auth login` or set HF_TOKEN"
 
 
@@ -76,6 +79,13 @@ def served_in(layout: Layout, dtype: object) -> Layout:
     if (code := dtype_code(dtype)) == "F64":
         raise Refused("site_dtype must be bfloat16, float16 or float32")
     return replace(layout, site_dtype=code)
+
+
+def with_source(layout: Layout, folder: Path) -> Layout:
+    """Every site gets the layout, so it does not say where on the admin's machine the folder is."""
+    if cached := HUB_CACHE.fullmatch(folder.resolve().as_posix()):
+        return replace(layout, source=cached[1].replace("--", "/"), revision=cached[2])
+    return replace(layout, source=os.fsencode(Path(os.path.abspath(folder)).name).decode(errors="replace"))
 
 
 def batches(chunks: Sequence[Chunk], most: int) -> Iterator[range]:

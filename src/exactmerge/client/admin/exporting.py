@@ -4,29 +4,32 @@ import asyncio
 import contextlib
 import os
 import shutil
-from collections import defaultdict
-from collections.abc import Iterator
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
 from exactmerge.arithmetic.rounding import in_range, merged
-from exactmerge.arithmetic.types import FLOATS, Head
+from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.writer import WIDER, CheckpointWriter, dtype_name, plan
 from exactmerge.client import files
+from exactmerge.client.admin.lora import LoraWriter
 from exactmerge.client.blas import one_blas_thread
 from exactmerge.client.files import Listing
 from exactmerge.client.http.download import Progress, Span, download
 from exactmerge.client.http.transport import Transport
-from exactmerge.client.http.versions import Version, fixed_spans
+from exactmerge.client.http.versions import Version, fixed_spans, get_version
 from exactmerge.client.site.folding import ADAPTER, BASE, AdapterWriter, Scaling
 from exactmerge.client.site.rebuilding import as_head, as_matrix
 from exactmerge.client.workers import workers
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import Document, decode, encode
-from exactmerge.formats.manifest import Origin
+from exactmerge.formats.layout import Matrix
+from exactmerge.formats.manifest import Manifest, Origin
 from exactmerge.formats.pack import Buffer
 
 RECORD = ".exactmerge-export.json"
@@ -88,6 +91,69 @@ def replacing(out: Path, version: Version) -> Iterator[Path]:
         files.sync(out.parent)
 
 
+async def last_merged(transport: Transport, version: Version) -> Manifest:
+    """Of the round that made this version's weights. It is a rollback's only if what that restores is gone."""
+    manifest = version.manifest
+    with contextlib.suppress(Refused):
+        while manifest.restores is not None:
+            manifest = (await get_version(transport, manifest.model, manifest.restores)).manifest
+    return manifest
+
+
+async def _fetch(
+    transport: Transport,
+    spans: Sequence[Span],
+    write_fixed: Callable[[int, Buffer], None],
+    write_matrix: Callable[[int, dict[str, Buffer]], None],
+    job_bytes: int,
+    progress: Progress | None,
+) -> None:
+    """Writes on threads. A matrix is written once all its pieces are there, and gets them by their kinds."""
+    needed = Counter(span.item for span in spans if span.kind != "fixed")
+    arrived: defaultdict[int, dict[str, Buffer]] = defaultdict(dict)
+    loop = asyncio.get_running_loop()
+
+    async def receive(span: Span, buffers: list[Buffer]) -> None:
+        if span.kind == "fixed":
+            return await loop.run_in_executor(pool, write_fixed, span.item, buffers.pop())
+        arrived[span.item][span.kind] = buffers.pop()
+        if len(arrived[span.item]) == needed[span.item]:
+            await loop.run_in_executor(pool, write_matrix, span.item, arrived.pop(span.item))
+
+    with one_blas_thread():
+        async with workers(job_bytes) as pool:
+            await download(transport, spans, receive, progress=progress, whole=True)
+
+
+def _residual(data: Buffer, spec: Matrix) -> Array | None:
+    return np.frombuffer(data).reshape(spec.rows, spec.columns) if data else None
+
+
+class LoraExport:
+    """Fetches none of the original weights but those that are trained whole."""
+
+    def __init__(self, origin: Origin, first: Version, version: Version, writer: LoraWriter) -> None:
+        self._layout, self._writer, self._chunks = origin.layout, writer, origin.layout.fixed_chunks()
+        self._spans = [span for span in fixed_spans(origin) if self._chunks[span.item].kind == "file"]
+        for matrix, spec in enumerate(self._layout.matrices):
+            self._spans += [version.spans("head")[matrix], version.spans("residual")[matrix]]
+            self._spans += [first.spans("base")[matrix]] if spec.whole else []
+        self.download_bytes = sum(span.size for span in self._spans)
+
+    async def write(self, transport: Transport, folder: Path, final: Path, progress: Progress | None) -> None:
+        files.need_space(final.parent, self._writer.size, "the export")
+        self._writer.begin(folder)
+        await _fetch(transport, self._spans, self._write_fixed, self._write_matrix, self._writer.job_bytes, progress)
+
+    def _write_fixed(self, chunk: int, data: Buffer) -> None:
+        self._writer.write_fixed(self._chunks[chunk], data)
+
+    def _write_matrix(self, matrix: int, pieces: dict[str, Buffer]) -> None:
+        spec, head = self._layout.matrices[matrix], as_head(pieces["head"], self._layout, matrix)
+        original = as_matrix(pieces["base"], spec) if spec.whole else None
+        self._writer.write_matrix(matrix, head, _residual(pieces["residual"], spec), original)
+
+
 class Export:
     def __init__(self, origin: Origin, first: Version, version: Version, dtype: str | None, adapter: bool) -> None:
         self._layout, self._dtype = origin.layout, dtype
@@ -103,21 +169,12 @@ class Export:
         size = sum(file.size for file in plan(self._layout, self._dtype).files)
         files.need_space(final.parent, size + (self._adapter.size if self._adapter else 0), "the export")
         writer = CheckpointWriter(folder / BASE if self._adapter else folder, self._layout, self._dtype)
-        arrived: defaultdict[int, dict[str, Buffer]] = defaultdict(dict)
-        loop = asyncio.get_running_loop()
 
-        async def receive(span: Span, buffers: list[Buffer]) -> None:
-            data = buffers.pop()
-            if span.kind == "fixed":
-                await loop.run_in_executor(pool, writer.write_fixed, self._chunks[span.item], data)
-                return
-            arrived[span.item][span.kind] = data
-            if arrived[span.item].keys() == {"head", "base", "residual"}:
-                await loop.run_in_executor(pool, self._write_matrix, writer, span.item, arrived.pop(span.item))
+        def write_fixed(chunk: int, data: Buffer) -> None:
+            writer.write_fixed(self._chunks[chunk], data)
 
-        with one_blas_thread():
-            async with workers(20 * max(spec.rows * spec.columns for spec in self._layout.matrices)) as pool:
-                await download(transport, self._spans, receive, progress=progress, whole=True)
+        job_bytes = 20 * max(spec.rows * spec.columns for spec in self._layout.matrices)
+        await _fetch(transport, self._spans, write_fixed, partial(self._write_matrix, writer), job_bytes, progress)
         writer.close(sync=False)
         if self._adapter:
             # Servers such as vLLM refuse an adapter that names layers which their model lacks.
@@ -127,7 +184,7 @@ class Export:
         spec = self._layout.matrices[matrix]
         values, head = as_matrix(pieces["base"], spec), as_head(pieces["head"], self._layout, matrix)
         in_base = Head(np.zeros_like(head.b), head.a) if self._adapter and not spec.whole else head
-        residual = np.frombuffer(pieces["residual"]).reshape(values.shape) if pieces["residual"] else None
+        residual = _residual(pieces["residual"], spec)
         dtype = FLOATS[self._dtype or spec.dtype]
         with in_range(spec.module, dtype, WIDER):
             values = merged(values, residual, in_base, dtype, matrix)

@@ -1,0 +1,33 @@
+import numpy as np
+import pytest
+
+from exactmerge.arithmetic.lowrank import best_factors, distance
+
+SIDE = 300
+PLACES = np.arange(SIDE)
+SPECTRA = {
+    "flat": lambda rank: np.ones(SIDE),
+    "slow": lambda rank: (1 + PLACES) ** -0.25,
+    "harmonic": lambda rank: 1 / (1 + PLACES),
+    "steep": lambda rank: 0.7**PLACES,
+    "exact": lambda rank: 1.0 * (rank > PLACES),
+    "lower": lambda rank: 1.0 * (rank - 1 > PLACES),
+    "one giant": lambda rank: np.where(PLACES, 1e-5 / (1 + PLACES) ** 0.5, 1),
+    # Just more near-equal directions than are searched, so the best are found slowly and matter most.
+    "shelf": lambda rank: np.where(rank > PLACES, 1, 0.85 * (2 * rank + 20 > PLACES)),
+    "step": lambda rank: np.where(rank > PLACES, 1, 0.5),
+}
+
+
+@pytest.mark.parametrize("spectrum", SPECTRA)
+@pytest.mark.parametrize("rank", [1, 8, 64, 400])
+def test_the_error_is_within_half_a_percent_of_the_least(spectrum, rank):
+    values, random = SPECTRA[spectrum](rank), np.random.default_rng(rank)
+    left, right = (np.linalg.qr(random.standard_normal((side, SIDE))).Q for side in (SIDE, SIDE + 50))
+    matrix = (left * values) @ right.T
+    for target in (matrix, matrix.T):
+        b, a = best_factors(target, rank, 0)
+        error = np.linalg.norm(target - b @ a)
+        assert len(a) == rank
+        assert error <= 1.005 * np.linalg.norm(values[rank:]) + 1e-7 * np.linalg.norm(values)
+        assert distance(target, b, a) == pytest.approx(error, abs=1e-12)
