@@ -77,3 +77,27 @@ One at a time in numpy cost 4 ms more for every trace, a tenth of a site's time.
 
 Its first grid comes whole, and it wrote that out at once: 3.8 GB. A whole grid of at most half a bit a weight is now kept as it came, and traces
 lead on from it until the matrix's turn. That costs a decoding in each of those rounds. A dense one, as a late joiner gets, is still written.
+
+## At full size
+
+One run each of `python -m benchmarks.pull --matrices 224 --cores 4 --mbit 100 --repeats 4` on a quiet machine, at `d1e29c5`.
+
+| | Seconds from the last byte until ready | CPU s | Written a round |
+|---|---|---|---|
+| Weights in memory, as a Learner | 0.7, 1.2, 1.1, 1.4 | 30 to 33 | 0.61 GB |
+| `pull` | 9.2, 5.8, 2.5, 7.2 | 37 to 39 | 8.55 GB |
+
+**`pull` still misses the 3 s**, and this run is worse than the last one's median of 4.0. Its CPU time is the same in every round, and fits in the
+2.5 s of the best, so the others waited. We take that to be the disk, which must sync 7.5 GB, but did not time the syncs. The benchmark's first
+version already has a grid, so a Learner's first round is shown only by a test, on a small model.
+
+**Coding at a tolerance of 0.1 still holds back 1 Gbit/s.** `benchmarks/uploads.py --tolerances 0.1` on 4 cores, one run each:
+
+| Rank | 0.4.0 | `d1e29c5` | CPU ns a value | The coding takes |
+|---|---|---|---|---|
+| 4 | 0.09 Gbit/s | 0.07 | 54 | 0.30 s |
+| 16 | 0.33 | 0.27 | 20 | 0.31 s |
+| 64 | 0.52 | 0.52 | 19 | 0.63 s |
+
+At 2.8 bits a value, that link allows 11 ns. Ranks 4 and 16 take the same time, so below rank 16 the pace is set by a fixed 1.3 ms a record,
+probably the planning in Python. At rank 64 the time is spread over the Gram matrices, the loading of tiles and the symbols. We profiled the coder and did not change it.
