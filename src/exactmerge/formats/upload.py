@@ -59,7 +59,7 @@ class Coded:
 class Cover(Document, frozen=True):
     """Uploads of format 1 have only plain records. Those that were stored are still read, and no new one is taken.
 
-    Format 3 adds counted records.
+    Format 3 adds counted records. An upload with none states format 2, so that 0.4.0 can still take and audit it.
     """
 
     NEWEST: ClassVar[int] = 3
@@ -82,7 +82,7 @@ def check_format(cover: Cover) -> None:
 
 
 def cover_part(cover: Cover) -> bytes:
-    text = encode(replace(cover, format=Cover.NEWEST))
+    text = encode(cover)
     return text + b" " * (-len(text) % ALIGNMENT)
 
 
@@ -109,6 +109,8 @@ def upload_buffers(
     cover: Cover, records: Sequence[Factors | Coded | None], spread: Callable[..., Iterable[str]] = map
 ) -> tuple[Header, list[Buffer]]:
     """The header of an upload, and the whole pack as buffers to send end to end."""
+    is_counted = any(isinstance(record, Coded) and record.units for record in records)
+    cover = replace(cover, format=Cover.NEWEST if is_counted else 2)
     parts: list[list[Buffer]] = [[cover_part(cover)], *map(record_buffers, records)]
     hashes = spread(lambda part: digest(*part), parts)
     header = Header.build(zip((sum(map(len, part)) for part in parts), hashes, strict=True))
