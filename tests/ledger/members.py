@@ -19,7 +19,7 @@ from exactmerge.deploy.member_config import load_member_config
 from exactmerge.deploy.ports import take_ports
 from exactmerge.durable import write_private
 from exactmerge.errors import Unavailable
-from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.ledger import Is, Put, Transaction
 from exactmerge.server.ledger.etcd import EtcdLedger
 
 
@@ -114,6 +114,10 @@ class Members:
         return [self.folder / "run" / f"{self.names[i]}{ending}" for ending in (".pid", ".etcd.pid")]
 
 
+async def _revision_of(ledger, key):
+    return {change.key: change.revision for change in (await ledger.snapshot()).entries}[key]
+
+
 class Scene(Members):
     """Remembers every write that was acknowledged."""
 
@@ -128,7 +132,9 @@ class Scene(Members):
                 while len(self.written) < goal:
                     key = f"k{len(self.written)}"
                     try:
-                        self.written[key] = await ledger.commit(Transaction((), (Put(key, bytes(size)),)))
+                        # An attempt that timed out may still land, even after its repeat, and must not overwrite it.
+                        revision = await ledger.commit(Transaction((Is(key, 0),), (Put(key, bytes(size)),)))
+                        self.written[key] = revision or await _revision_of(ledger, key)
                     except Unavailable:
                         await asyncio.sleep(0.1)
             await ledger.close()
@@ -164,5 +170,6 @@ class Scene(Members):
 
     def check_whole(self):
         for i in range(len(self.names)):
-            assert self.held_by(i) == sorted(self.written.values())
+            held = self.held_by(i)
+            assert held == sorted(self.written.values()), f"member {i} holds {held} of {self.written}"
         assert sorted(self.voters(0)) == self.names
