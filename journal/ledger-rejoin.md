@@ -66,6 +66,13 @@ The recovery now appends a state record to the copy's log, with the mark at the 
 release's timing, and both releases keep the write, also behind a torn record. A plain start as the only voter would have
 committed the log too, but the voters can only be changed by the forced start that cuts it. No build of 3.6 or 3.7 could be
 had from Debian or conda-forge, so on those the record's layout and checksum were only read in the source.
+Before 0.5.0 this was repeated on 3.4.23: the write was lost in three tries of three without the appended record, and kept in three
+of three with it. conda-forge's newest build that we could get was 3.4.16.
+
+One run of the test with a rolled-back member and a paused one failed on an overloaded machine, where its 40 writes took 25 s. Its
+data was gone before anyone looked, and 24 more runs, half with stalled members, did not fail. Those showed that attempts which timed
+out do land, up to four for one key. One that lands after its repeat changes the key's revision, which the test takes for a loss. That
+is the likely cause, and not a proven one. The test's writes are now conditional on the key's absence, and a failure prints both lists.
 
 A majority can be wrong, so a member that rejoins now sets its data aside. It keeps three, to bound the disk.
 

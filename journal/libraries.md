@@ -69,3 +69,14 @@ the data is another user's, and a member that may not read its data stops.
 |---|---|---|
 | aiohttp 3.14.0 and 3.14.5 | How it retries by itself | After a cut, 3.14.0 sends a `PUT` again with only what is left of its stream, and a node refuses that as no pack. 3.14.5 does not, so it is the oldest that is allowed. |
 | PEFT 0.22 | All fields of `LoraConfig`, how patterns are looked up, the scale, and the `orthogonal`, `mica` and `nora` starts | They agree with the code. Three fields that the code does not list are refused if they are set. |
+
+## What 0.5.0 newly relies on
+
+| Subject | Read or run | Outcome |
+|---|---|---|
+| `SO_RCVLOWAT` | Linux's `tcp_set_rcvlowat`, in an older and a newer form | Lowering the mark signals at once, so an edge-triggered poll misses nothing. Raising it grows the socket's buffer to about twice the mark, which is the kernel's memory and outside the node's plan. An abandoned body leaves the mark high, but its connection is then closed. |
+| aiohttp's private `_get_ssl_context` | Its callers in 3.14.5 | The request to a proxy has no proxy of its own and the tunnelled one has, which is how the override tells them apart. If the name goes, a proxy is trusted by `--ca` alone, so nothing more is trusted, and `tests/ops/test_proxies.py` fails. |
+| aiohttp's `StreamReader` | 3.14.5 | `total_bytes` counts bytes after decompression. A wrong count can only delay a read until the timer. |
+| dp-accounting 0.6 | `PLDAccountant` and the Gaussian's distribution | Its defaults are what the manual states: one record added or removed, and losses rounded up. |
+| The stable ABI | `abi3audit` on all six modules | No symbol is outside it or newer than 3.11. No argument format has `#`, whose meaning on 3.11 depends on the headers that built it. |
+| AVX-512 VNNI | GCC's `cpuinfo.h` | It is reported only if the system also saves the registers. The other four sets that the kernel uses are not asked for; a hypervisor would have to hide one of them and leave VNNI. |

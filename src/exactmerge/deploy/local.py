@@ -107,6 +107,8 @@ def up(
     dir: Path,
     nodes: int | None = None,
     ledger: LedgerKind | None = None,
+    # Encrypts every connection. Off, since all stay on loopback, and each client would need the CA. Turn it on to try
+    # what a deployment does, or where others can watch the machine's traffic. See journal/defaults.md.
     tls: bool = False,
     settings: Mapping[str, object] = MappingProxyType({}),
     accept_ledger: bool = False,
