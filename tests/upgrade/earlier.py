@@ -1,9 +1,10 @@
 """Run under an earlier release: leaves a stopped cluster, its backup and some sites' folders, in mid-round.
 
-    python -m tests.upgrade.earlier FOLDER LEDGER
+    python -m tests.upgrade.earlier FOLDER LEDGER MODEL...
 
 In round 4 of each model, sites `a` and `b` have pushed, `c` has trained, and `d` is still at version 1. The round of
-the model `open` is open. That of `merged` is closed and has all its results, but its manifest was never stored.
+the model `open` is open. That of `merged` is closed and has all its results, but its manifest was never stored. The
+model `rounded` is like `open`, with an upload tolerance, and with one more site, whose upload the admin has excluded.
 """
 
 import json
@@ -20,10 +21,13 @@ from safetensors.numpy import load_file, save_file
 import exactmerge
 from exactmerge import Admin, Site
 from exactmerge.deploy.local import down, up
+from exactmerge.formats.pack import Header
 from tests.client.federation import WEIGHTS, make_base
 
 RANKS = {"a": 4, "b": 16, "c": 8, "d": 2}
 EXAMPLES = {"a": 10, "b": 20, "c": 30, "d": 40}
+TOLERANCE = 0.1
+EXCLUDED = "a clinic whose name is longer than a tag"
 # Nodes load this as they start.
 STALL = """
 import pathlib
@@ -49,8 +53,25 @@ def train(start, out, seed):
     return out
 
 
+def sent_by(site, folder):
+    """The tag of each record of the one upload in the site's workspace, and its update, as this release decodes it."""
+    from exactmerge.codec.upload import read_record  # Before 0.4.0 there was none.
+
+    (path,) = (folder / ".exactmerge/uploads").iterdir()
+    data, version, tags, updates = path.read_bytes(), site.fetch(), set(), {}
+    header = Header.parse(data, path.name.partition(".")[2])
+    for matrix, spec in enumerate(version.layout.matrices):
+        record, head = data[header.offsets[1 + matrix] :][: header.sizes[1 + matrix]], version.head(matrix)
+        sent = read_record(record, version.layout, matrix, head)
+        start = head.b[:, : sent.start_rank].astype("f8") @ head.a[: sent.start_rank].astype("f8")
+        updates[spec.key] = sent.scale * sent.b.astype("f8") @ sent.a.astype("f8") - start
+        tags.add(record[4:8])
+    return tags, updates
+
+
 def fill(admin, url, model, folder):
-    admin.create_model(model, base=make_base(folder / "base", layers=1), max_rank=16)
+    policy = {"open": {}, "merged": {"min_sites": 2}, "rounded": {"upload_tolerance": TOLERANCE}}[model]
+    admin.create_model(model, base=make_base(folder / "base", layers=1), max_rank=16, **policy)
     tokens = {name: admin.add_site(model, name) for name in RANKS}
     (folder / "tokens.json").write_text(json.dumps(tokens))
     sites = {name: Site(url, token, folder / name) for name, token in tokens.items()}
@@ -63,9 +84,19 @@ def fill(admin, url, model, folder):
                     site.push(trained, EXAMPLES[name])
         if version < 3:
             admin.close_round(model, wait=True, timeout=120)
+    if model == "rounded":
+        for name in "ab":
+            tags, updates = sent_by(sites[name], folder / name)
+            assert tags == {b"rF32"}
+            np.savez(folder / f"{name}-sent.npz", **updates)
+        tokens[EXCLUDED] = admin.add_site(model, EXCLUDED)
+        (folder / "tokens.json").write_text(json.dumps(tokens))
+        excluded = Site(url, tokens[EXCLUDED], folder / "excluded")
+        excluded.push(train(excluded.pull(rank=4), folder / "excluded-trained", 0), 1000)
+        admin.exclude(model, [EXCLUDED])
 
 
-def main(folder, ledger):
+def main(folder, ledger, models):
     hook = folder / "hook"
     hook.mkdir()
     (hook / "sitecustomize.py").write_text(STALL)
@@ -73,7 +104,7 @@ def main(folder, ledger):
     try:
         cluster = up(folder / "cluster", nodes=3, ledger=ledger)
         admin = Admin(cluster.url, cluster.admin_token)
-        for model in ("open", "merged"):
+        for model in models:
             fill(admin, cluster.url, model, folder / model)
         (hook / "stall").touch()
         admin.close_round("merged", wait=False)
@@ -87,4 +118,4 @@ def main(folder, ledger):
 
 if __name__ == "__main__":
     assert exactmerge.__file__.startswith(os.environ["PYTHONPATH"])
-    main(Path(sys.argv[1]), sys.argv[2])
+    main(Path(sys.argv[1]), sys.argv[2], sys.argv[3:])

@@ -6,19 +6,26 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from exactmerge import Admin, Site
+from exactmerge import Admin, Refused, Site
 from exactmerge.client import files
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore, verify
-from tests.client.federation import contents, distance, weights, with_adapter
-from tests.upgrade.earlier import EXAMPLES, RANKS, train
+from exactmerge.deploy.local import down
+from exactmerge.formats.upload import COUNTED
+from tests.client.federation import Federation, contents, distance, make_base, weights, with_adapter
+from tests.upgrade.earlier import EXAMPLES, EXCLUDED, RANKS, TOLERANCE, sent_by, train
 
 ROOT = Path(__file__).parents[2]
-RELEASES = {"9e8d54a": "sqlite", "b617721": "etcd"}  # All formats 1; and 0.3.0, with ledger and backup 2.
+LAST = "41410cf"  # 0.4.0, with ledger and backup 3
+# The first has all formats at 1, and the second is 0.3.0, with ledger and backup 2.
+STORED = [("9e8d54a", "sqlite"), ("b617721", "etcd"), (LAST, "sqlite"), (LAST, "etcd")]
+
+pytestmark = pytest.mark.skipif(not (ROOT / ".git").exists(), reason="a source archive lacks the earlier releases")
 
 
 def built(commit):
@@ -42,7 +49,7 @@ def moved_by(folder, base, name):
 
 def go_on(cluster, model, folder):
     admin, tokens = Admin(cluster.url, cluster.admin_token), json.loads((folder / "tokens.json").read_text())
-    sites = {name: Site(cluster.url, token, folder / name) for name, token in tokens.items()}
+    sites = {name: Site(cluster.url, tokens[name], folder / name) for name in RANKS}
 
     def exported(version):
         admin.export(model, folder / "export", version=version, dtype="float64")
@@ -65,10 +72,18 @@ def go_on(cluster, model, folder):
 
     counted = "ab" if model == "merged" else "abc"
     updates = {name: moved_by(folder, folder / "base", name) for name in counted}
-    if model == "open":
+    if model != "merged":
         assert sites["a"].push(folder / "a-trained", EXAMPLES["a"]).round == 4  # A repeat, which counts once.
         assert sites["c"].push(folder / "c-trained", EXAMPLES["c"]).round == 4
         assert sites["d"].pull(rank=RANKS["d"]).version == 3
+        if model == "rounded":
+            tags, sent = sent_by(sites["c"], folder / "c")
+            assert tags == {COUNTED} and distance(updates["c"], sent) < 1.2 * TOLERANCE
+            sent = {"c": sent} | {name: dict(np.load(folder / f"{name}-sent.npz")) for name in "ab"}
+            updates = {name: updates[name] | sent[name] for name in counted}
+            with pytest.raises(Refused) as refusal:
+                Site(cluster.url, tokens[EXCLUDED], folder / "excluded").push(folder / "excluded-trained", 1000)
+            assert refusal.value.code == "set_aside"
         admin.close_round(model)
     assert sites["a"].wait(after=3, timeout=120) == 4
     before, after, total = exported(3), exported(4), sum(EXAMPLES[name] for name in counted)
@@ -90,35 +105,78 @@ def go_on(cluster, model, folder):
     assert len(list(check_starts(7))) == len(sites)
 
 
-@pytest.mark.skipif(not (ROOT / ".git").exists(), reason="a source archive lacks the earlier releases")
-@pytest.mark.parametrize(("commit", "ledger"), RELEASES.items())
+def run_as(release, url, token, *command):
+    command = [sys.executable, "-m", "exactmerge", *command, "--url", url, "--token", token]
+    return subprocess.run(command, env=release, capture_output=True, text=True, timeout=120)
+
+
+@pytest.mark.parametrize(("commit", "ledger"), STORED)
 def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, tmp_path, commit, ledger):
-    earlier = built(commit)
-    script = [sys.executable, "-m", "tests.upgrade.earlier", tmp_path, ledger]
+    earlier, models = built(commit), ["open", "merged", *["rounded"] * (commit == LAST)]
+    script = [sys.executable, "-m", "tests.upgrade.earlier", tmp_path, ledger, *models]
     subprocess.run(script, env=earlier, cwd=ROOT, check=True, timeout=300)
-    for model in ("open", "merged"):
+    for model in models:
         shutil.copytree(tmp_path / model, tmp_path / "copy" / model, symlinks=True)
-    assert verify(tmp_path / "backup").versions == {"open": 3, "merged": 3}
+    assert verify(tmp_path / "backup").versions == dict.fromkeys(models, 3)
 
     upgraded, restored = start_cluster(dir=tmp_path / "cluster"), start_cluster()
     restore(Admin(restored.url, restored.admin_token), tmp_path / "backup")
-    for model in ("open", "merged"):
+    for model in models:
         go_on(upgraded, model, tmp_path / model)
         go_on(restored, model, tmp_path / "copy" / model)
-    assert back_up(Admin(upgraded.url, upgraded.admin_token), tmp_path / "backup").versions == {"open": 7, "merged": 7}
+    assert back_up(Admin(upgraded.url, upgraded.admin_token), tmp_path / "backup").versions == dict.fromkeys(models, 7)
 
-    token = json.loads((tmp_path / "open" / "tokens.json").read_text())["a"]
-    pull = [
-        sys.executable,
-        "-m",
-        "exactmerge",
-        "pull",
-        "--url",
-        upgraded.url,
-        "--token",
-        token,
-        "--out",
-        tmp_path / "x",
-    ]
-    refused = subprocess.run(pull, env=earlier, capture_output=True, text=True, timeout=120)
+    if commit == LAST:
+        refused = run_as(earlier, upgraded.url, upgraded.admin_token, "backup", "--out", tmp_path / "x")
+    else:
+        token = json.loads((tmp_path / "open" / "tokens.json").read_text())["a"]
+        refused = run_as(earlier, upgraded.url, token, "pull", "--out", tmp_path / "x")
     assert refused.returncode and "upgrade exactmerge" in refused.stderr
+
+
+def test_sites_of_the_last_release_go_on_beside_new_ones(cluster, tmp_path):
+    last, federation = built(LAST), Federation(cluster, tmp_path)
+    new, token = federation.site("new"), federation.admin.add_site(federation.model, "old")
+    work = tmp_path / "old"
+
+    def as_old(*command, token=token):
+        done = run_as(last, cluster.url, token, *command)
+        assert done.returncode == 0, done.stderr
+
+    for tolerance in (0.0, TOLERANCE):
+        federation.admin.set_policy(federation.model, upload_tolerance=tolerance)
+        as_old("pull", "--rank", "8", "--out", work)
+        start = new.pull(rank=8)
+        assert contents(start.base) == contents(work / "base")
+        new.push(federation.train(start), examples=10)
+        trained = federation.train(SimpleNamespace(adapter=work / "adapter"))
+        as_old("push", trained, "--from", work, "--examples", "20")
+        federation.close()
+        assert audit(federation.admin, federation.model).verdict == "passed"
+        if not tolerance:
+            as_old("audit", federation.model, token=cluster.admin_token)
+    as_old("pull", "--rank", "8", "--out", work)
+    assert contents(new.pull(rank=8).base) == contents(work / "base")
+    refused = run_as(last, cluster.url, cluster.admin_token, "audit", federation.model)
+    assert refused.returncode and "upgrade exactmerge" in refused.stderr
+
+
+def test_a_site_that_is_upgraded_before_its_cluster_can_push_without_rounding(tmp_path):
+    last, folder = built(LAST), tmp_path / "cluster"
+    command = [sys.executable, "-m", "exactmerge", "up", "--dir", folder, "--nodes", "1", "--json"]
+    try:
+        started = json.loads(subprocess.check_output(command, env=last, timeout=120))
+        url, admin = started["url"], Admin(started["url"], started["admin_token"])
+        admin.create_model("notes", make_base(tmp_path / "base"))
+        site = Site(url, admin.add_site("notes", "a"), tmp_path / "a")
+        site.push(train(site.pull(rank=8), tmp_path / "trained", 0), examples=10)
+        admin.close_round("notes", wait=True, timeout=120)
+        admin.set_policy("notes", upload_tolerance=TOLERANCE)
+        trained = train(site.pull(rank=8), tmp_path / "trained", 1)
+        with pytest.raises(Refused, match="format 3"):
+            site.push(trained, examples=10)
+        site.push(trained, examples=10, exact=True)
+        admin.close_round("notes", wait=True, timeout=120)
+        assert audit(admin, "notes").verdict == "passed"
+    finally:
+        down(folder)
