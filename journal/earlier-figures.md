@@ -1,0 +1,123 @@
+# Figures that the manual gave for 0.4.0
+
+The manual states today's figures, once each. These are the ones that it gave before 0.5.0, with its remarks on those runs. One of the remarks was wrong:
+it says that the cores set the pace of a round within 0.1, and a later trace found them idle for 45% of it.
+
+## The full size
+
+2,000 sites and 224 matrices of 4096 x 4096, with TLS and etcd. Uploads are float32, and all sites finish training at the same moment.
+There were 64 nodes and 72 load machines, each a VM of 4 AMD EPYC cores and 16 GiB, and 3 ledger hosts.
+
+    exactmerge bench --url URLS --part I/72 --coordinator HOST:7100 --floors floors.json --preset full --model full \
+        --processes 3 --rounds 3 --links clinic --upload-tolerance 0.1
+
+| Sites' links | Uploads | Turnaround p99, by round | p50 | What the links need | Until the close | Then to the publish | Then to 99% held |
+|---|---|---|---|---|---|---|---|
+| Clinic, 100/20 Mbit/s | lossless | **196, 192, 191 s** | 185 to 187 s | 164 s | 161 to 164 s | 12 s | 17 to 20 s |
+| Clinic | within 0.1 | **74, 82, 101 s** | 64 to 87 s | 27 s | 39 to 70 s | 5 to 19 s | 16 to 30 s |
+| Mixed, down to 25/5 | within 0.1 | **119 s**, one round | 99 s | 108 s | 80 s | 8 s | 32 s |
+| No limit | lossless | **115, 107, 110 s** | 96 to 107 s | | 67 to 84 s | 10 to 28 s | 16 to 22 s |
+
+A version was a download of 88 to 93 MB, against 7.5 GB for the dense weights. Uploads took 25.4 bits a value lossless and 3.2 within 0.1,
+or about 373 and 46 MB at rank 64. No node's memory passed 4.7 GB. Lossless uploads on mixed links were not run; by their bytes, rank 64 at 5 Mbit/s
+needs 10 minutes. Nor were fewer than 64 nodes.
+
+**The machines were slow, and that is much of the gap to the links.**
+
+- A node multiplied at 513 GFLOPS, and got 289 MB/s both ways at once and 273 MB/s towards the sites, through tunnels that take about a core.
+  At those rates the floor of the round without limits is 42 s.
+- A node spends about 100 CPU s on a round within 0.1, and 150 to 200 on a lossless one. Uploads within 0.1 arrive in 19 s, so the cores set the pace.
+- In two earlier rounds in which it was read, the hosts took up to half of the CPU time of several nodes, and the last uploads were on those.
+- A load machine plays 28 sites, which is over 1% of them, so the slowest one sets the p99 of the downloads. The median site's download took 11 to 12 s, where its link needs 7.5.
+
+A real site of rank 4 ran `Site.pull` on a VM of its own in the rounds on clinic links. Its folders were ready 16 to 23 s after the publish.
+
+In two more rounds within 0.1, one node was killed and then another was paused, each about 18 s into the uploads. Both rounds took 72 s and passed
+their checks, so the cost is lost in the spread of healthy rounds. A node that is slowed to a tenth costs far more [in the simulator](../docs/simulator.md).
+
+[The journal](links.md) has the traces, and release 0.3.0 on the same machines.
+
+## The stand-in
+
+From here on, each figure comes from a single VM with 32 AMD EPYC vCPUs and 128 GiB, which nodes and sites shared. Its
+speed varies by up to a factor of two from hour to hour, so compare only within a table.
+
+2,000 sites and 28 matrices of 1024 x 1024, in a rush over loopback: 5.9 GB up and 2.9 GB down. The figures are of round 2,
+as the median of three runs with the worst in brackets. The baseline is one process that keeps nothing durable and sends
+a dense base, 127 GB in all. It has one run.
+
+    exactmerge bench --preset stand-in      # or with --baseline
+
+| | Turnaround p99 | First upload to publish | Close to publish | Acknowledgement p99 | Peak memory a node |
+|---|---|---|---|---|---|
+| 8 nodes | **27.8 s** (29.0) | 26.0 s (27.3) | 2.6 s (2.7) | 23.2 s (24.5) | 1.0 GB (1.1) |
+| The baseline | 96.5 s | 23.2 s | 7.3 s | 15.8 s | 14.7 GB |
+| Floor | 5.4 s | 4.8 s, all of it synced writes | | | |
+
+With uploads this small and links this fast, a node is bound by its cores: it spends about 40 CPU s on a round. Coding
+the uploads pays on a clinic's link, and here it only costs time.
+
+With `--width 128 --ledger etcd --sites 1000 --rounds 1 --pulls 0`, the turnaround is 8.0 s (8.0). The time of 10,000 such sites is not known.
+[The journal](one-machine.md) compares earlier releases, and one of them with chorus.
+
+## A full-size pull
+
+One new version of 224 matrices of 4096 x 4096, about 95 MB, at 100 Mbit/s on 4 cores of an AMD EPYC VM. The figures are the median
+and the worst of versions 2 to 5 in three runs. The server is a stand-in on loopback.
+
+| Site | Ready after its last byte | CPU | Written |
+|---|---|---|---|
+| Weights in memory, through `Site.fetch` as a Learner does | **0.7 s** (2.3) | 25 to 35 s | 0.61 GB, beside its upload |
+| `exactmerge pull` at rank 16, in 700 MiB | **4.0 s** (8.7), in one run | 38 to 42 s | 8.55 GB, of which 7.5 are the folded copy |
+
+`pull` is bound by its cores and by syncing that copy, which needs a disk of 0.7 GB/s to keep up with this link.
+[Patches](../docs/patches.md) and [the arithmetic](../docs/arithmetic.md) have the parts.
+
+    python -m benchmarks.pull --matrices 224 --cores 4 --mbit 100 --round-trip-ms 30 --repeats 4
+
+## Slow senders, and many matrices
+
+From `benchmarks/flow.py`, with everything on one idle VM of 4 cores.
+
+| Command | Load | Result |
+|---|---|---|
+| `senders --nodes 1` | 90 uploads of 50 MB at 20 Mbit/s each | 1.07 to 1.20 times what the links need, in six rounds. The last began within 2.1 s. |
+| `senders --nodes 3` | The same through one of three nodes, which with the senders overload the cores | 2.1 to 2.2 times |
+| `matrices 400 4000` | One upload to a model of tiny matrices, on three nodes | 4.4 and 37.9 s to the publish |
+
+## The simulator beside real rounds
+
+Its machines are alike and keep their speed, so it gives what the policy can reach. Uneven machines are slower by over 25%.
+Its costs come from the benchmarks of the parts, and were not fitted to these rounds.
+
+| Turnaround p99, 2,000 sites | Simulated with `time benchmark` | Real |
+|---|---|---|
+| A rush on 8 nodes and 28 matrices, given the 150 MB/s that they moved at the time | 103 and 92 s | 98 s |
+| The same on faster links, with release 0.3.0's pacing and formats | 36 s | 51 to 58 s |
+| The full size on clinic links at a tolerance of 0.1, simulated at an eighth | 45 s | 82 s, with 6 to 8 of 64 nodes at half their CPU |
+
+## Remarks on the checks
+
+- Seeds 0 to 9,999 of the simulator passed on commit 8a85861. A seed averaged 1.8 s of CPU, 24 s of virtual time, 4 versions and 10 acknowledged uploads.
+- In the combined faults of seeds 100 to 103, a frozen node repeated a deletion during a restore. The client was mended after that run.
+- In the table of one failed node, the faults came 5.2, 11.5, 4.8, 14.2, 14.8 and 5.6 s into the uploads, by row. There the clinic figures of the first three rows are from commit 92979b7, and the rest from afc7014.
+- A simulation of 1,000 nodes had not ended after 40 minutes. At 256 nodes, looking through the blobs for missing copies was 30% of the real CPU in a sample.
+
+## What limits many nodes
+
+One round of 60 clinics and 14 matrices, from `python -m journal.code.simulated_growth NODES`:
+
+| Nodes | Turnaround | Reads of blobs between nodes | Polls of peers' load | Ledger writes | Events to watches |
+|---|---|---|---|---|---|
+| 16 | 12.8 s | 660 | 1,252 | 315 | 5,000 |
+| 64 | 13.0 s | 2,401 | 3,044 | 361 | 23,000 |
+| 256 | 13.2 s | 8,237 | 4,696 | 380 | 97,000 |
+
+Nothing slows down by 256 nodes, and nothing is gained. The rest is worked out from that growth, since a run of 1,000 nodes had not
+ended after 40 minutes:
+
+- A matrix is never split, so past 224 nodes the full size merges no sooner.
+- Every node fetches every new version, in two reads a matrix. At 1,000 nodes that is 450,000 requests and 100 GB, half of what the sites pull.
+- Every node watches every write. A full-size round's 7,000 writes make 7 million events at 1,000 nodes, or 47 s at the 150,000 a
+  second that the model assumes of etcd. This is the first limit, and it has 12 s at 256 nodes.
+- Every node looks through every blob for missing copies. At 256 nodes that was 30% of the real CPU in a sample of the simulation.
