@@ -121,3 +121,32 @@ ended after 40 minutes:
 - Every node watches every write. A full-size round's 7,000 writes make 7 million events at 1,000 nodes, or 47 s at the 150,000 a
   second that the model assumes of etcd. This is the first limit, and it has 12 s at 256 nodes.
 - Every node looks through every blob for missing copies. At 256 nodes that was 30% of the real CPU in a sample of the simulation.
+
+## CPU time of the coders
+
+| CPU time for one matrix at 1e-5, on a busy AMD EPYC VM | Encode | Decode |
+|---|---|---|
+| A patch | 55 ms | 25 ms |
+| A head's patch | 12 ms | 6 ms |
+| A whole grid, at about round 30 | 95 ms | 80 ms |
+| A trace | 8 ms | 6 ms, and 4 for a run of them |
+
+CPU nanoseconds a value for 224 matrices of 4096 x 4096, from `python benchmarks/uploads.py` on an AMD EPYC VM with AVX-512 and
+every other core busy. Coding includes hashing. A site codes on up to 8 threads, and sends once all is coded.
+
+| Rank | Code, lossless | Code, 0.1 | Decode, lossless | Decode, 0.1 |
+|---|---|---|---|---|
+| 4 | 13.7 | 16.3 | 5.5 | 4.0 |
+| 16 | 10.5 | 11.3 | 4.2 | 3.1 |
+| 64 | 11.1 | 14.6 | 5.1 | 3.4 |
+
+So four such cores code a rank-64 upload in 0.33 s lossless, which is 8 Gbit/s, and in 0.43 s at 0.1, which is 0.8 Gbit/s.
+
+## Examples
+
+`python -m examples.deadline` scales this down 30 times: 20 sites of ranks 4 to 64 train a small model on paced mixed links, in 16
+rounds of 40 s, each with more records than fit. They counted in all 291 rounds after their first. The site of rank 64 on a link of
+25/5 got through a third as many records as the others.
+
+`python -m examples.classifiers` gave an export within 1.4e-7 of the sites' own mean over three rounds, heads included.
+The deployment's steps were last run under systemd for an earlier release, on three Debian 13 containers, with killed services, a recovery and a growth of the ledger.

@@ -1,4 +1,4 @@
-"""The lossless code for a head. docs/patches.md has the format."""
+"""The lossless code for a head. See docs/patch-formats.md."""
 
 import struct
 

@@ -1,4 +1,4 @@
-"""A grid as a patch from the last one, whole, and plain. All three are lossless. docs/patches.md has the formats."""
+"""A grid as a patch from the last one, whole, and plain. All three are lossless. See docs/patch-formats.md."""
 
 import math
 import struct
