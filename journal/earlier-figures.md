@@ -150,3 +150,19 @@ rounds of 40 s, each with more records than fit. They counted in all 291 rounds 
 
 `python -m examples.classifiers` gave an export within 1.4e-7 of the sites' own mean over three rounds, heads included.
 The deployment's steps were last run under systemd for an earlier release, on three Debian 13 containers, with killed services, a recovery and a growth of the ledger.
+
+## `python -m tests.independent local`
+
+| | `plain` | `governed` |
+|---|---|---|
+| Faults, and power cuts of all five hosts among them | 17, 4 | 13, 5 |
+| Acknowledged uploads; those set aside by the admin; those lost | 421; 0; 0 | 360; 68; 0 |
+| Versions, and those with rounded uploads | 46, 0 | 33, 18 |
+| Worst merge error, where promise 4 allows 1e-6 | 1.5e-7 | 1.6e-7 |
+| Worst start, in units in the last place | 0.90 | 0.90 |
+| Uploads begun without a quorum, and those acknowledged | 20, 0 | 9, 0 |
+| Admins' changes; held versions; backups restored | | 231; 13; 8 |
+| Verdicts broken | 0 | 0 |
+
+With `fsync` turned off in the nodes, the check fails as it must: the first cut of all hosts loses a version and its uploads.
+These hosts are not separate machines. They share a kernel and a clock, and no drive's own cache has lost power.

@@ -58,7 +58,7 @@ A site that waits for the next version at a silent node still takes up to 10.5 s
 
 ## What is left
 
-With 2,000 sites, [every case in a rush](../docs/simulator.md#one-failed-node) adds under 6 s. On clinic links three cases at the peak miss the goal of 8 s: slowed added 9.7, lost 8.8 and paused 8.3.
+With 2,000 sites, [every case in a rush](../docs/failures.md#one-failed-node) adds under 6 s. On clinic links three cases at the peak miss the goal of 8 s: slowed added 9.7, lost 8.8 and paused 8.3.
 Lost had added 7.8, before the simulator charged for requests and the retries were bounded; we did not trace the difference. A first round hides this, since it is 6 s slower when healthy.
 
 We traced the uploads of rank 64 with 400 sites on a fifth of the nodes' links. The site left a lost node 3 s after the fault. But it had sent 8 MB, and the second holder had only 2:
