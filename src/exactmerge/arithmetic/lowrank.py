@@ -26,7 +26,7 @@ def best_factors(target: Float64Matrix, rank: int, seed: int) -> tuple[Float64Ma
         left = np.linalg.qr(target @ right).Q
         right, core = np.linalg.qr((left.T @ target).T)
         u, values, vt = np.linalg.svd(core.T)
-        before, left_out = left_out, total - float(values[:rank] @ values[:rank])
+        before, left_out = left_out, max(total - float(values[:rank] @ values[:rank]), 0.0)
         if before - left_out <= SETTLED * left_out + ROUNDING * total:
             break
     roots = np.sqrt(values[:rank])

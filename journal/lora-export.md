@@ -1,0 +1,32 @@
+# An adapter for the original base
+
+## The problem
+
+A server holds one base and many adapters. Ours needed a base of its own, since the residual is folded into it. The export should be
+within 1% of the best error of its rank in every matrix, for 224 matrices of 4096 x 4096.
+
+## Options
+
+Excess error at rank 64, on 1024 x 1024 matrices of known spectrum. Times are for one 4096 x 4096 matrix on one core.
+
+| Option | Flat | 1/i | 64 ones, then 0.5 | 64 ones, then 84 of 0.85 | CPU s |
+|---|---|---|---|---|---|
+| Full SVD | 0 | 0 | 0 | 0 | 48 |
+| Eigenvectors of the Gram matrix | | | | | 19 |
+| Randomized, 8 spare directions, one power step, as the head has | 0 | 2.7% | 3.3% | 5.4% | |
+| The same with four steps | 0 | 0.14% | 0.006% | 2.3% | |
+| **Half as many spare as the rank, and steps until one gains under 0.1% of the squared error** | 0 | 0.002% | 0.001% | 0.05% | 1.8 |
+
+A flat spectrum was expected to be the hard case. It is the easiest, since any subspace does as well. The hard one is a shelf a little
+wider than the search. The stopping rule is no proof. On the 210 matrices of a real federation, loaded with PEFT, the worst excess over a
+full SVD was 0.005% at ranks 4 to 256, and the printed figure agreed to 12 digits.
+
+Not built: the head alone, which ignores the residual and stops at `max_rank`; a rank for each matrix, which not every server reads.
+
+## Smaller choices
+
+- The figure is measured from the stored factors, entry by entry, so it includes a narrow dtype's rounding.
+- Factors go straight to their place in the file. Held in memory they would take 1.9 GB at rank 256.
+- The layout records a folder's name and not its path, since every site gets it. The adapter's config names only a base from the hub:
+  PEFT would look a bare folder name up there.
+- No extras are refused. Creating a model already refuses those that PEFT cannot save and load.
