@@ -67,6 +67,22 @@ def test_every_command_that_a_page_shows_is_understood():
         parser.parse_args([PLACEHOLDERS.get(word, word) for word in words])
 
 
+def test_every_link_leads_to_a_file_and_a_heading():
+    for page in [*PAGES, ROOT / "CHANGELOG.md"]:
+        for name, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", page.read_text()):
+            target = page.parent / name if name else page
+            assert target.exists(), f"{page.name} links to {name}"
+            if anchor:
+                headings = re.findall(r"(?m)^#+ (.*)$", target.read_text().lower())
+                anchors = [re.sub(r"[^\w -]", "", heading).replace(" ", "-") for heading in headings]
+                assert anchor in anchors, f"{page.name} links to {name}#{anchor}"
+
+
+def test_the_readme_lists_every_page():
+    listed = re.findall(r"\]\(docs/([\w-]+\.md)", (ROOT / "README.md").read_text())
+    assert set(listed) == {page.name for page in PAGES[1:]}
+
+
 def test_the_release_is_shown(shell):
     assert shell("exactmerge --version") == f"exactmerge {version('exactmerge')}\n"
 
@@ -108,7 +124,7 @@ def test_a_programme_by_the_manual(shell, start_cluster, tmp_path):
     admin("exactmerge model policy notes --min-sites 1 --close-at 1")
     shell(f"exec <<< {token}\n" + local(block("docs/sites.md", "exactmerge login")))
     admin("exactmerge model policy notes --close-at none")
-    admin(block("docs/operating.md", "site import"))
+    admin(block("docs/admin.md", "site import"))
     admin(block("docs/reviewing.md", "--settings"))
     for site, page, start in (("clinic-8", "uploads", "--upload-tolerance"), ("clinic-9", "reviewing", "--metrics")):
         as_site = train_as(site)
@@ -116,11 +132,11 @@ def test_a_programme_by_the_manual(shell, start_cluster, tmp_path):
             shell(line, **as_site if " push " in line else as_admin)
     *review, approve = block("docs/reviewing.md", "--hold").splitlines()
     admin(approve.replace("MANIFEST", re.findall(r"\b[0-9a-f]{64}\b", admin("\n".join(review)))[-1]))
-    admin(block("docs/operating.md", "exactmerge audit").replace("[--version V]", "--version 2"))
+    admin(block("docs/admin.md", "exactmerge audit").replace("[--version V]", "--version 2"))
     admin("exactmerge model policy notes --no-hold")
-    admin(block("docs/operating.md", "version list").replace("41", "1"))
-    backup, *restoring = block("docs/operating.md", "exactmerge backup").splitlines()
-    asking, _ = block("docs/operating.md", "model delete").splitlines()
+    admin(block("docs/admin.md", "version list").replace("41", "1"))
+    backup, *restoring = block("docs/backup.md", "exactmerge backup").splitlines()
+    asking, _ = block("docs/admin.md", "model delete").splitlines()
     admin(backup)
     admin(re.search(r"exactmerge model delete notes --id \w+", admin(f"{asking.partition('#')[0]} 2>&1 || true"))[0])
     admin("\n".join(restoring))
