@@ -443,6 +443,82 @@ Two runs failed by faults of their harness. Each was mended and repeated with th
 | No round for 98 s while one ledger host was cut off | Another member had been emptied, and had begun to rejoin 8 s before. It could not vote yet, so two of three were away. Rounds went on at the healing. Why that rejoin took over 8 s, and another 1 s, was not found. | The schedule waits for `serving as voter`, as the manual asks, and fails if that takes 90 s. |
 | A blob did not regain its copies in 90 s | No site ever had its model's id, and a creation was under way as the ledger lost its quorum, so it was taken for one that had been started over. The harness meant to skip such blobs, but knew them by hash, and a live model had the same one. | It knows a blob by model, round and hash. |
 
+## Release 0.5.0
+
+The check was extended from the design, the manual and the changelog. Its author read the package's source only to call its reader of
+uploads, and to learn which line of the log shows a doubled sum.
+
+### What is newly promised
+
+The last column names a function in `judge.py`, `rounding.py` or `decisions.py`.
+
+| | Promise | Stated in | Checked by |
+|---|---|---|---|
+| 72 | Once faults end, rounds go on without an operator, however many nodes were away | promise 7 | `live`, with up to five of five away |
+| 73 | A close, exclusion or rollback is refused if `if_hold` or `if_uploads` no longer holds | http | `as_shown`; not `if_enough` |
+| 74 | An approval needs a storage quorum | reviewing | `quorum` |
+| 75 | Revoking a site that has pulled does not lower the default `min_sites` | reviewing | `leaver` |
+| 76 | A record in int8 is within the tolerance, its receipt has the true error, and the merge is exact for what was sent | uploads | `as_sent`, `sole_rounder`, `unbiased` |
+| 77 | Replicas are identical, also where two nodes summed one matrix | promise 6 | `identical`, `repaired` |
+| 78 | Waiting sites that share a ledger write never get a stale version | architecture | `forward` |
+| 79 | A site is served nothing of a version that is held or unpublished, though nodes have fetched it | promise 3 | `not_early`, `forward`, `held` |
+| 80 | Requests between nodes are bounded, and load does not cost a node its lease | changelog | - (five nodes are too few) |
+| 81 | A slow node steps aside within seconds | changelog | `live`: only that rounds go on |
+| 82 | A false statement of rounding is refused, and rounding never passes `max_update` | uploads | - |
+| 83 | After a rollback, honest sites are not refused | changelog | `guarded` |
+| 84 | A report flags exposed sites and identical adapters, and counts a mean's senders | reviewing | - |
+| 85 | A round of any size can be discarded, and ledgers and backups of earlier formats open | changelog | - |
+| 86 | A node stays within its memory and open files | changelog | - |
+| 87 | What `train`, a `Learner` and `push` refuse, and the privacy budget | training, security | - |
+
+`as_sent` is the one verdict that uses the product's decoder. It holds the decoded factors against the site's own files, and the export
+against their mean. So promise 4 is now judged to 1e-6 where many sites round, too. `sole_rounder` still needs no decoder.
+
+### On separate VMs
+
+Five servers of 2 cores, three with a ledger member, with TLS and the strict set-up. Two more VMs each ran one `plain` and two `governed`
+models at once, so a fault met six rounds in different phases. Each run was made once, and no upload was over 100 kB.
+
+| | At ce0dd62 | At 2cfb95b |
+|---|---|---|
+| Faults | 12 | 7 |
+| Power cuts of all five; of one to four | 4; 3 | 4, one with a member's disk emptied; 2 |
+| Other faults | four nodes killed before an approval, one host cut off, three sides, a pause, and a host with a slow link, disk and CPU | a host that nobody hears |
+| Calls: done, refused, unknown | 71,344; 50,244; 42,127 | 30,382; 21,568; 26,577 |
+| Versions; acknowledged uploads; those set aside; those lost | 235; 2,549; 253; 0 | 94; 1,014; 115; 0 |
+| Rounded uploads decoded, and their records in int8 | 360; 2,640 | 152; 1,136 |
+| Uploads and approvals begun without a quorum, and those done | 152; 0 | 27; 0 |
+| Answers to long polls; requests for the next version's files | 6,190; 60,056 | 2,953; 28,400 |
+| Admins' changes; conditional actions; backups; restores | 815; 381; 55; 29 | 325; 160; 32; 24 |
+| Times that a node began to sum a peer's matrices | 54 | 35 |
+| Worst merge error; worst start, in units | 1.6e-7; 0.90 | 1.7e-7; 0.91 |
+| From a healing to each model's next version, s | 4 to 14 | 9 to 41 |
+| Verdicts broken | 0 | 0 |
+
+In the second run the control shared the servers, and the next cut often came before a slow model's next version, hence the 41 s.
+Backups were restored on a cluster of one node, not on the five.
+
+**Few cuts met a merge.** These merges are over before a cut from outside arrives. The first run's aimed cut met none, by the record of
+answered closes. In the second, two cuts of all each met one model between its close and its publish. `local` strikes inside the merge every time.
+
+**The control lost its data, but gave no verdict in time.** A second cluster, whose nodes never sync, ran on the same disks through the same
+cuts. Its status then named all 8 uploads of its round as lost, and all 57 blobs as out of reach, and it published nothing more. Its judge was
+still waiting for rounds and repairs when the VMs had to go. A run that is stuck now skips those waits.
+
+### On one machine
+
+Each was run once, at 2d5570d with seed 1. The walk was not repeated.
+
+| Run | Faults | Versions | Acknowledged | Verdict |
+|---|---|---|---|---|
+| `governed` | 14 | 34 | 393 | held |
+| `plain` | 18 | 46 | 438 | `live` broke, by a fault of the harness; the others held |
+| `plain`, with nodes that never sync | 3 | 6 | 63 | broken in 7 verdicts at the first cut of all, as it must be |
+
+`live` wants two versions while one host is down. The new long polls saw version 17 just before a cut, but the schedule counted from the
+readers' 16, and so healed at version 18, after 8 s. The long polls now move the schedule's count too, which keeps such a fault in force for longer.
+The verdict is unchanged.
+
 ## Tests that their authors changed
 
 | Change | As strict? |

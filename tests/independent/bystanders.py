@@ -22,6 +22,7 @@ def wait_for_versions(load, url, token):
         with load.call("latest", url, waited=True) as event:
             latest = json.loads(line.ask(f"{load.path}/latest?after={max(0, load.newest - behind)}&wait=2"))
             event.update(version=latest["version"], manifest=latest["manifest"])
+            load.newest = max(load.newest, latest["version"])  # Faults are timed by it, so it must not lag the record.
 
 
 def ask_too_early(load, url, token):

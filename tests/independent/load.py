@@ -112,16 +112,20 @@ class Load:
     def finish(self):
         """Let two more rounds pass, count what is still open, wait for the repairs, and save the record."""
         goal = self.newest + 2
-        if not self.until(lambda: self.examined >= goal, RECOVERY_S):
+
+        def patience(seconds):  # A run that is stuck has failed, and waiting would only delay the verdict.
+            return 0 if any(e["kind"] == "stuck" for e in self.events) else seconds
+
+        if not self.until(lambda: self.examined >= goal, patience(RECOVERY_S)):
             self.stuck("the last rounds were not published")
         self.stopping.set()
-        if not self.until(self.stopped.is_set, RECOVERY_S):
+        if not self.until(self.stopped.is_set, patience(RECOVERY_S)):
             self.stuck("the open round was not published")
         self.stopped.set()
         for thread in self.threads:
-            thread.join(PATIENCE_S)
+            thread.join(patience(PATIENCE_S))
         with self.call("copies", "admin") as event:
-            deadline = self.now() + 150
+            deadline = self.now() + patience(150)
             while (short := self.admin.status().blobs_short_of_copies) and self.now() < deadline:
                 time.sleep(0.5)
             line = Line(self.admin_url(), self.token, self.ca, timeout=30)
