@@ -113,7 +113,12 @@ async def approve_version(call: Call) -> api.Closed:
     def decide(view: View) -> Transaction | None:
         return admin.approve(view, name, number, manifest, host.wall(), answering)
 
-    await change(call, ROUND, decide, manifest, "approve")
+    try:
+        await change(call, ROUND, decide, manifest, "approve")
+    except Refused as refusal:
+        if refusal.code == "stale":  # Waiting for silent peers loses every race, so the caller must go elsewhere.
+            rules.with_quorum(store.mirror.view, answering)
+        raise
     return await _closed(call, number, 0)
 
 
