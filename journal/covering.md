@@ -30,8 +30,12 @@ healthy round costs a node about one request a second at most, and silence count
 | 4 s, and never given up | About a fifth of the matrices were summed twice. At the peak, around 13 s, healthy nodes trail by 4 to 6 s and then catch up. CPU a node rose from 57.5 to 62.7 s, and nodes had up to six results to finish. |
 | 8 s while the round is open, 3 s after the close, and given up once the owner is level | Shipped. [The wait](cluster-wait.md) has its rounds. |
 
-In the simulator, with 8 nodes and one slowed to a quarter of its cores as the round starts, the close is followed by the publish after 2.1 s when
-all are well, 7.0 s without covering, and 4.3 to 4.9 s with it. `tests/simulation/test_flow.py` holds that.
+In the simulator, with 8 nodes, 200 sites and one node slowed to a quarter of its cores as the round starts, the close is followed by the publish after 2.2 s when
+all are well, 6.8 s without covering, and 4.1 to 4.5 s with it. `tests/simulation/test_flow.py` holds that. With 100 sites the slow node's sums keep up,
+its finishing adds 4 s, and covering gains nothing.
+
+A sum can lag for days, while it waits for memory or for a lost upload. Heirs then asked twice a second for good: 1,190 questions in five minutes
+on six nodes. So after 30 s without news, each pause is a quarter of the further quiet, and an upload or the close ends it.
 
 It cannot help where a node keeps up until the close and is then slow to finish. A fresh sum and its result take about 6 s, which is as long as a node at half its speed needs.
 
@@ -39,4 +43,6 @@ It cannot help where a node keeps up until the close and is then slow to finish.
 
 Every node sends its 3 or 4 results of 53 MB in the same second, and each asked three peers for the least backlog. All of them still had none, so
 the choice was random, and the unluckiest of 64 takes about nine. Each node now sends to the one that is equally far along a ring, unless that one is lighter than itself.
+The first ring was of the sender's candidates, which leave out its own zone. Where a zone's names sort together, all its nodes then chose the same
+partner. The ring is now of all fit nodes, zone by zone, and the step is at least the widest zone.
 We did not measure this apart. The copies still take 0.6 to 2.5 s, and up to 4.4 s where the partner's host is starving it.

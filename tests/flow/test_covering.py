@@ -8,7 +8,7 @@ def lags():
     """Ten uploads a second, for twenty seconds."""
     lags = Lags()
     for second in range(21):
-        lags.note(second, 10 * second)
+        lags.note(second, 10 * second, True)
     return lags
 
 
@@ -32,3 +32,9 @@ def test_a_peer_is_covered_only_while_that_can_end_the_round_sooner(lags, sums, 
 
 def test_a_sum_that_lacks_nothing_has_no_lag_however_long_ago_the_last_upload_came(lags):
     assert (lags.lag_s(900, 200), lags.lag_s(900, 199)) == (0, 880)
+
+
+def test_looks_grow_rare_in_a_quiet_round_until_an_upload_or_the_close(lags):
+    assert lags.rest_s(20, 200, True) == 0
+    lags.note(450, 200, True)
+    assert [lags.rest_s(460, *state) for state in [(200, True), (201, True), (200, False)]] == [90, 0, 0]

@@ -1,10 +1,11 @@
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
 from exactmerge.errors import Refused
 from exactmerge.rounds import admin, placement
-from exactmerge.rounds.facts import Cluster
+from exactmerge.rounds.facts import Cluster, Member
 from tests.rounds.toy import Toy
 
 NODES = frozenset(f"node{number}" for number in range(64))
@@ -63,9 +64,15 @@ def test_a_matrix_is_watched_by_the_node_that_would_inherit_it():
     before, heirs = (deal("m", costs, NODES, NODES, weights) for deal in (placement.owners, placement.heirs))
     for matrix, owner in enumerate(before):
         assert heirs[matrix] == placement.owners("m", costs, NODES, NODES - {owner}, weights)[matrix]
-    assert placement.heirs("m", costs, frozenset("a"), frozenset("a")) == {}
+    assert placement.heirs("m", costs, frozenset("a"), frozenset("a")) == ("",) * len(costs)
 
 
 @pytest.mark.parametrize("number", [1, 2, 62, 63, 500])
-def test_each_node_takes_the_results_of_exactly_one_other(number):
-    assert {placement.partner(node, NODES - {node}, number) for node in NODES} == NODES
+@pytest.mark.parametrize("zone", [lambda at: at, lambda at: at // 22, lambda at: at % 3, lambda at: at // 32, bool])
+def test_each_node_takes_the_results_of_exactly_one_other(number, zone):
+    members = {node: Member("", str(zone(at))) for at, node in enumerate(sorted(NODES))}
+    view = SimpleNamespace(members=members, fit=NODES)
+    partners = {node: placement.partner(view, node, number) for node in NODES}
+    assert set(partners.values()) == NODES
+    crossing = sum(members[node].zone != members[partner].zone for node, partner in partners.items())
+    assert crossing == (2 if zone is bool else 64)  # One node alone in its zone can take only one.

@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from exactmerge import Admin
 from exactmerge.client.admin.backup import back_up, restore
 from tests.faults.workload import Shape, Trainer
@@ -141,3 +143,54 @@ def approval_beside_a_silent_node(cluster):
 def test_an_approval_waits_only_for_a_quorum():
     """Or any admin who changes the round more often than that wait would always come first."""
     assert simulate(approval_beside_a_silent_node) < 0.5
+
+
+def approval_at_a_node_that_is_cut_off(cluster):
+    other = held_version(cluster)
+    cut, *peers = reversed(cluster.nodes)
+    for peer in peers:
+        cluster.network.cuts[cut.machine, peer.machine] = cluster.network.cuts[peer.machine, cut.machine] = 1
+
+    def repeat_the_close():
+        for _ in range(60):
+            other.close_round("notes", 1)
+            time.sleep(1)
+
+    cluster.after(0, repeat_the_close)
+    began = time.monotonic()
+    assert Admin(cut.url, cluster.token).approve("notes", 1).published
+    return time.monotonic() - began
+
+
+def test_an_approval_leaves_a_node_that_is_cut_off_while_another_admin_repeats_the_close():
+    assert simulate(approval_at_a_node_that_is_cut_off) < 5
+
+
+def questions_while_a_round_is_stuck(cluster, closes):
+    """With more nodes than matrices, some heirs have no sum of their own to show that every node is stuck."""
+    nodes, asked = cluster.add_nodes(8), []
+    load = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16, policy={"min_sites": 1}))
+    site = Trainer(load, *load.create().popitem())
+    time.sleep(10)  # for version 0 to have three copies
+    site.pull()
+    site.train()
+    site.push()
+    upload = load.record.pushes[0].receipt.upload
+    for node in nodes:
+        if any(name.endswith(upload) for name in node.disk.folders[BLOBS]):
+            node.kill()
+        else:
+            summed = node.node.services.summed
+            node.node.services.summed = lambda *args, summed=summed: (asked.append(args), summed(*args))[1]
+    if closes:
+        cluster.admin().close_round("notes", 1, wait=False)
+    time.sleep(300)
+    early = len(asked)
+    time.sleep(300)
+    return early, len(asked) - early
+
+
+@pytest.mark.parametrize("closes", [False, True])
+def test_heirs_stop_asking_about_sums_that_wait_for_a_lost_upload(closes):
+    early, late = simulate(questions_while_a_round_is_stuck, closes)
+    assert early > 0 and late <= 10

@@ -59,10 +59,11 @@ LAPSED_SILENCE_S = 2.0  # the same once the peer's lease has ended
 MOST_AVOIDED = 1 / 8  # of the peers, or one. If a node finds more at fault, the fault is more likely its own.
 RETURN_S = 10.0  # for a failed node to come back, while it is avoided and its copies wait; by then its lease has told
 OVERDUE_S = 6.0  # with no new result in a closed round, after which idle nodes repeat the work; twice a lease
+FIRST_OVERDUE_S = 15.0  # the same before the first result, when there is no sign of how long one takes
 BEHIND_S = 8.0  # by which a peer's sums trail this node's before it makes them too. At 4, a fifth were made twice.
 BEHIND_AFTER_CLOSE_S = 3.0  # Nobody gathers then, and no peak is left to pass.
 LEVEL_S = 3.0  # A sum that trails by less is keeping up: gathering and a slow read take that.
-FIRST_OVERDUE_S = 15.0  # the same before the first result, when there is no sign of how long one takes
+QUIET_S = 30.0  # with no new upload and no close, after which sums that still lag are looked at ever less often
 
 # Requests to peers. See journal/retry-storm.md.
 READS_EACH, READS = 8, 128  # under way, with one peer and in all. That fills a link, and keeps the loop's turns short.

@@ -7,7 +7,7 @@ inherit a matrix watches its owner. Both make the same bytes, and the first resu
 from bisect import bisect_right
 from typing import NamedTuple
 
-from exactmerge.flow.constants import BEHIND_AFTER_CLOSE_S, BEHIND_S, LEVEL_S
+from exactmerge.flow.constants import BEHIND_AFTER_CLOSE_S, BEHIND_S, LEVEL_S, QUIET_S
 
 
 class Sums(NamedTuple):
@@ -22,8 +22,18 @@ class Lags:
     def __init__(self) -> None:
         self._counts: list[int] = []
         self._times: list[float] = []
+        self._noted, self._news_at, self._noted_at = (0, True), 0.0, 0.0
 
-    def note(self, now: float, accepted: int) -> None:
+    def rest_s(self, now: float, accepted: int, is_open: bool) -> float:
+        """Until the next look. A sum may wait for days, for memory or for a lost upload, and must then cost nothing."""
+        if (accepted, is_open) != self._noted:
+            return 0.0
+        return max(0.0, self._noted_at + (self._noted_at - self._news_at - QUIET_S) / 4 - now)
+
+    def note(self, now: float, accepted: int, is_open: bool) -> None:
+        if (accepted, is_open) != self._noted:
+            self._noted, self._news_at = (accepted, is_open), now
+        self._noted_at = now
         if accepted > (self._counts[-1] if self._counts else 0):
             self._counts.append(accepted)
             self._times.append(now)

@@ -69,14 +69,16 @@ def heirs(
     members: frozenset[str],
     working: frozenset[str],
     weights: tuple[tuple[str, float], ...] = (),
-) -> dict[int, str]:
-    """Who would be dealt each matrix if its owner alone failed."""
+) -> tuple[str, ...]:
+    """Who would be dealt each matrix if its owner alone failed. A node that is alone has no heir."""
+    if len(working) < 2:
+        return ("",) * len(costs)
     owner, load, owned = owners(model, costs, members, working, weights), Counter[str](), defaultdict(list)
     for matrix, node in enumerate(owner):
         load[node] += costs[matrix]
         owned[node].append(matrix)
     dealt = (_deal(model, costs, owned[node], working, dict(weights), load.copy(), node) for node in owned)
-    return dict(chain.from_iterable(dealt)) if len(working) > 1 else {}
+    return tuple(node for _, node in sorted(chain.from_iterable(dealt)))
 
 
 def too_small(view: View, layout: Layout) -> set[str]:
@@ -123,7 +125,7 @@ def wards_of(view: View, model: str, layout: Layout, node: str, matrices: Iterab
     if dealing := _dealing(view, model, layout, node):
         owner, heir = owners(*dealing), heirs(*dealing)
         for matrix in sorted(matrices):
-            if heir.get(matrix) == node:
+            if heir[matrix] == node:
                 wards[owner[matrix]].add(matrix)
     return wards
 
@@ -154,14 +156,19 @@ def in_other_zones(view: View, candidates: Collection[str], holders: Collection[
     return apart or (free if len(holders) < (view.copies if has_few_zones else view.quorum) else [])
 
 
-def partner(node: str, candidates: Collection[str], number: int) -> str:
+def partner(view: View, node: str, number: int) -> str:
     """Who holds the second copy of a node's results in round `number`.
 
     All nodes send theirs in the same second, before any load could show. So each picks the one that is equally far
-    along a ring, and every node takes in as much as it sends.
+    along a ring, and every node takes in as much as it sends. A zone is one stretch of it, which the step clears.
     """
-    ring = sorted(candidates)
-    return ring[(bisect(ring, node) + number) % len(ring)]
+    zones = {other: view.members[other].zone for other in view.fit if other in view.members}
+    if node not in zones:
+        return node
+    ring, sizes = sorted(zones, key=lambda other: (zones[other], other)), Counter(zones.values())
+    widest = max(sizes.values()) if len(sizes) > 1 else 1
+    step = widest + number % max(1, len(ring) - 2 * widest + 1)
+    return ring[(ring.index(node) + step) % len(ring)]
 
 
 def is_spread(view: View, holders: Collection[str]) -> bool:

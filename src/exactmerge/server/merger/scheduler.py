@@ -110,8 +110,8 @@ class Scheduler:
         lookout = self._lookout_for(model, layout)
         missing = _missing(view, model, layout) if model.counted and model.round.restores is None else set()
         wards = placement.wards_of(view, self._name, layout, self._node, missing) if missing else {}
-        if lookout.is_at_rest(model, wards):
-            await signals.changed.wait(None)
+        if (rest_s := lookout.rest_s(model, wards)) != 0:
+            await signals.changed.wait(rest_s)
         else:
             before = lookout.behind
             await lookout.look(model, placement.matrices_of(view, self._name, layout, self._node) & missing, wards)

@@ -58,8 +58,8 @@ class Writer:
             view = self._mirror.view
             untried = view.live - {self._node, *tried}
             healthy = self._peers.healthiest(placement.in_other_zones(view, untried, [*own, *holders]))
-            partner = placement.partner(self._node, healthy, blob.round) if kind == "version" and healthy else None
-            if partner and view.weights.get(partner, 1.0) >= view.weights.get(self._node, 1.0):
+            partner = placement.partner(view, self._node, blob.round) if kind == "version" else self._node
+            if partner in healthy and view.weights.get(partner, 1.0) >= view.weights.get(self._node, 1.0):
                 return partner
             if size < LARGE_BYTES or len(healthy) <= 2:
                 return self._peers.best(healthy)
