@@ -16,11 +16,11 @@ from msgspec.structs import replace
 
 from exactmerge import limits
 from exactmerge.arithmetic.accumulate import Accumulator
-from exactmerge.arithmetic.ancestry import Ancestry
 from exactmerge.arithmetic.counts import Counts
 from exactmerge.client import blas, files
 from exactmerge.client.http import blocking, download, transport
-from exactmerge.server.gateway import app
+from exactmerge.formats.upload import Coded
+from exactmerge.server.gateway import app, inspecting
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.merger import results
 from tests.simulation.network import Connector, Network, Socket
@@ -28,9 +28,12 @@ from tests.simulation.world import EPOCH_S, World
 
 CORE_FLOPS = 220e9
 MERGE_SHARE = 0.75  # of a core's large product, which a merge reaches
-INTEGER_RATE = 2.2  # likewise, for counted records
-FINISH_S_PER_ENTRY = 45e-9  # from a sum to a head, a residual, a grid and their patches
-DECODE_S_PER_VALUE, CHECK_S_PER_VALUE = 4e-9, 2e-9  # of an upload
+DECODE_S_PER_VALUE, CHECK_S_PER_VALUE = 4e-9, 2e-9  # of an upload's floats
+# The rest was timed in a full-size round, on nodes whose four cores gave 484 GFLOPS.
+TIMED_SPEED = 484e9 / (4 * CORE_FLOPS)
+COUNTED_DECODE_S_PER_VALUE, COUNTED_CHECK_S_PER_VALUE = 2.5e-9 * TIMED_SPEED, 3e-9 * TIMED_SPEED
+COUNTED_S_PER_OPERATION = 7.5 / 3.7e12 * TIMED_SPEED  # a node's products in that round
+FINISH_S_PER_ENTRY = 1.3 / 4096**2 * TIMED_SPEED  # from a sum to a head, a residual, a grid and their patches
 SCALED = ("exactmerge.flow", "exactmerge.server", "exactmerge.client.http", "exactmerge.client.admin.creating")
 UNSCALED = ("exactmerge.server.ledger", "PROBLEM_BYTES", "FACTS_BYTES")  # They are about JSON.
 
@@ -75,25 +78,35 @@ def _no_sockets(*_: object) -> None:
 
 def _charge_for_arithmetic(world: World) -> None:
     """A real matrix stands for one whose sides and ranks are each larger by the root of the scale."""
-    add, check, next_version = Accumulator.add_all, Ancestry.add, results.next_version
+    add, judge, next_version = Accumulator.add_all, inspecting.decode_to_judge, results.next_version
+
+    def values(factors) -> float:
+        return (factors.a.size + factors.b.size) * world.scale
 
     def charged_add(self, sites, *args):
         for factors, _ in sites:
-            rate = INTEGER_RATE if isinstance(factors, Counts) else MERGE_SHARE
-            world.compute(2 * factors.b.size * factors.a.shape[1] * world.scale**1.5 / (rate * CORE_FLOPS))
-            world.compute(DECODE_S_PER_VALUE * (factors.a.size + factors.b.size) * world.scale)
+            operations = 2 * factors.b.size * factors.a.shape[1] * world.scale**1.5
+            if isinstance(factors, Counts):
+                world.compute(COUNTED_S_PER_OPERATION * operations + COUNTED_DECODE_S_PER_VALUE * values(factors))
+            else:
+                world.compute(operations / (MERGE_SHARE * CORE_FLOPS) + DECODE_S_PER_VALUE * values(factors))
         return add(self, sites, *args)
 
-    def charged_check(self, factors, *args):
-        world.compute((DECODE_S_PER_VALUE + CHECK_S_PER_VALUE) * (factors.a.size + factors.b.size) * world.scale)
-        return check(self, factors, *args)
+    def charged_judge(run, layout):
+        decoded = judge(run, layout)
+        for (record, *_), factors in zip(run, decoded, strict=True):
+            if isinstance(record, Coded) and record.units:
+                world.compute((COUNTED_DECODE_S_PER_VALUE + COUNTED_CHECK_S_PER_VALUE) * values(factors))
+            else:
+                world.compute((DECODE_S_PER_VALUE + CHECK_S_PER_VALUE) * values(factors))
+        return decoded
 
     def charged_version(*args, **options):
         mean = next(argument for argument in args if hasattr(argument, "update"))
         world.compute(FINISH_S_PER_ENTRY * mean.update.size * world.scale)
         return next_version(*args, **options)
 
-    Accumulator.add_all, Ancestry.add, results.next_version = charged_add, charged_check, charged_version
+    Accumulator.add_all, inspecting.decode_to_judge, results.next_version = charged_add, charged_judge, charged_version
 
 
 def _scale_sizes(scale: int) -> None:

@@ -5,6 +5,7 @@ Each scenario must keep its limit on several seeds, and must break it with its m
 
 import time
 from functools import partial
+from itertools import product
 
 import pytest
 
@@ -18,8 +19,12 @@ HEAVY = {"nodes": 6, "sites": 20, "matrices": 48, "ranks": [64]}  # so that a sl
 
 
 def on_and_off(switch, scenario, *args, **options):
-    """The outcome on each seed, and then that of the first seed without the mechanism."""
-    cases = [(None, seed) for seed in SEEDS] + [(switch, SEEDS[0])]
+    """The outcome on each seed, and then that of the first seed without the mechanism.
+
+    Where covering could stand in for a broken mechanism, the outcomes with it also include those without covering.
+    """
+    spared = [None, switches.cover] if switch in (switches.takeover, switches.relief) else [None]
+    cases = [*product(spared, SEEDS), (switch, SEEDS[0])]
     runs = [Run(partial(switches.without, **options), (off, scenario, *args), seed, SCALE) for off, seed in cases]
     *on, off = simulate_each(runs, PROCESSES)
     return on, off
@@ -47,7 +52,7 @@ def added_s(rounds):
         ("paused", "close", 0.2, "rush", switches.takeover),
         ("lost", "close", 0.2, "clinic", switches.takeover),
         ("slow", "start", 2, "clinic", switches.relief),
-        ("slow", "close", 0.2, "clinic", switches.detection),
+        ("slow", "close", 0.2, "clinic", switches.relief),
         ("paused", "start", 4, "clinic", switches.asking_elsewhere),
     ],
 )
@@ -88,7 +93,7 @@ def test_a_node_of_half_the_speed_stays_and_is_dealt_half():
 def round_with_a_starved_node(cluster):
     """Too quick to step aside. Its weight is from the round before, when it was well."""
     node = cluster.add_nodes(8)[0]
-    federation = Federation(cluster, 100, 28, timing.CLINIC, [64], upload_tolerance=0.1)
+    federation = Federation(cluster, 200, 28, timing.CLINIC, [64], upload_tolerance=0.1)
     return [federation.round(), federation.round(at_start=lambda: node.slow_down(cores=0.25))]
 
 
