@@ -69,6 +69,7 @@ def publish_past_a_stuck_matrix() -> None:
         return matrices_of(view, model, layout, node) - {len(layout.matrices) - 1}
 
     placement.matrices_of, placement.stands_in = all_but_the_last, lambda *_: False
+    placement.wards_of = lambda *_: {}
 
 
 def record_a_short_set() -> None:

@@ -20,6 +20,7 @@ PAST_THE_LEASE_S = 7.0
 LONG_FAULTS = {"pause_node", "freeze_node", "pause_member", "compact_under_watch"}
 # These count only if they find something to act on, which another fault may have taken away.
 CONDITIONAL = ("crash_at_step", "flip_bits", "kill_node", "kill_member", "pause_node", "freeze_node", "pause_member")
+CHANGES = {"cap", "min_sites", "token", "restores", "exclude", "hold", "approve"}  # that admins make
 
 Outcome = tuple[Record, dict[str, object]]  # with counts of the faults that took effect and the transfers they met
 
@@ -57,8 +58,28 @@ def combined(folder: Path, seed: int, faults: int, long_side: int, admins: tuple
                 well = load.expect_round() and _repair(nemesis)
                 say(f"{'recovered' if well else 'NOT RECOVERED'} at version {load.newest}")
                 nemesis.remember_disk(rng.choice(nemesis.cluster.servers))
+        if admins and well and _unmade(load.record):
+            well = _repair(nemesis) and _make_up(load, nemesis)
         _end(load, well and _repair(nemesis))
     return _outcome(nemesis, injected)
+
+
+def _unmade(record: Record) -> set[str]:
+    done = {change.subject[0] for change in record.changes if change.outcome == "done"}
+    return (CHANGES - done) | (set() if record.restores else {"a backup's restore"})
+
+
+def _make_up(load: Workload, nemesis: Nemesis) -> bool:
+    """Admins act only during episodes, most of which leave no quorum, so a kind of change may never have had a chance.
+
+    They get one here, under a fault that they must be able to work under.
+    """
+    with contextmanager(nemesis.tolerable()["a node and the ledger's leader dead"])() as detail:
+        say(f"{detail} are dead until these are done: {sorted(_unmade(load.record))}")
+        if not wait_until(lambda: not _unmade(load.record), 3 * DEADLINE_S, 0.25):
+            load.record.complain("admins", f"never done: {sorted(_unmade(load.record))}")
+    nemesis.cluster.wait_until_ready()
+    return load.expect_round()
 
 
 def alone(folder: Path, seed: int, long_side: int) -> Outcome:
