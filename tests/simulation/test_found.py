@@ -194,3 +194,22 @@ def questions_while_a_round_is_stuck(cluster, closes):
 def test_heirs_stop_asking_about_sums_that_wait_for_a_lost_upload(closes):
     early, late = simulate(questions_while_a_round_is_stuck, closes)
     assert early > 0 and late <= 10
+
+
+def rounds_in_the_caches(cluster):
+    catalog = cluster.add_nodes(3)[0].node.services.catalog
+    shape = Shape(sites=2, layers=0, width=16, policy={"min_sites": 1, "keep_versions": 2})
+    load = SimulatedWorkload(cluster, shape)
+    site = Trainer(load, *load.create().popitem())
+    for number in range(1, 7):
+        site.client = site.connect([cluster.urls[0]])
+        site.pull()
+        site.train()
+        site.push()
+        cluster.admin().close_round("notes", number)
+        time.sleep(30)
+    return {key[0].round for cache in (catalog._documents, catalog._files) for key in cache._entries}
+
+
+def test_a_node_forgets_the_documents_of_versions_that_are_gone():
+    assert {0, 6} <= simulate(rounds_in_the_caches) <= {0, 3, 4, 5, 6}

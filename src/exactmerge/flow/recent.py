@@ -1,6 +1,7 @@
 """A cache that is bounded in bytes, and forgets what was used least recently."""
 
 from collections import OrderedDict
+from collections.abc import Callable
 from typing import Generic, TypeVar
 
 K = TypeVar("K")
@@ -32,3 +33,7 @@ class Recent(Generic[K, V]):
     def drop(self, key: K) -> None:
         if key in self._entries:
             self._used_bytes -= self._entries.pop(key)[1]
+
+    def forget(self, unwanted: Callable[[K], bool]) -> None:
+        for key in list(filter(unwanted, self._entries)):
+            self.drop(key)

@@ -156,6 +156,11 @@ class Catalog:
         task = self._documents.get((blob, part)) or self._documents.put((blob, part), spawn(load()), 0)
         return task.result() if task.done() else await asyncio.shield(task)
 
+    def forget_collected(self) -> None:
+        """Or memory would creep up for thousands of rounds, with versions that nobody can ask for."""
+        for cache in (self._documents, self._files):
+            cache.forget(lambda key: key[0] not in self._store.mirror.view.blobs)
+
     async def layout(self, model: Model) -> Layout:
         return (await self.document(model.blob(model.round.layout, 0), 0, Layout))[1]
 
