@@ -95,6 +95,8 @@ Its costs come from the benchmarks of the parts, and were not fitted to these ro
 | A rush on 8 nodes and 28 matrices, given the 150 MB/s that they moved at the time | 103 and 92 s | 98 s |
 | The same on faster links, with release 0.3.0's pacing and formats | 36 s | 51 to 58 s |
 | The full size on clinic links at a tolerance of 0.1, simulated at an eighth | 45 s | 82 s, with 6 to 8 of 64 nodes at half their CPU |
+| The same with counted records, at the costs guessed for them: 4 ns a value to decode, 2 to check, and products at 2.2 times a core's float rate | 41.7 and 40.4 s | 39.5 s |
+| With the measured costs instead. A node's threads work 14 s, down from 24, but the links set the pace. | 40.9 and 39.7 s | 39.5 s |
 
 ## Remarks on the checks
 
