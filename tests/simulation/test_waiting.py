@@ -3,11 +3,13 @@
 import asyncio
 import time
 
+import pytest
+
 from exactmerge import Admin
 from exactmerge.client.http import blocking
 from exactmerge.client.http.transport import Transport, route
 from exactmerge.client.http.versions import wait_for_version
-from exactmerge.errors import Refused
+from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.server.gateway import warming
 from tests.faults.workload import Shape, Trainer
@@ -87,7 +89,13 @@ def pieces_at_hand_before_the_publish(cluster):
     nodes, load, tokens = set_up(cluster, 1)
     push(load, *tokens.popitem())
     slow = max(nodes, key=lambda node: node.name)
-    slow.traps["before_record"] = slow.pause
+
+    def withhold():
+        """A pause would also hold up reads of the copies that it has, until they are hedged."""
+        slow.traps["before_record"] = withhold
+        raise Unavailable("this result is withheld")
+
+    slow.traps["before_record"] = withhold
     cluster.admin().close_round("notes", 1)
     time.sleep(2)
     model = cluster.ledger.view().model("notes")
@@ -96,5 +104,6 @@ def pieces_at_hand_before_the_publish(cluster):
     return model.version, bool(wanted), all(cache.peek(address) is not None for cache in caches for address in wanted)
 
 
-def test_nodes_fetch_the_results_that_are_there_while_the_round_waits_for_one():
-    assert simulate(pieces_at_hand_before_the_publish) == (0, True, True)
+@pytest.mark.parametrize("seed", range(3))
+def test_nodes_fetch_the_results_that_are_there_while_the_round_waits_for_one(seed):
+    assert simulate(pieces_at_hand_before_the_publish, seed=seed) == (0, True, True)
