@@ -7,6 +7,7 @@
 #include "change.h"
 
 #define MOST_VALUES ((Py_ssize_t)1 << 28)
+#define QUICK_RANK 64 /* A plan up to this takes less time than handing the GIL over, and a record tries a dozen. */
 
 /* A factor arrives as (buffer, kind, components stored, components used, length, whether by columns, divisor). */
 typedef struct {
@@ -97,7 +98,8 @@ static PyObject *py_noises(PyObject *module, PyObject *args) {
     Outcome outcome = DONE;
     bool fits = plan.rank && plan.rank <= MOST_RANK && length > 0 && holds_doubles(&gram, plan.rank * plan.rank) &&
                 holds_doubles(&waters, plan.rank) && holds_doubles(&out, 2 * plan.rank);
-    if (fits) COMPUTE(outcome = make_plan(&plan, gram.buf, waters.buf, out.buf));
+    if (fits && plan.rank <= QUICK_RANK) IN_PLAIN_IEEE(outcome = make_plan(&plan, gram.buf, waters.buf, out.buf));
+    if (fits && plan.rank > QUICK_RANK) COMPUTE(outcome = make_plan(&plan, gram.buf, waters.buf, out.buf));
     PyBuffer_Release(&gram), PyBuffer_Release(&waters), PyBuffer_Release(&out);
     return went_well(fits, outcome) ? Py_NewRef(Py_None) : NULL;
 }
