@@ -11,7 +11,7 @@ from aiohttp import web
 from exactmerge import limits
 from exactmerge.flow.constants import LEAST_SLOT_BYTES, TICK_S
 from exactmerge.flow.files import FilePlan
-from exactmerge.flow.memory import plan_for
+from exactmerge.flow.memory import head_bytes, plan_for
 from exactmerge.formats.names import token_hash
 from exactmerge.rounds.facts import Generation
 from exactmerge.rounds.view import Model
@@ -45,6 +45,7 @@ WAITING_THREADS = 48  # Many, because most of them are waiting for a sync.
 FEWEST_MOVERS, MOST_MOVERS = 4, 8
 MOST_CHECKERS = 6  # Checks of small records hold the interpreter, and more of them would keep the loop from it.
 CHECK_NICENESS = 2  # Below the loop and the sockets, and above the products, which no site waits for yet.
+FEW_HEAD_BYTES = 32 * limits.MIB  # A model's heads up to this take too little time to get in any download's way.
 
 log = logging.getLogger(__name__)
 
@@ -154,9 +155,15 @@ async def _work(membership: Membership, tools: Tools, services: Services, accept
 
 async def _read_heads(services: Services, model: Model, version: int) -> None:
     """While the sites train. Otherwise the first uploads would wait for every head to be fetched and decoded."""
-    for matrix, unkept in enumerate(services.heads.unkept_bytes(await services.catalog.layout(model))):
-        await services.store.health.wait_for_room(lambda: model.accepted or model.version != version)
-        if unkept or model.accepted or model.version != version:
+    layout = await services.catalog.layout(model)
+    are_few = sum(head_bytes(layout, matrix) for matrix in range(len(layout.matrices))) <= FEW_HEAD_BYTES
+
+    def is_too_late() -> bool:
+        return model.version != version or not model.round.open
+
+    for matrix, unkept in enumerate(services.heads.unkept_bytes(layout)):
+        await services.store.health.wait_for_room(lambda: are_few or is_too_late())
+        if unkept or is_too_late():
             return
         await services.heads.get(services.catalog, model, version, matrix)
 
