@@ -51,9 +51,9 @@ def useful_threads(layout: Layout) -> int:
 
 
 @contextlib.contextmanager
-def in_runs() -> Iterator[Callable[..., Iterable[Any]]]:
+def in_runs(most: int = MOST_THREADS) -> Iterator[Callable[..., Iterable[Any]]]:
     """A `map` on threads that hands them runs of items, since handing one over can cost more than its work."""
-    threads = jobs_at_once(1)
+    threads = min(most, jobs_at_once(1))
 
     def spread(function: Callable[[T], R], items: Iterable[T]) -> list[R]:
         listed = list(items)

@@ -14,7 +14,7 @@ from exactmerge.client.site.history import Sent
 from exactmerge.client.site.notes import warn_unless_private
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
-from exactmerge.client.workers import in_runs
+from exactmerge.client.workers import in_runs, useful_threads
 from exactmerge.codec.upload import Draft
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
@@ -120,7 +120,7 @@ class Sender:
             self._workspace.remember(lambda history: history.saw(cover.version))
             return receipt
 
-        with self._pushing(stamp), in_runs() as spread:
+        with self._pushing(stamp), in_runs(useful_threads(start.layout)) as spread:
             draft = Draft(cover, records, start.layout, spread)
             adapter = adapter_name(draft.cover.factors, cover.examples)
             # An earlier attempt may have counted, so it goes first even if the tolerance has changed since.
