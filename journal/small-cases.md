@@ -3,7 +3,8 @@
 ## The problem
 
 0.4.0 made everything small slower than 0.3.0 (`b617721`): the pilot twice, and the pull of a model with 120 matrices of 576 x 576
-2.4 times. The aim was to be no slower than 0.3.0. **The pull now is quicker. The push, the close and the pilot are not.**
+2.4 times. The aim was to be no slower than 0.3.0. **The pull now is quicker. The push is near it once its coding is allowed for, and the close and the pilot are not.**
+The newest figures are under [the second attempt](#a-second-attempt-from-timelines).
 
 Three runs in turns on a quiet machine of 32 cores. The small model has three local nodes and sites of ranks 8, 32 and 64, and each
 figure is the median of four rounds. The pilot is `exactmerge bench --preset pilot --rounds 4`.
@@ -60,6 +61,64 @@ We believed the count of sleeps for too long. It predicts the time only where a 
 A push now hands its threads runs of records. It still reads and decodes each head, and codes each record: 0.3 CPU s, and 0.45 on eight threads,
 against 0.05 in 0.3.0. Two threads took as long as eight. On a busy machine 0.2 s of a push was that coding, and 0.23 the wait for the receipt,
 in which the gateway decodes and checks it. So the push misses even with its coding allowed for.
+
+## A second attempt, from timelines
+
+**The push now takes 0.27 s, of which 0.11 is hashing and coding. The close and the pilot did not move beyond the noise.**
+
+We logged when each piece of a node's work on a thread was queued, began and ended, with its CPU time and its sleeps.
+
+| Where | What the timeline showed |
+|---|---|
+| A push of rank 64 | 12 checks of 10 ms, with gaps of 15 to 20 ms while heads were decoded on demand. The reading ahead had stopped at the round's first upload, which went to another node. |
+| The pilot | The next round begins within the 2 s that background work waits, so heads and early reads are late. Each head is decoded three times. |
+| The pilot's close, 1.05 s | 0.19 s of sums, and 0.83 of finishing. The finishers ran for 2.25 CPU s in 6.1 s, and slept 380 times a matrix. The loop took 0.1 s. |
+| The small close, 1.87 s | One node's finishers ran for 2.0 CPU s in 13.9 s. Its loop took 0.43 s. |
+| Not at fault | No wait on the gathering of bodies or of waves showed. The last result's write, sync and record end 0.02 s after it is made. |
+
+That corrects the diagnosis above: the finishers set the pace, and not the loop, so one blob for a run of results would gain little.
+In a process that does nothing else, finishing stops gaining at three threads:
+
+| Threads | 1 | 2 | 3 | 4 | 8 | 8 processes |
+|---|---|---|---|---|---|---|
+| Width 576, ms a matrix | 20 to 24 | 18 | 17 | 17 | 17 | |
+| Width 1024 | 47 to 59 | 36 | 22 | 23 | 23 | 8 |
+| Sleeps a matrix at 1024 | 2 | 29 | 48 | 116 | 312 | 3 |
+
+By samples, only about 6 ms of a matrix of 1024 holds the interpreter's lock. We take the rest of the 22 to be handing it over, which on this VM
+wakes a halted core. Finishers in processes would save the pilot about 0.4 s, which is most of its miss. They were not built.
+
+Three runs each, on 8 cores of a machine whose other cores were busy. The first three columns were timed in turns, and the last after them.
+
+| Seconds | 0.3.0 | Before | With fewer finishers too | Shipped |
+|---|---|---|---|---|
+| Pilot | 1.09, 1.01, 0.99 | 1.66, 1.48, 1.40 | 1.27, 1.46, 1.85 | 1.74, 1.54, 1.54 |
+| Push | 0.15, 0.13, 0.11 | 0.35, 0.44, 0.43 | 0.23, 0.21, 0.39 | **0.27, 0.26, 0.29** |
+| Close | 1.09, 0.91, 0.97 | 1.23, 1.44, 1.51 | 1.25, 1.62, 1.48 | 1.50, 1.60, 1.85 |
+| Pull | 1.00, 0.82, 0.76 | 0.65, 0.76, 0.83 | 0.69, 0.68, 0.92 | 0.90, 0.90, 0.70 |
+
+| Change | By itself |
+|---|---|
+| Heads are read ahead until the close, and at once if they take at most 32 MiB | A push took 0.37 s against 0.55, in one run each, of which the slower was traced. The receipt now takes 0.12 s. |
+| A small model's push codes on three threads | Hashing and coding 0.11 s against 0.18 on eight, and the push 0.30 against 0.38. Two threads were as good. |
+| Three or four finishers for small matrices, and sums that take their heads from the early reads (`code/small/fewer_finishers.patch`) | **Not shipped.** The close was the same. The pilot's node spent about 4.2 CPU s against 4.7, but its time stayed within the noise. A simulated round with a starved node took 7.9 s longer where 4 are allowed, and we did not find out why. |
+| Background work waits 0.3 s after a publish, and not 2 | **Not shipped.** The pilot 1.55 s against 1.69, in one run each. Only rounds that follow at once gain, and a large cluster's downloads would lose. |
+
+### Coding at a tolerance of 0.1
+
+A record tries about 13 plans of a few microseconds each, and each let go of the lock. Up to rank 64 they now keep it, with the same bytes.
+Seconds for 224 records on 4 cores, as medians of five in turns within one process, or of three at rank 64:
+
+| Rank | Before | Now | Sleeps a record | Now on 2 threads | On 1 | 1 Gbit/s needs |
+|---|---|---|---|---|---|---|
+| 4 | 0.28 | 0.24 | 26 to 12 | 0.17 | 0.18 | 0.02 |
+| 16 | 0.30 | 0.29 | 24 to 14 | 0.25 | 0.35 | 0.08 |
+| 64 | 0.66 | 0.66 | 17 to 11 | | | 0.33 |
+
+The runs of one setting differ by up to twice, so only the sleeps are a sure gain. **The target is out of reach.** At rank 64 the native
+coder and the Gram matrices alone take 15 ns a value on a busy machine, where the link allows 11, and the same bytes need the same order of sums and no fused products.
+At rank 4 those two take 0.3 ms a record, where the link allows 0.36, and the planning in Python takes more than that again, on one core at a time.
+Hashing is 6%, so hashing once would not help. Two threads for low ranks were not shipped: a real site also decodes a head of rank 64 for each record, on the same threads.
 
 ## Deleting `replay_moves`
 
