@@ -157,7 +157,7 @@ def in_other_zones(view: View, candidates: Collection[str], holders: Collection[
 
 
 def partner(view: View, node: str, number: int) -> str:
-    """Who holds the second copy of a node's results in round `number`.
+    """Who holds the second copy of a result. All nodes count their `number` from the same point in each round.
 
     All nodes send theirs in the same second, before any load could show. So each picks the one that is equally far
     along a ring, and every node takes in as much as it sends. A zone is one stretch of it, which the step clears.

@@ -1,5 +1,6 @@
 """Makes a blob durable: on this disk, and on as many others as a quorum needs."""
 
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Collection, Sequence
 
 from exactmerge import limits
@@ -28,6 +29,7 @@ class Writer:
     def __init__(self, holdings: Holdings, mirror: Mirror, disk: Disk, peers: Peers, meters: Meters) -> None:
         self._node, self._holdings = holdings.node, holdings
         self._mirror, self._disk, self._peers, self._meters = mirror, disk, peers, meters
+        self._turns = Counter[tuple[str, int]]()  # results copied so far, in the latest round that had any
 
     async def begin(self, blob: BlobId, size: int, kind: BlobKind) -> Partial:
         """Uploads leave room for this node's share of the next versions, or a full disk would stop every round."""
@@ -54,11 +56,13 @@ class Writer:
         holders: dict[str, int] = {}
         own = [self._node] if here else []
 
+        turn = self._next_turn(blob) if kind == "version" else None
+
         async def choose(tried: Collection[str]) -> str | None:
             view = self._mirror.view
             untried = view.live - {self._node, *tried}
             healthy = self._peers.healthiest(placement.in_other_zones(view, untried, [*own, *holders]))
-            partner = placement.partner(view, self._node, blob.round) if kind == "version" else self._node
+            partner = self._node if turn is None else placement.partner(view, self._node, turn)
             if partner in healthy and view.weights.get(partner, 1.0) >= view.weights.get(self._node, 1.0):
                 return partner
             if size < LARGE_BYTES or len(healthy) <= 2:
@@ -86,6 +90,12 @@ class Writer:
             node, incarnation = await self._peers.first_of(choose, "send", send)
             holders[node] = incarnation
         return holders
+
+    def _next_turn(self, blob: BlobId) -> int:
+        """Each result goes to another partner, so that one poor path holds up little."""
+        key = (blob.model_id, blob.round)
+        self._turns = Counter({key: self._turns[key] + 1})
+        return blob.round + self._turns[key]
 
     async def put(self, model_id: str, number: int, parts: Sequence[Buffer], header: Header | None = None) -> Placed:
         """Make a blob of a version durable, from memory."""
