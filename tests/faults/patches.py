@@ -120,5 +120,5 @@ def one_merger() -> None:
         return set(range(len(layout.matrices))) if node == min(view.live, default=None) else set()
 
     placement.matrices_of = matrices_of
-    placement.stands_in = lambda *_: False
+    placement.stands_in, placement.wards_of = lambda *_: False, lambda *_: {}
     job.finishing_bytes = lambda _: 1 << 62
