@@ -1,22 +1,26 @@
 """Two loads that try a node's pacing, on a local cluster.
 
 python benchmarks/flow.py senders [--sites 90] [--after-rush]   slow sites that all use one node
+python benchmarks/flow.py senders --coding                      the same, each a whole client in its own process
 python benchmarks/flow.py matrices 400 4000                     a round of a model with many tiny matrices
 """
 
 import argparse
 import asyncio
+import multiprocessing
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
+import aiohttp
 import numpy as np
 import psutil
 from safetensors.numpy import save_file
 
-from exactmerge import Admin
+from exactmerge import Admin, Site
 from exactmerge.arithmetic.types import Factors
 from exactmerge.bench.links import SiteLink
 from exactmerge.bench.pacing import pacing
@@ -51,13 +55,16 @@ def cpu_s(cluster: LocalCluster) -> float:
     return sum(sum(psutil.Process(node.pid).cpu_times()[:2]) for node in cluster.nodes)
 
 
+def noise(matrices: int, width: int, rank: int) -> list[Factors]:
+    b, a = random.normal(0, 1e-3, (2, matrices, width, rank)).astype(np.float32)
+    return [Factors(b[n], np.ascontiguousarray(a[n].T), 1.0, 0) for n in range(matrices)]
+
+
 async def upload_all(
     cluster: LocalCluster, admin: Admin, tokens: dict[str, str], shape: tuple[int, int, int], link: SiteLink | None
 ) -> tuple[float, int, float]:
     """Through the first node. Returns the seconds until the last receipt, an upload's size, and the longest wait."""
-    (matrices, width, rank), latest = shape, await asyncio.to_thread(admin.latest, "m")
-    b, a = random.normal(0, 1e-3, (2, matrices, width, rank)).astype(np.float32)
-    records = [Factors(b[n], np.ascontiguousarray(a[n].T), 1.0, 0) for n in range(matrices)]
+    records, latest = noise(*shape), await asyncio.to_thread(admin.latest, "m")
     packs = {site: upload_buffers(Cover(site, latest.version, latest.manifest, 10, True), records) for site in tokens}
 
     began: dict[str, float] = {}
@@ -76,12 +83,50 @@ async def upload_all(
     return time.monotonic() - started, next(iter(packs.values()))[0].total_size, max(began.values())
 
 
+def push(cluster, token, stamp, shape, link, barrier) -> tuple[float, float, int, float]:
+    """One client. Returns when it began and ended, its upload's size, and when its first byte left."""
+    records, chunks = noise(*shape), []
+
+    async def note(_, __, sent) -> None:
+        if sent.chunk:
+            chunks.append((time.monotonic(), len(sent.chunk)))
+
+    trace = pacing(link) if link else aiohttp.TraceConfig()
+    trace.on_request_chunk_sent.insert(0, note)
+    url = cluster.nodes[0].url
+    with tempfile.TemporaryDirectory() as folder, Site(url, token, folder, ca=cluster.ca, progress=False) as site:
+        site.transport.nodes.asking = False
+        site.transport.traces.append(trace)
+        barrier.wait(timeout=120)
+        began = time.monotonic()
+        site.push_factors(records, 10, stamp)
+        ended = time.monotonic()
+        return began, ended, max(path.stat().st_size for path in Path(folder).rglob("*")), chunks[0][0]
+
+
+def push_all(
+    cluster: LocalCluster, tokens: dict[str, str], shape: tuple[int, int, int], link: SiteLink | None
+) -> tuple[float, int, float]:
+    """Like `upload_all`, but the time includes each site's coding and the sync of its outbox."""
+    first, spawn = next(iter(tokens.values())), multiprocessing.get_context("spawn")
+    with tempfile.TemporaryDirectory() as folder, Site(cluster.url, first, folder, ca=cluster.ca) as site:
+        stamp = site.fetch().stamp(0, None)
+    with spawn.Manager() as manager, ProcessPoolExecutor(len(tokens), spawn) as pool:
+        barrier = manager.Barrier(len(tokens))
+        pushes = [pool.submit(push, cluster, token, stamp, shape, link, barrier) for token in tokens.values()]
+        began, ended, sizes, sending = zip(*(one.result() for one in pushes), strict=True)
+    return max(ended) - min(began), max(sizes), max(sending) - min(began)
+
+
 def senders(args: argparse.Namespace) -> None:
     shape = (args.matrices, 1024, 64)
     with model(*shape[:2], args.nodes, tls=True) as (cluster, admin):
         tokens = admin.add_sites("m", [f"site{n}" for n in range(args.sites)])
         for link in [None] * args.after_rush + [CLINIC] * args.rounds:
-            seconds, size, wait_s = asyncio.run(upload_all(cluster, admin, tokens, shape, link))
+            if args.coding:
+                seconds, size, wait_s = push_all(cluster, tokens, shape, link)
+            else:
+                seconds, size, wait_s = asyncio.run(upload_all(cluster, admin, tokens, shape, link))
             against = f"{seconds / link.upload_s(size):.2f} times what the links need" if link else "a rush"
             print(f"{args.sites} uploads of {size / 1e6:.0f} MB in {seconds:.1f} s: {against}")
             print(f"  the last began after {wait_s:.1f} s", flush=True)
@@ -106,6 +151,7 @@ if __name__ == "__main__":
     for option, default in (("--sites", 90), ("--nodes", 3), ("--matrices", 96), ("--rounds", 2)):
         slow.add_argument(option, type=int, default=default)
     slow.add_argument("--after-rush", action="store_true", help="begin with a round that narrows the node's window")
+    slow.add_argument("--coding", action="store_true", help="with real clients, which take about 300 MB each")
     many = loads.add_parser("matrices")
     many.set_defaults(run=matrices)
     many.add_argument("counts", type=int, nargs="+")
