@@ -1,5 +1,47 @@
 # Rounds on one machine, release by release
 
+## 0.5.0: the stand-in waits for the interpreter's lock
+
+The goal was half of 0.4.0's turnaround. These are round 2 of `bench --preset stand-in`, in turns on a quiet VM of 32 AMD EPYC vCPUs.
+
+| Three runs | 0.4.0 | 2d5570d | The same, with nodes on Python 3.14t |
+|---|---|---|---|
+| Turnaround p99 | 32.2, 30.2, 28.9 s | 21.0, 19.6, 19.6 s | 12.0, 12.3, 11.6 s |
+| Close to publish | 3.3, 5.1, 3.3 s | 0.9, 1.0, 1.0 s | 0.5, 0.7, 0.5 s |
+| CPU a node | 42.2, 37.7, 36.6 s | 28.9, 27.2, 27.5 s | 29.3, 29.4, 27.8 s |
+| Peak memory | 1.0, 1.1, 1.1 GB | 1.0, 1.2, 1.1 GB | 1.3, 1.5, 1.3 GB |
+
+**On Python 3.11 the goal is missed, at 0.65.** Without the lock the same code spends the same CPU time and reaches 0.40.
+
+We sampled the lock's holder in one node with `py-spy --gil`. The loop had 65% of the samples, the checks 14% and the merge 9%.
+The dearest lines were the calls that wake the pump (11%) and `ThreadPoolExecutor.submit` (3%). No other line of Python had 2%.
+Three small changes ran side by side on a busy machine, four times, with `bench --sites 400 --nodes 2 --pulls 0 --processes 3`.
+
+| Each by itself, round 2 | Turnaround p99, s | CPU a node, s |
+|---|---|---|
+| None | 13.2, 12.4, 13.3, 13.0 | 16.3, 15.6, 16.6, 15.5 |
+| Calls to the pump go through `call_soon`, so that those of one turn can share a wake-up | 12.9, 13.0, 12.9, 12.9 | 15.2, 16.0, 15.5, 15.9 |
+| `body_chunks` takes what has arrived with `read_nowait`, and sets a timeout only if it must wait | 12.3, 12.7, 13.7, 12.5 | 14.6, 15.5, 16.1, 15.5 |
+| Four threads for arithmetic, in place of one a core | 12.2, 13.1, 11.8, 12.4 | 16.1, 15.6, 15.3, 16.3 |
+
+None shipped. The first two gain nothing that shows. Fewer threads may gain 6%, but the ranges overlap, and it concerns only nodes that
+share a machine, for which `threads` can be set. It would not close the gap.
+
+In the first minute of a round of 10,000 sites at one node, the lock was held in about two samples of three. The loop had 74% of those, and
+waking the pump 10%. The rest was spread over accepting connections and parsing, routing and answering requests. We tried no change for it.
+
+### Against the first round and 0.3.0
+
+In turns on such a VM, with `--preset stand-in --rounds 1` and `--preset pilot --rounds 3`.
+
+| Turnaround p99, three runs | 9ac254a | 0.3.0 | ec636c8 |
+|---|---|---|---|
+| Stand-in, round 1 | 69.1, 42.5, 28.0 s | 23.6, 23.1, 20.3 s | 19.2, 20.9, 18.7 s |
+| Pilot, the worse of rounds 2 and 3 | 1.56, 1.58, 1.69 s | 1.15, 1.19, 1.24 s | 1.90, 1.95, 1.78 s |
+
+The stand-in has won back what 0.4.0 lost, though a node's peak memory is about three times 0.3.0's. **The pilot is still 1.6 times
+slower than on 0.3.0** ([small cases](small-cases.md)). A limit of 80 s cut off the command of the 69.1 s run after its round.
+
 ## 0.4.0 is slower than 0.3.0 where links cost nothing
 
 0.4.0 spends cores to save bytes, which is the right trade on a clinic's link. Over loopback only the cost shows.
