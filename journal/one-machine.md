@@ -42,6 +42,13 @@ In turns on such a VM, with `--preset stand-in --rounds 1` and `--preset pilot -
 The stand-in has won back what 0.4.0 lost, though a node's peak memory is about three times 0.3.0's. **The pilot is still 1.6 times
 slower than on 0.3.0** ([small cases](small-cases.md)). A limit of 80 s cut off the command of the 69.1 s run after its round.
 
+### Crowds
+
+One run each, on ec636c8. On 16 vCPUs, 1,000 sites of width 128 on etcd took 20.3 s, of which 17 for the uploads. The uploads of 10,000 took
+231 s, and the command was cut off before its checks. **So the goal of 11 times is missed.** Ninety whole clients at one node
+(`benchmarks/flow.py senders --coding --nodes 1`) took 1.39 and 1.27 times what their links need, against a goal of 1.2. They shared 32 vCPUs
+for their coding, and the last began to send after 4.7 and 3.4 s.
+
 ## 0.4.0 is slower than 0.3.0 where links cost nothing
 
 0.4.0 spends cores to save bytes, which is the right trade on a clinic's link. Over loopback only the cost shows.
