@@ -45,4 +45,5 @@ Every node sends its 3 or 4 results of 53 MB in the same second, and each asked 
 the choice was random, and the unluckiest of 64 takes about nine. Each node now sends to the one that is equally far along a ring, unless that one is lighter than itself.
 The first ring was of the sender's candidates, which leave out its own zone. Where a zone's names sort together, all its nodes then chose the same
 partner. The ring is now of all fit nodes, zone by zone, and the step is at least the widest zone.
-We did not measure this apart. The copies still take 0.6 to 2.5 s, and up to 4.4 s where the partner's host is starving it.
+With one partner a node, the copies still took 0.6 to 2.5 s, and up to 4.4 s where the partner's host was starving it: all four results shared that one path.
+So each result now goes one step further along the ring. On the same 64 machines, the publish then followed the last upload's last byte after 4.1 and 4.2 s, where it took 7.1, 7.0 and 8.5.
