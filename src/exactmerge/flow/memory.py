@@ -14,6 +14,7 @@ K = TypeVar("K")
 
 LEAST_BYTES = 512 * MIB
 PROCESS_BYTES = 192 * MIB  # the interpreter, its libraries and the view of the ledger
+BYTES_PER_WORKER = 1024 * MIB  # of a node's memory. An idle worker process keeps about a hundredth of that.
 BUFFER_BYTES = 6144 * MIB  # for caches and transfers, or a third of the memory if that is less
 # Of the buffers. Bases have a cache of their own, half as large as the other.
 SHARES = {"cache": 4, "bases": 2, "documents": 1, "forms": 1, "heads": 3, "prefetch": 7, "transfers": 6}
@@ -66,6 +67,11 @@ class MemoryPlan:
         return self._buffers // 3
 
     @property
+    def workers(self) -> int:
+        """The most worker processes. What they take while they work comes out of `finishing`."""
+        return self.total // BYTES_PER_WORKER
+
+    @property
     def sums(self) -> int:
         return max(0, self.total - PROCESS_BYTES - self._buffers - self.finishing)
 
@@ -98,6 +104,11 @@ def earlier_bytes(layout: Layout, matrix: int) -> int:
 def finishing_bytes(matrix: Matrix) -> int:
     """The old residual, the original, two grids, and either the list of moves or the new residual packed."""
     return 12 * matrix.rows * matrix.columns + 5 * matrix.size
+
+
+def copy_bytes(matrix: Matrix) -> int:
+    """What a worker process takes to finish the matrix, beside what the node holds meanwhile."""
+    return sum_bytes(matrix) + finishing_bytes(matrix)
 
 
 def least_memory(matrix: Matrix) -> int:

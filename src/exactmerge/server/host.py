@@ -22,6 +22,7 @@ import psutil
 from exactmerge.flow.constants import TICK_S
 from exactmerge.rounds.ledger import Ledger
 from exactmerge.server.files import Files
+from exactmerge.server.workers import Workers
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -92,6 +93,7 @@ class Host:
     open_files: int = 1 << 20  # the most that the process may have
     accepted: Callable[[], int] = lambda: 0  # how many accepted connections are open
     threads: Pool = Threads
+    workers: Workers = field(default_factory=Workers)
     core_flops: Callable[[], float] = field(default_factory=CoreMeter)
     cpu_s: Callable[[], float] = time.process_time
     ambient: Ambient = field(default_factory=Ambient)

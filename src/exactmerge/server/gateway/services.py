@@ -23,6 +23,7 @@ from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.waiting import Budget
+from exactmerge.server.workers import Workers, memory_of
 
 CURRENT_FOR_S = 30.0  # A node that has been out of touch for longer may have missed a revoked token.
 
@@ -39,6 +40,7 @@ class Services:
     forms: Budget  # of memory, for making uploads of forms
     heads: Heads
     summed: Callable[[str, int, int], int]  # uploads, by model, round and matrix
+    workers: Workers
     stopping: bool = False
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
     pending: dict[str, asyncio.Task[web.StreamResponse]] = field(default_factory=dict)  # slow requests, by ticket
@@ -84,14 +86,12 @@ class Services:
             raise Unavailable(f"node {self.store.node} is not ready: {self.problem()}", "not_ready")
 
     def usage(self) -> Usage:
-        process, meters, disk = psutil.Process(), self.store.meters, self.store.disk
-        with open("/proc/self/status") as status:  # Unlike getrusage, it does not inherit the parent's peak.
-            peak_kib = next(int(line.split()[1]) for line in status if line.startswith("VmHWM"))
+        meters, disk, own, workers = self.store.meters, self.store.disk, memory_of(), self.workers.memory()
         times = psutil.cpu_times()
         return Usage(
-            memory_bytes=process.memory_info().rss,
-            peak_memory_bytes=peak_kib << 10,
-            cpu_s=time.process_time(),
+            memory_bytes=own.now + workers.now,
+            peak_memory_bytes=own.peak + workers.peak,
+            cpu_s=time.process_time() + self.workers.cpu_s(),
             disk_bytes=disk.used_bytes,
             disk_free_bytes=disk.free_bytes,
             received_bytes=meters.received.bytes,

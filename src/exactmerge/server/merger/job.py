@@ -1,7 +1,6 @@
 """One node's work on a few matrices in one round: sum, check, finish, store, record."""
 
 import asyncio
-import logging
 import statistics
 from collections.abc import Callable, Collection, Sequence
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, suppress
@@ -15,10 +14,11 @@ from exactmerge.arithmetic.types import FLOATS, Head
 from exactmerge.codec.upload import Parsed, decode_to_merge, in_runs
 from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import LANES, SAMPLES, TICK_S
-from exactmerge.flow.memory import MemoryPlan, earlier_bytes, finishing_bytes
-from exactmerge.formats.layout import Layout
+from exactmerge.flow.memory import MemoryPlan, copy_bytes, earlier_bytes, finishing_bytes
+from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.upload import parse_record
+from exactmerge.limits import MIB
 from exactmerge.rounds import placement, rules
 from exactmerge.rounds.facts import Recorded
 from exactmerge.rounds.view import Model
@@ -31,15 +31,20 @@ from exactmerge.server.merger.results import PackedResult, SiteState, Weights
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.waiting import Budget, all_of, persist, spawn
+from exactmerge.server.workers import Workers
 
 # More would only queue for the interpreter and all end at once, with the disk idle until then.
 MOST_FINISHERS = 8
+# Up to this, a matrix is finished in a worker process. From 2048 x 2048 on, its calls are long enough for threads.
+SMALL_BYTES = 128 * MIB
 NICENESS = 5  # Products can catch up in any idle moment, and a link that waits for a core cannot.
 
 Earlier = tuple[Weights, SiteState]
 Make = Callable[[Weights, SiteState, int], PackedResult | None]
 
-log = logging.getLogger(__name__)
+
+def _is_small(spec: Matrix) -> bool:
+    return copy_bytes(spec) <= SMALL_BYTES
 
 
 @dataclass(frozen=True)
@@ -55,6 +60,7 @@ class Tools:
     early: Budget
     memory: MemoryPlan
     sums: SumMemory
+    workers: Workers
     summing: dict["Job", None] = field(default_factory=dict)
     reading: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(LANES))  # the previous version
     heads: asyncio.Semaphore = field(
@@ -62,11 +68,21 @@ class Tools:
     )  # apart, since sums wait for them
 
     @classmethod
-    def create(cls, store: Store, catalog: Catalog, count: int, memory: MemoryPlan, pool: Pool = Threads) -> "Tools":
+    def create(
+        cls,
+        store: Store,
+        catalog: Catalog,
+        count: int,
+        memory: MemoryPlan,
+        pool: Pool = Threads,
+        workers: Workers | None = None,
+    ) -> "Tools":
         finishing, early = Budget(memory.finishing, "results"), Budget(memory.prefetch, "early reads")
-        finishers = pool(min(count, MOST_FINISHERS), "finish", 0)
+        sums, finishers = SumMemory(memory.sums), pool(min(count, MOST_FINISHERS), "finish", 0)
         summers, block_threads = pool(count, "merge", NICENESS), pool(count, "block", NICENESS)
-        return cls(store, catalog, summers, block_threads, finishers, finishing, early, memory, SumMemory(memory.sums))
+        return cls(
+            store, catalog, summers, block_threads, finishers, finishing, early, memory, sums, workers or Workers()
+        )
 
     def window_bytes(self) -> int:
         """One job's share of the memory for reading uploads ahead, however many models are busy."""
@@ -215,14 +231,12 @@ class Job:
         number, weight, doubtful = self.round.number, sum(receipt.examples for receipt in uploads), set()
 
         def make(weights: Weights, held: SiteState, matrix: int) -> PackedResult | None:
-            mean = sums.pop(matrix).mean(weight, self._spread(len(matrices)))
-            if mean.trusted or precise:
-                return results.next_version(weights, held, mean, number, matrix)
-            log.info(
-                "matrix %d of round %d has an error of %.1e, so it is redone in float64", matrix, number, mean.error
-            )
-            doubtful.add(matrix)
-            return None
+            is_small = _is_small(self._layout.matrices[matrix])
+            spread = map if is_small else self._spread(len(matrices))
+            work = partial(results.from_sum, sums.pop(matrix), weight, spread, number, weights, held, matrix)
+            if not (made := self._tools.workers.call(work) if is_small else work()):
+                doubtful.add(matrix)
+            return made
 
         await all_of(*(self._finish(matrix, number - 1, make, uploads) for matrix in sorted(sums)))
         return doubtful
@@ -230,13 +244,12 @@ class Job:
     async def _finish(self, matrix: int, start: int, make: Make, uploads: Sequence[Receipt]) -> None:
         """`make` is given what `_earlier` reads of version `start`."""
         spec, read_early = self._layout.matrices[matrix], self._read_early
+        size = finishing_bytes(spec) + (copy_bytes(spec) if self._tools.workers.count and _is_small(spec) else 0)
         if matrix in read_early:
             await read_early[matrix]
 
         async def attempt() -> None:
-            async with self._tools.finishing.claim(
-                max(finishing_bytes(spec), self._tools.memory.finishing // LANES), None
-            ):
+            async with self._tools.finishing.claim(max(size, self._tools.memory.finishing // LANES), None):
                 # After a rollback `inputs` would name that, and not what this job makes.
                 if matrix not in self.matrices or self._model.round.restores != self.round.restores:
                     return

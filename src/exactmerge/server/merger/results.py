@@ -1,5 +1,6 @@
 """From arrays to the pieces of a version. No I/O."""
 
+import logging
 import zlib
 from dataclasses import dataclass
 from typing import Any
@@ -7,7 +8,8 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from exactmerge.arithmetic.accumulate import Mean
+from exactmerge.arithmetic.accumulate import Accumulator, Mean
+from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.bounds import norm
 from exactmerge.arithmetic.grid import Grid, Shared, typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head, norm_bound, residual_step
@@ -19,6 +21,8 @@ from exactmerge.codec.patch import encode_grid, encode_patch, plain_grid
 from exactmerge.codec.residual import pack_residual
 from exactmerge.formats.manifest import KINDS, Kind, Piece, Result
 from exactmerge.formats.pack import Buffer, Header, digest
+
+log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -116,3 +120,14 @@ def next_version(previous: Weights, held: SiteState, mean: Mean, number: int, ma
     made = _packed_result(head, residual, held.grid, held, matrix)
     result = replace(made.result, update_norm=mean.norm, error=mean.error, precise=mean.precise)
     return PackedResult(result, made.header, made.parts)
+
+
+def from_sum(
+    total: Accumulator, weight: int, spread: Spread, number: int, previous: Weights, held: SiteState, matrix: int
+) -> PackedResult | None:
+    """None if the sum cannot be trusted, and must be made again in float64."""
+    mean = total.mean(weight, spread)
+    if mean.trusted or mean.precise:
+        return next_version(previous, held, mean, number, matrix)
+    log.info("matrix %d of round %d has an error of %.1e, so it is redone in float64", matrix, number, mean.error)
+    return None

@@ -4,6 +4,8 @@ import asyncio
 import os
 import resource
 import signal
+import sys
+import sysconfig
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
 from functools import partial
@@ -11,17 +13,20 @@ from pathlib import Path
 
 import threadpoolctl
 
+from exactmerge.flow.memory import MemoryPlan
 from exactmerge.loops import new_loop
 from exactmerge.rounds.ledger import Ledger
 from exactmerge.server.files import Files
 from exactmerge.server.host import Host
 from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.ledger.sqlite import SqliteLedger
+from exactmerge.server.merger.job import MOST_FINISHERS
 from exactmerge.server.node.aside import start_aside
 from exactmerge.server.node.config import NodeConfig, load_config
 from exactmerge.server.node.logs import log_to_stderr
 from exactmerge.server.node.node import Node
-from exactmerge.server.node.tuning import memory_limit, tune_process
+from exactmerge.server.node.tuning import give_memory_back, memory_limit, tune_process
+from exactmerge.server.workers import Workers
 from exactmerge.wire.connector import Loop, connector
 from exactmerge.wire.listener import Listener
 from exactmerge.wire.pumps import Pumps
@@ -34,15 +39,23 @@ def run(config_path: Path, accept_ledger: bool = False) -> None:
     tune_process()
     # The merger has threads of its own, and BLAS gives the same bytes only for the same number of threads.
     with (
-        closing(Files()) as files,
         threadpoolctl.threadpool_limits(1),
+        closing(Workers(_worker_count(config), give_memory_back)) as workers,
+        closing(Files()) as files,
         asyncio.Runner(loop_factory=lambda: new_loop(Loop)) as runner,
     ):
         files.lock(config.dir)
-        runner.run(_serve(config, files, accept_ledger))
+        runner.run(_serve(config, files, workers, accept_ledger))
 
 
-async def _serve(config: NodeConfig, files: Files, accept_ledger: bool) -> None:
+def _worker_count(config: NodeConfig) -> int:
+    finishers = min(config.threads or len(os.sched_getaffinity(0)), MOST_FINISHERS)
+    if finishers == 1 or sysconfig.get_config_var("Py_GIL_DISABLED"):  # Nobody would hand the lock around.
+        return 0
+    return min(finishers, MemoryPlan(min(memory_limit(), config.memory_bytes or sys.maxsize)).workers)
+
+
+async def _serve(config: NodeConfig, files: Files, workers: Workers, accept_ledger: bool) -> None:
     pumps = Pumps((config.tls.ca, config.tls.certificate, config.tls.key) if config.tls else None)
     tls = config.tls.client_context() if config.tls else None
     ledger = SqliteLedger(config.sqlite) if config.sqlite else EtcdLedger(config.etcd, tls)
@@ -66,6 +79,7 @@ async def _serve(config: NodeConfig, files: Files, accept_ledger: bool) -> None:
         memory_bytes=memory_limit(),
         open_files=resource.getrlimit(resource.RLIMIT_NOFILE)[0],
         accepted=pumps.accepted,
+        workers=workers,
     )
     node, stop = Node(config, host, accept_ledger), asyncio.get_running_loop().create_future()
     for number in (signal.SIGTERM, signal.SIGINT):

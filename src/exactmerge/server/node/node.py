@@ -67,7 +67,9 @@ class Node:
         catalog = Catalog(
             self.store, config.cache_bytes or memory.cache, memory.documents, memory.sums + memory.finishing
         )
-        self._tools = Tools.create(self.store, catalog, config.threads or host.cores, memory, host.threads)
+        self._tools = Tools.create(
+            self.store, catalog, config.threads or host.cores, memory, host.threads, host.workers
+        )
         self._membership = Membership(config, self.store, memory.total, host.aside)
         self.store.health.merge_backlog = self._tools.backlog_bytes
         self.store.health.is_finishing = lambda: self._tools.finishing.lent > 0
@@ -86,6 +88,7 @@ class Node:
             forms=Budget(memory.forms, "forms"),
             heads=Heads(memory.heads),
             summed=self._tools.summed,
+            workers=host.workers,
         )
         self._runner = web.AppRunner(
             build_app(self.services, Crowd(files, host.accepted)),
@@ -107,7 +110,7 @@ class Node:
         """Once a tick, in one callback. A slow node's loop can take half a second for each further turn."""
         store, self._measuring = self.store, asyncio.get_running_loop().call_later(TICK_S, self._measure)
         store.meters.tick()
-        store.health.learn_busy_s(self._host.cpu_s() / self._tools.threads.count)
+        store.health.learn_busy_s((self._host.cpu_s() + self._host.workers.cpu_s()) / self._tools.threads.count)
         if store.health.is_working():  # Idle cores are quicker than busy ones, and it is the busy that count.
             store.health.learn_flops(self._host.core_flops(), self._tools.threads.count)
         store.health.judge()

@@ -12,6 +12,7 @@ import psutil
 
 from exactmerge.limits import MIB
 
+IS_GLIBC = platform.libc_ver()[0] == "glibc"
 M_TRIM_THRESHOLD, M_TOP_PAD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -2, -3, -8  # from glibc's malloc.h
 # By default each thread has a heap of its own, whose free space no other can use, and large buffers go back to the
 # kernel at once. Mapping and clearing them again is done under the interpreter's lock.
@@ -47,6 +48,12 @@ def tune_process() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     gc.set_threshold(20_000, 20, 50)
     gc.freeze()  # What is imported stays, so no collection need look through it again.
-    if platform.libc_ver()[0] == "glibc":
+    if IS_GLIBC:
         for setting, value in MALLOC.items():
             ctypes.CDLL(None).mallopt(setting, value)
+
+
+def give_memory_back() -> None:
+    """What is free goes to the kernel, which `MALLOC` otherwise prevents."""
+    if IS_GLIBC:
+        ctypes.CDLL(None).malloc_trim(0)

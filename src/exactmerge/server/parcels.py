@@ -1,0 +1,55 @@
+"""Objects with large arrays, sent between two processes of one node. Only the kernel copies the arrays."""
+
+import io
+import pickle
+import socket
+import struct
+from typing import Any
+
+import numpy as np
+
+from exactmerge.arithmetic.panels import aligned
+from exactmerge.arithmetic.types import BFLOAT16, Array
+
+LARGE_BYTES = 1 << 18  # A smaller array is copied sooner than a thread gets the interpreter's lock back.
+_SIZE = struct.Struct("=Q")
+
+
+class _Pickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        """For the two kinds of buffer that pickle would refuse, or copy."""
+        if isinstance(value, memoryview):
+            return memoryview, (pickle.PickleBuffer(value),)
+        if isinstance(value, np.ndarray) and value.dtype == BFLOAT16:
+            return np.ndarray.view, (value.view(np.uint16), BFLOAT16)
+        return NotImplemented
+
+
+def send(link: socket.socket, value: object) -> None:
+    large: list[memoryview] = []
+
+    def is_small(buffer: pickle.PickleBuffer) -> bool:
+        if len(raw := buffer.raw()) >= LARGE_BYTES:
+            large.append(raw)
+        return len(raw) < LARGE_BYTES
+
+    _Pickler(rest := io.BytesIO(), protocol=5, buffer_callback=is_small).dump(value)
+    lead = pickle.dumps((rest.getvalue(), [len(part) for part in large]))
+    link.sendall(_SIZE.pack(len(lead)) + lead)
+    for part in large:
+        link.sendall(part)
+
+
+def receive(link: socket.socket) -> Any:
+    (lead_bytes,) = _SIZE.unpack(_take(link, _SIZE.size).data)
+    rest, sizes = pickle.loads(_take(link, lead_bytes).data)
+    return pickle.loads(rest, buffers=[_take(link, size) for size in sizes])
+
+
+def _take(link: socket.socket, size: int) -> Array:
+    unfilled = (taken := aligned((size,), np.uint8)).data
+    while unfilled:
+        if not (count := link.recv_into(unfilled, 0, socket.MSG_WAITALL)):
+            raise ConnectionError("the other process has ended")
+        unfilled = unfilled[count:]
+    return taken

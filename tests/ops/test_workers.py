@@ -1,0 +1,41 @@
+"""The worker processes of a real node."""
+
+import os
+import signal
+import sysconfig
+from contextlib import suppress
+
+import psutil
+import pytest
+
+from tests.client.federation import Federation
+from tests.ops.tools import logs_of, until
+
+pytestmark = pytest.mark.skipif(
+    bool(sysconfig.get_config_var("Py_GIL_DISABLED")) or len(os.sched_getaffinity(0)) == 1, reason="no workers here"
+)
+
+
+def is_running(process):
+    with suppress(psutil.NoSuchProcess):
+        return process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def test_rounds_go_on_when_the_workers_are_killed(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1)
+    federation = Federation(cluster, tmp_path)
+    federation.advance()
+    for worker in psutil.Process(cluster.nodes[0].pid).children():
+        worker.kill()
+    federation.advance()
+    assert federation.admin.latest(federation.model).version == 2
+    assert "so a thread takes its place" in logs_of(cluster)
+
+
+def test_workers_end_with_a_node_that_is_killed(start_cluster):
+    node = psutil.Process(start_cluster(nodes=1).nodes[0].pid)
+    workers = node.children()
+    assert workers
+    node.send_signal(signal.SIGKILL)
+    until(lambda: not any(map(is_running, workers)), "the workers to end")
