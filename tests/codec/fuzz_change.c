@@ -44,14 +44,14 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     }
     decode(start, out, rounds, data + 11, rest);
 
-    double gram[144], waters[12], misses[288];
-    uint32_t any, peaks[12 * TILE] = {0};
-    bool finite = fill_grams(&values, &start, 1, gram, &any, peaks) == DONE;
+    double gram[144], waters[12], misses[288], peaks[12];
+    uint32_t fraction_bits;
+    bool finite = fill_grams(&values, &start, 1, gram, &fraction_bits, peaks) == DONE;
     for (size_t j = 0; j < rank; j++) finite &= gram[j * rank + j] < 1e36, waters[j] = ldexp(1, -data[7] / 2);
     if (finite) {
         Encoded encoded = {0};
         Change change = {.values = values, .start = start, .seed = mask, .units = units};
-        change.fraction_bits = 23 - __builtin_ctz(any | 1u << 23);
+        change.fraction_bits = fraction_bits;
         if (encode_change(&change, gram, rounds ? waters : NULL, misses, &encoded) != DONE) abort();
         /* In an allocation of exactly its size, so that the sanitizer sees a read past it. */
         const size_t bytes = stream_size(&encoded);

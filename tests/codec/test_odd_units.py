@@ -21,10 +21,10 @@ def coded_in(units, factors, head):
     """With streams that pass their own check, whatever the units are."""
     with np.errstate(all="ignore"):
         sides, streams = (np.float32(units.b / factors.scale), units.a.astype(np.float32)), []
-    for values, start, unit in zip(change._values(factors), change._starts(factors, head), sides, strict=True):
-        gram = change._survey(values, start, 1).grams[0]
-        waters = 0.01 * gram.diagonal() / values.length
-        streams.append(_change.encode_rounded(values, start, gram, waters, unit, 1, np.empty((2, *gram.shape))))
+    survey = change._survey([change.Trained(factors, head)], 1)
+    for (values, start), (gram,), unit in zip(survey.sides, survey.grams[0], sides, strict=True):
+        waters = 0.01 * gram.diagonal() / values[4]
+        streams += _change.encode([(values, start, gram, 1, waters, unit, np.empty((2, *gram.shape)))])
     record = Coded(factors.rank, factors.start_rank, factors.scale, FLOATS["F32"], True, tuple(streams), units)
     return b"".join(record_buffers(record))
 

@@ -7,12 +7,12 @@ from msgspec.structs import replace
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
 from exactmerge.codec import _change, change
-from exactmerge.codec.upload import Draft, Parsed, decode_to_judge, read_record
+from exactmerge.codec.upload import Draft, Parsed, code_record, decode_to_judge, read_record
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import decode
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.formats.pack import digest
-from exactmerge.formats.upload import Cover, factors_digest, parse_record, record_buffers, upload_buffers
+from exactmerge.formats.upload import Cover, factors_digest, parse_record, record_buffers, record_digest, upload_buffers
 from tests.codec.test_damage import mutated
 
 COVER = Cover("clinic", 3, "ab" * 32, 10, True)
@@ -150,7 +150,7 @@ def test_an_adapter_is_known_by_its_exact_factors():
 
 @pytest.mark.parametrize(
     ("tolerance", "counting", "expected"),
-    [(0.0, 0, "9d32a3785ae21fef"), (0.1, 0, "137bf76ffc1d8cd1"), (0.1, change.COUNTING_SHARE, "85d1f1baf322e13b")],
+    [(0.0, 0, "9d32a3785ae21fef"), (0.1, 0, "71ee7098e7023419"), (0.1, change.COUNTING_SHARE, "447a5cb2037c71d0")],
 )
 @pytest.mark.parametrize("lanes", [1, 8, 16])
 def test_the_bytes_are_the_same_on_every_machine(tolerance, counting, expected, lanes, request, monkeypatch):
@@ -161,6 +161,25 @@ def test_the_bytes_are_the_same_on_every_machine(tolerance, counting, expected, 
     record = send(factors, head, tolerance)[1]
     assert digest(record)[:16] == expected
     assert read_record(record, layout_of(factors), 0, head).rank == 64
+
+
+@pytest.mark.parametrize("tolerance", [0.0, 0.01, 0.1])
+@pytest.mark.parametrize("rank", [1, 4, 100])
+def test_a_record_has_the_same_bytes_whatever_is_coded_with_it(rank, tolerance):
+    head, random = case(130, 110)[1], np.random.default_rng(0)
+    steps = random.choice([0, 1e-9, 1e-4, 1e-3, 3e-3, 1e-2], 96)
+    records = [
+        case(130, 110, rank, min(rank, 8), step, scale=random.choice([2.0, 3.0]), shared=random.uniform(0, 3))[0]
+        for step in steps
+    ]
+    for matrix, value in enumerate([np.nan, np.inf, 1e30, 1.0]):
+        records[5 * matrix].b[7] = value
+    records[3] = None
+    layout = Layout((), (), layout_of(records[0]).matrices * len(records), max_rank=100)
+    header, buffers = Draft(COVER, records, layout).code(lambda _: head, tolerance)
+    alone = [one and code_record(one, head, tolerance, COVER, record_digest(one))[0] for one in records]
+    together = header.split(b"".join(buffers[1:]), range(len(header.sizes)))[1:]
+    assert list(map(bytes, together)) == [b"".join(record_buffers(one)) for one in alone]
 
 
 def test_a_thread_that_flushes_subnormals_makes_the_same_bytes():

@@ -86,6 +86,10 @@ def repeats_the_tail(factors: Factors, head: Head) -> bool:
 
 def has_moved(factors: Factors, head: Head) -> bool:
     """False if the adapter is its start, in any dtype that it may have passed through."""
+    if min(factors.rank, factors.start_rank):  # No cast moves a value so far, and this takes a tenth of the time.
+        pairs = zip(factors.b[:CORNER, 0].tolist(), head.b[:CORNER, 0].tolist(), strict=True)
+        if any(abs(new * factors.scale - old) > 2**-7 * abs(old) + 2**-23 * abs(factors.scale) for new, old in pairs):
+            return True
     corner = replace(factors, b=factors.b[:CORNER], a=factors.a[:, :CORNER])
     return _differs(corner, Head(head.b[:CORNER], head.a[:, :CORNER])) or _differs(factors, head)
 

@@ -20,7 +20,10 @@ LEAST_UNIT, LARGEST_UNIT = 1e-30, 1e30  # Both they and their inverses are norma
 
 @dataclass(frozen=True, slots=True)
 class Units:
-    """For each component, `weight` times its two units is a power of two. Those that share it are summed exactly."""
+    """For each component, `weight` times its two units is a power of two. Those that share it are summed exactly.
+
+    The components lie along the last axis. A site plans a stack of records at once.
+    """
 
     weight: int
     a: Array  # bfloat16
@@ -29,7 +32,10 @@ class Units:
     @classmethod
     def holding(cls, b_peaks: Array, a_peaks: Array, weight: int) -> "Units":
         """The finest for changes of these sizes. The two sides share the cost of reaching a power of two."""
-        b, a = (np.maximum(peaks / LARGEST_CHANGE, max(peaks.max() * 2.0**-26, 1e-25)) for peaks in (b_peaks, a_peaks))
+        b, a = (
+            np.maximum(peaks / LARGEST_CHANGE, np.maximum(peaks.max(axis=-1, keepdims=True) * 2.0**-26, 1e-25))
+            for peaks in (b_peaks, a_peaks)
+        )
         fractions, exponents = np.frexp(weight * b * a)
         bits = (a / np.sqrt(fractions)).astype(np.float32).view(np.uint32) >> 16
         return cls(weight, bits.astype(np.uint16).view(BFLOAT16), exponents.astype(np.int16))
@@ -40,12 +46,12 @@ class Units:
         return units
 
     @np.errstate(all="ignore")
-    def of_factors(self, scale: float) -> tuple[Array, Array] | None:
-        """The units of B and of A themselves, in float32. None if they are out of range."""
+    def of_factors(self, scale: float) -> tuple[Array, Array, Array | np.bool]:
+        """The units of B and of A themselves, in float32, and whether they are in range."""
         b, a = self.b / scale, self.a.astype(np.float32)
         sizes = np.abs(b)
-        fits = sizes.min() > LEAST_UNIT < a.min() and sizes.max() < LARGEST_UNIT and a.max() <= LARGEST_A_UNIT
-        return (b.astype(np.float32), a) if fits else None
+        fits = (np.minimum(sizes, a) > LEAST_UNIT) & (sizes < LARGEST_UNIT) & (a <= LARGEST_A_UNIT)
+        return b.astype(np.float32), a, fits.all(axis=-1)
 
 
 @dataclass(frozen=True, slots=True)

@@ -7,7 +7,7 @@
 #include "change.h"
 
 #define MOST_VALUES ((Py_ssize_t)1 << 28)
-#define QUICK_RANK 64 /* A plan up to this takes less time than handing the GIL over, and a record tries a dozen. */
+#define QUICK_BYTES 512 /* Of waters. Plans for so few take less time than handing the GIL over. */
 
 /* A factor arrives as (buffer, kind, components stored, components used, length, whether by columns, divisor). */
 typedef struct {
@@ -37,10 +37,6 @@ static bool match(const Components *values, const Components *start) {
     return values->rank && start->rank <= values->rank && values->length == start->length;
 }
 
-static bool take_pair(Components *values, const Given *new, Components *start, const Given *old) {
-    return take(values, new, F32) && take(start, old, F32) && match(values, start);
-}
-
 /* They are None, or a float32 for each component. */
 static bool take_units(Change *change, const Py_buffer *units) {
     change->units = units->buf;
@@ -62,84 +58,125 @@ static bool holds_doubles(const Py_buffer *buffer, size_t count) {
         fesetenv(&environment);  \
     } while (0)
 
-#define COMPUTE(statement)        \
-    do {                          \
-        Py_BEGIN_ALLOW_THREADS    \
-        IN_PLAIN_IEEE(statement); \
-        Py_END_ALLOW_THREADS      \
-    } while (0)
-
 static bool went_well(bool fits, Outcome outcome) {
     if (!fits) PyErr_SetString(PyExc_ValueError, "The arrays' shapes do not fit each other.");
     if (outcome == NO_MEMORY) PyErr_NoMemory();
     return fits && outcome != NO_MEMORY;
 }
 
-static PyObject *py_grams(PyObject *module, PyObject *args) {
+/* One factor's survey or code. A buffer that it does not use is empty. */
+typedef struct {
     Given new, old;
-    Py_buffer out, peaks;
-    Py_ssize_t count;
-    if (!PyArg_ParseTuple(args, READ READ "nw*w*", INTO(new), INTO(old), &count, &out, &peaks)) return NULL;
-    Components values, start;
-    uint32_t any = 0;
-    Outcome outcome = DONE;
-    bool fits = take_pair(&values, &new, &start, &old) && count >= 1 && count <= 3 &&
-                holds_doubles(&out, count * values.rank * values.rank) && holds_doubles(&peaks, values.rank * TILE / 2);
-    if (fits) COMPUTE(outcome = fill_grams(&values, &start, count, out.buf, &any, peaks.buf));
-    PyBuffer_Release(&new.buffer), PyBuffer_Release(&old.buffer), PyBuffer_Release(&out), PyBuffer_Release(&peaks);
-    return went_well(fits, outcome) ? PyLong_FromLong(23 - __builtin_ctz(any | 1u << 23)) : NULL;
+    Py_buffer grams, peaks, waters, units, misses;
+    uint32_t field; /* The fraction bits in use, or the seed of a rounded code. */
+    uint8_t *stream;
+    size_t size;
+    Outcome outcome;
+} Coding;
+
+static void release_coding(void *given) {
+    Coding *job = given;
+    Py_buffer *buffers[] = {&job->new.buffer, &job->old.buffer, &job->grams, &job->peaks,
+                            &job->waters,     &job->units,      &job->misses};
+    for (size_t i = 0; i < sizeof buffers / sizeof *buffers; i++) PyBuffer_Release(buffers[i]);
+    free(job->stream);
 }
 
-static PyObject *py_noises(PyObject *module, PyObject *args) {
-    Py_buffer gram, waters, out;
-    Py_ssize_t length;
-    if (!PyArg_ParseTuple(args, "y*ny*w*", &gram, &length, &waters, &out)) return NULL;
-    Plan plan = {.rank = waters.len / sizeof(double), .length = length, .rounds = true};
+static bool set_up_coding(Change *change, const Coding *job) {
+    return take(&change->values, &job->new, F32) && take(&change->start, &job->old, F32) &&
+           match(&change->values, &change->start) && take_units(change, &job->units);
+}
+
+static int keep_if(bool fits, Coding *job) {
+    if (!fits) release_coding(job);
+    return went_well(fits, DONE);
+}
+
+static int take_survey(PyObject *args, void *into) {
+    Coding *job = into;
+    if (!PyArg_ParseTuple(args, READ READ "w*w*", INTO(job->new), INTO(job->old), &job->grams, &job->peaks)) return 0;
+    Change change;
+    const size_t rank = job->new.used, square = rank * rank;
+    return keep_if(set_up_coding(&change, job) && holds_doubles(&job->peaks, rank) &&
+                       (holds_doubles(&job->grams, square) || holds_doubles(&job->grams, 3 * square)),
+                   job);
+}
+
+static void survey_one(void *given) {
+    Coding *job = given;
+    Change change = {0};
+    set_up_coding(&change, job);
+    const size_t count = holds_doubles(&job->grams, change.values.rank * change.values.rank) ? 1 : 3;
+    IN_PLAIN_IEEE(job->outcome =
+                      fill_grams(&change.values, &change.start, count, job->grams.buf, &job->field, job->peaks.buf));
+}
+
+static PyObject *surveyed(const void *given) {
+    const Coding *job = given;
+    return went_well(true, job->outcome) ? PyLong_FromLong(job->field) : NULL;
+}
+
+static PyObject *py_survey(PyObject *module, PyObject *jobs) {
+    return run_jobs(&(JobKind){sizeof(Coding), take_survey, survey_one, release_coding, surveyed}, jobs);
+}
+
+static Outcome fill_noises(Plan *plan, size_t count, const double *grams, const double *waters, double *out) {
+    const size_t rank = plan->rank;
     Outcome outcome = DONE;
-    bool fits = plan.rank && plan.rank <= MOST_RANK && length > 0 && holds_doubles(&gram, plan.rank * plan.rank) &&
-                holds_doubles(&waters, plan.rank) && holds_doubles(&out, 2 * plan.rank);
-    if (fits && plan.rank <= QUICK_RANK) IN_PLAIN_IEEE(outcome = make_plan(&plan, gram.buf, waters.buf, out.buf));
-    if (fits && plan.rank > QUICK_RANK) COMPUTE(outcome = make_plan(&plan, gram.buf, waters.buf, out.buf));
-    PyBuffer_Release(&gram), PyBuffer_Release(&waters), PyBuffer_Release(&out);
+    for (size_t i = 0; i < count && outcome == DONE; i++)
+        outcome = make_plan(plan, grams + i * rank * rank, waters + i * rank, out + 2 * i * rank);
+    return outcome;
+}
+
+/* For a stack of Gram matrices. */
+static PyObject *py_noises(PyObject *module, PyObject *args) {
+    Py_buffer grams, waters, out;
+    Py_ssize_t rank, length;
+    if (!PyArg_ParseTuple(args, "y*nny*w*", &grams, &rank, &length, &waters, &out)) return NULL;
+    Plan plan = {.rank = rank, .length = length, .rounds = true};
+    const size_t count = waters.len / sizeof(double) / MAX(rank, 1);
+    const bool fits = rank > 0 && rank <= MOST_RANK && length > 0 && holds_doubles(&grams, count * rank * rank) &&
+                      holds_doubles(&waters, count * rank) && holds_doubles(&out, 2 * count * rank);
+    PyThreadState *thread = waters.len > QUICK_BYTES ? PyEval_SaveThread() : NULL;
+    Outcome outcome = DONE;
+    if (fits) IN_PLAIN_IEEE(outcome = fill_noises(&plan, count, grams.buf, waters.buf, out.buf));
+    if (thread) PyEval_RestoreThread(thread);
+    PyBuffer_Release(&grams), PyBuffer_Release(&waters), PyBuffer_Release(&out);
     return went_well(fits, outcome) ? Py_NewRef(Py_None) : NULL;
 }
 
-static PyObject *encode(Change *change, bool fits, const double *gram, const double *waters, double *misses) {
+/* A lossless code has no waters, units or misses. */
+static int take_encoding(PyObject *args, void *into) {
+    Coding *job = into;
+    if (!PyArg_ParseTuple(args, READ READ "y*I|y*z*w*", INTO(job->new), INTO(job->old), &job->grams, &job->field,
+                          &job->waters, &job->units, &job->misses))
+        return 0;
+    Change change;
+    const size_t rank = job->new.used, square = rank * rank;
+    const bool is_exact = PyTuple_Size(args) == 4 && job->field <= 23;
+    const bool is_rounded = holds_doubles(&job->waters, rank) && holds_doubles(&job->misses, 2 * square);
+    return keep_if(set_up_coding(&change, job) && holds_doubles(&job->grams, square) && (is_exact || is_rounded), job);
+}
+
+static void encode_one(void *given) {
+    Coding *job = given;
+    Change change = {0};
     Encoded out = {0};
-    Outcome outcome = DONE;
-    if (fits) COMPUTE(outcome = encode_change(change, gram, waters, misses, &out));
-    PyObject *result = went_well(fits, outcome) ? PyBytes_FromStringAndSize(NULL, stream_size(&out)) : NULL;
-    if (result) copy_stream((uint8_t *)PyBytes_AsString(result), &out);
+    set_up_coding(&change, job);
+    *(job->waters.buf ? &change.seed : &change.fraction_bits) = job->field;
+    IN_PLAIN_IEEE(job->outcome = encode_change(&change, job->grams.buf, job->waters.buf, job->misses.buf, &out));
+    if (job->outcome == DONE) job->stream = malloc(job->size = stream_size(&out));
+    if (job->stream) copy_stream(job->stream, &out);
     free(out.memory);
-    return result;
 }
 
-static PyObject *py_encode_exact(PyObject *module, PyObject *args) {
-    Given new, old;
-    Py_buffer gram;
-    Change change = {0};
-    if (!PyArg_ParseTuple(args, READ READ "y*I", INTO(new), INTO(old), &gram, &change.fraction_bits)) return NULL;
-    bool fits = take_pair(&change.values, &new, &change.start, &old) && change.fraction_bits <= 23 &&
-                holds_doubles(&gram, new.used *new.used);
-    PyObject *result = encode(&change, fits, gram.buf, NULL, NULL);
-    PyBuffer_Release(&new.buffer), PyBuffer_Release(&old.buffer), PyBuffer_Release(&gram);
-    return result;
+static PyObject *encoded(const void *given) {
+    const Coding *job = given;
+    return job->stream ? PyBytes_FromStringAndSize((char *)job->stream, job->size) : PyErr_NoMemory();
 }
 
-static PyObject *py_encode_rounded(PyObject *module, PyObject *args) {
-    Given new, old;
-    Py_buffer gram, waters, units, misses;
-    Change change = {0};
-    if (!PyArg_ParseTuple(args, READ READ "y*y*z*Iw*", INTO(new), INTO(old), &gram, &waters, &units, &change.seed,
-                          &misses))
-        return NULL;
-    bool fits = take_pair(&change.values, &new, &change.start, &old) && holds_doubles(&gram, new.used *new.used) &&
-                holds_doubles(&waters, new.used) && holds_doubles(&misses, 2 * new.used *new.used) &&
-                take_units(&change, &units);
-    PyObject *result = encode(&change, fits, gram.buf, waters.buf, misses.buf);
-    PyBuffer_Release(&new.buffer), PyBuffer_Release(&old.buffer);
-    PyBuffer_Release(&gram), PyBuffer_Release(&waters), PyBuffer_Release(&units), PyBuffer_Release(&misses);
-    return result;
+static PyObject *py_encode(PyObject *module, PyObject *jobs) {
+    return run_jobs(&(JobKind){sizeof(Coding), take_encoding, encode_one, release_coding, encoded}, jobs);
 }
 
 typedef struct {
@@ -199,10 +236,9 @@ static PyObject *py_use_lanes(PyObject *module, PyObject *args) {
 
 static PyMethodDef methods[] = {
     {"use_lanes", py_use_lanes, METH_VARARGS, NULL},
-    {"grams", py_grams, METH_VARARGS, NULL},
+    {"survey", py_survey, METH_O, NULL},
     {"noises", py_noises, METH_VARARGS, NULL},
-    {"encode_exact", py_encode_exact, METH_VARARGS, NULL},
-    {"encode_rounded", py_encode_rounded, METH_VARARGS, NULL},
+    {"encode", py_encode, METH_O, NULL},
     {"decode", py_decode, METH_O, NULL},
     {NULL, NULL, 0, NULL},
 };
@@ -212,8 +248,7 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_change", .m_
 PyMODINIT_FUNC PyInit__change(void) {
     fill_log_table(), choose_lanes(16);
     PyObject *module = PyModule_Create(&definition);
-    if (module && (PyModule_AddIntMacro(module, MOST_VALUES) < 0 || PyModule_AddIntMacro(module, TILE) < 0 ||
-                   PyModule_AddIntMacro(module, COUNTS) < 0))
+    if (module && (PyModule_AddIntMacro(module, MOST_VALUES) < 0 || PyModule_AddIntMacro(module, COUNTS) < 0))
         Py_CLEAR(module);
     return module;
 }

@@ -70,9 +70,9 @@ WIDE void split_all(Change *change, uint16_t *restrict entries, uint32_t *restri
             finish_tile(change, &tile);
             if (misses) note_misses(change, &tile, exact, misses->change + j * GRAM_STRIDE + misses->run);
             EACH(i) entries[i] = tile.tables[i] + tile.symbols[i];
-#pragma GCC unroll 8
-            EACH(i) counts[entries[i]]++;
         }
+#pragma GCC unroll 8
+        for (const uint16_t *entry = entries - rank * TILE; entry < entries; entry++) counts[*entry]++;
         if (misses) add_tiles(misses, first + TILE >= change->plan.length);
     }
 }

@@ -1,11 +1,12 @@
 """The codes for one matrix's factors, against the head that they started from. docs/uploads.md has the format.
 
 Only sums, products, quotients and roots are used, in a fixed order, so every machine makes the same bytes.
+A site codes a *run* of matrices at once, which have the same shape, rank and scale. Each array call plans all of them,
+since a call costs more than its sums. A matrix's bytes do not depend on the others in its run.
 """
 
 import math
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -21,26 +22,24 @@ ROW_NOISE = 0.2
 # Below this share of its terms' squares, float32 sums cannot measure an update.
 MEASURABLE = 1e-4
 PLANS, ATTEMPTS = 6, 4
+# The least error that a plan may have, what it aims at, and the most, as shares of its budget. Steps have 4 bits of
+# fraction, so at a low rank the error jumps by up to an eighth, and no plan may fall between two close limits.
+ABOUT, WITHIN = (0.98, 1.05, 1.2), (0.0, 0.993, 1.0)
 # Of the squared error allowed, which rounding to counts may take. It is about 1/30 at a tolerance of 0.1, and this
 # much costs a tenth of a bit a value.
 COUNTING_SHARE = 1 / 8
 
+Streams = tuple[bytes, bytes]  # of B and of A
 
-class _Side(NamedTuple):
-    """One factor, as the native coder takes it."""
 
-    data: Array
-    kind: int
-    stored: int
-    used: int
-    length: int
-    by_columns: bool
-    divisor: float
+# One factor as the native coder takes it: its values, their kind, how many components they hold, how many of those
+# are used, a component's length, whether they are columns, and a divisor.
+_Side = tuple[Array, int, int, int, int, bool, float]
 
 
 def _sides(b: Array, a: Array, used: int, scale: float = 1.0) -> tuple[_Side, _Side]:
     b, a, kind = np.ascontiguousarray(b), np.ascontiguousarray(a), KINDS[a.dtype]
-    return _Side(b, kind, len(a), used, len(b), True, scale), _Side(a, kind, len(a), used, a.shape[1], False, 1.0)
+    return (b, kind, len(a), used, len(b), True, scale), (a, kind, len(a), used, a.shape[1], False, 1.0)
 
 
 def _values(factors: Factors) -> tuple[_Side, _Side]:
@@ -51,45 +50,66 @@ def _starts(factors: Factors | Coded, head: Head) -> tuple[_Side, _Side]:
     return _sides(head.b, head.a, min(factors.start_rank, factors.rank), factors.scale)
 
 
+class Trained(NamedTuple):
+    factors: Factors
+    head: Head
+
+
 class _Survey(NamedTuple):
+    """Of a run. The lists have B and then A of each matrix, and the arrays begin with the axes (matrix, factor)."""
+
+    sides: list[tuple[_Side, _Side]]  # the values, and their start
+    fraction_bits: list[int]  # in use
     grams: Array  # with S the start and D the change: D D', and then perhaps D S' and S S'
-    fraction_bits: int  # in use
     peaks: Array  # of each component of D
 
+    @property
+    def are_tame(self) -> Array:
+        """Whether a matrix's values are finite, and far from overflow."""
+        largest: Array = self.grams.reshape(len(self.grams), -1).max(axis=1)
+        return largest < 1e36
 
-def _survey(values: _Side, start: _Side, count: int) -> _Survey:
-    grams, peaks = np.empty((count, values.used, values.used)), np.zeros((values.used, _change.TILE), np.float32)
-    return _Survey(grams, _change.grams(values, start, count, grams, peaks), peaks)
+
+def _survey(run: Sequence[Trained], count: int) -> _Survey:
+    sides = [pair for factors, head in run for pair in zip(_values(factors), _starts(factors, head), strict=True)]
+    rank = run[0].factors.rank
+    grams, peaks = np.empty((len(sides), count, rank, rank)), np.empty((len(sides), rank))
+    fraction_bits = _change.survey([(*pair, gram, peak) for pair, gram, peak in zip(sides, grams, peaks, strict=True)])
+    return _Survey(sides, fraction_bits, grams.reshape(-1, 2, count, rank, rank), peaks.reshape(-1, 2, rank))
 
 
 def can_code(factors: Factors | Coded, shape: tuple[int, int]) -> bool:
     return factors.rank * max(shape) <= _change.MOST_VALUES and abs(factors.scale) > 1e-30
 
 
-def encode_exact(factors: Factors, head: Head) -> list[bytes] | None:
-    """The streams of B and A, or None for values that are not finite or not far from it."""
-    streams = []
-    for values, start in zip(_values(factors), _starts(factors, head), strict=True):
-        gram, fraction_bits, _ = _survey(values, start, 1)
-        if not gram.max() < 1e36:
-            return None
-        streams.append(_change.encode_exact(values, start, gram, fraction_bits))
-    return streams
+def _in_pairs(streams: Sequence[bytes]) -> Iterator[Streams]:
+    return zip(streams[::2], streams[1::2], strict=True)
+
+
+def encode_exact(run: Sequence[Trained]) -> list[Streams | None]:
+    """None for values that are not finite or not far from it."""
+    if not run:
+        return []
+    sides, fraction_bits, grams, _ = survey = _survey(run, 1)
+    are_tame = survey.are_tame.tolist()
+    jobs = [(*sides[at], grams[divmod(at, 2)], fraction_bits[at]) for at in range(len(sides)) if are_tame[at // 2]]
+    found = _in_pairs(_change.encode(jobs))
+    return [next(found) if is_tame else None for is_tame in are_tame]
 
 
 def _decoding(record: Coded, head: Head, as_counts: bool) -> "tuple[Factors | Counts, list[_change.Decoding]] | None":
     rank, shape = record.rank, (len(head.b), head.a.shape[1])
     if not can_code(record, shape):
         return None
-    units = record.units.of_factors(record.scale) if record.units else (None, None)
-    if units is None or (record.units and record.start_rank > rank):
+    *units, fit = record.units.of_factors(record.scale) if record.units else (None, None, True)
+    if not fit or (record.units and record.start_rank > rank):
         return None
     into: Factors | Counts
     if record.units and as_counts:
         into = Counts(
             np.empty((rank, shape[0]), np.int8), np.empty((rank, shape[1]), np.int8), record.units, record.start_rank
         )
-        outs = tuple(_Side(side, _change.COUNTS, rank, rank, side.shape[1], False, 1.0) for side in (into.b, into.a))
+        outs = tuple((side, _change.COUNTS, rank, rank, side.shape[1], False, 1.0) for side in (into.b, into.a))
     else:
         b, a = np.empty((shape[0], rank), record.dtype), np.empty((rank, shape[1]), record.dtype)
         into = Factors(b, a, record.scale, record.start_rank)
@@ -108,114 +128,142 @@ def decode(records: Sequence[tuple[Coded, Head]], as_counts: bool) -> list[Facto
     return [plan[0] if plan and next(are_whole) & next(are_whole) else None for plan in planned]
 
 
-@dataclass(frozen=True, slots=True)
-class Rounded:
-    streams: list[bytes]
+class Rounded(NamedTuple):
+    streams: Streams
     error: float  # the norm of the difference between the sent update and the exact one
     update: float  # the norm of the exact update
     units: Units | None
 
 
-def _squared_distance(b: Array, a: Array) -> float:
-    """Between the product of two factors and that of their starts, from their three Gram matrices. NaN if unsure."""
+def _diagonals(grams: Array) -> Array:
+    return grams.diagonal(axis1=-2, axis2=-1)
+
+
+def _moved(grams: Array) -> Array:
+    """The Gram matrix of a start plus its change."""
+    moved: Array = grams[..., 0, :, :] + grams[..., 1, :, :] + grams[..., 1, :, :].mT + grams[..., 2, :, :]
+    return moved
+
+
+def _squared_distances(grams: Array) -> Array:
+    """Between each product of two factors and that of their starts, from their three Gram matrices. NaN if unsure."""
+    b, a = grams.transpose(1, 2, 0, 3, 4)
     # The difference is dB A + SB dA.
-    own = float((b[0] * (a[0] + a[1] + a[1].T + a[2])).sum() + (b[2] * a[0]).sum())
-    squared = own + 2 * float((b[1] * (a[1].T + a[0])).sum())
-    terms = float((b[0].diagonal() * (a[0] + a[2]).diagonal() + b[2].diagonal() * a[0].diagonal()).sum())
-    return squared if MEASURABLE * terms <= squared < math.inf else math.nan
+    own = (b[0] * _moved(grams[:, 1])).sum(axis=(1, 2)) + (b[2] * a[0]).sum(axis=(1, 2))
+    squared = own + 2 * (b[1] * (a[1].mT + a[0])).sum(axis=(1, 2))
+    b, a = _diagonals(b), _diagonals(a)
+    terms = (b[0] * (a[0] + a[2]) + b[2] * a[0]).sum(axis=1)
+    return np.where((MEASURABLE * terms <= squared) & (squared < math.inf), squared, math.nan)
 
 
 @np.errstate(all="ignore")
-def repeatable_norm(factors: Factors, head: Head) -> float:
+def repeatable_norm(trained: Trained) -> float:
     """The norm of the update to the components that the factors have, or 0 if it is too small to measure.
 
     It goes into an upload's bytes. `movement.update_norm` is precise at any size, but its last bits vary by machine.
     """
-    squared = _squared_distance(
-        *(_survey(*side, 3).grams for side in zip(_values(factors), _starts(factors, head), strict=True))
-    )
-    return abs(factors.scale) * math.sqrt(squared) if squared > 0 else 0.0
+    (squared,) = _squared_distances(_survey([trained], 3).grams)
+    return abs(trained.factors.scale) * math.sqrt(squared) if squared > 0 else 0.0
 
 
 class _Allowance(NamedTuple):
-    """For B and for A, by component."""
+    """By matrix. The pairs are for B and for A, and by component too."""
 
-    waters: tuple[Array, Array]  # how much noise it may take
+    water: Array  # the squared error that the noise in one value may add to the product
+    expected: Array  # from all values
+    waters: tuple[Array, Array]  # how much noise a component may take
     steps: tuple[Array, Array]  # that its rounding then has
     costs: tuple[Array, Array]  # what a unit of variance in each of its values adds to the product's squared error
 
 
-def _allowance(b: Array, a: Array, rows: int, columns: int, budget: float) -> _Allowance:
-    """For a squared error of about `budget` in the product.
+def _allowance(grams: Array, rows: int, columns: int, budgets: Array, coarser: _Allowance | None = None) -> _Allowance:
+    """For squared errors of about `budgets` in the products; or with `coarser`, within them and no coarser than that.
 
     Noise in a component of one factor costs as much as that component of the other factor is long.
     """
-    b_squares, a_squares = (np.maximum((side[0] + 2 * side[1] + side[2]).diagonal(), 1e-60) for side in (b, a))
-    b_plan, a_plan = np.empty((2, 2, len(b_squares)))  # noises, and then steps
-    water, most = budget / (len(b_squares) * (rows + columns)), ROW_NOISE**2 * a_squares / columns
+    (b, a), rank = np.ascontiguousarray(grams[:, :, 0].swapaxes(0, 1)), grams.shape[-1]
+    change, mixed, start = _diagonals(grams).transpose(2, 1, 0, 3)
+    b_squares, a_squares = np.maximum(np.ascontiguousarray(change + 2 * mixed + start), 1e-60)
+    b_plan, a_plan = np.empty((2, len(grams), 2, rank))  # noises, and then steps
+    row_limits = ROW_NOISE**2 * a_squares / columns
+    least, aims, most = np.multiply.outer(WITHIN if coarser else ABOUT, budgets)
+    following = coarser.water * np.minimum(aims / coarser.expected, 1) if coarser else aims / (rank * (rows + columns))
     for _ in range(PLANS):
-        a_waters = np.minimum(water / b_squares, most)
-        _change.noises(a[0], columns, a_waters, a_plan)
-        b_costs = a_squares + columns * a_plan[0]
-        b_waters = water / b_costs
-        _change.noises(b[0], rows, b_waters, b_plan)
-        expected = columns * float((a_plan[0] * b_squares).sum()) + rows * float((b_plan[0] * b_costs).sum())
-        if not expected or 0.98 * budget < expected <= budget:
+        water = following
+        a_waters = np.minimum(water[:, None] / b_squares, row_limits)
+        _change.noises(a, rank, columns, a_waters, a_plan)
+        b_costs = a_squares + columns * a_plan[:, 0]
+        b_waters = water[:, None] / b_costs
+        _change.noises(b, rank, rows, b_waters, b_plan)
+        expected = (columns * a_plan[:, 0] * b_squares + rows * b_plan[:, 0] * b_costs).sum(axis=1)
+        are_off = (expected > most) | ((expected > 0) & (expected < least))
+        if not are_off.any():
             break
-        water *= min(0.993 * budget / expected, 16)
-    return _Allowance((b_waters, a_waters), (b_plan[1], a_plan[1]), (rows * b_costs, columns * b_squares))
+        following = np.where(are_off, water * np.minimum(aims / expected, 16), water)
+    steps, costs = (b_plan[:, 1], a_plan[:, 1]), (rows * b_costs, columns * b_squares)
+    return _Allowance(water, expected, (b_waters, a_waters), steps, costs)
 
 
-def _counting(surveys: Sequence[_Survey], allowance: _Allowance, scale: float, weight: int) -> tuple[Units, float]:
-    """Units in which the rounded change fits, and the squared error that they add. That is infinite if none do."""
-    b_peaks, a_peaks = (
-        survey.peaks.max(axis=1) + steps for survey, steps in zip(surveys, allowance.steps, strict=True)
-    )
+def _counting(survey: _Survey, allowance: _Allowance, scale: float, weight: int) -> tuple[Units, Array]:
+    """Units in which each rounded change fits, and the squared error that they add. That is infinite if none do."""
+    b_peaks, a_peaks = (survey.peaks[:, side] + allowance.steps[side] for side in (0, 1))
     units = Units.holding(abs(scale) * b_peaks, a_peaks, weight)
-    if (sides := units.of_factors(scale)) is None:
-        return units, math.inf
-    squares = (np.square(side, dtype=np.float64) * costs for side, costs in zip(sides, allowance.costs, strict=True))
+    *sides, fit = units.of_factors(scale)
+    b, a = (np.square(side, dtype=np.float64) * costs for side, costs in zip(sides, allowance.costs, strict=True))
     # A counted B starts from the head itself, and the site's from its quotient by the scale, in float32.
-    quotient = 2.0**-48 * float((surveys[0].grams[2].diagonal() * surveys[1].grams[2].diagonal()).sum())
-    return units, sum(float(side.sum()) for side in squares) / 6 + quotient / MEASURABLE
+    quotients = 2.0**-48 * _diagonals(survey.grams[:, :, 2]).prod(axis=1).sum(axis=1)
+    return units, np.where(fit, (b.sum(axis=1) + a.sum(axis=1)) / 6 + quotients / MEASURABLE, math.inf)
 
 
 @np.errstate(all="ignore")
-def encode_rounded(factors: Factors, head: Head, tolerance: float, seed: bytes, weight: int) -> Rounded | None:
+def encode_rounded(
+    run: Sequence[Trained], tolerance: float, seeds: Sequence[bytes], weight: int
+) -> list[Rounded | None]:
     """Streams whose update is unbiased, and within `tolerance` of the exact one relative to its norm.
 
-    None where that cannot be made sure of. `seed` has 8 bytes, and `weight` is that of the upload in its round.
+    None where that cannot be made sure of. Each seed has 8 bytes, and `weight` is that of the upload in its round.
     """
-    values, starts, shape = _values(factors), _starts(factors, head), (len(factors.b), factors.a.shape[1])
-    surveys = [_survey(*side, 3) for side in zip(values, starts, strict=True)]
-    grams = [survey.grams for survey in surveys]
-    update = _squared_distance(*grams)
-    if not (update > 0 and max(gram.max() for gram in grams) < 1e36) or factors.rank < factors.start_rank:
-        return None
-    seeds = int.from_bytes(seed[:4]), int.from_bytes(seed[4:])
-    misses = np.empty((2, *grams[0].shape))  # Gram matrices as before, with the exact factors as the start
-    misses[:, 2] = [side[0] + side[1] + side[1].T + side[2] for side in grams]
-    allowed = 0.999 * tolerance * tolerance * update
-    budget = allowed / (1 + 3 / math.sqrt(factors.b.size + factors.a.size))  # The error scatters about its expectation.
-    allowance = _allowance(grams[0], grams[1], *shape, budget)
+    found: list[Rounded | None] = [None] * len(run)
+    if not run or (first := run[0].factors).rank < first.start_rank:
+        return found
+    shape, survey = (len(first.b), first.a.shape[1]), _survey(run, 3)
+    updates = _squared_distances(survey.grams)
+    pending = (updates > 0) & survey.are_tame
+    grams = survey.grams
+    grams[~pending] = 0
+    allowed = 0.999 * tolerance * tolerance * updates
+    budgets = allowed / (1 + 3 / math.sqrt(first.b.size + first.a.size))  # The error scatters about its expectation.
+    allowance = _allowance(grams, *shape, budgets)
     # The steps can only get finer from here, so the change goes on fitting.
-    units, counting = _counting(surveys, allowance, factors.scale, weight)
-    counted = units.of_factors(factors.scale) if counting <= COUNTING_SHARE * budget else None
-    if counted:
-        budget -= counting
-        allowance = _allowance(grams[0], grams[1], *shape, budget)
+    units, counting = _counting(survey, allowance, first.scale, weight)
+    are_counted = counting <= COUNTING_SHARE * budgets
+    budgets -= np.where(are_counted, counting, 0)
+    unit_sides = units.of_factors(first.scale)[:2]
+    misses = np.zeros_like(grams)  # Gram matrices as before, with the exact factors as the start
+    misses[:, :, 2] = _moved(grams)
     for _ in range(ATTEMPTS):
-        sides = zip(values, starts, grams, allowance.waters, counted or (None, None), seeds, misses, strict=True)
-        streams = [
-            _change.encode_rounded(value, start, gram[0], waters, unit, side_seed, missed[:2])
-            for value, start, gram, waters, unit, side_seed, missed in sides
-        ]
-        error = _squared_distance(*misses)
-        if not error > 0:  # Too small to measure, or the change is finer than float32 can round.
+        if not (tried := np.flatnonzero(pending).tolist()):
             break
-        if error <= allowed:
-            size = abs(factors.scale)
-            return Rounded(streams, size * math.sqrt(error), size * math.sqrt(update), units if counted else None)
-        budget *= 0.97 * allowed / error
-        allowance = _allowance(grams[0], grams[1], *shape, budget)
-    return None
+        allowance = _allowance(grams, *shape, budgets, allowance)
+        jobs = [
+            (
+                *survey.sides[2 * at + side],
+                grams[at, side, 0],
+                int.from_bytes(seeds[at][4 * side : 4 * side + 4]),
+                allowance.waters[side][at],
+                unit_sides[side][at] if are_counted[at] else None,
+                misses[at, side, :2],
+            )
+            for at in tried
+            for side in (0, 1)
+        ]
+        coded = _in_pairs(_change.encode(jobs))
+        errors = _squared_distances(misses)  # NaN or 0 if too small to measure, or finer than float32 can round
+        for at, streams in zip(tried, coded, strict=True):
+            if 0 < errors[at] <= allowed[at]:
+                error, update = (abs(first.scale) * math.sqrt(squared[at]) for squared in (errors, updates))
+                own = Units(weight, units.a[at], units.exponents[at]) if are_counted[at] else None
+                found[at] = Rounded(streams, error, update, own)
+        pending &= errors > allowed
+        budgets *= 0.97 * allowed / errors
+    return found

@@ -215,26 +215,26 @@ WIDE void add_tiles(Grams *grams, bool last) {
             for (size_t j = 0; j < i; j++) sums[j * rank + i] = sums[i * rank + j];
 }
 
-/* Also gives all the values' bits, or-ed. `peaks` is (rank, TILE), and keeps the largest changes as bits. */
-WIDE Outcome fill_grams(const Components *values, const Components *start, size_t count, double *sums, uint32_t *any,
-                        uint32_t *restrict peaks) {
+/* Also gives how many fraction bits any of the values uses, and each component's largest change. */
+WIDE Outcome fill_grams(const Components *values, const Components *start, size_t count, double *sums,
+                        uint32_t *fraction_bits, double *peaks) {
     const size_t rank = values->rank;
     Grams grams;
     if (!begin_grams(&grams, rank, count, sums)) return NO_MEMORY;
-    uint32_t seen[TILE] = {0};
+    uint32_t seen = 1u << 23, largest[MOST_RANK] = {0};
     for (size_t first = 0; first < values->length; first += TILE) {
         FloatBits *restrict new = grams.change + grams.run, *restrict old = grams.start + grams.run;
         load_tiles(values, first, rank, new, GRAM_STRIDE), load_tiles(start, first, rank, old, GRAM_STRIDE);
         for (size_t j = 0; j < rank; j++, new += GRAM_STRIDE, old += GRAM_STRIDE)
             EACH(i) {
-                seen[i] |= new[i];
+                seen |= new[i];
                 new[i] = as_bits(as_float(new[i]) - as_float(old[i]));
-                peaks[j * TILE + i] = MAX(peaks[j * TILE + i], new[i] & INT32_MAX);
+                largest[j] = MAX(largest[j], new[i] & INT32_MAX);
             }
         add_tiles(&grams, first + TILE >= values->length);
     }
-    *any = 0;
-    EACH(i) *any |= seen[i];
+    *fraction_bits = 23 - __builtin_ctz(seen);
+    for (size_t j = 0; j < rank; j++) peaks[j] = as_float(largest[j]);
     free(grams.change);
     return DONE;
 }

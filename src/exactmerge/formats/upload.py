@@ -9,7 +9,7 @@ A record needs only its own matrix's head, so a merger reads only the parts for 
 """
 
 import struct
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Annotated, Any, ClassVar
 
@@ -28,6 +28,7 @@ from exactmerge.formats.pack import Buffer, Header, digest
 RECORD = struct.Struct("<HH4sd")
 ALIGNMENT = 16
 COVER_BYTES = 2048
+JOINED_BYTES = 1 << 18  # A record up to this is hashed quicker as one copy, since BLAKE3 is slow to regain its stride.
 STREAM_BYTES = struct.Struct("<I")
 WEIGHT = struct.Struct("<Q")
 COUNTED = b"nI8\0"
@@ -102,17 +103,18 @@ def record_buffers(factors: Factors | Coded | None) -> list[Buffer]:
 
 
 def record_digest(record: Factors | Coded | None) -> str:
-    return digest(*record_buffers(record))
+    buffers = record_buffers(record)
+    return digest(b"".join(buffers)) if sum(map(len, buffers)) <= JOINED_BYTES else digest(*buffers)
 
 
 def upload_buffers(
-    cover: Cover, records: Sequence[Factors | Coded | None], spread: Callable[..., Iterable[str]] = map
+    cover: Cover, records: Sequence[Factors | Coded | None], digests: Sequence[str] = ()
 ) -> tuple[Header, list[Buffer]]:
-    """The header of an upload, and the whole pack as buffers to send end to end."""
+    """The header of an upload, and the whole pack as buffers to send end to end. `digests` may be known."""
     is_counted = any(isinstance(record, Coded) and record.units for record in records)
     cover = replace(cover, format=Cover.NEWEST if is_counted else 2)
     parts: list[list[Buffer]] = [[cover_part(cover)], *map(record_buffers, records)]
-    hashes = spread(lambda part: digest(*part), parts)
+    hashes = [digest(*parts[0]), *(digests or map(record_digest, records))]
     header = Header.build(zip((sum(map(len, part)) for part in parts), hashes, strict=True))
     return header, [header.raw, *(buffer for part in parts for buffer in part if len(buffer))]
 
