@@ -32,6 +32,13 @@ def test_every_value_round_trips_among_its_neighbours(length):
         bits_a_value(Head(np.ascontiguousarray(a.T), a))
 
 
+@pytest.mark.parametrize("first", [0, 1, 4, 8, 9])
+def test_the_first_components_can_be_decoded_alone(first):
+    head = normal_head(700, 4096, 9)
+    found = decode_head(encode_head(head), 700, 4096, 9, first)
+    assert same_bits(found.b, head.b[:, :first]) and same_bits(found.a, head.a[:first])
+
+
 def test_normal_components_take_about_10_5_bits_a_value():
     assert bits_a_value(normal_head(1024, 1024, 64)) < 10.51
 

@@ -125,9 +125,9 @@ static PyObject *py_encode_factor(PyObject *module, PyObject *args) {
 
 static PyObject *py_decode_factor(PyObject *module, PyObject *args) {
     Py_buffer stream, values;
-    Py_ssize_t rows, columns;
-    if (!PyArg_ParseTuple(args, "y*w*nn", &stream, &values, &rows, &columns)) return NULL;
-    Factor factor = {.values = values.buf};
+    Py_ssize_t rows, columns, enough;
+    if (!PyArg_ParseTuple(args, "y*w*nnn", &stream, &values, &rows, &columns, &enough)) return NULL;
+    Factor factor = {.model.enough = enough, .values = values.buf};
     PyObject *result = NULL;
     if (set_shape(&factor.model, &values, rows, columns, 2)) {
         Reader reader;

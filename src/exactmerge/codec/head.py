@@ -21,12 +21,13 @@ def encode_head(head: Head) -> bytes:
     return b"".join([_HEADER.pack(VERSION, len(head.b), head.a.shape[1], head.rank, len(b)), b, a])
 
 
-def decode_head(data: Buffer, rows: int, columns: int, rank: int) -> Head:
+def decode_head(data: Buffer, rows: int, columns: int, rank: int, first: int | None = None) -> Head:
+    """With `first`, only so many components. Damage may then go unseen, so the data's hash must have been checked."""
     (*shape, b_bytes), streams = split_header(data, _HEADER, VERSION, "head")
     if shape != [rows, columns, rank] or b_bytes > len(streams):
         raise Damaged(f"The head is cut short, or not of rank {rank} for {rows} x {columns}. Fetch it again.")
-    b = _decode_components(streams[:b_bytes], rank, rows)
-    a = _decode_components(streams[b_bytes:], rank, columns)
+    b = _decode_components(streams[:b_bytes], rank, rows, first)
+    a = _decode_components(streams[b_bytes:], rank, columns, first)
     return Head(np.ascontiguousarray(b.T).view(BFLOAT16), a.view(BFLOAT16))
 
 
@@ -34,8 +35,8 @@ def _encode_components(components: Array) -> bytes:
     return _entropy.encode_factor(bits_of(components), *components.shape) if components.size else b""
 
 
-def _decode_components(stream: memoryview, rank: int, length: int) -> Array:
-    bits = np.empty((rank, length), np.uint16)
-    if not (_entropy.decode_factor(stream, bits, rank, length) if bits.size else not stream):
+def _decode_components(stream: memoryview, rank: int, length: int, first: int | None) -> Array:
+    bits, enough = np.empty((rank, length), np.uint16), (first or 0) * length
+    if not (_entropy.decode_factor(stream, bits, rank, length, enough) if bits.size else not stream):
         raise Damaged("The head is damaged. Fetch it again.")
-    return bits
+    return bits[:first]

@@ -28,6 +28,7 @@ struct Model {
     void (*split)(const Model *, Span, uint8_t *symbols, Writer *raw);
     /* Takes any symbols below SYMBOLS, and any bits. */
     void (*join)(const Model *, Span, const uint8_t *symbols, Reader *raw);
+    size_t enough; /* If not 0, the decoder may stop after so many entries. It then cannot tell a damaged stream. */
 };
 
 typedef struct {
@@ -183,6 +184,7 @@ static bool pop_symbols(const Model *model, Reader *reader, size_t word_count, c
     reader->position = (reader->position + 7) / 8 * 8;
     Block block;
     for (size_t first = 0; first < model->rows * model->columns; first += BLOCK) {
+        if (model->enough && first >= model->enough) return true;
         classify_block(model, &block, first);
         words = pop_groups(states, words, end, by_context, block.contexts, block.symbols, block.padded,
                            ahead_at(model, first + BLOCK));

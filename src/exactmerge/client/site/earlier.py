@@ -29,7 +29,7 @@ class EarlierStarts:
             if sum(map(len, sample.values())) >= 4 * SAMPLED_VALUES:
                 break
             if rank := stamp.start_rank(version.layout, matrix):
-                sample[matrix] = version.head(matrix).a[:rank, :SAMPLED_COLUMNS].astype("<f4").tobytes()
+                sample[matrix] = version.start_of(matrix, rank).a[:, :SAMPLED_COLUMNS].astype("<f4").tobytes()
         if sample:
             self._folder.mkdir(exist_ok=True)
             write_whole(self._folder / f"{stamp.model_id}.r{stamp.rank}.{stamp.version}", [msgpack.encode(sample)])
@@ -51,8 +51,8 @@ class EarlierStarts:
         ancestry = Ancestry(stamp.version, vouched, version.published.manifest.restores)
         for matrix, factors in enumerate(records):
             if factors and factors.rank >= factors.start_rank > 0 and matrix in by_matrix:
-                head = version.head(matrix)
-                corner = head.a[: factors.start_rank, :SAMPLED_COLUMNS]
+                head = version.start_of(matrix, factors.start_rank)
+                corner = head.a[:, :SAMPLED_COLUMNS]
                 older = {
                     number: Head(head.b, np.frombuffer(data, "<f4").reshape(corner.shape))
                     for number, data in by_matrix[matrix].items()

@@ -21,6 +21,7 @@ from exactmerge.client.site.pieces import Pieces, name_of
 from exactmerge.client.site.pulling import load_origin, load_version
 from exactmerge.client.site.rebuilding import Rebuilder, as_head, as_matrix
 from exactmerge.client.units import whole_number
+from exactmerge.codec.head import decode_head
 from exactmerge.codec.patch import decode_grid
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.manifest import Origin
@@ -64,6 +65,11 @@ class Unfolded:
 
     def head(self, matrix: int) -> Head:
         return as_head(self._read(self.published.spans("head")[matrix]), self.layout, matrix)
+
+    def start_of(self, matrix: int, rank: int) -> Head:
+        """The first components of a head, at their share of its cost."""
+        spec, data = self.layout.matrices[matrix], self._read(self.published.spans("head")[matrix])
+        return decode_head(data, spec.rows, spec.columns, self.layout.head_rank(matrix), rank)
 
     def folded(self, matrix: int, stamp: Stamp) -> Array:
         """The matrix as a pull with this stamp writes it."""
