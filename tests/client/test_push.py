@@ -11,6 +11,7 @@ from safetensors.numpy import load_file, save_file
 
 from exactmerge import Admin, ExactMergeError, Refused, Unavailable
 from exactmerge.arithmetic.types import Factors
+from exactmerge.client.site import outbox
 from tests.client.federation import CONFIG, WEIGHTS, Federation, weights, with_adapter
 from tests.drivers.programs import wait_until
 
@@ -174,6 +175,32 @@ def test_an_upload_that_may_have_counted_is_never_called_refused(federation, lin
             assert federation.site(urls=node).push(trained, examples=1).round == 1  # It has not heard yet.
         except ExactMergeError as error:
             assert error.code == "unknown"
+    assert counted(federation) == 1
+
+
+def test_an_upload_is_sent_while_the_disk_syncs_it_and_the_push_waits_for_both(federation, monkeypatch):
+    site, synced = federation.site(), []
+    trained = federation.train(site.pull(rank=4))
+
+    def slow_sync(path):
+        if path.is_file():
+            wait_until(lambda: counted(federation) == 1, 30)
+        synced.append(path)
+
+    monkeypatch.setattr(outbox, "sync", slow_sync)
+    site.push(trained, examples=1)
+    assert synced == [site.workspace.outbox.folder, *kept(site)]
+
+
+def test_a_push_after_a_power_cut_mends_the_kept_upload_and_counts_once(federation):
+    site = federation.site()
+    trained = federation.train(site.pull(rank=4))
+    receipt, (path,) = site.push(trained, examples=1), kept(site)
+    whole = path.read_bytes()
+    for left in (b"", whole[: len(whole) // 2].ljust(len(whole), b"\0")):
+        path.write_bytes(left)
+        assert site.push(trained, examples=1) == receipt
+        assert path.read_bytes() == whole
     assert counted(federation) == 1
 
 

@@ -2,13 +2,14 @@
 
 import mmap
 import time
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from exactmerge.client.files import DRAFT, write_whole
+from exactmerge.client.files import DRAFT, sync, write_whole
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import Buffer, Header
@@ -27,11 +28,13 @@ class Outbox:
     def has(self, round: int, name: str) -> bool:
         return self._path(round, name).exists()
 
+    def names(self, round: int) -> list[str]:
+        return sorted(path.name.partition(".")[2] for path in self.folder.glob(f"{round}.{'?' * 64}"))
+
     def find(self, wanted: Cover, exact: bool) -> str | None:
         """The name of a whole upload of the same adapter with the same cover, however it was coded."""
         round = wanted.version + 1
-        for path in sorted(self.folder.glob(f"{round}.{'?' * 64}")):
-            name = path.name.partition(".")[2]
+        for name in self.names(round):
             with suppress(Damaged, Refused):
                 data = self.read(round, name)
                 header = Header.parse(data, name)
@@ -44,7 +47,18 @@ class Outbox:
         return None
 
     def keep(self, round: int, name: str, buffers: Sequence[Buffer]) -> None:
-        write_whole(self._path(round, name), buffers, mode=0o600)
+        """It outlasts a kill. Until `syncing` has ended, a power cut may leave it damaged, but does leave its name."""
+        write_whole(self._path(round, name), buffers, durable=False, mode=0o600)
+        sync(self.folder)
+
+    @contextmanager
+    def syncing(self, round: int, name: str) -> Iterator[None]:
+        """If the block succeeds, the upload is then durable. The disk writes it meanwhile, so no link waits for it."""
+        with ThreadPoolExecutor(1, "sync") as thread:
+            synced = thread.submit(sync, self._path(round, name))
+            yield
+        with suppress(FileNotFoundError):  # Another process of this site has discarded it.
+            synced.result()
 
     def read(self, round: int, name: str) -> memoryview:
         """The whole pack, checked."""

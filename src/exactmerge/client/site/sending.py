@@ -4,7 +4,7 @@ import contextlib
 import math
 from collections.abc import Callable, Iterator, Sequence
 
-from exactmerge.arithmetic.types import Factors
+from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.blocking import Client
@@ -103,10 +103,12 @@ class Sender:
 
         def attempt(name: str, buffers: Sequence[Buffer], tried_before: bool) -> Receipt:
             sent = Sent(draft.cover.factors, cover.site)
+            adapter = adapter_name(sent.factors, cover.examples)
             is_new = sent not in self._workspace.history().sent
             try:
                 self._workspace.remember(lambda history: history.sending(sent, cover.vouched))
-                receipt = send_pack(self._client, self._model, round, name, buffers, tried_before, metrics, adapter)
+                with outbox.syncing(round, name):
+                    receipt = send_pack(self._client, self._model, round, name, buffers, tried_before, metrics, adapter)
             except Refused as refusal:
                 outbox.discard(round, name)
                 if is_new:
@@ -120,11 +122,13 @@ class Sender:
             self._workspace.remember(lambda history: history.saw(cover.version))
             return receipt
 
+        def head_of(matrix: int) -> Head:
+            return start.start_of(matrix, factors.start_rank if (factors := records[matrix]) else 0)
+
         with self._pushing(stamp), in_runs(useful_threads(start.layout)) as spread:
             draft = Draft(cover, records, start.layout, spread)
-            adapter = adapter_name(draft.cover.factors, cover.examples)
             # An earlier attempt may have counted, so it goes first even if the tolerance has changed since.
-            if kept := outbox.find(draft.cover, exact):
+            if outbox.names(round) and (kept := outbox.find(draft.cover, exact)):
                 try:
                     return attempt(kept, [outbox.read(round, kept)], tried_before=True)
                 except Refused as refusal:
@@ -137,7 +141,7 @@ class Sender:
                 tolerance, largest = now.upload_tolerance, now.max_update or math.inf
                 largest_updates = [largest * start.origin.update_scale(matrix) for matrix in range(len(records))]
             try:
-                header, buffers = draft.code(start.head, tolerance, largest_updates)
+                header, buffers = draft.code(head_of, tolerance, largest_updates)
                 self._workspace.earlier.note(start, stamp)
                 self._workspace.earlier.check(records, start, stamp, cover.vouched)
             except Refused as refusal:
