@@ -16,6 +16,11 @@ pytestmark = pytest.mark.skipif(
 )
 
 
+def workers_of(node):
+    """Its other child writes the ledger."""
+    return [child for child in node.children() if child.cmdline() == node.cmdline()]
+
+
 def is_running(process):
     with suppress(psutil.NoSuchProcess):
         return process.status() != psutil.STATUS_ZOMBIE
@@ -26,7 +31,7 @@ def test_rounds_go_on_when_the_workers_are_killed(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1)
     federation = Federation(cluster, tmp_path)
     federation.advance()
-    for worker in psutil.Process(cluster.nodes[0].pid).children():
+    for worker in workers_of(psutil.Process(cluster.nodes[0].pid)):
         worker.kill()
     federation.advance()
     assert federation.admin.latest(federation.model).version == 2
@@ -35,7 +40,7 @@ def test_rounds_go_on_when_the_workers_are_killed(start_cluster, tmp_path):
 
 def test_workers_end_with_a_node_that_is_killed(start_cluster):
     node = psutil.Process(start_cluster(nodes=1).nodes[0].pid)
-    workers = node.children()
+    workers = workers_of(node)
     assert workers
     node.send_signal(signal.SIGKILL)
     until(lambda: not any(map(is_running, workers)), "the workers to end")

@@ -14,7 +14,7 @@ K = TypeVar("K")
 
 LEAST_BYTES = 512 * MIB
 PROCESS_BYTES = 192 * MIB  # the interpreter, its libraries and the view of the ledger
-BYTES_PER_WORKER = 1024 * MIB  # of a node's memory. An idle worker process keeps about a hundredth of that.
+BYTES_PER_WORKER = 1024 * MIB  # of a node's memory. An idle worker process keeps about 14 MiB.
 BUFFER_BYTES = 6144 * MIB  # for caches and transfers, or a third of the memory if that is less
 # Of the buffers. Bases have a cache of their own, half as large as the other.
 SHARES = {"cache": 4, "bases": 2, "documents": 1, "forms": 1, "heads": 3, "prefetch": 7, "transfers": 6}
