@@ -56,6 +56,37 @@ socket buffers, 2.5 s in silence, and 2.5 s waiting for the site's probe. The le
 
 A site that waits for the next version at a silent node still takes up to 10.5 s to leave it. That is most of what a fault just after the close adds to a small round.
 
+## A throttled node on real machines
+
+On 64 machines we stopped one node for 90 ms in every 100, from 12 s into a round. It [added 22 s](cluster-wait.md#faults-at-this-size), where the simulator had said 5 to 8.5.
+The simulated node could see that its cores were slow. The real one timed them by a thread's own clock, which stands still with the thread.
+
+We repeated it with five real nodes of four cores on one busy machine: 312 sites, 224 matrices of 2048 x 2048 and half of a clinic's link, so that each node takes in what a
+full-size one does. Healthy rounds took 34.6 to 37.0 s. Seconds from the fault, one run each:
+
+| Code | The node knows | Its sites have left | They send again | Added |
+|---|---|---|---|---|
+| Before | 4.7 | not traced | 7.4 to 9.8 | 10.9 |
+| A thread times a core by the wall's clock, and the loop gives the verdict. A resume no longer waits for the slow node's answer. | 7.3; 8.4 | 11.3 in the second | 10.5; 11.5 | 13.7; 12.8 |
+| **The thread gives the verdict too, and shuts the uploads' sockets down** | 2.0 | 2.0 | 2.7 | **3.3** |
+| The same, while the machine's load was 27 and the round's sites queued for 12 s to code | 3.3 | 3.3 | 7.5 | about 15, with no healthy round to compare |
+
+The second row was our first guess, and gained nothing. Its trace showed the timings done 2.2 s after the fault, and then a single turn of the loop that took 4 s.
+A node at a tenth is offered four times what its loop can do, so every turn finds everything ready. The verdict waited two turns, and the eviction three more. Nothing that must be quick
+can go through that loop. In the last row the sites left in time, and the other nodes, which shared the machine, took 4 s to answer them.
+
+| Other ways to see it | Why not |
+|---|---|
+| How late the loop's timers fire | A busy loop's are as late, and a period that divides the tick hides it. |
+| CPU time against the threads that have work | Threads that wait for the interpreter's lock look the same, more so on many cores. |
+| The kernel's count of time spent waiting for a core | It misses a stopped process. |
+| Time a core in every tick | 6% of a core. So it is done only while the node has work and uses under 3/16 of its cores, and then every 2 s. |
+
+A timing is 30 ms of products. A shorter one fits into one of the node's turns on the core, and finds nothing wrong.
+
+A site that resumes asks how much of its upload is stored, and that node asks all others. It waited 2 s for the slow one, twice. It now goes on 0.2 s after it has found a start,
+which also helps while a dead node still has its lease. That took the step from 2.7 s or more to 0.25.
+
 ## What is left
 
 With 2,000 sites, [every case in a rush](../docs/failures.md#one-failed-node) adds under 6 s. On clinic links three cases at the peak miss the goal of 8 s: slowed added 9.7, lost 8.8 and paused 8.3.

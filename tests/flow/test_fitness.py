@@ -73,6 +73,23 @@ def test_a_node_is_judged_by_what_its_peers_last_said(ticks, expected):
 
 
 @pytest.mark.parametrize(
+    ("gflops", "standing", "expected"),
+    [
+        pytest.param([16], ALL_FIT, Fitness.SUSPECT, id="one slow timing"),
+        pytest.param([16, 16, 16], ALL_FIT, Fitness.DEGRADED, id="throttled"),
+        pytest.param([16, 16, 150], ALL_FIT, Fitness.FIT, id="a stall"),
+        pytest.param([70], ALL_FIT, Fitness.FIT, id="at half its speed"),
+        pytest.param([16, 16, 16], ALL_FIT._replace(others_fit=6), Fitness.FIT, id="it is needed"),
+    ],
+)
+def test_a_throttled_node_is_judged_by_its_best_timing(gflops, standing, expected):
+    check = SelfCheck()
+    check.observe(0, WELL, [WELL] * 3, standing)
+    assert check.observe_timings(1, [1e9 * figure for figure in gflops], standing) is expected
+    assert check.is_degraded(2) == (expected is Fitness.DEGRADED)
+
+
+@pytest.mark.parametrize(
     ("serving", "others_fit", "steps_aside"),
     [(64, 60, True), (64, 59, False), (8, 7, True), (8, 6, False), (3, 2, False)],
 )

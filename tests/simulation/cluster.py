@@ -37,7 +37,7 @@ class Server:
         self._loops: list[Process] = []  # that one, and those beside it
         self.node: Node | None = None
         self.traps: dict[str, Callable[[], None]] = {}  # by the step of `failpoints` at which each springs, once
-        self._as_built = hardware
+        self._as_built, self._hidden_share = hardware, 1.0
 
     @property
     def running(self) -> bool:
@@ -77,10 +77,15 @@ class Server:
 
     def slow_down(self, link: float = 1.0, cores: float = 1.0, disk: float = 1.0) -> None:
         """To these shares of the machine as it was built."""
-        built = self._as_built
+        built, self._hidden_share = self._as_built, 1.0
         self.machine.hardware = replace(
             built, up=link * built.up, down=link * built.down, speed=cores * built.speed, disk=disk * built.disk
         )
+
+    def throttle(self, share: float) -> None:
+        """Its threads are let run for this share of the time, which their own clocks do not show."""
+        self.slow_down(cores=share)
+        self._hidden_share = share
 
     def _start_aside(self, work: Callable) -> None:
         self._loops.append(loop := self.process.beside())
@@ -96,7 +101,7 @@ class Server:
             cores=machine.hardware.cores,
             memory_bytes=machine.hardware.memory_bytes // world.scale,
             threads=lambda *pool: Threads(process, *pool),
-            core_flops=lambda: CORE_FLOPS * machine.hardware.speed,
+            core_flops=lambda: CORE_FLOPS * machine.hardware.speed / self._hidden_share,
             cpu_s=lambda: machine.computed_s + process.spent_s,
             ambient=Ambient(time.monotonic, time.time, world.random_for(f"{self.name} {world.now}")),
         )

@@ -4,6 +4,7 @@ import asyncio
 import errno
 from collections import Counter, deque
 from collections.abc import Callable
+from contextlib import nullcontext
 
 import aiohttp
 
@@ -82,9 +83,29 @@ class Network:
             socket.abort(is_silent)
 
 
+class Descriptor(nullcontext):
+    """What a node does to a connection behind its transport's back."""
+
+    family = None
+
+    def __init__(self, socket: "Socket") -> None:
+        super().__init__(self)
+        self._socket = socket
+
+    def dup(self) -> "Descriptor":
+        return self
+
+    def shutdown(self, _: int) -> None:
+        self._socket.abort()
+
+    def setsockopt(self, *_: int) -> None:
+        """Bytes are not gathered."""
+
+
 class Socket(asyncio.Transport):
     def __init__(self, network: Network, process: Process, is_caller: bool) -> None:
-        super().__init__({"peername": ("simulated", 0), "sockname": (process.machine.name, 0)})
+        addresses = {"peername": ("simulated", 0), "sockname": (process.machine.name, 0)}
+        super().__init__({**addresses, "socket": Descriptor(self)})
         self.network, self.world, self.process, self.machine = network, network.world, process, process.machine
         self.is_caller, self.peer = is_caller, self
         self._protocol: asyncio.Protocol | None = None

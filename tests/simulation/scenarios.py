@@ -22,6 +22,7 @@ FAULTS = {
     "slow": lambda node: node.slow_down(link=0.1, cores=0.1, disk=0.1),
     "slow-link": lambda node: node.slow_down(link=0.1),
     "slow-cores": lambda node: node.slow_down(cores=0.1),
+    "throttled": lambda node: node.throttle(0.1),
     "slow-disk": lambda node: node.slow_down(disk=0.05),
 }
 

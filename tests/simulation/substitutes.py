@@ -23,6 +23,7 @@ from exactmerge.formats.upload import Coded
 from exactmerge.server.gateway import app, inspecting
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.merger import results
+from exactmerge.server.store import stopwatch
 from tests.simulation.network import Connector, Network, Socket
 from tests.simulation.world import EPOCH_S, World
 
@@ -106,6 +107,15 @@ def _charge_for_arithmetic(world: World) -> None:
         world.compute(FINISH_S_PER_ENTRY * mean.update.size * world.scale)
         return next_version(*args, **options)
 
+    def wall_flops() -> float:
+        """Checks and sums are nicer than its thread, so it gets a whole core."""
+        machine, operations = world.running.machine, 2 * stopwatch.SIDE**3
+        flops = CORE_FLOPS * machine.hardware.speed
+        machine.computed_s += operations / CORE_FLOPS
+        world.sleep(operations / flops)
+        return flops
+
+    stopwatch.wall_flops = wall_flops
     Accumulator.add_all, inspecting.decode_to_judge, results.next_version = charged_add, charged_judge, charged_version
 
 

@@ -9,12 +9,19 @@ from exactmerge.client.http.nodes import Nodes
 from exactmerge.flow import admission, capacity, covering, fitness
 from exactmerge.rounds import placement
 from exactmerge.server.node import membership
+from exactmerge.server.store import health
 from tests.simulation.cluster import Cluster
 
 
 def detection() -> None:
     """No node finds that it is slow."""
     fitness.is_slow = lambda own, usual: False
+    timing_by_the_wall()
+
+
+def timing_by_the_wall() -> None:
+    """A node judges its cores only by a thread's own clock."""
+    health.may_be_throttled = lambda _: False
 
 
 def excuse() -> None:

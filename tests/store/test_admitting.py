@@ -1,8 +1,9 @@
 """Which work a node does first, and which uploads it sends elsewhere."""
 
 import asyncio
+import socket
 import threading
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from types import SimpleNamespace
 
@@ -37,6 +38,24 @@ async def test_uploads_under_way_and_waiting_leave_a_slow_node_unless_it_is_need
 
     _, *outcomes = await asyncio.gather(gate.pace_a_burst(), upload(), upload(), return_exceptions=True)
     assert [isinstance(one, Unavailable) and one.code for one in outcomes] == ["busy" if is_evicted else False] * 2
+
+
+async def test_a_throttled_node_sends_its_sites_away_while_its_loop_stands_still():
+    (gate, health), (ours, sites) = gate_for(), socket.socketpair()
+    transport, _ = await asyncio.get_running_loop().connect_accepted_socket(asyncio.Protocol, ours)
+    with sites, closing(transport):
+        sites.settimeout(30)
+        async with gate.slot(100, 1, transport):
+            threading.Thread(target=health.hang_up).start()
+            assert sites.recv(1) == b""  # It blocks the loop.
+
+
+@pytest.mark.parametrize(("size", "has_room"), [(60e3, True), (40e6, False)])
+def test_only_downloads_of_some_size_hold_background_work_back(size, has_room):
+    """Or rounds that follow each other closely would keep the scrub and the repair from ever running."""
+    health = Health("a", None, None, None, Meters())
+    health.expect_downloads(size)
+    assert health.has_room() == has_room
 
 
 async def test_the_upload_with_most_left_is_checked_first_and_one_that_is_cut_gives_its_turn_back():

@@ -7,7 +7,7 @@ TICK_S = 0.5  # over which a rate is taken; a new stream on a far link needs mos
 MEMORY_S = 3600.0  # for which a peak or a capacity is believed: a few rounds
 SAMPLES = 64  # kept for a median; enough that one slow peer does not move it
 FEWEST_SAMPLES = 8  # before a median is believed
-LATELY_S = 2.0  # for which a sync's delay counts as the present one
+LATELY_S = 2.0  # for which a sync's or a probe's delay counts as the present one
 LOOK_S = 0.25  # between looks at whether a transfer or a closed round is late; short beside the least patience
 
 # Capacity
@@ -26,6 +26,7 @@ EXCUSING_SHARE = 0.5  # of its peers' use of their cores, from which a node's ow
 MOST_STOLEN_TIMES = 2  # Hosts have taken up to half of a healthy node's CPU.
 SLOW_CORES_TIMES = 16 / 3  # Busy machines' cores differ fourfold from moment to moment.
 UNHEARD_POLLS = 2  # in a row in which most peers answered nothing, after which a node says that it is cut off
+RETIME_S = 2.0  # between timings of a core by the wall's clock, which then take about 1% of that core
 SLOW_TICKS = 3  # in a row; healthy nodes were once put out of service on single samples
 DEGRADED_S = 60.0  # A node cannot tell whether it has recovered while it has no work, so it tries again after this.
 MOST_DEGRADED = 1 / 16  # of the nodes, or one. Each loads the rest with its sums, which could start a cascade.
@@ -78,6 +79,7 @@ FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 1.0  # at most, before work that no node 
 # Background
 SPARE_SHARE = 0.25  # Below this share of its peak rate, a node is as good as idle.
 IDLE_BYTES_PER_S = 8 * MIB  # So is it below this, since a peak says little until the node has been busy.
+TRIFLE_BYTES = MIB // 2  # Work that is yet to come holds nothing back if it is less, or small rounds could for good.
 DOWNLOADS_FIRST_S = 2.0  # after a publish, for sites to connect. Until then an idle link is no sign of room.
 DEADLINE_S = 120.0  # the longest that a copy beyond a quorum waits for idle nodes
 

@@ -5,7 +5,7 @@ last said, so a node that is too slow to hear from them is still judged.
 """
 
 import statistics
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from enum import Enum, auto
 from typing import NamedTuple
 
@@ -90,13 +90,25 @@ def _lags(own: Channel, usual: Channel) -> bool:
     return slower > LEAST_SLOWER and own.rate < expected and slower * expected > SLOW_TIMES * own.rate
 
 
+def _weaker(core_flops: float | None, usual: Load) -> float:
+    return usual.core_flops / core_flops if core_flops and usual.core_flops else 1.0
+
+
+def has_slow_cores(core_flops: float | None, usual: Load) -> bool:
+    return _weaker(core_flops, usual) > SLOW_CORES_TIMES
+
+
+def may_be_throttled(busy_share: float) -> bool:
+    """A node that has work and uses little of its cores is either waiting for bytes, or is not let run."""
+    return busy_share < 1 / SLOW_CORES_TIMES
+
+
 def is_slow(own: Load, usual: Load) -> bool:
-    weaker = usual.core_flops / own.core_flops if own.core_flops and usual.core_flops else 1.0
-    if weaker > SLOW_CORES_TIMES:
+    if has_slow_cores(own.core_flops, usual):
         return True
     # A node whose cores are at work answers late and may move few bytes, and it is getting on all the same.
     # The time that its host steals is missing from its own count of that work.
-    busy_share = own.busy_share * min(MOST_STOLEN_TIMES, max(1.0, weaker))
+    busy_share = own.busy_share * min(MOST_STOLEN_TIMES, max(1.0, _weaker(own.core_flops, usual)))
     if busy_share > SPARE_SHARE and busy_share > EXCUSING_SHARE * usual.busy_share:
         return False
     return _lags(own.link, usual.link) or _lags(own.disk, usual.disk)
@@ -120,11 +132,23 @@ class SelfCheck:
     def observe(self, now: float, own: Load | None, peers: Collection[Load], standing: Standing) -> Fitness:
         """`own` is None while the node has no work, and so nothing to be slow at."""
         self.usual = usual_load(self.usual, peers)
-        if self.is_degraded(now) and standing.may_stay_aside:
-            return Fitness.DEGRADED
-        self._degraded_until = 0.0
+        if self.is_degraded(now):
+            if standing.may_stay_aside:
+                return Fitness.DEGRADED
+            self._degraded_until = 0.0
         self._slow_ticks = self._slow_ticks + 1 if own and is_slow(own, self.usual) else 0
         if self._slow_ticks >= SLOW_TICKS and standing.may_step_aside:
-            self._slow_ticks, self._degraded_until = 0, now + DEGRADED_S
-            return Fitness.DEGRADED
+            return self._step_aside(now)
         return Fitness.SUSPECT if self.is_suspect else Fitness.FIT
+
+    def observe_timings(self, now: float, core_flops: Sequence[float], standing: Standing) -> Fitness:
+        """Of one core, one after another by the wall's clock. Another is wanted while the verdict is SUSPECT."""
+        if not has_slow_cores(max(core_flops), self.usual):
+            return Fitness.FIT
+        if len(core_flops) < SLOW_TICKS:
+            return Fitness.SUSPECT
+        return self._step_aside(now) if standing.may_step_aside else Fitness.FIT
+
+    def _step_aside(self, now: float) -> Fitness:
+        self._slow_ticks, self._degraded_until = 0, now + DEGRADED_S
+        return Fitness.DEGRADED

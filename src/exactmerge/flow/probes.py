@@ -5,7 +5,7 @@ import statistics
 from collections.abc import Sequence
 
 from exactmerge.flow.capacity import Load
-from exactmerge.flow.constants import UNHEARD_POLLS
+from exactmerge.flow.constants import LATELY_S, UNHEARD_POLLS
 
 
 class Poll:
@@ -47,6 +47,10 @@ class Probes:
     @property
     def is_cut_off(self) -> bool:
         return self._unheard >= UNHEARD_POLLS
+
+    def is_fresh(self, now: float) -> bool:
+        """Enough so for a node that moves no bytes, as while it waits for a lost holder."""
+        return not self.is_due and self.poll is not None and now < self.poll.began + LATELY_S
 
     def begin(self, poll: Poll) -> None:
         self.poll, self._is_polling = poll, True

@@ -16,8 +16,10 @@ from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes, Wait
 from exactmerge.server.gateway.changing import ROUND, ChangeQuery, change
+from exactmerge.server.store.blobs import Store
 
 A_ROUND = MODEL + "/rounds/{round}"
+MERGE_WAIT_S = 2.0  # for an approval's merge. Turned away at once, its caller would try every node, silent or not.
 
 routes = Routes()
 
@@ -103,12 +105,26 @@ async def exclude_uploads(call: Call) -> None:
     await change(call, ROUND, as_expected(name, number, expected, decide, sites), sites, "exclude")
 
 
+async def _answering(store: Store) -> set[str]:
+    """A quorum of the nodes, if so many answer."""
+    others = store.mirror.view.quorum - 1
+    heard = await store.peers.ask_all("GET", "usage", api.Usage, is_enough=lambda answers: len(answers) >= others)
+    return {store.node, *heard}
+
+
 @routes.add("POST", A_ROUND + "/approve", Access.ADMIN, query=ChangeQuery, body=api.Approval, answer=api.Closed)
 async def approve_version(call: Call) -> api.Closed:
     """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is being merged."""
     name, number, manifest = call.model.name, call.number("round"), (await call.json(api.Approval)).manifest
     store = call.services.store
-    answering = {store.node, *await store.peers.ask_all("GET", "usage", api.Usage, enough=store.mirror.view.quorum - 1)}
+
+    def is_settled() -> bool:
+        return call.model.round.number != number or call.model.round.open or bool(call.model.held)
+
+    answering = await _answering(store)
+    if not is_settled() and len(answering) >= store.mirror.view.quorum:
+        await store.mirror.signals(name).milestone.until(is_settled, MERGE_WAIT_S)
+        answering = await _answering(store)
 
     def decide(view: View) -> Transaction | None:
         return admin.approve(view, name, number, manifest, host.wall(), answering)

@@ -1,6 +1,6 @@
 """The routes for uploads in the cluster's own format, which can be resumed through any node."""
 
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Collection
 from contextlib import aclosing
 from itertools import chain
 from typing import Annotated
@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 
 from exactmerge import limits
 from exactmerge.errors import Damaged, Refused, Unavailable
+from exactmerge.flow.constants import SLOW_S
 from exactmerge.formats import upload
 from exactmerge.formats.api import UploadState
 from exactmerge.formats.layout import Layout
@@ -63,14 +64,19 @@ def _incoming(call: Call, again: int = 0) -> Incoming:
     return Incoming(call, call.site or "", call.number("round"), call.path("name"), again, metrics_in(call), adapter)
 
 
-async def _starts(store: Store, blob: BlobId) -> dict[str, int]:
-    """How much of a cut upload each node has. Sending it again is quicker than fetching it from a slow node."""
-    view = store.mirror.view
+async def _starts(store: Store, blob: BlobId, wanted: int = 1, grace_s: float = 0.0) -> dict[str, int]:
+    """How much of a cut upload each node has. Sending it again is quicker than fetching it from a slow node.
+
+    The site has often just left one before the ledger knows, so a start of the `wanted` size ends the wait.
+    """
+    view, own = store.mirror.view, store.disk.longest_start(blob)[0]
     asked = [node for node in view.live - {store.node} if not view.is_degraded(node)]
-    return {
-        **await store.peers.ask_all("GET", f"starts/{blob}/size", int, asked),
-        store.node: store.disk.longest_start(blob)[0],
-    }
+
+    def is_found(sizes: Collection[int]) -> bool:
+        return max(own, *sizes, 0) >= wanted
+
+    found = await store.peers.ask_all("GET", f"starts/{blob}/size", int, asked, is_found, grace_s)
+    return {**found, store.node: store.disk.longest_start(blob)[0]}
 
 
 async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[bytes, None]:
@@ -81,7 +87,8 @@ async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[byte
         async for chunk in store.disk.stream(await store.disk.run(lambda: store.disk.files.open(path)), [(0, offset)]):
             yield chunk
     elif offset:
-        node = store.peers.best([node for node, size in (await _starts(store, blob)).items() if size >= offset])
+        starts = await _starts(store, blob, offset)
+        node = store.peers.best([node for node, size in starts.items() if size >= offset])
         if node is None:
             raise Unavailable("the start of this upload is gone; ask for the offset again", "resume")
         call.invite()  # The site's link need not idle while the start is fetched, which takes seconds under load.
@@ -106,7 +113,7 @@ async def put_upload(call: Call) -> Receipt:
     blob = call.model.blob(incoming.name, incoming.round)
     services.store.writer.check_quorum()
     async with (
-        services.admission.slot(size, buffer_bytes(layout, size)),
+        services.admission.slot(size, buffer_bytes(layout, size), call.request.transport),
         aclosing(_resumed(call, blob, offset)) as chunks,
     ):
         try:
@@ -126,7 +133,7 @@ async def upload_state(call: Call) -> UploadState:
     incoming = _incoming(call)
     if receipt := await incoming.receipt():
         return UploadState(receipt, 0)
-    starts = await _starts(call.services.store, call.model.blob(incoming.name, incoming.round))
+    starts = await _starts(call.services.store, call.model.blob(incoming.name, incoming.round), grace_s=SLOW_S)
     return UploadState(None, max(starts.values()), refusals.of(call.model, incoming.site).count)
 
 

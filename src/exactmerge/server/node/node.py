@@ -193,7 +193,8 @@ async def _tend_models(tools: Tools, services: Services) -> None:
                         tasks.create_task(forever(partial(warm_early, store, catalog, name), 0, "reading results")),
                     ]
                 elif model.version > versions.get(name, 0) and not store.health.is_degraded():
-                    store.health.expect_downloads()
+                    newest = model.versions[model.version]
+                    store.health.expect_downloads(newest.download_bytes * newest.sites / max(1, len(view.fit)))
                     spawn(warm(catalog, model))
                     spawn(_read_heads(services, model, model.version))
                 if model.version >= 0:

@@ -1,8 +1,9 @@
 """Lets uploads in by the window of flow/admission.py. It paces them, and has no say in whether they are accepted."""
 
 import asyncio
+import socket
 from collections.abc import AsyncIterator, Callable
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from typing import TypeVar
 
 from exactmerge import limits
@@ -26,17 +27,20 @@ class Admission:
         self._mirror, self._meters, self._health = mirror, meters, health
         self._window = Window(memory_bytes)
         self._budget = Budget(self._window.size, "uploads", MOST_QUEUED)
-        self._under_way: dict[asyncio.Timeout, None] = {}
+        self._under_way: dict[asyncio.Timeout, socket.socket | None] = {}
         self._began = Signal()
+        health.evict, health.hang_up = self._evict, self._hang_up
 
     @asynccontextmanager
-    async def slot(self, size: int, buffer_bytes: int) -> AsyncIterator[None]:
+    async def slot(
+        self, size: int, buffer_bytes: int, sender: asyncio.BaseTransport | None = None
+    ) -> AsyncIterator[None]:
         """Raises Unavailable if the site is better off with another node, even halfway through its upload."""
         self._health.check_not_degraded()
         buffer_bytes = max(buffer_bytes, LEAST_SLOT_BYTES)
         try:
             async with asyncio.timeout(None) as eviction, AsyncExitStack() as stack:
-                self._under_way[eviction] = None
+                self._under_way[eviction] = sender.get_extra_info("socket") if sender else None
                 stack.callback(self._under_way.pop, eviction)
                 self._began.fire()
                 await self._wait(stack, size, buffer_bytes)
@@ -73,6 +77,17 @@ class Admission:
                 if not self._window.is_growing or host.now() > until or self._budget.waiting >= MOST_QUEUED:
                     raise
 
+    def _evict(self) -> None:
+        if self._health.is_degraded():
+            for eviction in [eviction for eviction in self._under_way if not eviction.expired()]:
+                eviction.reschedule(0)
+
+    def _hang_up(self) -> None:
+        """Sends the sites away without the loop. They take it for a cut, and resume elsewhere."""
+        for connection in filter(None, list(self._under_way.values())):
+            with suppress(OSError), connection.dup() as twin:  # A transport's own socket may not be shut down.
+                twin.shutdown(socket.SHUT_RDWR)
+
     def _reading(self) -> Reading:
         return Reading(host.now(), self._meters.uploads.bytes, self._meters.received.bytes)
 
@@ -82,12 +97,11 @@ class Admission:
         health = self._health
         self._intake.begin_tick(self._reading())
         while self._under_way:
-            await health.stepped_aside.wait(TICK_S)
+            await asyncio.sleep(TICK_S)
             health.has_queue = self._budget.waiting > 0
             sample = self._intake.end_tick(self._reading(), health.has_queue, health.queueing_s)
             if health.is_degraded():
-                for eviction in [eviction for eviction in self._under_way if not eviction.expired()]:
-                    eviction.reschedule(0)
+                self._evict()
                 continue
             self._window.observe(sample, health.weight)
             self._budget.resize(self._window.size)

@@ -2,22 +2,23 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 
 from exactmerge.errors import Unavailable
 from exactmerge.flow import background
 from exactmerge.flow.capacity import Capacity, Channel, Load, OwnCapacity
-from exactmerge.flow.constants import DEGRADED_S, DOWNLOADS_FIRST_S, PROBE_BYTES, TICK_S
-from exactmerge.flow.fitness import Fitness, SelfCheck, Standing
+from exactmerge.flow.constants import DEGRADED_S, DOWNLOADS_FIRST_S, PROBE_BYTES, RETIME_S, TICK_S, TRIFLE_BYTES
+from exactmerge.flow.fitness import Fitness, SelfCheck, Standing, may_be_throttled
 from exactmerge.flow.probes import Probes
 from exactmerge.flow.rates import Rate
 from exactmerge.rounds.view import View
 from exactmerge.server import host
+from exactmerge.server.store import stopwatch
 from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.peers import Peers
-from exactmerge.server.store.waiting import Signal
 
 log = logging.getLogger(__name__)
 
@@ -35,8 +36,9 @@ class Health:
         self.has_queue = False  # of uploads
         self.merge_backlog: Callable[[], float] = float  # in bytes
         self.is_finishing: Callable[[], bool] = bool  # results, which moves no bytes until they are made
-        self.stepped_aside = Signal()
-        self._downloads_by = 0.0
+        self.evict: Callable[[], object] = bool  # the uploads under way
+        self.hang_up: Callable[[], object] = bool  # on them, from any thread
+        self._downloads_by = self._retime_at = 0.0
         self._capacity, self._busy, self._probes, self._check = OwnCapacity(), Rate(), Probes(), SelfCheck()
 
     @property
@@ -77,14 +79,16 @@ class Health:
         if self.is_degraded():
             raise self.degraded()
 
-    def expect_downloads(self) -> None:
-        self._downloads_by = host.now() + DOWNLOADS_FIRST_S
+    def expect_downloads(self, size: float) -> None:
+        """Of about so many bytes from this node."""
+        if size > TRIFLE_BYTES:
+            self._downloads_by = host.now() + DOWNLOADS_FIRST_S
 
     def has_room(self) -> bool:
         """For work that no site waits for."""
         meter = self._meters.for_sites
         rate = meter.rate.so_far(meter.bytes)
-        is_behind = background.is_moving(rate, self._busy.per_s) and self.merge_backlog() > 0
+        is_behind = background.is_moving(rate, self._busy.per_s) and self.merge_backlog() > TRIFLE_BYTES
         expects_sites = host.now() < self._downloads_by
         return background.has_room(rate, meter.rate.peak, self.has_queue or is_behind or expects_sites)
 
@@ -92,10 +96,11 @@ class Health:
         while not (is_due() or self.has_room()):
             await asyncio.sleep(TICK_S)
 
+    def _is_active(self) -> bool:
+        return bool(self._meters.for_sites.rate.per_s or self._disk.arriving or self.is_finishing())
+
     def is_working(self) -> bool:
-        return bool(
-            self._meters.for_sites.rate.per_s or self._disk.arriving or self.is_finishing() or self.merge_backlog()
-        )
+        return self._is_active() or bool(self.merge_backlog())
 
     def load(self) -> Load:
         received, sent, written = self._meters.received.rate, self._meters.sent.rate, self._meters.written
@@ -116,9 +121,39 @@ class Health:
         if not others or not (self._probes.is_due or self.is_working() or self._peers.is_avoiding_any()):
             self._probes.rest()
             return
+        if not (self._is_active() or self._check.is_suspect) and self._probes.is_fresh(host.now()):
+            return
         self._probes.begin(poll := self._peers.new_poll(others))
         await self._peers.conduct(poll, PROBE_BYTES)
         self._probes.end(host.now(), self._peers.is_unheard(poll))
+
+    def _time_a_core(self) -> None:
+        """The verdict is given and acted on by a thread, since a throttled node's loop takes seconds for each turn."""
+        now, standing, timings = host.now(), _standing(self._mirror.view, self._node), list[float]()
+
+        def time_it() -> Fitness:
+            fitness = Fitness.SUSPECT
+            while fitness is Fitness.SUSPECT:
+                timings.append(stopwatch.wall_flops())
+                fitness = self._check.observe_timings(now, timings, standing)
+            if fitness is Fitness.DEGRADED:
+                self.hang_up()
+            return fitness
+
+        def learn(timing: "asyncio.Future[Fitness]") -> None:
+            self._retime_at = host.now() + RETIME_S
+            self._capacity.wall_flops = max(timings, default=math.inf)
+            if not timing.cancelled() and timing.result() is Fitness.DEGRADED:
+                self._step_aside()
+
+        self._retime_at = math.inf
+        self._disk.waiters.run(time_it).add_done_callback(learn)
+
+    def _step_aside(self) -> None:
+        own, usual = self.load(), self._check.usual
+        log.warning("degraded for %.0f s, as this node is slow: %s against %s", DEGRADED_S, own, usual)
+        self.evict()
+        self._mirror.wake_all()
 
     def judge(self) -> None:
         """Once a tick, and apart from the probes: a slow node's take seconds."""
@@ -127,9 +162,11 @@ class Health:
         was_degraded = self._check.is_degraded(now)
         fitness = self._check.observe(now, own, poll.loads.values() if poll else (), _standing(view, self._node))
         if fitness is Fitness.DEGRADED and not was_degraded:
-            log.warning("degraded for %.0f s, as this node is slow: %s against %s", DEGRADED_S, own, self._check.usual)
-            self.stepped_aside.fire()
-            self._mirror.wake_all()
+            self._step_aside()
         elif was_degraded and fitness is not Fitness.DEGRADED:
             log.warning("no longer degraded, as too many nodes are")
             self._mirror.wake_all()
+        if not (own and may_be_throttled(own.busy_share)):
+            self._capacity.wall_flops = math.inf
+        elif now >= self._retime_at and fitness is not Fitness.DEGRADED:
+            self._time_a_core()

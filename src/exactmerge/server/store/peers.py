@@ -1,7 +1,6 @@
 """Calls to other nodes: a bounded number at once, hedged when late, and retried within an allowance."""
 
 import asyncio
-import math
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
@@ -125,9 +124,15 @@ class Peers:
             raise Unreachable(f"node {node} did not answer in {ASK_S:g} s") from None
 
     async def ask_all(
-        self, method: str, path: str, kind: type[T], nodes: Iterable[str] | None = None, enough: float = math.inf
+        self,
+        method: str,
+        path: str,
+        kind: type[T],
+        nodes: Iterable[str] | None = None,
+        is_enough: Callable[[Collection[T]], bool] = lambda _: False,
+        grace_s: float = 0.0,
     ) -> dict[str, T]:
-        """The answers of those nodes that give one in time, or the first `enough`. By default all others are asked."""
+        """The answers that come in time, or within `grace_s` of there being enough. By default all others are asked."""
         lane, answers = self._questions[path.partition("/")[0]], dict[str, T]()
 
         async def ask(node: str) -> None:
@@ -136,10 +141,13 @@ class Peers:
                 answers[node] = decode(answer, kind, f"the answer of node {node}")
 
         asked = sorted(self._mirror.view.live - {self._node} if nodes is None else nodes)
-        for asking in asyncio.as_completed([spawn(ask(node)) for node in asked]):
+        tasks = [spawn(ask(node)) for node in asked]
+        for asking in asyncio.as_completed(tasks):
             await asking
-            if len(answers) >= enough:
+            if is_enough(answers.values()):
                 break
+        if grace_s and not all(task.done() for task in tasks):
+            await asyncio.wait(tasks, timeout=grace_s)
         return dict(sorted(answers.items()))
 
     def new_poll(self, nodes: Collection[str]) -> Poll:
