@@ -104,7 +104,8 @@ node now makes one such copy at a time rather than four. The publish does not wa
 ## Found on the way
 
 - One seed of the storm's test later showed a waiting node's loop at 59%, against a limit of 50. Some results had been made before the loss, and every node fetched them ahead
-  for a publish that could not come. Leaving that until the round can go on gave 48%. Probing every 2 s while no bytes move, in place of twice a second, gave 43%, and 29 to 40% on five other seeds.
+  for a publish that could not come. Leaving that until the round can go on gave 48%. Probing every 2 s while no bytes move, in place of twice a second, gave 43%. Another seed then showed 52%:
+  heirs took the wait for their owners' lag, and began sums that could get no further. They now rest while an input is lost, and six seeds give 27 to 31%.
 - Background work waited 2 s after every publish, and for any backlog of the merge. In the fault harness rounds follow each other within 2 s, so the scrub and the repair never ran, and damaged copies stayed.
   Many models on one cluster would have done the same. Work of under half a MiB now holds nothing back.
 - A held version counted as being merged, so its third copies waited for their deadline of 120 s.

@@ -166,7 +166,7 @@ def test_an_approval_leaves_a_node_that_is_cut_off_while_another_admin_repeats_t
     assert simulate(approval_at_a_node_that_is_cut_off) < 5
 
 
-def questions_while_a_round_is_stuck(cluster, closes):
+def questions_while_a_round_is_stuck(cluster, closes, is_known):
     """With more nodes than matrices, some heirs have no sum of their own to show that every node is stuck."""
     nodes, asked = cluster.add_nodes(8), []
     load = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16, policy={"min_sites": 1}))
@@ -177,8 +177,12 @@ def questions_while_a_round_is_stuck(cluster, closes):
     site.push()
     upload = load.record.pushes[0].receipt.upload
     for node in nodes:
-        if any(name.endswith(upload) for name in node.disk.folders[BLOBS]):
+        is_holder = any(name.endswith(upload) for name in node.disk.folders[BLOBS])
+        if is_holder and is_known:
             node.kill()
+        elif is_holder:  # It keeps its lease.
+            for peer in nodes:
+                cluster.network.cuts[node.machine, peer.machine] = cluster.network.cuts[peer.machine, node.machine] = 1
         else:
             summed = node.node.services.summed
             node.node.services.summed = lambda *args, summed=summed: (asked.append(args), summed(*args))[1]
@@ -192,8 +196,9 @@ def questions_while_a_round_is_stuck(cluster, closes):
 
 @pytest.mark.parametrize("closes", [False, True])
 def test_heirs_stop_asking_about_sums_that_wait_for_a_lost_upload(closes):
-    early, late = simulate(questions_while_a_round_is_stuck, closes)
+    early, late = simulate(questions_while_a_round_is_stuck, closes, False)
     assert early > 0 and late <= 10
+    assert simulate(questions_while_a_round_is_stuck, closes, True) == (0, 0)
 
 
 def rounds_in_the_caches(cluster):

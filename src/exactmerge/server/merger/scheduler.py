@@ -112,6 +112,9 @@ class Scheduler:
         wards = placement.wards_of(view, self._name, layout, self._node, missing) if missing else {}
         if (rest_s := lookout.rest_s(model, wards)) != 0:
             await signals.changed.wait(rest_s)
+        elif len(view.live) < len(view.members) and placement.unreachable_inputs(view, model):
+            self._lookout = None  # No other sum would get further, and this wait must not count as anyone's lag.
+            await signals.changed.wait(None)
         else:
             before = lookout.behind
             await lookout.look(model, placement.matrices_of(view, self._name, layout, self._node) & missing, wards)
