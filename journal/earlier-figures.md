@@ -168,3 +168,27 @@ The deployment's steps were last run under systemd for an earlier release, on th
 
 With `fsync` turned off in the nodes, the check fails as it must: the first cut of all hosts loses a version and its uploads.
 These hosts are not separate machines. They share a kernel and a clock, and no drive's own cache has lost power.
+
+## 0.4.0 at the full size
+
+64 nodes and 72 load machines of 4 cores, with TLS and etcd. On other machines, and with its benchmark's choice of nodes mended, it took [50.7 and 182 s](cluster-wait.md#the-rounds).
+
+| Sites' links | Uploads | Turnaround p99, by round | What the links alone need | Until the close | Then to the publish | Then to 99% held |
+|---|---|---|---|---|---|---|
+| Clinic: 100 Mbit/s down, 20 up | lossless | **196, 192, 191 s** | 164 s | 161 to 164 s | 12 s | 17 to 20 s |
+| Clinic | [within 0.1](../docs/uploads.md) | **74, 82, 101 s** | 27 s | 39 to 70 s | 5 to 19 s | 16 to 30 s |
+| [Mixed](../docs/benchmarking.md#the-load), down to 25 and 5 | within 0.1 | **119 s** | 108 s | 80 s | 8 s | 32 s |
+| No limit | lossless | **115, 107, 110 s** | | 67 to 84 s | 10 to 28 s | 16 to 22 s |
+
+| In those rounds | |
+|---|---|
+| An upload of rank 64 | 373 MB lossless, and 46 MB within 0.1 |
+| A version's download | 88 to 93 MB. These are early rounds, and [later ones are larger](../docs/patches.md#figures). |
+| A node's CPU time in a round | 150 to 200 s lossless, and about 100 s within 0.1 |
+| A node's peak memory | 4.7 GB |
+| A node's own speed | 513 GFLOPS, and 289 MB/s each way at once |
+| A real site of rank 4, with `Site.pull` on a VM of its own | Its folders are ready 16 to 23 s after the publish |
+| Turnaround within 0.1 with one node killed, or paused, 18 s into the uploads | 72 s each, in one round each |
+
+The machines are uneven, since their hosts take up to half of some nodes' CPU time. A load machine plays over 1% of the sites, so the slowest one
+sets the p99 of the downloads. Fewer than 64 nodes were not run, nor lossless uploads on mixed links: at 5 Mbit/s, rank 64 needs 10 minutes.
