@@ -2,6 +2,7 @@
 
 import math
 import struct
+import zlib
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -19,7 +20,10 @@ VERSION = 2
 _PATCH = struct.Struct("<BB?I")  # The version, a cell's bytes, centred, the bytes of the flags.
 _WHOLE = struct.Struct("<BQI")  # The version, the bits of the step's size, the bytes of the scales. Then a patch.
 _PLAIN = struct.Struct("<BB?5xQ")  # The version, a cell's bytes, centred, the bits of the step's size.
-_TRACE = _PATCH  # The last field is the number of moves.
+TRACE_VERSION = 3
+_TRACE = struct.Struct("<BB?II")  # The version, a cell's bytes, centred, the number of moves, the body's CRC-32.
+_LONG_GAP = 255  # and all above it, which have a list of their own
+_BAD_TRACE = "The trace of a patch is damaged."
 _WIDTHS = {dtype.itemsize: dtype for dtype in CELLS}
 
 
@@ -53,11 +57,12 @@ def follow_patch(old: Grid, patch: Buffer, matrix: int, empty: Empty = np.empty)
 
 
 def encode_trace(patched: Patched) -> bytes:
-    """A patch as a site keeps it: half as long again, and several times quicker to apply, since it has no contexts."""
+    """A patch as a site keeps it: nearly four times as long, and ten times as quick to apply, since it is not coded."""
     grid, moved = patched
-    header = _TRACE.pack(VERSION, grid.cells.itemsize, grid.centred, len(moved))
-    values = np.append(np.diff(moved, prepend=0), grid.cells.reshape(-1)[moved])
-    return header + (encode_integers(values, _sides(len(moved), len(moved))) if len(moved) else b"")
+    gaps = np.diff(moved.astype(np.uint32), prepend=np.uint32(0))
+    lists = grid.cells.reshape(-1).take(moved), np.minimum(gaps, _LONG_GAP).astype(np.uint8), gaps[gaps >= _LONG_GAP]
+    body = b"".join(map(raw_bytes, lists))
+    return _TRACE.pack(TRACE_VERSION, grid.cells.itemsize, grid.centred, len(moved), zlib.crc32(body)) + body
 
 
 def follow_traces(old: Grid, traces: Sequence[Buffer], empty: Empty = np.empty) -> Patched:
@@ -70,19 +75,37 @@ def follow_traces(old: Grid, traces: Sequence[Buffer], empty: Empty = np.empty) 
     for number, trace in enumerate(moving, 1):
         # A cell that has just moved is as fresh as can be.
         cells.reshape(-1)[trace.moved] = trace.cells - min(len(moving) - number, FRESH - 1)
-    return Patched(Grid(old.steps, cells, read[-1].centred), read[-1].moved.astype(np.intp))
+    return Patched(Grid(old.steps, cells, read[-1].centred), read[-1].moved)
 
 
 def _read_trace(trace: Buffer, entries: int) -> _Trace:
-    (width, centred, count), stream = split_header(trace, _TRACE, VERSION, "trace")
-    if not (count or len(stream)):
-        return _Trace(width, bool(centred), *np.empty((2, 0), np.intp))
-    if width in _WIDTHS and 0 < count <= entries:
-        gaps, cells = decode_integers(stream, _sides(count, count), "trace").reshape(2, count)
-        moved = np.cumsum(gaps, dtype=np.int32).view(np.uint32)
-        if moved.max() < entries:
-            return _Trace(width, bool(centred), moved, cells.astype(_WIDTHS[width]))
-    raise Damaged("The trace of a patch is damaged.")
+    is_coded = bytes(trace[:1]) == bytes([VERSION])
+    width, centred, gaps, cells = _coded_lists(trace, entries) if is_coded else _plain_lists(trace)
+    moved = np.cumsum(gaps, out=gaps)
+    if len(moved) and moved[-1] >= entries:
+        raise Damaged(_BAD_TRACE)
+    return _Trace(width, centred, moved, cells)
+
+
+def _plain_lists(trace: Buffer) -> tuple[int, bool, Array, Array]:
+    (width, centred, count, checksum), body = split_header(trace, _TRACE, TRACE_VERSION, "trace")
+    if width not in _WIDTHS or zlib.crc32(body) != checksum or len(body) < count * (width + 1):
+        raise Damaged(_BAD_TRACE)
+    short, rest = np.frombuffer(body, np.uint8, count, count * width), body[count * (width + 1) :]
+    gaps, long = short.astype(np.intp), np.flatnonzero(short == _LONG_GAP)
+    if len(rest) != 4 * len(long):
+        raise Damaged(_BAD_TRACE)
+    gaps[long] = np.frombuffer(rest, np.uint32)
+    return width, bool(centred), gaps, np.frombuffer(body, _WIDTHS[width], count)
+
+
+def _coded_lists(trace: Buffer, entries: int) -> tuple[int, bool, Array, Array]:
+    """As release 0.4.0 left them in a workspace. The header is a patch's, but ends in the number of moves."""
+    (width, centred, count), stream = split_header(trace, _PATCH, VERSION, "trace")
+    if width not in _WIDTHS or count > entries:
+        raise Damaged(_BAD_TRACE)
+    gaps, cells = decode_integers(stream, _sides(count, count), "trace").reshape(2, count) if count else ((), ())
+    return width, bool(centred), np.array(gaps, np.uint32).astype(np.intp), np.array(cells).astype(_WIDTHS[width])
 
 
 def encode_grid(grid: Grid, matrix: int) -> bytes:
