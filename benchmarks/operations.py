@@ -5,13 +5,14 @@
 Each repeat is a round with new adapters, and every pull and export is checked against a float64 sum kept here.
 An operation's floor is the longer of two times, both measured first: sending its bytes over one loopback connection
 and hashing them, and writing and syncing one copy of its files. It allows nothing for arithmetic. The floor of
-start-up is that of Python itself. The larger sizes need 8 GB of disk.
+start-up is that of Python itself. The larger sizes need 12 GB of disk.
 """
 
 import argparse
 import contextlib
 import functools
 import json
+import logging
 import os
 import shutil
 import socket
@@ -35,6 +36,7 @@ from threadpoolctl import threadpool_limits
 from exactmerge import Admin, Site
 from exactmerge.arithmetic.types import BFLOAT16
 from exactmerge.client.admin.audit import audit
+from exactmerge.client.admin.backup import back_up, restore, verify
 from exactmerge.deploy import local
 from exactmerge.server.node.config import load_config
 
@@ -98,13 +100,14 @@ class Truth:
         save_file(tensors, folder / "model.safetensors")
         (folder / "config.json").write_text(json.dumps({"tie_word_embeddings": False}))
         self._weights = {name: tensors[f"{name}.weight"].astype(float) for name in (self.trained[0], self.trained[-1])}
+        self._original = {name: weights.copy() for name, weights in self._weights.items()}
         self.size, self.entries = folder_bytes(folder), sum(tensors[f"{name}.weight"].size for name in self.trained)
 
     def _noise(self, shape, rms):
         return np.float32(rms) * self._random.standard_normal(shape, np.float32)
 
     @threadpool_limits.wrap(1)  # Idle BLAS threads would spin on into the next timing.
-    def train(self, start, out):
+    def train(self, start, out, share):
         before, after, scale = load_file(start / WEIGHTS), {}, scale_of(start)
         for b, a in map(factor_keys, self.trained):
             columns = before[a].shape[1]
@@ -113,7 +116,7 @@ class Truth:
         shutil.copytree(start, out, dirs_exist_ok=True)
         save_file(after, out / WEIGHTS)
         for module, weights in self._weights.items():
-            weights += scale * (product(after, module) - product(before, module)) / len(WAYS)
+            weights += share * scale * (product(after, module) - product(before, module))
 
     @threadpool_limits.wrap(1)
     def check(self, base, adapter=None):
@@ -123,6 +126,16 @@ class Truth:
                 found = file.get_tensor(f"{module}.weight").astype(float)
                 found += scale_of(adapter) * product(factors, module) if adapter else 0
                 require(np.linalg.norm(found - weights) < 2**-7 * np.linalg.norm(weights), f"{module} in {base}")
+
+    @threadpool_limits.wrap(1)
+    def check_lora(self, adapter):
+        """Its error is at right angles to it, as that of a best approximation is, and it holds much of the change."""
+        factors = load_file(adapter / WEIGHTS)
+        for module, weights in self._weights.items():
+            change, found = weights - self._original[module], scale_of(adapter) * product(factors, module)
+            held = np.vdot(found, found)
+            require(abs(np.vdot(change, found) - held) < 1e-3 * held, f"{module} in {adapter}")
+            require(held > 0.1 * np.vdot(change, change), f"the size of {module} in {adapter}")
 
 
 def link_rate(tls):
@@ -186,10 +199,21 @@ class Operations:
         environment = os.environ | {f"EXACTMERGE_{name}": value for name, value in settings.items()}
         return json.loads(output(sys.executable, "-m", "exactmerge", *words, "--json", env=environment))
 
-    def curl(self, path, *options):
+    def curl(self, path, *options, token=None):
         trust = ["--cacert", self.cluster.ca] if self.cluster.ca else []
         url = f"{self.cluster.url.partition(',')[0]}/v1/models/m/{path}"
-        return output("curl", "-fsS", *trust, "-H", f"Authorization: Bearer {self.tokens['HTTP']}", url, *options)
+        bearer = f"Authorization: Bearer {token or self.tokens['HTTP']}"
+        return output("curl", "-fsS", *trust, "-H", bearer, url, *options)
+
+    def steer(self, name, way, words, call, path, body=None):
+        """An admin's step, which moves no bytes to speak of. Returns its answer as JSON."""
+        post = [] if body is None else ["--json", json.dumps(body)]
+        actions = {
+            "command": lambda: self.command("round", name, "m", *words),
+            "Python": lambda: msgspec.to_builtins(call("m")),
+            "HTTP": lambda: json.loads(self.curl(f"rounds/{path}", *post, token=self.cluster.admin_token) or "{}"),
+        }
+        return self.timed(name, way, actions, lambda _: (0, 0))
 
     def site(self, way, folder):
         return Site(self.cluster.url, self.tokens[way], folder, ca=self.cluster.ca, progress=False)
@@ -245,7 +269,7 @@ class Operations:
 
     def push(self, way, number):
         folder, trained = self.folder / way, self.folder / "trained"
-        self.truth.train(folder / "adapter", trained)
+        self.truth.train(folder / "adapter", trained, 1 / len(WAYS))
 
         def by_python():
             with self.site(way, folder) as site:
@@ -269,6 +293,64 @@ class Operations:
         self.timed("export", way, actions, lambda _: (self.truth.size + 8 * self.truth.entries, self.truth.size))
         self.truth.check(out)
         shutil.rmtree(out)
+
+    def export_lora(self, way):
+        out = self.folder / "export"
+        actions = {
+            "command": lambda: self.command("export", "m", "--out", out, "--lora", RANK),
+            "Python": lambda: self.admin.export("m", out, lora=RANK),
+        }
+        self.timed("export --lora", way, actions, lambda _: (8 * self.truth.entries, (out / WEIGHTS).stat().st_size))
+        self.truth.check_lora(out)
+        shutil.rmtree(out)
+
+    def backups(self, way):
+        """A new backup, a run that finds nothing new, a check, and a restore in the model's place."""
+        out, status = self.folder / "backup", self.admin.model_status("m")
+        for name, words, call in (
+            ("backup", ["backup", "--out", out], lambda: back_up(self.admin, out)),
+            ("backup again", ["backup", "--out", out], lambda: back_up(self.admin, out)),
+            ("check backup", ["restore", "--from", out, "--check"], lambda: verify(out)),
+            ("restore", ["restore", "--from", out], lambda: restore(self.admin, out)),
+        ):
+            if name == "restore":
+                self.admin.delete_model("m", status.id)
+            actions = {
+                "command": functools.partial(self.command, *words),
+                "Python": lambda call=call: msgspec.structs.asdict(call()),
+            }
+            summary = self.timed(name, way, actions, lambda summary: (summary["bytes"], summary["moved_bytes"]))
+            require(summary["manifests"] == {"m": self.admin.latest("m").manifest}, name)
+        shutil.rmtree(out)
+        self.settle()
+
+    def review(self, way):
+        """A round of two sites is held, merged again without one of them, and approved."""
+        admin, trained, number = self.admin, self.folder / "trained", self.admin.latest("m").version + 1
+        for name, share in zip(WAYS[:2], (0, 1), strict=True):
+            with self.site(name, self.folder / name) as site:
+                self.truth.train(site.pull(RANK).adapter, trained, share)
+                site.push(trained, 100)
+        steer = functools.partial(self.steer, way=way)
+        report = steer("report", words=[], call=admin.round_report, path=f"{number}/report")
+        require(len(report["sites"]) == 2, "the report")
+        close = functools.partial(admin.close_round, wait=True)
+        require(steer("close", words=["--wait"], call=close, path=f"{number}/close?wait=50", body={})["held"], "close")
+        exclude = functools.partial(admin.exclude, sites=WAYS[:1], round=number)
+        words = [WAYS[0], "--round", number]
+        steer("exclude", words=words, call=exclude, path=f"{number}/exclude", body={"sites": WAYS[:1]})
+        close("m", number)
+        approved = steer("approve", words=[], call=admin.approve, path=f"{number}/approve", body={})
+        require(approved["published"], "the approval")
+        self.settle()
+
+    def rollback(self, way):
+        to = self.admin.latest("m").version - 1
+        call = functools.partial(self.admin.rollback, version=to, round=to + 2)
+        words = ["--to", to, "--round", to + 2]
+        self.steer("rollback", way, words, call, f"{to + 2}/rollback?wait=50", {"version": to})
+        self.admin.close_round("m", to + 2, wait=True)
+        require(self.admin.round_report("m", to + 2).restores == to, "the rollback")
 
     def audit(self, way, number):
         actions = {
@@ -309,6 +391,7 @@ class Operations:
                 self.pull("first pull", way, spare, number)
                 shutil.rmtree(spare)
                 self.export(way)
+                self.export_lora(way)
                 self.audit(way, number)
             shutil.rmtree(self.folder / "HTTP")
             self.pull("first pull", "HTTP", self.folder / "HTTP", number)
@@ -319,37 +402,50 @@ class Operations:
             self.pull(f"catch up {repeats}", way, spare, repeats)
             shutil.rmtree(spare)
 
+    def steering(self, repeats):
+        self.admin.create_model("m", self.truth.folder, TARGETS, keep_versions=2, min_sites=1, hold=True)
+        self.tokens = self.admin.add_sites("m", WAYS[:2])
+        for way in WAYS * repeats:
+            self.review(way)
+        for way in WAYS[:2] * repeats:
+            self.backups(way)
+        self.admin.export("m", self.folder / "export")
+        self.truth.check(self.folder / "export")
+        for way in WAYS * repeats:
+            self.rollback(way)
+
 
 def measure(size, tls, args):
     times = defaultdict(list)
-    with tempfile.TemporaryDirectory(dir=args.dir) as scratch:
-        truth = Truth(Path(scratch, "checkpoint"), SIZES[size])
-        for phase in (Operations.creations, Operations.rounds):  # A cluster each, to halve the disk that it takes.
-            with contextlib.ExitStack() as stack:
-                folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=scratch)))
-                stack.callback(functools.partial(local.down, folder / "cluster"))
-                cluster = local.up(folder / "cluster", nodes=3, tls=tls, settings={"threads": args.threads})
-                operations = Operations(cluster, folder, truth, times)
-                stack.enter_context(operations.admin)
-                phase(operations, args.repeats)
+    for phase in args.phases.split(","):  # A cluster each, so that it takes less disk.
+        with contextlib.ExitStack() as stack:
+            folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=args.dir)))
+            truth = Truth(folder / "checkpoint", SIZES[size])
+            stack.callback(functools.partial(local.down, folder / "cluster"))
+            cluster = local.up(folder / "cluster", nodes=3, tls=tls, settings={"threads": args.threads})
+            operations = Operations(cluster, folder, truth, times)
+            stack.enter_context(operations.admin)
+            getattr(operations, phase)(args.repeats)
     print(
         f"\n{size}, {'TLS' if tls else 'no TLS'}: {truth.size / 1e6:.1f} MB, link {operations.link / 1e6:.0f} MB/s, "
         f"disk {operations.disk / 1e6:.0f} MB/s, load {os.getloadavg()[0]:.0f}\n"
-        f"{'seconds':22} median   worst   floor  client CPU  nodes' CPU"
+        f"{'seconds':23} median   worst   floor  client CPU  nodes' CPU"
     )
     for (name, way), runs in sorted(times.items()):
         wall, client, nodes, floor = map(statistics.median, zip(*runs, strict=True))
-        print(f"{name:13}{way:8}{wall:8.3f}{max(runs)[0]:8.3f}{floor:8.3f}{client:12.2f}{nodes:12.2f}", flush=True)
+        print(f"{name:14}{way:8}{wall:8.3f}{max(runs)[0]:8.3f}{floor:8.3f}{client:12.2f}{nodes:12.2f}", flush=True)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--dir", help="for the cluster and the sites")
     parser.add_argument("--sizes", default=",".join(SIZES))
+    parser.add_argument("--phases", default="creations,rounds,steering")
     parser.add_argument("--tls", choices=("no", "yes", "both"), default="both")
     parser.add_argument("--threads", type=int, default=2, help="of each node")
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
+    logging.disable(logging.WARNING)  # Restores and rollbacks warn the admin.
     for chosen in arguments.sizes.split(","):
         for secure in {"no": [False], "yes": [True], "both": [False, True]}[arguments.tls]:
             measure(chosen, secure, arguments)
