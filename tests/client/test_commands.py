@@ -120,3 +120,8 @@ def test_a_script_that_never_closes_exits_quietly_and_without_torch(federation):
 def test_help_loads_nothing_heavy():
     script = "import sys, exactmerge.cli.main as m; m.build_parser(); print({'numpy', 'aiohttp'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", script]) == b"set()\n"
+
+
+def test_an_admin_does_not_load_numpy_to_steer_a_round():
+    script = "import sys; from exactmerge import Admin; print('numpy' in sys.modules)"
+    assert subprocess.check_output([sys.executable, "-c", script]) == b"False\n"

@@ -3,7 +3,7 @@
 import argparse
 from typing import TYPE_CHECKING
 
-from exactmerge.cli.common import Commands, add_command, exit_code, open_admin, show, table
+from exactmerge.cli.common import Commands, add_command, exit_code, open_admin, show, spare_blas_threads, table
 from exactmerge.cli.status import moment
 from exactmerge.errors import Unavailable
 
@@ -50,6 +50,7 @@ def _show(args: argparse.Namespace, summary: "Summary", done: str, *notes: str) 
 
 
 def _backup(args: argparse.Namespace) -> int:
+    spare_blas_threads()
     from exactmerge.client.admin.backup import back_up
 
     summary = back_up(open_admin(args), args.out, args.forget)
@@ -58,6 +59,7 @@ def _backup(args: argparse.Namespace) -> int:
 
 
 def _restore(args: argparse.Namespace) -> None:
+    spare_blas_threads()
     from exactmerge.client.admin.backup import restore, verify
 
     if args.check:

@@ -25,7 +25,6 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats import api
 from exactmerge.formats.names import check_name, check_site_name, new_site_token, token_hash
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport
-from exactmerge.rounds.obstacles import too_few_remain
 
 log = logging.getLogger(__name__)
 
@@ -261,6 +260,8 @@ class Admin(Client):
 
     def revoke_token(self, model: str, site: str) -> None:
         """Warns if too few sites remain for a round: the minimum does not fall when a site that has pulled leaves."""
+        from exactmerge.rounds.obstacles import too_few_remain  # It loads numpy, which most calls do not need.
+
         self._do("DELETE", _model(model, "sites", check_site_name(site), "token"))
         if (left := self.model_status(model)).sites < left.min_sites:
             log.warning("%s", too_few_remain(model, left.sites, left.min_sites, left.policy.close_at))
