@@ -5,7 +5,7 @@ import contextlib
 import logging
 import mmap
 import os
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -34,6 +34,8 @@ T = TypeVar("T")
 
 INDEX, BLOBS, LOCK = "backup.json", "blobs", ".lock"
 LANES = 4
+# A small blob's time is round trips and syncs, and most of a model's blobs are small.
+SMALL_BYTES, SMALL_LANES = 2 * limits.MIB, 16
 STEP_BYTES = limits.MIB
 SNAPSHOTS = 10
 WORK_S = 600.0  # for which a node may be silent while it copies a blob or writes a model's facts
@@ -98,13 +100,18 @@ def _is_whole(path: Path, blob: BlobId) -> bool:
         return False
 
 
-async def _each(items: Iterable[T], work: Callable[[T, int], Awaitable[None]]) -> None:
+async def _each(items: Iterable[T], work: Callable[[T, int], Awaitable[None]], lanes: int = LANES) -> None:
     async def lane(number: int, waiting: Iterator[T]) -> None:
         for item in waiting:
             await work(item, number)
 
     waiting = iter(items)
-    await together(lane(number, waiting) for number in range(LANES))
+    await together(lane(number, waiting) for number in range(lanes))
+
+
+async def _each_by_size(sizes: Mapping[T, int], work: Callable[[T, int], Awaitable[None]]) -> None:
+    await _each((item for item, size in sizes.items() if size <= SMALL_BYTES), work, SMALL_LANES)
+    await _each((item for item, size in sizes.items() if size > SMALL_BYTES), work)
 
 
 async def _not_whole(folder: Path, blobs: Iterable[BlobId]) -> list[BlobId]:
@@ -118,7 +125,7 @@ async def _not_whole(folder: Path, blobs: Iterable[BlobId]) -> list[BlobId]:
     return found
 
 
-async def _fetch(transport: Transport, folder: Path, blobs: list[BlobId], progress: Progress | None) -> None:
+async def _fetch(transport: Transport, folder: Path, sizes: dict[BlobId, int], progress: Progress | None) -> None:
     async def fetch(blob: BlobId, lane: int) -> None:
         draft = folder / BLOBS / f"{lane}{files.DRAFT}"
 
@@ -139,7 +146,7 @@ async def _fetch(transport: Transport, folder: Path, blobs: list[BlobId], progre
             progress(draft.stat().st_size)
         os.replace(draft, folder / BLOBS / str(blob))
 
-    await _each(blobs, fetch)
+    await _each_by_size(sizes, fetch)
 
 
 def _superseding(folder: Path, new: Backup, forget: Sequence[str]) -> Backup:
@@ -176,7 +183,7 @@ def back_up(admin: Admin, out: str | Path, forget: Sequence[str] = ()) -> Summar
             files.need_space(folder, wanted_bytes, "the backup")
             try:
                 with admin.progress_bar("backup", wanted_bytes) as bar:
-                    admin.run(_fetch(admin.transport, folder, wanted, bar))
+                    admin.run(_fetch(admin.transport, folder, {blob: sizes[blob] for blob in wanted}, bar))
                 break
             except Refused as refusal:
                 if refusal.code != "not_found":  # Otherwise rounds went on and a blob expired, so look again.
@@ -225,7 +232,7 @@ async def _send(
         if progress:
             progress(blob.size)
 
-    await _each(blobs, send)
+    await _each_by_size({blob: blob.size for blob in blobs}, send)
 
 
 def _chosen(backup: Backup, name: str) -> SavedModel:
