@@ -270,6 +270,17 @@ def test_a_small_disk_is_an_error_that_changes_nothing(federation, monkeypatch):
     assert held(site.workspace) == before
 
 
+def test_deleting_the_last_starts_weights_makes_room_and_costs_no_download(federation):
+    small, large = federation.site(folder="small"), federation.site(folder="large")
+    large.pull(rank=4)
+    for path in small.pull(rank=4).base.glob("*.safetensors"):
+        path.unlink()
+    federation.advance()
+    one, other = small.pull(rank=4), large.pull(rank=4)
+    assert (held(one), one.downloaded_bytes) == (held(other), other.downloaded_bytes)
+    assert not (small.workspace.folder / "set-aside").exists()
+
+
 @pytest.mark.parametrize(
     "options", [{"rank": -1}, {"rank": 17}, {"rank": 2.5}, {"alpha": 0}, {"alpha": np.nan}, {"targets": ["nothing"]}]
 )

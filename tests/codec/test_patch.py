@@ -1,3 +1,4 @@
+import struct
 from itertools import combinations, pairwise
 
 import numpy as np
@@ -60,6 +61,16 @@ def test_traces_in_one_pass_give_what_their_patches_give(rms):
     traces = [encode_trace(follow_patch(old, encode_patch(old, new, MATRIX), MATRIX)) for old, new in pairwise(found)]
     for first, last in combinations(range(len(found)), 2):
         assert plain(follow_traces(found[first], traces[first:last]).grid) == plain(found[last])
+
+
+@pytest.mark.parametrize("rms", [0, 1e-6, 2e-4])
+def test_a_coded_trace_of_release_0_4_0_still_leads_to_its_grid(rms):
+    for old, new in pairwise(grids((61, 203), rms=rms, rounds=12)):
+        moved = follow_patch(old, encode_patch(old, new, MATRIX), MATRIX).moved
+        trace = struct.pack("<BB?I", 2, new.cells.itemsize, new.centred, len(moved))
+        lists = np.append(np.diff(moved, prepend=0), new.cells.reshape(-1)[moved])
+        trace += encode_integers(lists, np.repeat([0, 1], len(moved))) if len(moved) else b""
+        assert plain(follow_traces(old, [trace]).grid) == plain(new)
 
 
 def test_a_patch_can_widen_the_cells():
