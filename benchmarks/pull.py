@@ -160,6 +160,7 @@ async def follow(site, action, server, url, args):
     with tempfile.TemporaryDirectory(dir=args.dir) as folder:
         for server.version in range(args.repeats + 1):
             os.sync()
+            await asyncio.sleep(args.pause)
             began = time.monotonic()
             before, after = await asyncio.to_thread(site.apply, action, (url, Path(folder), args))
             lags.append(time.monotonic() - server.last_byte_at)
@@ -199,6 +200,7 @@ if __name__ == "__main__":
     parser.add_argument("--rank", type=int, default=16)
     parser.add_argument("--cores", type=int, default=4)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--pause", type=float, default=0, help="seconds before each version, for the disk to settle")
     parser.add_argument("--mbit", type=float, default=math.inf)
     parser.add_argument("--round-trip-ms", type=float, default=0)
     asyncio.run(main(parser.parse_args()))

@@ -1,6 +1,8 @@
 """`benchmarks.pull`, with what the disk can do first, and where each pull's time went. See journal/site-state.md.
 
 python -m journal.code.pull_timeline --matrices 224 --mbit 100 --sites pull
+
+With DIRECT=1 in the environment, the folded matrices bypass the page cache. That lost.
 """
 
 import collections
@@ -36,12 +38,45 @@ def disk(matrices=96):
     print()
 
 
+def write_directly():
+    """Only for this benchmark's matrices, which are all of one size and so all aligned."""
+    import numpy as np
+
+    from exactmerge.checkpoints import tensorfile
+    from exactmerge.client.site import folding
+
+    class Aligned(folding.Scratch):
+        def __init__(self):
+            self.memory = mmap.mmap(-1, MATRIX_BYTES, mmap.MAP_PRIVATE)
+            self.memory.madvise(mmap.MADV_HUGEPAGE)
+
+        def empty(self, shape, dtype):
+            return np.frombuffer(self.memory, dtype).reshape(shape)
+
+    class Direct(folding.CheckpointWriter):
+        def __init__(self, *arguments):
+            super().__init__(*arguments)
+            for planned in self.plan.files:
+                with open(self.folder / planned.name, "r+b") as file:
+                    os.posix_fallocate(file.fileno(), 0, planned.size)
+
+        def write_matrix(self, matrix, values):
+            position = self.plan.positions[self._layout.matrices[matrix].key]
+            file = os.open(self.folder / position.file, os.O_WRONLY | os.O_DIRECT)
+            os.pwrite(file, values.view(np.uint8), position.offset)
+            os.close(file)
+
+    tensorfile.DATA_ALIGNMENT, folding.Scratch, folding.CheckpointWriter = 4096, Aligned, Direct
+
+
 def site():
     began = time.monotonic()
     from exactmerge.cli.main import main
     from exactmerge.client import files
     from exactmerge.client.site import folding, pieces, pulling, rebuilding
 
+    if os.environ.get("DIRECT"):
+        write_directly()
     spans = collections.defaultdict(list)
 
     def watch(owner, name):
