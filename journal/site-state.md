@@ -98,3 +98,42 @@ What lost:
   quicker and the site be ready later.
 - Leaving the old start for the next pull to delete needs no second process, but keeps a second folded copy between rounds.
 - Following traces while `pull --wait` waits would save 14 ms a matrix, but needs 3.8 GB of memory or of writes. It was not built.
+
+## A timeline of `pull`
+
+`code/pull_timeline.py` times each step and the disk. Full size, 100 Mbit/s, 4 cores of a quiet VM, versions 2 to 5 in each of three runs, in turns.
+The download takes 7.4 s. The runs pause for 6 s between versions, except the very first.
+
+| Seconds from the last byte until ready | First run | Second | Third | Median | Then reading `base/` |
+|---|---|---|---|---|---|
+| Before | 10.8, 2.4, 6.8, 3.5 | 9.0, 3.4, 5.1, 2.1 | 8.9, 3.7, 5.9, 2.6 | 4.4 | 0.2 to 0.5 |
+| **Plain traces** | 2.1, 5.3, 3.2, 6.0 | 8.2, 3.2, 2.7, 3.5 | 12.7, 2.4, 5.0, 2.7 | 3.3 | 0.3 to 0.6 |
+| Those, with `O_DIRECT` into preallocated files | 2.7, 6.9, 2.1, 7.7 | 8.0, 5.3, 1.7, 2.2 | 7.6, 2.2, 2.2, 1.9 | 2.4 | 2.2 to 2.7 |
+
+**`pull` still misses the 3 s, in 8 of 12 versions**, and the medians differ by less than the runs do. There are two causes, where we had guessed one.
+
+| Limit | Roofline | Seen |
+|---|---|---|
+| Cores | 3 s allows about 39 CPU s for the matrices | 32 to 39 s. With a steady disk the last matrix ends at 9 to 11 s and the sync 0.2 s later: 2.1 to 3.5 s after the last byte |
+| Disk | 8.6 GB in 10 s is 0.85 GB/s | 1.6 to 2.0 GB/s for 2 GB. In five versions of twelve it stalled: the threads waited for 7 to 34 s in all, and the sync took up to 3 s more |
+| Page cache | 19 GB | 10 ms a matrix. On a busy VM fresh pages cost up to 80 ms, and the writers of one shard queue for its lock |
+
+The stalls are the virtual disk's own. Direct writes, which pass no cache and no sync, took 9 to 20 ms a matrix in most versions and 52 to 104 in the others.
+The worst version is mostly the one after the first pull's 19 GB. We did not try a pause of a real round's length.
+
+CPU ms for a matrix now: fold 31, patch 28, head 15, page cache 14, hashes 12, old traces 12, new trace 2, small files 6.
+
+**Plain traces.** A trace was entropy coded, to save 0.4 MB a matrix. Now it is two bytes a move, under a CRC. By itself, writing one takes 1.6 ms
+against 5.5 to 7.8, and following 1, 3 and 6 takes 4.7, 7.8 and 12 ms against 8.5, 18 and 33. On 56 matrices and a busy machine, a version's matrices took
+7.4, 6.7 and 6.6 CPU s against 8.4, 7.6 and 7.1, as means of six in turns. At full size the means were 34.9 s against 35.6, which is within the noise.
+A Learner, which follows twice as many, writes 0.1 GB more a round.
+
+What lost, or was left:
+
+- `O_DIRECT` saves 3 s of system time and about 0.7 s of the wait, and the trainer's first read then takes 2 s longer. The stalls stay.
+- Keeping malloc's large buffers gave 6.6 CPU s against 7.4 in one run, no more than two runs differ by.
+- Switching the link before the sync would hide the disk, but a power cut could then leave a trainer a torn base.
+- Not tried: handing the small files' writes and deletions to another thread, so that the cores go on through a stall. In most stalls the threads waited outside the matrix's own write.
+
+**Room.** Between pulls there is one folded copy. During a pull there are two, since the old one must stay whole until the switch, so the full size needs
+27 GB and failed on a disk of 24. The manual's 3.5 times was right. It now also says how to do without the old copy.
