@@ -74,6 +74,26 @@ connector uses aiohttp's socket factory and the loop's `create_connection`, wher
 needs no headers, and links to the system's OpenSSL, since a bundled copy would miss its updates. `make test-sanitized` runs all
 native code under the address and undefined-behaviour sanitizers. Nothing checks it for data races.
 
+## Again, on 0.5.0's formats and a quiet machine
+
+The rule was the same, and `wire/` stays: **the lossless rush took 19% longer without it**, by the medians of six rounds. The ranges overlap, so
+the margin over 15% is not sure. The downloads, which are nearly all TLS, took twice as long, and their ranges hardly touch.
+
+The other side was uvloop's `create_server` and aiohttp's own connector. Five nodes had four cores each of a VM of 32 AMD EPYC vCPUs, and the load had the rest.
+A round moved 8.3 GB up and 7.1 to 9.6 GB down. That is over half of a full-size node's bytes, in uploads of 8 MB. Three runs of two rounds took turns.
+
+    python journal/code/pinned.py --nodes 5 --tls --sites 1000 --matrices 20 --width 4096 --pulls 0 --full-checks 1 --processes 12 --seed 1
+
+| Seconds | `wire/` | Median | Without | Median |
+|---|---|---|---|---|
+| Turnaround p99 | 56.2, 51.8; 42.6, 31.1; 34.1, 45.0 | 43.8 | 49.6, 56.4; 47.8, 54.3; 55.1, 43.3 | 52.0 |
+| Acknowledgement p99 | 35.0, 39.2; 20.1, 23.5; 16.6, 28.0 | 25.8 | 34.5, 39.5; 34.6, 37.3; 35.1, 34.5 | 34.9 |
+| Publish to 99% held | 5.4, 3.5; 3.2, 2.6; 3.6, 3.0 | 3.3 | 5.3, 7.7; 6.7, 6.3; 6.4, 5.7 | 6.3 |
+| CPU a node | 168, 140; 123, 90; 101, 132 | 127 | 121, 130; 112, 132; 130, 95 | 126 |
+| The stand-in, round 1, without TLS | 19.0; 18.5; 20.5 | 19.0 | 22.8; 20.1; 20.2 | 20.2 |
+
+In `wire/`'s first run the VM's cores waited 86 s for their host, against under 8 s in every other. It is counted all the same.
+
 ## Memory
 
 In a pilot, 27% of a node's CPU went to clearing fresh pages, and buffers were mapped and unmapped under the
