@@ -1,16 +1,20 @@
 """However many sites wait for a node, they leave it the time to serve them."""
 
+import asyncio
 import time
 
 import msgspec
+import pytest
 from aiohttp import web
 
 from exactmerge.client.http import transport as transporting
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.versions import POLL_S, wait_for_version
 from exactmerge.flow.constants import LONGEST_RETURN_S, RETURNS_PER_S
+from exactmerge.flow.files import FilePlan
 from exactmerge.flow.retrying import Returns
 from exactmerge.formats.api import Latest
+from exactmerge.server.gateway.crowding import TOLD_A_TURN, Crowd
 from tests.client.test_core import problem, serve  # noqa: F401
 
 
@@ -52,3 +56,22 @@ async def test_a_site_polls_for_as_long_as_a_crowded_node_would_like(serve):  # 
     async with Transport(await serve(handler), "token") as transport:
         await wait_for_version(transport, "m", 0)
     assert waits == [POLL_S, 20, POLL_S]
+
+
+async def test_a_crowd_is_told_over_many_turns_of_the_loop_and_nobody_after_their_poll_ends():
+    crowd = Crowd(FilePlan(1024), int)
+    waiting = [asyncio.create_task(crowd.turn_to_be_told(60)) for _ in range(100 * TOLD_A_TURN)]
+    await waiting[0]
+    await crowd.turn_to_be_told(0)
+    assert 0 < sum(task.done() for task in waiting) < 10 * TOLD_A_TURN
+    await asyncio.gather(*waiting)
+
+
+@pytest.mark.parametrize("total", [256, 1024, 8192, 20_000, 1 << 20])
+def test_a_node_keeps_files_for_its_own_work_and_for_uploads(total):
+    plan = FilePlan(total)
+    assert plan.waits + plan.uploads <= plan.sites < plan.connections <= total - 5 * plan.uploads
+
+
+def test_most_of_a_large_limit_on_files_is_for_sites_that_wait():
+    assert FilePlan(20_000).waits > 10_000 and FilePlan(1024).waits == 256

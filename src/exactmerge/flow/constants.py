@@ -46,8 +46,7 @@ REDIRECTS_PER_S = 10  # at most, from a saturated node's queue to other nodes, s
 MOST_QUEUED = 256  # uploads. Each probes the node while it waits, and thousands would leave it time for nothing else.
 RETURNS_PER_S = 100  # of sites that were turned away. That keeps the queue full, for about a tenth of the loop.
 LONGEST_RETURN_S = 120  # that such a site is asked to stay away
-POLLS_PER_S = 100  # of sites that wait for a version. A node asks a larger crowd for longer polls,
-LONGEST_POLL_S = 25.0  # up to this, since a site cannot tell a paused node from a quiet one until its poll ends.
+POLLS_PER_S = 100  # of sites that wait for a version. A node asks a larger crowd for longer polls.
 
 # Hedging
 STEP_BYTES = 4 * MIB  # Transfers are timed in such steps. Small slices share a request up to this size too.

@@ -73,6 +73,8 @@ async def latest(call: Call) -> Latest:
             if not has_news():
                 look_s = min(max(3.0, crowd.poll_s / 2), until - host.now())
                 await mirror.signals(call.model.name).milestone.wait(look_s)
+        if takes_a_place and has_news():
+            await crowd.turn_to_be_told(until - host.now())
     await mirror.sync_since(syncs_begun)
     if call.site:
         check_site_token(services.view, SiteName(call.path("model"), call.site), call.token)
