@@ -18,6 +18,7 @@ from exactmerge.formats.pack import Buffer
 from exactmerge.limits import MIB
 
 LANES = 4
+LANE_BYTES = MIB // 4  # Fewer come sooner on a connection that is open than a further one could shake hands.
 RUN_BYTES, LONGEST_RUN_BYTES = 4 * MIB, 16 * MIB
 RUNS_LEFT = 16  # A request longer than RUN_BYTES is at most one in this many of the bytes still to ask for.
 WINDOW_BYTES = 384 * MIB
@@ -224,7 +225,7 @@ async def download(
     """
     runs = [_Run(run, receive is not None, progress, whole) for run in coalesce(spans)]
     job = _Download(transport, runs, receive, lanes)
-    lanes = min(lanes, len(runs))
+    lanes = min(lanes, len(runs), 1 + sum(run.size for run in runs) // LANE_BYTES)
     del runs
     if lanes <= 1:
         return await job.lane(0)
