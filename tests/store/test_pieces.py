@@ -4,9 +4,10 @@ from contextlib import closing
 from itertools import pairwise
 
 import pytest
+from blake3 import blake3
 
 from exactmerge.errors import Damaged, Unavailable
-from exactmerge.formats.pack import Checker, Header
+from exactmerge.formats.pack import HELD_BYTES, SMALL_BYTES, Checker, Header, digest
 from exactmerge.rounds.facts import BlobId
 from exactmerge.server.files import File, Files
 from exactmerge.server.host import Threads
@@ -103,6 +104,24 @@ async def test_only_the_newest_blobs_stay_cached_and_all_read_back_whole(tmp_pat
     for number, blob in enumerate(blobs):
         assert store.read_parts(blob, [2, 0, 1])[1] == [b"other", bytes([number]) * 40, b""]
     assert len(let_go) == 4
+
+
+@pytest.mark.parametrize("size", [0, HELD_BYTES, HELD_BYTES + 1, SMALL_BYTES, SMALL_BYTES + 1])
+def test_a_small_part_has_the_same_hash_in_steps(size):
+    data = os.urandom(size)
+    assert digest(data) == blake3(data).hexdigest()
+
+
+@pytest.mark.parametrize("lost", range(5))
+async def test_any_missing_blob_is_noticed_within_one_pass(tmp_path, monkeypatch, files, lost):
+    monkeypatch.setattr(disk, "BLOBS_A_LOOK", 2)
+    store = disk.Disk(tmp_path, None, Meter(), files, *[Threads(4, "disk")] * 2)
+    for number in range(5):
+        store.path(blob := BlobId("m", number, "0" * 64)).touch()
+        store.add(blob, 0, is_cold=True)
+    assert all([await store.seems_whole() for _ in range(4)])
+    store.path(list(store.blobs)[lost]).unlink()
+    assert not all([await store.seems_whole() for _ in range(3)])
 
 
 async def test_a_cold_blob_leaves_the_cache_as_it_is_written(tmp_path, monkeypatch, files):

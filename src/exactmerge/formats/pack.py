@@ -25,17 +25,28 @@ MAGIC = b"EMPK"
 PREFIX = struct.Struct("<4sIQ")
 ROW = struct.Struct("<Q32s")
 MOST_PARTS = limits.MATRICES + 1
+SMALL_BYTES = 16 << 10
+HELD_BYTES = 2047  # the most that blake3 hashes without letting go of the interpreter
 
 
 class BadPrefix(Refused):
     """The one refusal that is made before any hash is checked, and so may be due to damage."""
 
 
+def _feed(hasher: blake3, data: Buffer) -> None:
+    """A few kilobytes take less time to hash than a busy interpreter takes to get back, so they go in steps."""
+    if len(data) > SMALL_BYTES:
+        hasher.update(data)
+        return
+    for offset in range(0, len(data), HELD_BYTES):
+        hasher.update(data[offset : offset + HELD_BYTES])
+
+
 def digest(*buffers: Buffer) -> str:
     """The BLAKE3 of the buffers, end to end, in hex. Buffers must be flat bytes."""
     hasher = blake3()
     for buffer in buffers:
-        hasher.update(buffer)
+        _feed(hasher, buffer)
     return hasher.hexdigest()
 
 
@@ -119,7 +130,7 @@ class Checker:
         view = memoryview(data)
         while self._part < len(self._header.sizes) and (view or not self._left):
             taken, view = view[: self._left], view[self._left :]
-            self._hasher.update(taken)
+            _feed(self._hasher, taken)
             self._left -= len(taken)
             if not self._left:
                 if self._hasher.hexdigest() != self._header.hash_of(self._part):

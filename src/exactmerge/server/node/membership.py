@@ -19,7 +19,6 @@ LEASE_S = 3
 BEAT_S = 0.5
 OVERDUE_S = 1.0  # since the last renewal, after which the loop beside the node's own takes over
 WEDGED_S = 15.0  # A node whose own loop has begun no beat for this long is as good as dead, and may lose its lease.
-LISTED_BLOBS_PER_S = 20_000  # A large folder is looked through less often.
 
 log = logging.getLogger(__name__)
 
@@ -55,10 +54,9 @@ class Membership:
     async def watch_folder(self) -> None:
         """A node that has lost files stops counting at once, and joins again as if it had been restarted."""
         disk = self._store.disk
-        if self._store.holdings.incarnation and await disk.forget_missing():
+        if self._store.holdings.incarnation and not await disk.seems_whole() and await disk.forget_missing():
             log.error("files are missing from %s, so this node joins again without them", disk.folder)
             self._store.holdings.incarnation = 0
-        await asyncio.sleep(len(disk.blobs) / LISTED_BLOBS_PER_S)
 
     async def stay(self) -> None:
         """Raises Refused once this node has been removed, or another process has taken its name."""

@@ -34,6 +34,7 @@ FULL_FOR_S = 30.0  # after a blob found no room: longer than any pause before it
 # pages: on a VM that hands free memory back to its host, fresh ones cost more than all else that a write does.
 WARM_BYTES = 1024 * MIB
 COLD_SYNC_BYTES = 8 * MIB  # A blob that nobody reads soon is let go as it is written, so it reuses its own pages.
+BLOBS_A_LOOK = 64
 FOLDERS = ("blobs", "partial", "forms")  # The last is for adapters that are being converted.
 
 
@@ -70,6 +71,7 @@ class Disk:
         self._warm: dict[BlobId, int] = {}  # oldest first
         self._warm_bytes = 0
         self._full_until = 0.0
+        self._to_look_for: list[BlobId] = []
         self.cut: dict[Path, tuple[BlobId, int]] = {}
         files.lock(folder)
         files.remove_folder(folder / "forms")
@@ -90,6 +92,13 @@ class Disk:
             self.files.make_folder(self.folder / name)
         self.files.sync_folder(self.folder)
         self.files.sync_folder(self.folder.parent)
+
+    async def seems_whole(self) -> bool:
+        """Looks for the folders, and for a few blobs in turn. A listing lets go of the interpreter for every name."""
+        self._to_look_for = self._to_look_for or list(self.blobs)
+        blobs, self._to_look_for = self._to_look_for[:BLOBS_A_LOOK], self._to_look_for[BLOBS_A_LOOK:]
+        paths = [self.folder / name for name in FOLDERS] + [self.path(blob) for blob in blobs if blob in self.blobs]
+        return await self.wait_for(lambda: all(map(self.files.exists, paths)))
 
     async def forget_missing(self) -> bool:
         """Whether something else has removed blobs or folders. The disk then no longer claims those blobs."""
