@@ -25,6 +25,8 @@ from exactmerge.server.ledger.sqlite_writer import Call, WriterProcess
 MOST_IN_A_GROUP = 256
 BUSY_POLL_S = 0.002
 IDLE_POLL_S = 0.025
+LOOKING_SHARE = 0.05  # of the time. A look takes the interpreter a dozen times, which is slow only on a busy node.
+LONGEST_REST_S = 0.1
 SWEEP_S = 0.5
 CLOSE_S = 1.0
 
@@ -112,18 +114,19 @@ class _Poller:
         self.worker = _Worker(path, writes=False)
         self.nudged = threading.Event()
         self._after = after
-        self._changed_s = time.monotonic()
+        self._changed_s, self._rest_s = time.monotonic(), 0.0
 
     def wait(self, tables: Tables) -> list[Change] | None:
         """The next changes, which may be none yet. None says that a lease is due to end."""
         end_s = time.monotonic() + SWEEP_S
         while (now_s := time.monotonic()) < end_s:
+            self.nudged.wait(max(self._rest_s, min(IDLE_POLL_S, BUSY_POLL_S + (now_s - self._changed_s) / 20)))
             self.nudged.clear()
-            if tables.revision() > self._after:
-                changes = tables.changes(self._after)
+            began_s, changes = time.monotonic(), tables.changes(self._after)
+            self._rest_s = min(LONGEST_REST_S, (time.monotonic() - began_s) / LOOKING_SHARE)
+            if changes:
                 self._after, self._changed_s = changes[-1].revision, now_s
                 return changes
-            self.nudged.wait(min(IDLE_POLL_S, BUSY_POLL_S + (now_s - self._changed_s) / 20))
         return None if tables.expired_leases() else []
 
 

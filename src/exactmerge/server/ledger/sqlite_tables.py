@@ -27,6 +27,12 @@ SCHEMA = (
 
 # Processes on one machine share the monotonic clock. A renewal far in its future was made before a reboot.
 EXPIRED_LEASES = "SELECT id FROM leases WHERE abs(? - renewed_s) > ttl_s"
+# As one value, since sqlite3 lets go of the interpreter for each row and column. Rows are numbered as they are written.
+CHANGES = """
+    SELECT (SELECT compacted FROM progress), group_concat(
+        rowid || ' ' || revision || ' ' || hex(key) || ' ' || CASE WHEN value IS NULL THEN '-' ELSE hex(value) END
+    ) FROM history WHERE revision BETWEEN ? AND ?
+"""
 
 
 class Tables:
@@ -68,15 +74,14 @@ class Tables:
             return Snapshot(self.revision(), [Change(key.decode(), value, revision) for key, value, revision in rows])
 
     def changes(self, after: int) -> list[Change]:
-        with self.transaction():
-            compacted = self._run("SELECT compacted FROM progress").fetchone()[0]
-            if after + 1 < compacted:
-                raise Unavailable(f"the ledger's history before revision {compacted} is compacted")
-            rows = self._run(
-                "SELECT key, value, revision FROM history WHERE revision BETWEEN ? AND ? ORDER BY revision, rowid",
-                (after + 1, after + WATCH_BATCH_REVISIONS),
-            )
-            return [Change(key.decode(), value, revision) for key, value, revision in rows]
+        compacted, joined = self._run(CHANGES, (after + 1, after + WATCH_BATCH_REVISIONS)).fetchone()
+        if after + 1 < compacted:
+            raise Unavailable(f"the ledger's history before revision {compacted} is compacted")
+        rows = sorted((row.split(" ") for row in joined.split(",")), key=lambda row: int(row[0])) if joined else ()
+        return [
+            Change(bytes.fromhex(key).decode(), None if value == "-" else bytes.fromhex(value), int(revision))
+            for _, revision, key, value in rows
+        ]
 
     def expired_leases(self) -> list[int]:
         return [lease for (lease,) in self._run(EXPIRED_LEASES, (time.monotonic(),))]
