@@ -1,5 +1,6 @@
 """What a local cluster consists of, and the files that follow from it. The plan is kept in cluster.json."""
 
+import os
 import secrets
 from collections.abc import Mapping
 from pathlib import Path
@@ -19,6 +20,7 @@ from exactmerge.limits import MIB
 from exactmerge.server.node.config import NodeConfig
 
 PLAN_FILE = "cluster.json"
+FEWEST_THREADS = 4  # of a node, since the others are often idle while it works
 HOST = "127.0.0.1"
 DEFAULT_NODES = 3
 MOST_NODES = 256
@@ -115,6 +117,7 @@ def _first_plan(ledger: LedgerKind, tls: bool) -> Plan:
 
 def _node_settings(plan: Plan, name: str) -> dict[str, object]:
     etcd = [plan.url(client) for client, *_ in plan.members.values()]
+    cores = len(os.sched_getaffinity(0))
     return {
         "name": name,
         "port": plan.nodes[name],
@@ -125,6 +128,7 @@ def _node_settings(plan: Plan, name: str) -> dict[str, object]:
         **({"etcd": etcd} if etcd else {"sqlite": "../ledger/ledger.db"}),
         "tls": _tls_files(plan),
         "memory_bytes": max(512 * MIB, psutil.virtual_memory().total // len(plan.nodes)),  # They share the machine.
+        "threads": min(cores, max(FEWEST_THREADS, cores // len(plan.nodes))),
         **plan.settings,
     }
 
