@@ -97,6 +97,7 @@ class Loader:
         # Python's collector would otherwise walk every upload's arrays again and again while the clock runs.
         gc.collect()
         gc.freeze()
+        gc.disable()  # Nor should it walk the connections of all the sites, of which a real one has only its own.
         started_at = await link.receive(float)
         for one in sites:
             one.run.trained_at = started_at + delays_s[one.run.site]
@@ -120,6 +121,7 @@ class Loader:
             await together([self._report(link, sites, following, began_cpu_s), link.receive(type(None))])
         finally:
             gc.unfreeze()
+            gc.enable()
             for task in (watch, *following):
                 task.cancel()
 
