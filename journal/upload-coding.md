@@ -83,6 +83,6 @@ estimated error would save 96 of them, but then the tolerance would not be a bou
 ## Other choices
 
 - The tolerance holds for each matrix. Sharing it out over a whole upload would save more, and could leave a small matrix as noise.
-- A site codes everything before it sends, since a pack's name is the hash of its parts. That is under half a second of 18 or 149.
+- A site codes everything before it sends, since a pack's name is the hash of its parts. That is about half a second of 18 or 149 ([more](coding-in-runs.md)).
 - A version is kept while uploads that are coded against it are. Its head shares a blob with its residual, so it cannot be kept alone.
 - The fuzzer found nothing in 330,000 runs with the address and undefined-behaviour sanitizers.
