@@ -89,3 +89,5 @@ the first one leaves, so a kill loses nothing. Its name is durable by then, so a
 the same bytes again. A push returns only once the bytes are durable too.
 
 **The goal of 1.2 is still missed, by 0.8 to 1.1 s.** About 2 s now lie between the request and the receipt, where eleven clients lose 0.3.
+We suspect the node's own syncs, but did not time them. It syncs an upload after 32 MiB and reads no more of it meanwhile, and here all ninety
+get there together, with 3 GB. A smaller `SYNC_EVERY_BYTES` is the next thing to try.
