@@ -29,7 +29,27 @@ No step is a quarter of the whole. At width 576 most of the time is in calls of 
 | Stacking runs of small matrices in each call | Not built. The pilot has 3.5 matrices a thread, so over a hundred sleeps a matrix would stay. And every retry in `starts.py` is for one matrix. |
 | One thread at a time in the short calls, or fewer finishers | [Lost earlier](small-cases.md) |
 
-BOX
+## The result
+
+Three runs in turns. The small model has 120 matrices of 576 x 576 on three local nodes. On a quiet machine of 32 cores:
+
+| Seconds | 0.3.0 | Eight workers |
+|---|---|---|
+| Pilot, turnaround p99 | 1.28, 1.22, 1.16 | 1.29, 1.24, 1.31; worst round 1.42 |
+| Close | 1.12, 1.05, 1.06 | 0.84, 0.87, 0.89 |
+| Push | 0.11, 0.12, 0.13 | 0.21, 0.19, 0.22 |
+| Pull | 0.81, 0.80, 0.82 | 0.67, 0.66, 0.65 |
+
+The push has hashing and coding in it, which last took 0.11 s. On 8 cores of a busy machine, where the last column also has that hour's changes to a site's coding:
+
+| Seconds | 0.3.0 | Threads | Eight workers |
+|---|---|---|---|
+| Pilot | 1.15, 0.97, 0.93 | 1.83, 1.44, 1.51 | 1.50, 0.99, 1.27 |
+| Close | 1.15, 1.09, 1.12 | 1.96, 1.68, 1.64 | 1.03, 1.17, 0.99 |
+
+The pilot's close to its publish now takes 0.58 to 0.66 s, against 0.70 to 0.99 in 0.3.0. What it still loses is before the close: its uploads are decoded
+and checked, and end at 0.43 to 0.57 s against 0.25. A matrix spends about 27 ms on its way to a worker, and 60 there. One call for all its arrays,
+a larger socket buffer, and earlier reads of the last version each changed nothing.
 
 ## Choices within the workers
 

@@ -3,8 +3,8 @@
 ## The problem
 
 0.4.0 made everything small slower than 0.3.0 (`b617721`): the pilot twice, and the pull of a model with 120 matrices of 576 x 576
-2.4 times. The aim was to be no slower than 0.3.0. **The pull now is quicker. The push is near it once its coding is allowed for, and the close and the pilot are not.**
-The newest figures are under [the second attempt](#a-second-attempt-from-timelines).
+2.4 times. The aim was to be no slower than 0.3.0. The two attempts here mended the pull and the push.
+**The close and the pilot took [worker processes](finishing.md), and the newest figures are there.**
 
 Three runs in turns on a quiet machine of 32 cores. The small model has three local nodes and sites of ranks 8, 32 and 64, and each
 figure is the median of four rounds. The pilot is `exactmerge bench --preset pilot --rounds 4`.
@@ -86,7 +86,7 @@ In a process that does nothing else, finishing stops gaining at three threads:
 | Sleeps a matrix at 1024 | 2 | 29 | 48 | 116 | 312 | 3 |
 
 By samples, only about 6 ms of a matrix of 1024 holds the interpreter's lock. We take the rest of the 22 to be handing it over, which on this VM
-wakes a halted core. Finishers in processes would save the pilot about 0.4 s, which is most of its miss. They were not built.
+wakes a halted core. Finishers in processes would save the pilot about 0.4 s, which is most of its miss. They [came later](finishing.md).
 
 Three runs each, on 8 cores of a machine whose other cores were busy. The first three columns were timed in turns, and the last after them.
 
