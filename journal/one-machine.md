@@ -2,6 +2,8 @@
 
 ## 0.5.0: the stand-in waits for the interpreter's lock
 
+[Crowds](crowds.md) has the changes that followed these measurements.
+
 The goal was half of 0.4.0's turnaround. These are round 2 of `bench --preset stand-in`, in turns on a quiet VM of 32 AMD EPYC vCPUs.
 
 | Three runs | 0.4.0 | 2d5570d | The same, with nodes on Python 3.14t |
