@@ -79,3 +79,40 @@ the heap. A node also checks four copies at once, which took that part of an aud
   Most is importing numpy and aiohttp. Calling `gc.freeze()` before the exit took imports and exit from 0.73 to 0.54 s of
   CPU (medians of 15).
 - Push through HTTP is about as quick as from Python, and `pull.tar` about as quick as a first pull.
+
+## Backups, reviewing and TLS
+
+The sections above are of earlier releases. These runs had TLS and a quiet machine of 32 cores. A cell is the command, Python, and HTTP where
+there is such a way, in the second of two runs. A third ran past the time that we had allowed it. The floor is that of the bytes alone.
+
+| Seconds | tiny | 135m | Floor | wide | Floor |
+|---|---|---|---|---|---|
+| Status | 0.34, 0.02 | 0.35, 0.02 | | 0.36, 0.02 | |
+| Create | 0.64, 0.14 | 2.25, 1.69 | 0.32 | 1.02, 0.48 | 0.15 |
+| First pull | 0.69, 0.14, 0.05 | 2.15, 1.62, 0.95 | 0.32 | 1.22, 0.61, 0.91 | 0.14 |
+| New version | 0.63, 0.11 | 1.32, 0.73 | 0.15 | 0.93, 0.34 | 0.08 |
+| Push | 0.61, 0.06, 0.07 | 0.91, 0.20, 0.15 | 0.02 | 0.66, 0.07, 0.08 | 0.00 |
+| Report | 0.39, 0.01, 0.03 | 0.39, 0.01, 0.03 | | 0.36, 0.01, 0.02 | |
+| Close, until held | 0.47, 0.07, 0.10 | 1.11, 0.84, 0.89 | | 1.56, 0.98, 1.07 | |
+| Exclude, without the new merge | 0.41, 0.02, 0.03 | 0.38, 0.03, 0.03 | | 0.40, 0.01, 0.03 | |
+| Approve | 0.44, 0.02, 0.04 | 0.43, 0.02, 0.04 | | 0.35, 0.01, 0.02 | |
+| Roll back | 0.49, 0.11, 0.13 | 1.92, 2.16, 2.16 | | 1.21, 0.83, 0.90 | |
+| Export | 0.55, 0.07 | 1.67, 1.16 | 0.57 | 2.27, 1.88 | 0.71 |
+| Export `--lora 32` | 0.56, 0.05 | 2.36, 1.31 | 0.25 | 2.44, 1.96 | 0.56 |
+| Audit | 0.63, 0.10 | 2.85, 2.04 | 0.43 | 3.33, 2.90 | 0.86 |
+| Backup | 0.65, 0.19 | 2.93, 2.15 | 0.65 | 2.51, 1.57 | 0.74 |
+| Backup with nothing new | 0.53, 0.06 | 1.18, 0.43 | | 0.67, 0.11 | |
+| Check a backup | 0.51, 0.02 | 1.17, 0.45 | | 0.58, 0.09 | |
+| Restore | 0.84, 0.31 | 5.63, 5.15 | 0.65 | 2.48, 1.94 | 0.74 |
+
+The worst gap was the restore of 135m. Its backup has hundreds of small blobs, each with a request, three copies and ledger writes, and a profile of the nodes has no hot spot.
+The worst for a small step was the command's start-up: one warning's text made every admin's command load numpy. Both changes, on 135m, in turns:
+
+| Seconds | Before | After |
+|---|---|---|
+| Blobs up to 2 MiB go sixteen at a time, not four: restore from Python | 6.37, 6.94, 6.19 | 4.83, 5.15 |
+| The same: backup | 2.67, 2.70, 2.55 | 2.31, 2.15 |
+| No numpy: `round report` as a command | 0.65, 0.49, 0.43 | 0.37, 0.39 |
+
+**A restore is still eight times its floor.** What is left is to store a run of small blobs with one request and one ledger write, as creation does.
+Importing aiohttp is half of the start-up that remains.
