@@ -89,7 +89,9 @@ which also helps while a dead node still has its lease. That took the step from 
 
 ## What is left
 
-With 2,000 sites, [every case in a rush](../docs/failures.md#one-failed-node) adds under 6 s. On clinic links three cases at the peak miss the goal of 8 s: slowed added 9.7, lost 8.8 and paused 8.3.
+With the changes above, [the simulated cases](../docs/failures.md#one-failed-node) at the peak on clinic links add 6.4 to 8.0 s, on one seed. The rest of this section is from before them.
+
+With 2,000 sites, every case in a rush added under 6 s. On clinic links three cases at the peak missed the goal of 8 s: slowed added 9.7, lost 8.8 and paused 8.3.
 Lost had added 7.8, before the simulator charged for requests and the retries were bounded; we did not trace the difference. A first round hides this, since it is 6 s slower when healthy.
 
 We traced the uploads of rank 64 with 400 sites on a fifth of the nodes' links. The site left a lost node 3 s after the fault. But it had sent 8 MB, and the second holder had only 2:

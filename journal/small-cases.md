@@ -106,6 +106,8 @@ Three runs each, on 8 cores of a machine whose other cores were busy. The first 
 
 ### Coding at a tolerance of 0.1
 
+[Coding in runs](coding-in-runs.md) came after this, and has the newer figures.
+
 A record tries about 13 plans of a few microseconds each, and each let go of the lock. Up to rank 64 they now keep it, with the same bytes.
 Seconds for 224 records on 4 cores, as medians of five in turns within one process, or of three at rank 64:
 
