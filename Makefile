@@ -36,10 +36,11 @@ lint: $(VENV)/.installed-for-tests
 	$(BIN)/mypy
 
 # The wheel is built from the sdist, which shows that the sdist is whole. It leaves OpenSSL to the system, which updates it.
+# auditwheel refuses a module that does not name its C library, and the linker leaves that out where no call needs it.
 dist: $(VENV)/.installed
 	$(PIP) auditwheel build patchelf
 	rm -rf dist
-	$(BIN)/python -m build
+	LDFLAGS=-Wl,--no-as-needed $(BIN)/python -m build
 	$(BIN)/auditwheel repair --exclude 'libssl.so.*' --exclude 'libcrypto.so.*' --wheel-dir dist dist/*-linux_*.whl
 	rm dist/*-linux_*.whl
 

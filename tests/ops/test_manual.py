@@ -18,7 +18,7 @@ from tests.ops.tools import ROOT
 
 PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
 # What a reader is meant to fill in, where the parser would not take the word itself.
-PLACEHOLDERS = {"V": "1", "I/72": "0/72"}
+PLACEHOLDERS = {"V": "1", "I/100": "0/100"}
 TRAIN = """
 import os, shutil
 import numpy as np
