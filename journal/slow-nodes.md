@@ -109,5 +109,8 @@ Without the detection they add 13 to 20 s, and with it under 2 s. Switching each
 - The check that a rush loads all nodes alike passes without choosing the least loaded holder: the busiest took 1.05 times the mean, against 1.17 with it, on one seed of six alike nodes.
   What it really guards is the sites' random order of nodes. The choice of holder has no scenario of its own.
 
+The slow disk's control once failed: without the detection it added 9.2 s, under the limit of 10. Covering had come since, and does part of the same job. Over four seeds it
+added 9.3 to 14.8 s without the detection, 11.5 to 16.1 without both, and under 1.7 with the detection alone. The case must now also keep its limit without covering, and the control has neither.
+
 `spread` took two rounds of 2,000 sites for each case. It now forks the process at each fault. Our first forks added up to 5 s too much, because a client that sees a new
 process id starts afresh and forgets which nodes are down. The two later rows of the table above have that flaw.

@@ -49,7 +49,7 @@ def added_s(rounds):
         ("slow-link", "start", 0.3, "rush", switches.detection),
         ("slow-cores", "start", 0.3, "rush", switches.detection),
         ("throttled", "start", 0.3, "rush", switches.timing_by_the_wall),
-        ("slow-disk", "start", 0.3, "rush", switches.detection),
+        ("slow-disk", "start", 0.3, "rush", switches.relief),
         ("paused", "close", 0.2, "rush", switches.takeover),
         ("lost", "close", 0.2, "clinic", switches.takeover),
         ("slow", "start", 2, "clinic", switches.relief),
