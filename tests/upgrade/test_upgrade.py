@@ -23,7 +23,7 @@ from tests.upgrade.earlier import EXAMPLES, EXCLUDED, RANKS, TOLERANCE, sent_by,
 ROOT = Path(__file__).parents[2]
 LAST = "41410cf"  # 0.4.0, with ledger and backup 3
 # The first has all formats at 1, and the second is 0.3.0, with ledger and backup 2.
-STORED = [("9e8d54a", "sqlite"), ("b617721", "etcd"), (LAST, "sqlite"), (LAST, "etcd")]
+STORED = [(commit, ledger) for commit in ("9e8d54a", "b617721", LAST) for ledger in ("sqlite", "etcd")]
 
 pytestmark = pytest.mark.skipif(not (ROOT / ".git").exists(), reason="a source archive lacks the earlier releases")
 
