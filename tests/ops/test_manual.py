@@ -126,7 +126,7 @@ def test_a_programme_by_the_manual(shell, start_cluster, tmp_path):
     admin("exactmerge model policy notes --close-at none")
     admin(block("docs/admin.md", "site import"))
     admin(block("docs/reviewing.md", "--settings"))
-    for site, page, start in (("clinic-8", "uploads", "--upload-tolerance"), ("clinic-9", "reviewing", "--metrics")):
+    for site, page, start in (("clinic-8", "uploads", "--upload-tolerance"), ("clinic-9", "reports", "--metrics")):
         as_site = train_as(site)
         for line in block(f"docs/{page}.md", start).splitlines():
             shell(line, **as_site if " push " in line else as_admin)
