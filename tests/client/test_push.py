@@ -204,6 +204,17 @@ def test_a_push_after_a_power_cut_mends_the_kept_upload_and_counts_once(federati
     assert counted(federation) == 1
 
 
+def test_an_upload_that_a_power_cut_has_damaged_is_never_called_refused(federation):
+    site = federation.site()
+    trained = federation.train(site.pull(rank=4))
+    site.push(trained, examples=1)
+    kept(site)[0].write_bytes(b"")
+    federation.admin.revoke_token(federation.model, "a")
+    with pytest.raises(ExactMergeError) as raised:
+        site.push(trained, examples=1)
+    assert (raised.value.code, counted(federation)) == ("unknown", 1)
+
+
 def test_a_restarted_site_sends_a_lost_upload_again(start_cluster, tmp_path):
     cluster = start_cluster(dir=tmp_path / "cluster", nodes=1)
     federation = Federation(cluster, tmp_path)

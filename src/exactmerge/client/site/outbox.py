@@ -25,9 +25,6 @@ class Outbox:
     def _path(self, round: int, name: str) -> Path:
         return self.folder / f"{round}.{name}"
 
-    def has(self, round: int, name: str) -> bool:
-        return self._path(round, name).exists()
-
     def names(self, round: int) -> list[str]:
         return sorted(path.name.partition(".")[2] for path in self.folder.glob(f"{round}.{'?' * 64}"))
 
@@ -47,7 +44,7 @@ class Outbox:
         return None
 
     def keep(self, round: int, name: str, buffers: Sequence[Buffer]) -> None:
-        """It outlasts a kill. Until `syncing` has ended, a power cut may leave it damaged, but does leave its name."""
+        """It outlasts a kill. Until `syncing` has ended, a power cut may leave it damaged."""
         write_whole(self._path(round, name), buffers, durable=False, mode=0o600)
         sync(self.folder)
 

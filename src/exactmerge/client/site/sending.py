@@ -8,6 +8,7 @@ from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.blocking import Client
+from exactmerge.client.http.transport import in_doubt
 from exactmerge.client.http.uploading import send_upload
 from exactmerge.client.http.versions import get_latest
 from exactmerge.client.site.history import Sent
@@ -101,10 +102,14 @@ class Sender:
     ) -> Receipt:
         round, outbox = cover.version + 1, self._workspace.outbox
 
+        def was_sent() -> bool:
+            """The history is durable before an upload's first byte leaves. The outbox is not."""
+            return Sent(draft.cover.factors, cover.site) in self._workspace.history().sent
+
         def attempt(name: str, buffers: Sequence[Buffer], tried_before: bool) -> Receipt:
             sent = Sent(draft.cover.factors, cover.site)
             adapter = adapter_name(sent.factors, cover.examples)
-            is_new = sent not in self._workspace.history().sent
+            is_new = not was_sent()
             try:
                 self._workspace.remember(lambda history: history.sending(sent, cover.vouched))
                 with outbox.syncing(round, name):
@@ -134,7 +139,10 @@ class Sender:
                 except Refused as refusal:
                     if refusal.code not in ("tolerance", "upgrade"):
                         raise
-            now = self._client.run(get_latest(self._client.transport, self._model))
+            try:
+                now = self._client.run(get_latest(self._client.transport, self._model))
+            except Refused as refusal:
+                raise in_doubt(refusal) if was_sent() else refusal from None
             warn_unless_private(now, metrics)
             tolerance, largest_updates = 0.0, []
             if not exact:
@@ -146,9 +154,8 @@ class Sender:
                 self._workspace.earlier.check(records, start, stamp, cover.vouched)
             except Refused as refusal:
                 raise _long_past(cover.version) if refusal.code == "not_found" else refusal from None
-            tried_before = outbox.has(round, header.name)
             outbox.keep(round, header.name, buffers)
-            return attempt(header.name, buffers, tried_before)
+            return attempt(header.name, buffers, was_sent())
 
     def _published(self, number: int, manifest: str) -> Unfolded:
         return Unfolded.load(self._client, self._workspace.pieces, self._model, number, manifest)
