@@ -6,6 +6,7 @@ from contextlib import closing
 from functools import partial
 
 import numpy as np
+import psutil
 import pytest
 from threadpoolctl import threadpool_limits
 
@@ -17,9 +18,12 @@ from exactmerge.codec.patch import decode_grid
 from exactmerge.codec.residual import unpack_residual
 from exactmerge.formats.manifest import KINDS, Piece
 from exactmerge.limits import MIB
+from exactmerge.server import parcels
 from exactmerge.server import workers as module
 from exactmerge.server.merger.results import SiteState, Weights, from_sum
 from exactmerge.server.workers import Workers
+from tests.arithmetic.test_counts import counted
+from tests.drivers.programs import wait_until
 
 
 @pytest.fixture
@@ -33,6 +37,7 @@ def summed(head, precise):
     for _ in range(20):  # More than one batch holds, so part of the sum is already multiplied.
         b, a = (part + random.normal(0, 1e-3, part.shape).astype("f4") for part in starting_factors(head, 16, 2.0, 0))
         total.add(Factors(b, a, 2.0, 16), 1)
+    total.add(*counted(random, head, 16, 1))
     return total
 
 
@@ -57,7 +62,7 @@ def test_a_worker_makes_the_same_result_as_a_thread(workers, shape, precise):
     head, residual, grid = first_head(*shape, 16, 0), None, None
     for number in (1, 2, 3):
         earlier = Weights(head, residual, grid), SiteState(original, piece, piece, head, grid, BFLOAT16)
-        work = partial(from_sum, summed(head, precise), 20, map, number, *earlier, 0)
+        work = partial(from_sum, summed(head, precise), 21, map, number, *earlier, 0)
         there, process = workers.call(partial(with_its_process, work))
         here = work()
         assert process != os.getpid()
@@ -76,6 +81,18 @@ def test_the_caller_does_the_work_of_a_worker_that_dies_or_stalls(monkeypatch, c
         assert workers.call(partial(signal_if_a_worker, os.getpid(), number)) == os.getpid()
         assert workers.call(os.getpid) == os.getpid()
         assert caplog.text.count("is lost") == 1
+
+
+def test_a_worker_whose_answer_finds_no_memory_is_ended(workers, monkeypatch):
+    """Or it would wait for good to be heard, and keep all that it holds."""
+
+    def no_memory(_):
+        raise MemoryError
+
+    worker = psutil.Process(workers.call(os.getpid))
+    monkeypatch.setattr(parcels, "receive", no_memory)
+    assert workers.call(partial(bytes, 8 * MIB)) == bytes(8 * MIB)
+    assert wait_until(lambda: worker.status() == psutil.STATUS_ZOMBIE, 10)
 
 
 def test_an_error_reaches_the_caller_and_the_worker_goes_on(workers):

@@ -74,8 +74,8 @@ class Workers:
         try:
             parcels.send(worker.link, work)
             results, worker.cpu_s = parcels.receive(worker.link)
-        except OSError as error:
-            log.warning("worker process %s is lost, so a thread takes its place: %s", worker.process.pid, error)
+        except (OSError, MemoryError) as error:  # Half a parcel may be left in the link.
+            log.warning("worker process %s is lost, so a thread takes its place: %r", worker.process.pid, error)
             worker.process.kill()
         else:
             self._idle.append(worker)
