@@ -59,8 +59,10 @@ def test_patches_end_in_the_bytes_of_a_first_pull(cluster, tmp_path):
     assert len(site.workspace.pieces.names()) == len(federation.site(folder="new-6").workspace.pieces.names())
 
 
-def test_a_site_that_follows_fetches_patches_and_seldom_writes_a_grid(cluster, tmp_path, monkeypatch):
-    monkeypatch.setattr(rebuilding, "SMALL_ENTRIES", 0)
+@pytest.mark.parametrize("are_small", [False, True])
+def test_a_site_that_follows_fetches_patches_and_seldom_writes_a_large_grid(cluster, tmp_path, monkeypatch, are_small):
+    if not are_small:
+        monkeypatch.setattr(rebuilding, "SMALL_ENTRIES", 0)
     federation = Federation(cluster, tmp_path, width=256, max_rank=8, keep_versions=2, keep_uploads=0)
     site, written, bases, sparse = federation.site(), set(), {}, []
 
@@ -85,7 +87,7 @@ def test_a_site_that_follows_fetches_patches_and_seldom_writes_a_grid(cluster, t
         assert all(np.array_equal(found[spec.key], bases[at]) for at, spec in enumerate(version.layout.matrices))
         written |= {name for name in site.workspace.pieces.names() if name.startswith("cells.0.")}
         assert sum(name.startswith("manifest") for name in site.workspace.pieces.names()) <= WRITE_EVERY_FOLDING
-    assert len(written) == 3 and len(sparse) >= rounds
+    assert len(written) == (rounds if are_small else 3) and len(sparse) >= rounds
     assert held(start) == held(federation.site(folder="new").pull(rank=8))
 
 

@@ -1,5 +1,7 @@
 """Counted records whose units no honest site would choose. Any that the gateway's checks pass must merge exactly."""
 
+from contextlib import nullcontext
+
 import numpy as np
 import pytest
 
@@ -35,6 +37,30 @@ def odd_units(rng, rank, weight):
         a[at] = rng.choice([2.0 ** rng.uniform(-105, -4), 0, -1e-4, np.nan, np.inf], p=[0.92, *[0.02] * 4])
         exponents[at] = rng.integers(-150, 130) if rng.random() < 0.9 else rng.integers(-(2**15), 2**15)
     return Units(weight, a, exponents)
+
+
+@pytest.mark.parametrize(
+    ("a_unit", "b_unit", "is_taken"),
+    [
+        (-6, -15, True),
+        (-5, -15, False),
+        (-99, -15, True),
+        (-100, -15, False),
+        (-15, -99, True),
+        (-15, -100, False),
+        (-15, 99, True),
+        (-15, 100, False),
+    ],
+)
+def test_units_beyond_their_range_are_refused(a_unit, b_unit, is_taken):
+    """Given as powers of two. Later checks refuse most such records too, and would hide the loss of this one."""
+    factors, head = case(70, 45, rank=1, start_rank=1, scale=1.0)
+    units = Units(1, np.array([2.0**a_unit], BFLOAT16), np.array([a_unit + b_unit], np.int16))
+    layout = layout_of(factors)
+    run = [Parsed(parse_record(coded_in(units, factors, head), layout, 0), 0, head)]
+    for decode in (decode_to_judge, decode_to_merge):
+        with nullcontext() if is_taken else pytest.raises(Refused, match="malformed"):
+            assert len(decode(run, layout)) == 1
 
 
 @pytest.mark.parametrize("has_integers", sorted({0, _integers.IS_AVAILABLE}))
