@@ -10,7 +10,7 @@ import asyncio
 import multiprocessing
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -51,8 +51,11 @@ def model(matrices: int, width: int, nodes: int, tls: bool) -> Iterator[tuple[Lo
             down(folder)
 
 
-def cpu_s(cluster: LocalCluster) -> float:
-    return sum(sum(psutil.Process(node.pid).cpu_times()[:2]) for node in cluster.nodes)
+def cpu_clock(cluster: LocalCluster) -> Callable[[], float]:
+    """The CPU seconds of the nodes and their workers."""
+    nodes = [psutil.Process(node.pid) for node in cluster.nodes]
+    processes = nodes + [child for node in nodes for child in node.children()]
+    return lambda: sum(sum(process.cpu_times()[:2]) for process in processes)
 
 
 def noise(matrices: int, width: int, rank: int) -> list[Factors]:
@@ -136,10 +139,11 @@ def senders(args: argparse.Namespace) -> None:
 def matrices(args: argparse.Namespace) -> None:
     for count in args.counts:
         with model(count, 16, 3, tls=False) as (cluster, admin):
-            tokens, before, started = admin.add_sites("m", ["site"]), cpu_s(cluster), time.monotonic()
+            tokens, cpu_s = admin.add_sites("m", ["site"]), cpu_clock(cluster)
+            before, started = cpu_s(), time.monotonic()
             asyncio.run(upload_all(cluster, admin, tokens, (count, 16, 4), None))
             admin.close_round("m", wait=True)
-            seconds, used = time.monotonic() - started, cpu_s(cluster) - before
+            seconds, used = time.monotonic() - started, cpu_s() - before
             print(f"{count} matrices: {seconds:.2f} s from upload to publish, {used:.1f} CPU s in nodes", flush=True)
 
 

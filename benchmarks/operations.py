@@ -1,8 +1,8 @@
 """Times what people do to a cluster, through each interface, on three local nodes with and without TLS.
 
-    python benchmarks/operations.py --dir /scratch --sizes tiny,135m,wide
+    python -m benchmarks.operations --dir /scratch --sizes tiny,135m,wide
 
-Each repeat is a round with new adapters, and every pull and export is checked against a float64 sum kept here.
+Each repeat is a round with new adapters, and every pull and export is checked against a float64 sum in truth.py.
 An operation's floor is the longer of two times, both measured first: sending its bytes over one loopback connection
 and hashing them, and writing and syncing one copy of its files. It allows nothing for arithmetic. The floor of
 start-up is that of Python itself. The larger sizes need 12 GB of disk.
@@ -29,113 +29,17 @@ from pathlib import Path
 import msgspec
 import numpy as np
 from blake3 import blake3
-from safetensors import safe_open
-from safetensors.numpy import load_file, save_file
-from threadpoolctl import threadpool_limits
 
+from benchmarks.flow import cpu_clock
+from benchmarks.truth import RANK, SIZES, TARGETS, WEIGHTS, Truth, folder_bytes, require
 from exactmerge import Admin, Site
-from exactmerge.arithmetic.types import BFLOAT16
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore, verify
 from exactmerge.deploy import local
 from exactmerge.server.node.config import load_config
 
-RANK = 32
-WEIGHT_RMS, UPDATE_RMS = 0.02, 1e-3  # An update must stand well clear of bfloat16's rounding to be checked.
 PROBE_BYTES = 256 << 20
 WAYS = ("command", "Python", "HTTP")
-WEIGHTS = "adapter_model.safetensors"
-
-
-def llama(layers, width, narrow, inner, words):
-    shapes = {"model.embed_tokens": (words, width), "model.norm": (width,)}
-    parts = {"self_attn.q": (width, width), "self_attn.k": (narrow, width), "self_attn.v": (narrow, width)}
-    parts |= {"self_attn.o": (width, width), "mlp.gate": (inner, width), "mlp.up": (inner, width)}
-    for layer in range(layers):
-        shapes |= {f"model.layers.{layer}.{name}_proj": shape for name, shape in parts.items()}
-        shapes[f"model.layers.{layer}.mlp.down_proj"] = (width, inner)
-        shapes |= {f"model.layers.{layer}.{name}_layernorm": (width,) for name in ("input", "post_attention")}
-    return shapes
-
-
-TARGETS = ["q_proj", "k_proj", "v_proj", "o_proj"]
-SIZES = {
-    "tiny": llama(2, 64, 64, 128, 256),
-    "135m": llama(30, 576, 192, 1536, 49152),  # the shapes of SmolLM2-135M
-    "wide": {f"model.layers.0.self_attn.{name}": (4096, 4096) for name in TARGETS},
-}
-
-
-def require(condition, what):
-    if not condition:
-        raise SystemExit(f"wrong answer: {what}")
-
-
-def folder_bytes(*folders):
-    return sum(path.stat().st_size for folder in folders for path in folder.iterdir())
-
-
-def factor_keys(module):
-    return [f"base_model.model.{module}.lora_{side}.weight" for side in "BA"]
-
-
-def scale_of(adapter):
-    config = json.loads((adapter / "adapter_config.json").read_text())
-    return config["lora_alpha"] / config["r"]
-
-
-def product(factors, module):
-    b, a = (factors[key].astype(np.float64) for key in factor_keys(module))
-    return b @ a
-
-
-class Truth:
-    """A new checkpoint, and what two of its matrices must be in the newest version."""
-
-    def __init__(self, folder, shapes):
-        self.folder, self._random = folder, np.random.default_rng()
-        self.trained = [module for module in shapes if module.endswith(tuple(TARGETS))]
-        tensors = {f"{name}.weight": self._noise(shape, WEIGHT_RMS).astype(BFLOAT16) for name, shape in shapes.items()}
-        folder.mkdir()
-        save_file(tensors, folder / "model.safetensors")
-        (folder / "config.json").write_text(json.dumps({"tie_word_embeddings": False}))
-        self._weights = {name: tensors[f"{name}.weight"].astype(float) for name in (self.trained[0], self.trained[-1])}
-        self._original = {name: weights.copy() for name, weights in self._weights.items()}
-        self.size, self.entries = folder_bytes(folder), sum(tensors[f"{name}.weight"].size for name in self.trained)
-
-    def _noise(self, shape, rms):
-        return np.float32(rms) * self._random.standard_normal(shape, np.float32)
-
-    @threadpool_limits.wrap(1)  # Idle BLAS threads would spin on into the next timing.
-    def train(self, start, out, share):
-        before, after, scale = load_file(start / WEIGHTS), {}, scale_of(start)
-        for b, a in map(factor_keys, self.trained):
-            columns = before[a].shape[1]
-            after[b] = before[b] + self._noise(before[b].shape, UPDATE_RMS / scale * (columns / RANK) ** 0.5)
-            after[a] = before[a] + self._noise(before[a].shape, 0.1 / columns**0.5)
-        shutil.copytree(start, out, dirs_exist_ok=True)
-        save_file(after, out / WEIGHTS)
-        for module, weights in self._weights.items():
-            weights += share * scale * (product(after, module) - product(before, module))
-
-    @threadpool_limits.wrap(1)
-    def check(self, base, adapter=None):
-        factors = adapter and load_file(adapter / WEIGHTS)
-        with safe_open(base / "model.safetensors", "numpy") as file:
-            for module, weights in self._weights.items():
-                found = file.get_tensor(f"{module}.weight").astype(float)
-                found += scale_of(adapter) * product(factors, module) if adapter else 0
-                require(np.linalg.norm(found - weights) < 2**-7 * np.linalg.norm(weights), f"{module} in {base}")
-
-    @threadpool_limits.wrap(1)
-    def check_lora(self, adapter):
-        """Its error is at right angles to it, as that of a best approximation is, and it holds much of the change."""
-        factors = load_file(adapter / WEIGHTS)
-        for module, weights in self._weights.items():
-            change, found = weights - self._original[module], scale_of(adapter) * product(factors, module)
-            held = np.vdot(found, found)
-            require(abs(np.vdot(change, found) - held) < 1e-3 * held, f"{module} in {adapter}")
-            require(held > 0.1 * np.vdot(change, change), f"the size of {module} in {adapter}")
 
 
 def link_rate(tls):
@@ -179,11 +83,10 @@ class Operations:
         tls = load_config(Path(cluster.nodes[0].dir, "node.toml")).tls
         self.link = max(link_rate(tls) for _ in range(3))
         self.disk = max(disk_rate(folder) for _ in range(3))
-        self.tokens = {}
+        self.tokens, self._nodes_s = {}, cpu_clock(cluster)
 
     def _clocks(self):
-        stats = (Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split() for node in self.cluster.nodes)
-        nodes_s = sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
+        nodes_s = self._nodes_s()
         return np.array([time.perf_counter(), sum(os.times()[:4]), nodes_s])
 
     def timed(self, name, way, actions, sizes):
