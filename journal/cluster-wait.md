@@ -48,7 +48,7 @@ benchmark, and was then upgraded in place, with its data.
 - The load's own queueing was up to 5 s for small uploads, and none for the one that ended last. No figure is adjusted for it.
 - A real site of rank 4 had its folders ready 25.7 and 26.7 s after the publish, for 63 to 66 CPU s. Its VM's disk of 24 GB could not hold two folded bases, so the old one was deleted first.
   Two earlier tries ran out of room, and cost us the record of a lossless round.
-- A third lossless round, with one node at half its CPU, and a lossless rush were started, and their records were lost with the machines. No budget was left for another such cluster.
+- A third lossless round, with one node at half its CPU, and a lossless rush were started, and their records were lost with the machines. They were not repeated.
   So 32 nodes, mixed links and three zones were not run at this size either.
 
 Where one node's 57 CPU s went at 0.1, by `perf`:

@@ -323,7 +323,7 @@ rounds the worst start was 0.61 units, and memory, disk and ledger grew 1.05, 1.
 
 ## Release 0.4.0
 
-The check was extended from the design and the manual alone, and run before its author read any of the package's source. It had one
+The check was extended from the promises and the manual alone, and run before its author read any of the package's source. It had one
 lossless bfloat16 model whose admin only closed rounds, and so tried none of what this release adds.
 
 ### What is newly promised
@@ -376,7 +376,7 @@ caught that way. Where many round, only the bound, the stated size and the bias 
 | Buffers outlived their transfers | In 15 s, 88 cycles of closures, which held blobs' buffers | `Peers.first_of` had an inner function that called itself, and a node collects cycles only every 20,000 objects. | It calls the method. |
 | A node's memory grew | 1.106 times over 500 rounds, where 1.1 is allowed | The heap fragments, as in [0.3.0](#why-memory-grew). Coded uploads and patches have new sizes in every round. | Nodes start without malloc's thread caches: 1.03. |
 | A frozen node deleted a model during its restore | Once, in `schedules --admins`. The log shows a second deletion, of the unfinished model, as the node woke. A second restore worked. | The client sent the ledger's revision with every change but a deletion. | It sends it. |
-| `from exactmerge import Factors` failed | The design names it | It was never exported. | It is. |
+| `from exactmerge import Factors` failed | It is a public name | It was never exported. | It is. |
 
 For the memory, each row is one run of `rounds` with a probe in the node. All have the cycle mended.
 
@@ -445,7 +445,7 @@ Two runs failed by faults of their harness. Each was mended and repeated with th
 
 ## Release 0.5.0
 
-The check was extended from the design, the manual and the changelog. Its author read the package's source only to call its reader of
+The check was extended from the promises, the manual and the changelog. Its author read the package's source only to call its reader of
 uploads, and to learn which line of the log shows a doubled sum.
 
 ### What is newly promised
@@ -518,6 +518,17 @@ Each was run once, at 2d5570d with seed 1. The walk was not repeated.
 `live` wants two versions while one host is down. The new long polls saw version 17 just before a cut, but the schedule counted from the
 readers' 16, and so healed at version 18, after 8 s. The long polls now move the schedule's count too, which keeps such a fault in force for longer.
 The verdict is unchanged.
+
+### The manuals of 0.3.0 and 0.4.0 against this release
+
+At d5793b9, all 44 and 59 commands that they show were parsed. A script then ran their examples for sites, admins, training, Python, HTTP and backups on
+three nodes, with a small Llama and real PEFT. It shortened the training loops, and gave DistilBERT's name to a small local model. All passed, but
+for the two breaks of 0.3.0 above. The systemd steps and the benchmarks were not run, and of the example on patches only the imports.
+
+Every option, default, parameter and route of 0.4.0 is still there. Since 0.3.0, four defaults of `train` have moved into the settings with the same values,
+and two routes between nodes have gone.
+
+`tests/upgrade` had tried 9e8d54a only on SQLite and b617721 only on etcd. It now opens all three releases on both ledgers and from their backups, and all six pass.
 
 ## Tests that their authors changed
 

@@ -67,7 +67,9 @@ release's timing, and both releases keep the write, also behind a torn record. A
 committed the log too, but the voters can only be changed by the forced start that cuts it. No build of 3.6 or 3.7 could be
 had from Debian or conda-forge, so on those the record's layout and checksum were only read in the source.
 Before 0.5.0 this was repeated on 3.4.23: the write was lost in three tries of three without the appended record, and kept in three
-of three with it. conda-forge's newest build that we could get was 3.4.16.
+of three with it. The newest builds that we could get were still Debian's 3.5.30 and conda-forge's 3.4.16, and Debian lacks the Raft
+library that building 3.6 needs. In 3.6.14 and 3.7.1, `bootstrap.go` cuts the log at the later of the mark and the database's index, so the appended mark
+should keep the write there too.
 
 One run of the test with a rolled-back member and a paused one failed on an overloaded machine, where its 40 writes took 25 s. Its
 data was gone before anyone looked, and 24 more runs, half with stalled members, did not fail. Those showed that attempts which timed
