@@ -4,7 +4,6 @@ import asyncio
 import errno
 from collections import Counter, deque
 from collections.abc import Callable
-from contextlib import nullcontext
 
 import aiohttp
 
@@ -83,17 +82,13 @@ class Network:
             socket.abort(is_silent)
 
 
-class Descriptor(nullcontext):
+class Descriptor:
     """What a node does to a connection behind its transport's back."""
 
     family = None
 
     def __init__(self, socket: "Socket") -> None:
-        super().__init__(self)
         self._socket = socket
-
-    def dup(self) -> "Descriptor":
-        return self
 
     def shutdown(self, _: int) -> None:
         self._socket.abort()

@@ -85,8 +85,8 @@ class Admission:
     def _hang_up(self) -> None:
         """Sends the sites away without the loop. They take it for a cut, and resume elsewhere."""
         for connection in filter(None, list(self._under_way.values())):
-            with suppress(OSError), connection.dup() as twin:  # A transport's own socket may not be shut down.
-                twin.shutdown(socket.SHUT_RDWR)
+            with suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
 
     def _reading(self) -> Reading:
         return Reading(host.now(), self._meters.uploads.bytes, self._meters.received.bytes)
