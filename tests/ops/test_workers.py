@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import sys
 import sysconfig
 from contextlib import suppress
 
@@ -44,3 +46,12 @@ def test_workers_end_with_a_node_that_is_killed(start_cluster):
     assert workers
     node.send_signal(signal.SIGKILL)
     until(lambda: not any(map(is_running, workers)), "the workers to end")
+
+
+def test_status_outlives_a_worker_of_a_node_whose_parent_ignores_its_children(start_cluster, tmp_path):
+    up = [sys.executable, "-m", "exactmerge", "up", "--dir", tmp_path / "c", "--nodes", "1"]
+    subprocess.run(["env", "--ignore-signal=CHLD", *up], check=True, capture_output=True)
+    federation = Federation(cluster := start_cluster(tmp_path / "c"), tmp_path)
+    (worker := workers_of(psutil.Process(cluster.nodes[0].pid))[0]).kill()
+    until(lambda: not is_running(worker), "the worker to end")
+    assert federation.admin.status().nodes[0].usage.memory_bytes > 0

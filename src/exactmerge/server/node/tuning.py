@@ -5,6 +5,7 @@ import gc
 import os
 import platform
 import resource
+import signal
 import sys
 from pathlib import Path
 
@@ -46,6 +47,8 @@ def exec_with_tunables() -> None:
 def tune_process() -> None:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    # If the parent ignored this, a dead worker's id would be free for another process while the node still uses it.
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     gc.set_threshold(20_000, 20, 50)
     gc.freeze()  # What is imported stays, so no collection need look through it again.
     if IS_GLIBC:
