@@ -84,6 +84,13 @@ def test_a_small_upload_does_not_bring_in_all_the_heads_of_a_large_model(small_n
     assert peak_bytes(node) < SMALL["memory_bytes"]
 
 
+def test_a_node_with_too_few_open_files_does_not_start(tmp_path):
+    command = ["prlimit", "--nofile=64:64", sys.executable, "-m", "exactmerge", "up", "--dir", tmp_path, "--nodes", "1"]
+    up = subprocess.run(command, capture_output=True, text=True)
+    down(tmp_path)
+    assert up.returncode and "a node needs at least 256 open files, and may have 64" in up.stderr
+
+
 async def test_more_waiting_sites_than_open_files_leave_room_for_uploads_and_the_merge(start_cluster, tmp_path):
     command = ["prlimit", "--nofile=256:256", sys.executable, "-m", "exactmerge", "up", "--dir", tmp_path / "c"]
     subprocess.run(command, check=True, capture_output=True)

@@ -5,6 +5,9 @@ It keeps some for its disk, and for its own calls to peers and the ledger. The r
 
 from dataclasses import dataclass
 
+from exactmerge.errors import Refused
+
+LEAST_FILES = 256  # Its loop, its threads and its workers hold dozens before any work comes.
 CONNECTION_BYTES = 128 << 10  # of the node's memory for each file, since a connection has buffers
 ENOUGH_OWN = 4096  # for all its lanes to peers, and hundreds of uploads at once
 
@@ -15,6 +18,11 @@ class FilePlan:
 
     @classmethod
     def of(cls, open_files: int, memory_bytes: int) -> "FilePlan":
+        if open_files < LEAST_FILES:
+            raise Refused(
+                f"a node needs at least {LEAST_FILES} open files, and may have {open_files}; "
+                "raise the hard limit, as with `ulimit -n` or systemd's LimitNOFILE"
+            )
         return cls(min(open_files, memory_bytes // CONNECTION_BYTES))
 
     @property
