@@ -4,6 +4,7 @@ import asyncio
 import random
 import socket
 
+import aiohttp
 import pytest
 from aiohttp import web
 
@@ -12,11 +13,15 @@ from exactmerge.client.http import transport as transporting
 from exactmerge.client.http.body import blocks
 from exactmerge.client.http.download import Span, coalesce, download
 from exactmerge.client.http.transport import Transport
+from exactmerge.client.http.uploading import send_upload
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
-from exactmerge.formats.api import NODES_HEADER
+from exactmerge.formats.api import NODES_HEADER, Latest, UploadState
+from exactmerge.formats.documents import encode
+from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import digest
 
 FILE = random.Random(0).randbytes(24 << 20)
+RECEIPT = Receipt("m", "a", 1, "0", 1)
 
 
 @pytest.fixture
@@ -143,6 +148,41 @@ async def test_a_node_that_lives_may_take_its_time(serve, monkeypatch):
     async with Transport(await serve(handler), "token") as transport:
         assert await transport.get("/v1/x", int) == 1
     assert paths.count("/v1/x") == 1 and "/live" in paths
+
+
+class Cluster:
+    """Its live nodes take any upload, and name the others as down. Those take an upload's bytes, and answer nothing."""
+
+    def __init__(self):
+        self.down, self.lost_bytes, self.resumed_at_dead = [], 0, 0
+
+    async def live(self, request):
+        if request.path.endswith("/latest"):
+            return web.Response(body=encode(Latest(0, "", True, None, [], down=tuple(self.down))))
+        return web.Response(body=encode(UploadState(RECEIPT, 0)))
+
+    async def dead(self, request):
+        self.resumed_at_dead += request.method == "GET" and "/uploads/" in request.path
+        if request.method == "PUT":
+            await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            async for chunk in request.content.iter_any():
+                self.lost_bytes += len(chunk)
+        await asyncio.Event().wait()
+
+
+@pytest.mark.parametrize("lost", [1, 4])
+async def test_an_upload_leaves_lost_nodes_on_the_clusters_word_while_buffers_still_take_its_bytes(serve, lost):
+    async def trickle(*_):
+        await asyncio.sleep(0.2)
+
+    cluster, slow_link = Cluster(), aiohttp.TraceConfig()
+    cluster.down = [await serve(cluster.dead) for _ in range(lost)]
+    urls = [*cluster.down, await serve(cluster.live)]
+    slow_link.on_request_chunk_sent.append(trickle)
+    async with Transport(urls, "token") as transport:
+        transport.nodes.urls, transport.traces = urls, [slow_link]
+        assert await send_upload(transport, "m", 1, "0", [FILE]) == RECEIPT
+    assert 0 < cluster.lost_bytes < len(FILE) and cluster.resumed_at_dead == 0
 
 
 def spans_of(sizes):

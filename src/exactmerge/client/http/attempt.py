@@ -55,6 +55,7 @@ class Attempt:
 
     After `quiet_s` of it the node is asked on a second connection whether it lives, and has as long again to answer.
     One that lives may be silent for `hold_s` plus the idle limit. Without `probes`, the limit is `hold_s + quiet_s`.
+    With `is_called_down` it is asked while bytes leave too, since socket buffers take them for seconds after a failure.
     """
 
     def __init__(
@@ -153,13 +154,14 @@ class Attempt:
 
     async def _watch(self) -> None:
         while (silent_s := self._loop.time() - self._heard_at) < self._longest_s:
-            heard_at = self._heard_at
-            if self._probes and silent_s > 0.9 * self._quiet_s and not await self._lives():
-                if heard_at == self._heard_at:
+            heard_at, asked_at, is_silent = self._heard_at, self._loop.time(), silent_s > 0.9 * self._quiet_s
+            if self._probes and (is_silent or self.is_called_down) and not await self._lives():
+                if is_silent and heard_at == self._heard_at:
                     break
+                await asyncio.sleep(asked_at + self._quiet_s - self._loop.time())
                 continue
             # Thousands wait together in a rush. At a fixed pace their probes would grow as the square of their number.
-            pause_s = self._quiet_s - silent_s if silent_s <= 0.9 * self._quiet_s else self._quiet_s
+            pause_s = self._quiet_s if is_silent else self._quiet_s - silent_s
             pause_s = max(pause_s, min(silent_s / 3, LONGEST_PAUSE_S)) if self._probes else pause_s
             await asyncio.sleep(min(pause_s, self._heard_at + self._longest_s - self._loop.time()))
         self.abandon()
