@@ -10,6 +10,7 @@ from contextlib import suppress
 import psutil
 import pytest
 
+from exactmerge.deploy.local import down
 from tests.client.federation import Federation
 from tests.ops.tools import logs_of, until
 
@@ -55,3 +56,19 @@ def test_status_outlives_a_worker_of_a_node_whose_parent_ignores_its_children(st
     (worker := workers_of(psutil.Process(cluster.nodes[0].pid))[0]).kill()
     until(lambda: not is_running(worker), "the worker to end")
     assert federation.admin.status().nodes[0].usage.memory_bytes > 0
+
+
+CTRL_C_AT_THE_FORK = """
+import os, pathlib, signal, sys
+from exactmerge.server.node.main import run
+
+os.register_at_fork(after_in_parent=lambda: signal.raise_signal(signal.SIGINT))
+run(pathlib.Path(sys.argv[1]))
+"""
+
+
+def test_ctrl_c_ends_a_node_that_is_forking_its_workers(start_cluster, tmp_path):
+    start_cluster(tmp_path, nodes=1)
+    down(tmp_path)
+    command = [sys.executable, "-c", CTRL_C_AT_THE_FORK, tmp_path / "node0" / "node.toml"]
+    assert subprocess.run(command, capture_output=True, timeout=30).returncode == -signal.SIGINT

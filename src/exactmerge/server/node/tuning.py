@@ -49,6 +49,7 @@ def tune_process() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     # If the parent ignored this, a dead worker's id would be free for another process while the node still uses it.
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    signal.signal(signal.SIGINT, signal.SIG_DFL)  # Until the loop takes it. A fork's hooks swallow a KeyboardInterrupt.
     gc.set_threshold(20_000, 20, 50)
     gc.freeze()  # What is imported stays, so no collection need look through it again.
     if IS_GLIBC:
