@@ -125,3 +125,11 @@ def test_help_loads_nothing_heavy():
 def test_an_admin_does_not_load_numpy_to_steer_a_round():
     script = "import sys; from exactmerge import Admin; print('numpy' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", script]) == b"False\n"
+
+
+@pytest.mark.parametrize("closed", [">&-", "2>&-"])
+def test_a_command_needs_no_place_to_print(federation, tmp_path, closed):
+    federation.site()
+    pull = ["pull", "--url", federation.urls[0], "--token", federation.tokens["a"], "--out", tmp_path / "quiet"]
+    subprocess.run(["sh", "-c", f'"$@" {closed}', "sh", sys.executable, "-m", "exactmerge", *pull], check=True)
+    assert (tmp_path / "quiet" / "adapter" / "adapter_config.json").exists()

@@ -77,6 +77,9 @@ def run(argv: Sequence[str] | None = None) -> int:
 
 
 def main() -> None:
+    for name in ("stdin", "stdout", "stderr"):
+        if getattr(sys, name) is None:  # It was closed, so the next file to be opened would take its number.
+            setattr(sys, name, open(os.devnull, "r+"))  # noqa: SIM115
     code = run()
     gc.freeze()  # The last collection would take a quarter of a short command's time.
     sys.exit(code)
