@@ -7,6 +7,8 @@
        the number of moves, 256 roots of probabilities | 32 final states | 16-bit words */
 #pragma once
 
+#include <math.h>
+
 #include "../arithmetic/cells.h"
 #include "../arithmetic/dither.h"
 #include "integers.h"
@@ -25,91 +27,67 @@ typedef struct {
     Cells old, new; /* With no old cells, a move is the whole of a new cell, history and all. */
     size_t entries, count;
     uint32_t key;
-    uint32_t *positions; /* These three have an item for each move. */
+    uint32_t *positions; /* These four have an item for each move. */
     uint8_t *contexts;
-    int32_t *values;
+    int32_t *values, *cells;
     uint16_t frequencies[CONTEXTS]; /* Of a move, in SLOTS. */
 } Moves;
 
 typedef struct {
-    size_t first, count;
     int32_t cells[BLOCK], frequencies[BLOCK];
-    uint8_t contexts[BLOCK], flags[BLOCK];
-} Stretch;
+    uint8_t contexts[BLOCK];
+    uint32_t flags[BLOCK / FLAG_LANES]; /* A bit for each lane. */
+    size_t first, count;
+} __attribute__((aligned(64))) Stretch;
 
 WIDE void classify_cells(const Moves *moves, size_t first, Stretch *restrict at) {
     const uint32_t key = moves->key, count = (uint32_t)MIN(BLOCK, moves->entries - first);
     at->first = first, at->count = count;
     load_cells(moves->old, first, count, at->cells);
     for (uint32_t i = 0; i < count; i++) {
-        int32_t cell = at->cells[i], dither = (int32_t)(dither_at(key, (uint32_t)first + i) >> 16);
-        int32_t lower = CLAMP(count_of(cell), -2, 2) * 65536 - dither, bits;
-        float distance = (float)(MIN(MIN(abs(lower), abs(lower + 65536)), 65534) + 1);
-        memcpy(&bits, &distance, sizeof bits); /* The conversion is exact, and its top bits count half octaves. */
-        at->contexts[i] = (uint8_t)((cell & FRESH) * 32 + (bits >> 22) - 254);
+        int32_t cell = at->cells[i], dither = (int32_t)(dither_at(key, (uint32_t)first + i) >> 16), bits;
+        /* Exact wherever an edge is within a step. The top bits of a float count half octaves. */
+        float middle = (float)count_of(cell) * 65536 + (float)(32768 - dither);
+        float distance = fabsf(fabsf(middle) - 32768) + 1;
+        memcpy(&bits, &distance, sizeof bits);
+        int32_t half_octaves = (bits >> 22) - 254, nearness = MIN(half_octaves, 31);
+        at->contexts[i] = (uint8_t)((cell & FRESH) * 32 + nearness);
     }
 }
-
-#ifdef WIDE_CLONES
-#include <immintrin.h>
-
-/* The whole table fits in eight registers. Returns how many cells are done. */
-__attribute__((target("avx512bw"))) static size_t look_up_by_32(const uint16_t *restrict table, Stretch *restrict at) {
-    __m512i parts[8], found[4];
-    memcpy(parts, table, sizeof parts);
-    size_t i = 0;
-    for (; i + 32 <= at->count; i += 32) {
-        const __m512i contexts = _mm512_cvtepu8_epi16(_mm256_loadu_si256((const __m256i *)(at->contexts + i)));
-        const __mmask32 odd = _mm512_test_epi16_mask(contexts, _mm512_set1_epi16(64));
-        const __mmask32 upper = _mm512_test_epi16_mask(contexts, _mm512_set1_epi16(128));
-        for (int k = 0; k < 4; k++) found[k] = _mm512_permutex2var_epi16(parts[2 * k], contexts, parts[2 * k + 1]);
-        const __m512i all = _mm512_mask_blend_epi16(upper, _mm512_mask_blend_epi16(odd, found[0], found[1]),
-                                                    _mm512_mask_blend_epi16(odd, found[2], found[3]));
-        __m256i halves[2];
-        memcpy(halves, &all, sizeof all);
-        _mm512_storeu_si512(at->frequencies + i, _mm512_cvtepu16_epi32(halves[0]));
-        _mm512_storeu_si512(at->frequencies + i + 16, _mm512_cvtepu16_epi32(halves[1]));
-    }
-    return i;
-}
-#endif
 
 /* The last stretch is filled up with cells that stay. */
 static void look_up_frequencies(const Moves *restrict moves, Stretch *restrict at) {
-    size_t done = 0;
-#ifdef WIDE_CLONES
-    if (__builtin_cpu_supports("x86-64-v4")) done = look_up_by_32(moves->frequencies, at);
-#endif
 #pragma GCC unroll 8
-    for (size_t i = done; i < at->count; i++) at->frequencies[i] = moves->frequencies[at->contexts[i]];
+    for (size_t i = 0; i < at->count; i++) at->frequencies[i] = moves->frequencies[at->contexts[i]];
     for (size_t i = at->count; i % FLAG_LANES; i++) at->frequencies[i] = 1;
 }
 
 /* Adds the stretch's flagged cells to the list of moves, which has room for them. */
-static void list_moves(Moves *moves, Stretch *at) {
-    memset(at->flags + at->count, 0, -at->count % 64);
-    uint32_t *restrict positions = moves->positions;
-    uint8_t *restrict contexts = moves->contexts;
-    size_t count = moves->count;
-    for (size_t first = 0; first < at->count; first += 64) {
-        uint64_t mask = 0;
-        for (int part = 0; part < 8; part++) {
-            uint64_t eight;
-            memcpy(&eight, at->flags + first + 8 * part, 8);
-            mask |= eight * 0x0102040810204080u >> 56 << 8 * part;
-        }
-        for (; mask; mask &= mask - 1, count++) {
-            size_t i = first + __builtin_ctzll(mask);
-            positions[count] = (uint32_t)(at->first + i), contexts[count] = at->contexts[i];
-        }
+WIDE void list_moves(Moves *restrict moves, Stretch *restrict at) {
+    uint32_t *restrict positions = moves->positions + moves->count, *end = positions;
+    for (uint32_t first = 0; first < at->count; first += FLAG_LANES) {
+        uint64_t flags = at->flags[first / FLAG_LANES] & ((1ull << MIN(at->count - first, FLAG_LANES)) - 1);
+        const int count = __builtin_popcountll(flags);
+        /* Four at a time, flagged or not, so that the processor can foresee the loop. */
+        uint32_t *next = end;
+        do {
+            for (int i = 0; i < 4; i++, flags &= flags - 1) *next++ = first + __builtin_ctzll(flags | 1ull << 63);
+        } while (flags);
+        end += count;
     }
-    moves->count = count;
+    uint8_t *restrict contexts = moves->contexts + moves->count;
+    int32_t *restrict cells = moves->cells + moves->count;
+    for (ptrdiff_t i = 0; i < end - positions; i++) {
+        contexts[i] = at->contexts[positions[i]], cells[i] = at->cells[positions[i]];
+        positions[i] += (uint32_t)at->first;
+    }
+    moves->count += end - positions;
 }
 
 /* A cell that has moved most likely moves back, and any other across its nearer edge. */
 INLINE uint32_t expects_down(const Moves *moves, uint32_t position, int32_t old) {
-    uint32_t has_moved = (old & FRESH) != 0;
-    return ((((old & DOWN) != 0) & has_moved) | (dither_at(moves->key, position) >> 31 & ~has_moved)) ^ 1;
+    uint32_t has_moved = ((uint32_t)(old & FRESH) + FRESH) / DOWN;
+    return (((uint32_t)old / DOWN & has_moved) | (dither_at(moves->key, position) >> 31 & ~has_moved)) ^ 1;
 }
 
 INLINE int32_t mirrored(int32_t cell, uint32_t down) {
@@ -119,31 +97,37 @@ INLINE int32_t mirrored(int32_t cell, uint32_t down) {
 /* Both signs are turned so that the likelier is positive, and then 1 becomes 0, since no move is 0. */
 static void measure_moves(const Moves *moves) {
     for (size_t i = 0; i < moves->count; i++) {
-        int32_t old, new;
-        load_cells(moves->old, moves->positions[i], 1, &old), load_cells(moves->new, moves->positions[i], 1, &new);
+        int32_t old = moves->cells[i], new;
+        load_cells(moves->new, moves->positions[i], 1, &new);
         int32_t down = expects_down(moves, moves->positions[i], old);
         int32_t move = ((count_of(new) - count_of(old)) ^ -down) + down;
         moves->values[i] = moves->old.values ? move - (move > 0) : mirrored(new, down);
     }
 }
 
-static void make_moves(const Moves *moves) {
-    for (size_t i = 0; i < moves->count; i++) {
-        int32_t old, value = moves->values[i];
-        load_cells(moves->old, moves->positions[i], 1, &old);
-        uint32_t down = expects_down(moves, moves->positions[i], old);
-        uint32_t move = (((uint32_t)value + (value >= 0)) ^ -down) + down;
-        int32_t new = moves->old.values ? moved_to(count_of(old) + move, move >> 31) : mirrored(value, down);
-        store_cells(moves->new, moves->positions[i], 1, &new);
+WIDE void make_moves(const Moves moves) {
+    int32_t *restrict cells = moves.cells;
+    const int32_t are_whole = -!moves.old.values;
+    for (size_t i = 0; i < moves.count; i++) {
+        const int32_t old = cells[i], value = moves.values[i];
+        const uint32_t down = expects_down(&moves, moves.positions[i], old);
+        const uint32_t move = (((uint32_t)value + (value >= 0)) ^ -down) + down;
+        cells[i] = (mirrored(value, down) & are_whole) | (moved_to(count_of(old) + move, move >> 31) & ~are_whole);
     }
+    for (size_t i = 0; i < moves.count; i++) store_cells(moves.new, moves.positions[i], 1, cells + i);
 }
 
 WIDE void flag_moves(const Moves *moves, Stretch *restrict at) {
     int32_t new[BLOCK];
-    const size_t count = at->count;
     const int ignored = moves->old.values ? HISTORY_BITS : 0;
-    load_cells(moves->new, at->first, count, new);
-    for (size_t i = 0; i < count; i++) at->flags[i] = (new[i] ^ at->cells[i]) >> ignored != 0;
+    load_cells(moves->new, at->first, at->count, new);
+    for (size_t i = at->count; i % FLAG_LANES; i++) new[i] = at->cells[i] = 0;
+    for (size_t first = 0; first < at->count; first += FLAG_LANES) {
+        uint32_t flags = 0;
+        for (int lane = 0; lane < FLAG_LANES; lane++)
+            flags |= -(uint32_t)((new[first + lane] ^ at->cells[first + lane]) >> ignored != 0) & LANE_BITS[lane];
+        at->flags[first / FLAG_LANES] = flags;
+    }
 }
 
 /* At most a block. The new cells may be the old ones themselves, since ageing changes nothing that a move depends on. */
@@ -167,7 +151,8 @@ WIDE uint8_t *push_flags(int32_t *restrict states, uint8_t *restrict words, cons
         int32_t frequencies[FLAG_LANES], starts[FLAG_LANES];
         uint32_t full = 0;
         for (int lane = 0; lane < FLAG_LANES; lane++) {
-            int32_t moving = at->frequencies[group * FLAG_LANES + lane], flag = -at->flags[group * FLAG_LANES + lane];
+            int32_t moving = at->frequencies[group * FLAG_LANES + lane];
+            int32_t flag = -((at->flags[group] & LANE_BITS[lane]) != 0);
             frequencies[lane] = (moving & flag) | ((SLOTS - moving) & ~flag), starts[lane] = moving & ~flag;
             full |= -(uint32_t)(states[lane] >> 16 >= frequencies[lane]) & LANE_BITS[lane];
         }
@@ -185,18 +170,18 @@ WIDE uint8_t *push_flags(int32_t *restrict states, uint8_t *restrict words, cons
 }
 
 /* Returns the number of words used, which is above `size` if they ran out. */
-WIDE size_t pop_flags(uint32_t *restrict states, const uint8_t *restrict words, size_t used, size_t size,
-                      Stretch *restrict at) {
-    uint32_t flags[BLOCK];
-    const size_t count = at->count;
-    for (size_t first = 0; first < count; first += FLAG_LANES) {
-        uint32_t low = 0;
+WIDE size_t pop_flags(const Moves *moves, uint32_t *restrict states, const uint8_t *restrict words, size_t used,
+                      size_t size, Stretch *restrict at) {
+    look_up_frequencies(moves, at);
+    for (size_t first = 0; first < at->count; first += FLAG_LANES) {
+        uint32_t low = 0, flags = 0;
         for (int lane = 0; lane < FLAG_LANES; lane++) {
             uint32_t moving = at->frequencies[first + lane], state = states[lane], slot = state & (SLOTS - 1);
             uint32_t moved = (state >> PRECISION) * moving, flag = (int32_t)slot < (int32_t)moving;
             states[lane] = state = flag ? moved + slot : state - moved - moving;
-            flags[first + lane] = flag, low |= -(uint32_t)(state < LEAST_STATE) & LANE_BITS[lane];
+            flags |= -flag & LANE_BITS[lane], low |= -(uint32_t)(state < LEAST_STATE) & LANE_BITS[lane];
         }
+        at->flags[first / FLAG_LANES] = flags;
         for (; low; low &= low - 1, used++) {
             if (used >= size) return size + 1;
             uint16_t word;
@@ -204,19 +189,66 @@ WIDE size_t pop_flags(uint32_t *restrict states, const uint8_t *restrict words, 
             states[__builtin_ctz(low)] = states[__builtin_ctz(low)] << 16 | word;
         }
     }
-    for (size_t i = 0; i < count; i++) at->flags[i] = (uint8_t)flags[i];
     return used;
 }
 
+#ifdef WIDE_CLONES
+#include <immintrin.h>
+
+/* The same for a full stretch, with the states and the whole table in registers. */
+__attribute__((target("arch=x86-64-v4"))) static size_t pop_in_registers(
+    const Moves *moves, uint32_t *states, const uint8_t *words, size_t used, size_t size, Stretch *restrict at) {
+    __m512i halves[2] = {_mm512_loadu_si512(states), _mm512_loadu_si512(states + 16)}, table[8], found[4];
+    memcpy(table, moves->frequencies, sizeof table);
+    for (size_t first = 0; first < at->count; first += FLAG_LANES) {
+        const __m512i contexts = _mm512_cvtepu8_epi16(_mm256_load_si256((const __m256i *)(at->contexts + first)));
+        const __mmask32 odd = _mm512_test_epi16_mask(contexts, _mm512_set1_epi16(64));
+        const __mmask32 upper = _mm512_test_epi16_mask(contexts, _mm512_set1_epi16(128));
+        for (int k = 0; k < 4; k++) found[k] = _mm512_permutex2var_epi16(table[2 * k], contexts, table[2 * k + 1]);
+        const __m512i both = _mm512_mask_blend_epi16(upper, _mm512_mask_blend_epi16(odd, found[0], found[1]),
+                                                     _mm512_mask_blend_epi16(odd, found[2], found[3]));
+        __mmask16 flags[2], low[2];
+        for (int half = 0; half < 2; half++) {
+            const __m256i narrow = half ? _mm512_extracti64x4_epi64(both, 1) : _mm512_castsi512_si256(both);
+            const __m512i moving = _mm512_cvtepu16_epi32(narrow), state = halves[half];
+            const __m512i slot = state & _mm512_set1_epi32(SLOTS - 1);
+            const __m512i moved = _mm512_mullo_epi32(_mm512_srli_epi32(state, PRECISION), moving);
+            flags[half] = _mm512_cmplt_epi32_mask(slot, moving);
+            const __m512i stayed = _mm512_sub_epi32(_mm512_sub_epi32(state, moving), moved);
+            halves[half] = _mm512_mask_add_epi32(stayed, flags[half], moved, slot);
+            low[half] = _mm512_cmplt_epu32_mask(halves[half], _mm512_set1_epi32(LEAST_STATE));
+        }
+        at->flags[first / FLAG_LANES] = _mm512_kunpackw(flags[1], flags[0]);
+        if (_kortestz_mask16_u8(low[0], low[1])) continue;
+        for (int half = 0; half < 2; half++) {
+            const size_t count = __builtin_popcount(low[half]);
+            if (used + count > size) return size + 1;
+            const __m512i next = _mm512_cvtepu16_epi32(_mm256_maskz_loadu_epi16((1u << count) - 1, words + 2 * used));
+            halves[half] = _mm512_mask_slli_epi32(halves[half], low[half], halves[half], 16) |
+                           _mm512_maskz_expand_epi32(low[half], next);
+            used += count;
+        }
+    }
+    _mm512_storeu_si512(states, halves[0]), _mm512_storeu_si512(states + 16, halves[1]);
+    return used;
+}
+#define POP_FLAGS(count) (count == BLOCK && __builtin_cpu_supports("x86-64-v4") ? pop_in_registers : pop_flags)
+#else
+#define POP_FLAGS(count) pop_flags
+#endif
+
 /* Room for so many moves and a stretch more. Pages that are never written cost nothing. */
 static bool reserve_moves(Moves *moves, size_t count) {
-    moves->positions = malloc((count + BLOCK) * sizeof *moves->positions);
+    moves->positions = malloc((count + BLOCK + 4) * sizeof *moves->positions);
     moves->values = malloc((count + BLOCK) * sizeof *moves->values);
+    moves->cells = malloc((count + BLOCK) * sizeof *moves->cells);
     moves->contexts = malloc(count + BLOCK);
-    return moves->positions && moves->values && moves->contexts;
+    return moves->positions && moves->values && moves->cells && moves->contexts;
 }
 
-static void free_moves(Moves *moves) { free(moves->positions), free(moves->values), free(moves->contexts); }
+static void free_moves(Moves *moves) {
+    free(moves->positions), free(moves->values), free(moves->cells), free(moves->contexts);
+}
 
 /* Lists the moves, and writes how likely one is in each context. */
 static void fit_flags(Moves *moves, Writer *fields) {
@@ -253,7 +285,8 @@ static Outcome encode_moves(Moves *moves, Encoded *flags, Encoded *values) {
     for (size_t block = (moves->entries + BLOCK - 1) / BLOCK, left = moves->count; block--;) {
         classify_cells(moves, block * BLOCK, &at), look_up_frequencies(moves, &at);
         memset(at.flags, 0, sizeof at.flags);
-        for (; left && moves->positions[left - 1] >= at.first; left--) at.flags[moves->positions[left - 1] % BLOCK] = 1;
+        for (; left && moves->positions[left - 1] >= at.first; left--)
+            at.flags[moves->positions[left - 1] % BLOCK / FLAG_LANES] |= 1u << moves->positions[left - 1] % FLAG_LANES;
         flags->words = push_flags(states, flags->words, &at);
     }
     memcpy(flags->words -= sizeof states, states, sizeof states);
@@ -276,8 +309,8 @@ static bool pop_moves(Moves *moves, Reader *reader, size_t size, size_t count) {
     size_t used = 0, words = (size - start) / 2;
     Stretch at;
     for (size_t first = 0; first < moves->entries; first += BLOCK) {
-        classify_cells(moves, first, &at), look_up_frequencies(moves, &at);
-        if ((used = pop_flags(states, reader->data + start, used, words, &at)) > words) return false;
+        classify_cells(moves, first, &at);
+        if ((used = POP_FLAGS(at.count)(moves, states, reader->data + start, used, words, &at)) > words) return false;
         list_moves(moves, &at), age_cells(moves->old, moves->new, first, at.count);
         if (moves->count > count) return false;
     }
@@ -298,6 +331,6 @@ static Outcome decode_moves(Moves *moves, const uint8_t *flags, size_t flag_byte
                       : count       ? decode_integers(values, value_bytes, moves->contexts, moves->values, count)
                       : value_bytes ? DAMAGED
                                     : DONE;
-    if (outcome == DONE) make_moves(moves);
+    if (outcome == DONE) make_moves(*moves);
     return outcome;
 }
