@@ -24,8 +24,8 @@ from exactmerge.formats.upload import Cover, parse_record
 WIDTH, STEP = 4096, 1e-3
 
 
-def trained(head, rank, random, dtype):
-    b, a = starting_factors(head, rank, 2.0, 0)
+def trained(head, rank, random, dtype, matrix=0):
+    b, a = starting_factors(head, rank, 2.0, matrix)
     mixing = np.eye(rank) + random.normal(0, 1.5 / rank**0.5, (rank, rank))
     b, a = b + random.normal(0, STEP, b.shape) @ mixing, a + mixing @ random.normal(0, STEP, a.shape)
     return Factors(b.astype(np.float32).astype(dtype), a.astype(np.float32).astype(dtype), 2.0, rank)
