@@ -40,9 +40,9 @@ class Scratch(threading.local):
         return self._held[dtype][:size].reshape(shape)
 
 
-def jobs_at_once(bytes_per_job: int) -> int:
+def jobs_at_once(bytes_per_job: int, per_core: int = 1) -> int:
     cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    return max(1, min(cores, MOST_THREADS, MEMORY_BYTES // bytes_per_job))
+    return max(1, min(per_core * cores, MOST_THREADS, MEMORY_BYTES // bytes_per_job))
 
 
 def useful_threads(layout: Layout) -> int:
@@ -66,9 +66,9 @@ def in_runs(most: int = MOST_THREADS) -> Iterator[Callable[..., Iterable[Any]]]:
 
 
 @contextlib.asynccontextmanager
-async def workers(bytes_per_job: int, most: int = MOST_THREADS) -> AsyncIterator[ThreadPoolExecutor]:
+async def workers(bytes_per_job: int, most: int = MOST_THREADS, per_core: int = 1) -> AsyncIterator[ThreadPoolExecutor]:
     """On leaving, no job is running any more, so their files can be removed."""
-    pool = ThreadPoolExecutor(min(most, jobs_at_once(bytes_per_job)), "matrix")
+    pool = ThreadPoolExecutor(min(most, jobs_at_once(bytes_per_job, per_core)), "matrix")
     try:
         yield pool
     finally:

@@ -25,6 +25,7 @@ from exactmerge.formats.pack import Buffer
 log = logging.getLogger(__name__)
 
 PASSES = 3
+THREADS_PER_CORE = 2  # A thread waits for the disk, a shard's lock or the interpreter's for a quarter of its time.
 Bars = Callable[[str, int], AbstractContextManager[Progress | None]]
 
 
@@ -75,7 +76,7 @@ class Pull:
 
     async def run(self, kept: Sequence[int], bars: Bars) -> None:
         largest = max(matrix.size for matrix in self._layout.matrices)
-        async with workers(4 * largest, useful_threads(self._layout)) as pool:
+        async with workers(4 * largest, useful_threads(self._layout), THREADS_PER_CORE) as pool:
             for number in range(PASSES):
                 await self._pass(pool, kept, bars, first=number == 0)
                 damaged = len(self._matrices_left) + len(self._chunks_left)
