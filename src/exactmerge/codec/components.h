@@ -165,11 +165,20 @@ WIDE void store_tiles(const Components *to, size_t first, uint32_t *restrict til
 #define BY_WIDTH(name, ...) name##_4(__VA_ARGS__)
 #endif
 
-INLINE float lane_sum(const float *lanes) {
-    typedef float Four __attribute__((vector_size(16), aligned(4), may_alias));
-    const Four *parts = (const Four *)lanes;
-    Four sum = (parts[0] + parts[2]) + (parts[1] + parts[3]);
-    return (sum[0] + sum[2]) + (sum[1] + sum[3]);
+/* Adds the sum of each of four rows of 16 lanes to a double. */
+INLINE void add_lanes(float (*lanes)[16], size_t count, double *sums) {
+    typedef float Four __attribute__((vector_size(16), may_alias));
+    FourU32 rows[4];
+    for (int row = 0; row < 4; row++) {
+        const Four *parts = (const Four *)lanes[row];
+        rows[row] = (FourU32)((parts[0] + parts[2]) + (parts[1] + parts[3]));
+    }
+    transpose(rows);
+    const Four found = ((Four)rows[0] + (Four)rows[2]) + ((Four)rows[1] + (Four)rows[3]);
+    if (count >= 4)
+        for (int i = 0; i < 4; i++) sums[i] += found[i];
+    else
+        for (size_t i = 0; i < count; i++) sums[i] += found[i];
 }
 
 /* gram[i][j] += left[i] . right[j], in blocks of 4 x 4. If the two are the same, blocks over the diagonal are skipped.
@@ -180,8 +189,7 @@ INLINE void add_dots(const float *left, const float *right, size_t rank, size_t 
             float lanes[4][4][16] __attribute__((aligned(64)));
             BY_WIDTH(block_of_dots, left + i * GRAM_STRIDE, right + j * GRAM_STRIDE, run, lanes);
             for (size_t row = i; row < MIN(i + 4, rank); row++)
-                for (size_t column = j; column < MIN(j + 4, rank); column++)
-                    gram[row * rank + column] += lane_sum(lanes[row - i][column - j]);
+                add_lanes(lanes[row - i], rank - j, gram + row * rank + j);
         }
 }
 
