@@ -6,7 +6,7 @@ import numpy as np
 
 from exactmerge.arithmetic.types import BFLOAT16, Array, Head
 from exactmerge.codec import _entropy
-from exactmerge.codec.framing import bits_of, split_header
+from exactmerge.codec.framing import as_columns, bits_of, split_header
 from exactmerge.errors import Damaged
 from exactmerge.formats.pack import Buffer
 
@@ -28,7 +28,7 @@ def decode_head(data: Buffer, rows: int, columns: int, rank: int, first: int | N
         raise Damaged(f"The head is cut short, or not of rank {rank} for {rows} x {columns}. Fetch it again.")
     b = _decode_components(streams[:b_bytes], rank, rows, first)
     a = _decode_components(streams[b_bytes:], rank, columns, first)
-    return Head(np.ascontiguousarray(b.T).view(BFLOAT16), a.view(BFLOAT16))
+    return Head(as_columns(b).view(BFLOAT16), a.view(BFLOAT16))
 
 
 def _encode_components(components: Array) -> bytes:

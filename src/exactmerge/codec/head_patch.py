@@ -14,7 +14,7 @@ import numpy as np
 
 from exactmerge.arithmetic.types import BFLOAT16, Array, Head
 from exactmerge.codec import _prediction
-from exactmerge.codec.framing import bits_of, split_header
+from exactmerge.codec.framing import as_columns, bits_of, split_header
 from exactmerge.codec.integers import decode_integers, encode_integers
 from exactmerge.errors import Damaged
 from exactmerge.formats.pack import Buffer
@@ -61,7 +61,7 @@ def apply_head_patch(old: Head, patch: Buffer) -> Head:
     guesses, contexts = zip(*map(_predict, _components(old), recipes), strict=True)
     misses = np.hsplit(decode_integers(streams[recipe_bytes:], np.hstack(contexts), "head's patch"), [len(old.b)])
     b, a = map(_restore, misses, guesses, recipes)
-    return Head(np.ascontiguousarray(b.T).view(BFLOAT16), a.view(BFLOAT16))
+    return Head(as_columns(b).view(BFLOAT16), a.view(BFLOAT16))
 
 
 def _components(head: Head) -> tuple[Array, Array]:
