@@ -24,7 +24,7 @@ SETTLED_ROUNDS = 400  # In a shorter run, bounded things such as the dashboard's
 
 class Sample(NamedTuple):
     round: int
-    memory: float  # of the one node that is never killed, so that no restart hides a leak
+    memory: float  # of the one node that is never killed and of its workers, so that no restart hides a leak
     disk: float  # of all nodes
     ledger: float  # keys and values, apart from the admin log
     log: float  # It gains a line for each close by command, up to a fixed number of lines.
@@ -45,7 +45,7 @@ def run(folder: Path, seed: int, rounds: int) -> tuple[Record, list[Sample], int
                 ledger, log = cluster.ledger_sizes(), cluster.ledger_sizes("log/")
                 member = fetch(f"{rng.choice(cluster.members).url}/v3/maintenance/status", {})
                 if ledger and log and member:
-                    memory = psutil.Process(survivor.process.pid).memory_info().rss
+                    memory = _memory(psutil.Process(survivor.process.pid))
                     in_use = int(json.loads(member)["dbSizeInUse"])
                     samples.append(
                         Sample(load.newest, memory, _disk(cluster), sum(ledger) - sum(log), sum(log), in_use)
@@ -67,6 +67,11 @@ def run(folder: Path, seed: int, rounds: int) -> tuple[Record, list[Sample], int
         if rounds >= SETTLED_ROUNDS and growth(samples)[name] > most:
             load.record.complain("growth", f"{name} grew {growth(samples)[name]} times")
     return load.record, samples, crashes
+
+
+def _memory(node: psutil.Process) -> int:
+    """A worker counts with the pages that it alone has. The rest are the node's too, or those of libraries."""
+    return node.memory_info().rss + sum(worker.memory_full_info().uss for worker in node.children(recursive=True))
 
 
 def _disk(cluster: Cluster) -> int:
@@ -120,7 +125,7 @@ def plot(record: Record, samples: list[Sample], path: Path) -> None:
         axes.axhline(1, color="firebrick", linestyle="--", linewidth=1)
     sampled = Sample(*np.array(samples).T)
     for axes, title, values in (
-        (memory, "Memory of a node never restarted", sampled.memory),
+        (memory, "Memory of a node never restarted, with workers", sampled.memory),
         (disk, "Disk, all nodes", sampled.disk),
         (ledger, "Ledger keys and values", sampled.ledger),
         (etcd, "etcd database in use", sampled.etcd),
