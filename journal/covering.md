@@ -30,9 +30,21 @@ healthy round costs a node about one request a second at most, and silence count
 | 4 s, and never given up | About a fifth of the matrices were summed twice. At the peak, around 13 s, healthy nodes trail by 4 to 6 s and then catch up. CPU a node rose from 57.5 to 62.7 s, and nodes had up to six results to finish. |
 | 8 s while the round is open, 3 s after the close, and given up once the owner is level | Shipped. [The wait](cluster-wait.md) has its rounds. |
 
-In the simulator, with 8 nodes, 200 sites and one node slowed to a quarter of its cores as the round starts, the close is followed by the publish after 2.2 s when
-all are well, 6.8 s without covering, and 4.1 to 4.5 s with it. `tests/simulation/test_flow.py` holds that. With 100 sites the slow node's sums keep up,
-its finishing adds 4 s, and covering gains nothing.
+In the simulator, one node of 8 is slowed to a quarter of its cores as the round starts. These are the seconds that it adds to the turnaround, on
+seeds 0 to 2 (`round_with_a_starved_node` in `tests/simulation/test_flow.py`):
+
+| Sites | With covering | Without | Its sums end, after the close | Covered |
+|---|---|---|---|---|
+| 100 | 4.3 to 4.4 | 4.3 to 4.4 | 2.1 s | no |
+| 150 | 4.9 to 5.3 | 4.7 to 5.2 | 2.8 s | no |
+| 200 | 2.3 to 2.4 | 5.8 to 6.1 | 3.5 s | yes |
+| 300 | 2.0 to 2.4 | 7.2 to 8.0 | not traced | yes |
+
+Covering seemed to lose at 150 sites, and we suspected sums that were begun too late to win. A trace showed that none was begun. The slow node's sums end
+just before they trail by 3 s, and its finishing then takes 3.6 s, which no heir watches. The difference was chance: in eight more pairs of runs,
+seven were within 0.2 s of each other, either way. In the eighth the sums did trail by 3 s, and covering turned 5.3 s into 2.5.
+A lower threshold would move this edge and not remove it, and only real machines could show how many sums it doubles. So it stays.
+The tests hold 200 sites to 4 s, and 100 and 150 to the 8 s that any one failing node may add.
 
 A sum can lag for days, while it waits for memory or for a lost upload. Heirs then asked twice a second for good: 1,190 questions in five minutes
 on six nodes. So after 30 s without news, each pause is a quarter of the further quiet, and an upload or the close ends it.

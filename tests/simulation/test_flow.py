@@ -91,16 +91,23 @@ def test_a_node_of_half_the_speed_stays_and_is_dealt_half():
     assert unweighed == {}
 
 
-def round_with_a_starved_node(cluster):
+def round_with_a_starved_node(cluster, sites=200):
     """Too quick to step aside. Its weight is from the round before, when it was well."""
     node = cluster.add_nodes(8)[0]
-    federation = Federation(cluster, 200, 28, timing.CLINIC, [64], upload_tolerance=0.1)
+    federation = Federation(cluster, sites, 28, timing.CLINIC, [64], upload_tolerance=0.1)
     return [federation.round(), federation.round(at_start=lambda: node.slow_down(cores=0.25))]
 
 
 def test_a_node_that_falls_behind_has_its_sums_made_elsewhere_too():
     on, off = on_and_off(switches.cover, round_with_a_starved_node)
     assert max(map(added_s, on)) < 4 < added_s(off)
+
+
+@pytest.mark.parametrize("sites", [100, 150])
+def test_a_starved_node_whose_sums_keep_up_adds_no_more_than_is_promised(sites):
+    """It is late only in finishing, which no mechanism mends. So there is none to switch off."""
+    runs = [Run(round_with_a_starved_node, (sites,), seed, SCALE) for seed in SEEDS]
+    assert max(map(added_s, simulate_each(runs, PROCESSES))) < 8
 
 
 def test_a_rush_makes_no_healthy_node_seem_slow_and_loads_all_alike():
