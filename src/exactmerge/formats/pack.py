@@ -9,9 +9,10 @@ and a reader can check one part without reading the others.
 """
 
 import struct
-from collections.abc import Iterable, Sequence
+from bisect import bisect_right
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
 from blake3 import blake3
 
@@ -48,6 +49,19 @@ def digest(*buffers: Buffer) -> str:
     for buffer in buffers:
         _feed(hasher, buffer)
     return hasher.hexdigest()
+
+
+def _cut(data: Buffer, sizes: Sequence[int]) -> list[memoryview]:
+    view = memoryview(data)
+    return [view[start:end] for start, end in pairwise(accumulate(sizes, initial=0))]
+
+
+def digests(data: Buffer, sizes: Sequence[int]) -> list[str]:
+    """Of the pieces of these sizes, which lie end to end in `data`."""
+    return [digest(piece) for piece in _cut(data, sizes)]
+
+
+Digests = Callable[[Buffer, Sequence[int]], list[str]]
 
 
 def header_size(prefix: Buffer) -> int:
@@ -107,34 +121,46 @@ class Header:
         return self.raw[end - 32 : end].hex()
 
     def check(self, part: int, data: Buffer) -> None:
-        if digest(data) != self.hash_of(part):
+        self.compare(part, digest(data))
+
+    def compare(self, part: int, found: str) -> None:
+        if found != self.hash_of(part):
             raise Damaged(f"part {part} of blob {self.name} does not match its hash")
 
-    def split(self, data: Buffer, parts: Sequence[int]) -> list[memoryview]:
+    def split(self, data: Buffer, parts: Sequence[int], hashing: Digests = digests) -> list[memoryview]:
         """The parts that lie end to end in `data`, each checked."""
-        view, found = memoryview(data), []
-        for part in parts:
-            found.append(view[: self.sizes[part]])
-            view = view[self.sizes[part] :]
-            self.check(part, found[-1])
-        return found
+        sizes = [self.sizes[part] for part in parts]
+        for part, found in zip(parts, hashing(data, sizes), strict=True):
+            self.compare(part, found)
+        return _cut(data, sizes)
 
 
 class Checker:
     """Checks a pack's parts against its header, however the bytes after the header are cut."""
 
-    def __init__(self, header: Header) -> None:
-        self._header, self._part, self._left, self._hasher = header, 0, header.sizes[0], blake3()
+    def __init__(self, header: Header, hashing: Digests = digests) -> None:
+        self._header, self._hashing, self._hasher = header, hashing, blake3()
+        self._part, self._offset = 0, header.offsets[0]
 
     def feed(self, data: Buffer) -> None:
-        view = memoryview(data)
-        while self._part < len(self._header.sizes) and (view or not self._left):
-            taken, view = view[: self._left], view[self._left :]
-            _feed(self._hasher, taken)
-            self._left -= len(taken)
-            if not self._left:
-                if self._hasher.hexdigest() != self._header.hash_of(self._part):
-                    raise Damaged(f"part {self._part} of blob {self._header.name} does not match its hash")
-                self._part += 1
-                self._left = sum(self._header.sizes[self._part : self._part + 1])
-                self._hasher.reset()
+        view, offsets = memoryview(data), self._header.offsets
+        if self._offset > offsets[self._part]:
+            view = self._feed_one(view)
+        whole = range(self._part, bisect_right(offsets, self._offset + len(view)) - 1)
+        if whole:
+            self._header.split(view, whole, self._hashing)
+            view = view[offsets[whole.stop] - self._offset :]
+            self._part, self._offset = whole.stop, offsets[whole.stop]
+        if view and self._part < len(self._header.sizes):
+            self._feed_one(view)
+
+    def _feed_one(self, view: memoryview) -> memoryview:
+        """For a part that comes in several pieces. Returns what lies beyond it."""
+        left = self._header.offsets[self._part + 1] - self._offset
+        _feed(self._hasher, view[:left])
+        self._offset += min(left, len(view))
+        if len(view) >= left:
+            self._header.compare(self._part, self._hasher.hexdigest())
+            self._part += 1
+            self._hasher.reset()
+        return view[left:]

@@ -44,6 +44,10 @@ class Files:
     def __init__(self) -> None:
         self._locks: dict[Path, BinaryIO] = {}
 
+    def __reduce__(self) -> tuple[type["Files"], tuple[()]]:
+        """A worker process gets the files without the locks."""
+        return type(self), ()
+
     def open(self, path: Path) -> File:
         return File(path, os.O_RDONLY)
 

@@ -12,6 +12,7 @@ from exactmerge.arithmetic.panels import aligned
 from exactmerge.arithmetic.types import BFLOAT16, Array
 
 LARGE_BYTES = 1 << 18  # A smaller array is copied sooner than a thread gets the interpreter's lock back.
+FIRST_BYTES = 8 << 10  # Every parcel has at least these, so a small one takes one call to receive.
 _SIZE = struct.Struct("=Q")
 
 
@@ -35,14 +36,19 @@ def send(link: socket.socket, value: object) -> None:
 
     _Pickler(rest := io.BytesIO(), protocol=5, buffer_callback=is_small).dump(value)
     lead = pickle.dumps((rest.getvalue(), [len(part) for part in large]))
-    link.sendall(_SIZE.pack(len(lead)) + lead)
-    for part in large:
-        link.sendall(part)
+    unsent = [memoryview((_SIZE.pack(len(lead)) + lead).ljust(FIRST_BYTES)), *large]
+    while unsent:
+        count = link.sendmsg(unsent)
+        while unsent and count >= len(unsent[0]):
+            count -= len(unsent.pop(0))
+        if count:
+            unsent[0] = unsent[0][count:]
 
 
 def receive(link: socket.socket) -> Any:
-    (lead_bytes,) = _SIZE.unpack(_take(link, _SIZE.size).data)
-    rest, sizes = pickle.loads(_take(link, lead_bytes).data)
+    first = _take(link, FIRST_BYTES).data
+    more = _take(link, max(0, _SIZE.size + _SIZE.unpack_from(first)[0] - FIRST_BYTES)).data
+    rest, sizes = pickle.loads(b"".join((first[_SIZE.size :], more)))
     return pickle.loads(rest, buffers=[_take(link, size) for size in sizes])
 
 

@@ -172,7 +172,7 @@ class Incoming:
 
         def prepare(parts: range, chunks: list[bytes], heads: dict[int, Head]) -> Sequence[Buffer]:
             data = b"".join(chunks)
-            records = dict(zip(parts, header.split(data, parts), strict=True))
+            records = dict(zip(parts, header.split(data, parts, services.store.disk.digests), strict=True))
             if inspection:
                 inspection.check((part - 1, records[part], head) for part, head in heads.items())
             return [data]

@@ -95,13 +95,9 @@ async def get_blob(call: Call) -> web.StreamResponse:
 async def get_slices(call: Call) -> web.StreamResponse:
     """The same for several blobs, end to end. The reader keeps the total to a few megabytes."""
     disk, asked = call.services.store.disk, call.query(SlicesQuery)
-    blobs, parts = map(BlobId.parse, asked.blobs.split(",")), [int(part) for part in asked.parts.split(",") if part]
-
-    def read() -> bytes:
-        found = (disk.read_runs(blob, parts) for blob in blobs)
-        return b"".join(data for header, runs in found for data in (header.raw, *runs))
-
-    data = await disk.run(read)
+    blobs = [BlobId.parse(name) for name in asked.blobs.split(",")]
+    parts = [int(part) for part in asked.parts.split(",") if part]
+    data = await disk.run(lambda: disk.read_slices(blobs, parts))
     response = await call.start(len(data))
     await call.write(data)
     return response

@@ -58,7 +58,7 @@ class Node:
         self._host, self._accept_ledger, meters = host, accept_ledger, Meters()
         movers = host.threads(max(FEWEST_MOVERS, min(MOST_MOVERS, config.threads or host.cores)), "disk", 0)
         waiters = host.threads(WAITING_THREADS, "sync", 0)
-        disk = Disk(config.dir, config.disk_bytes, meters.written, host.files, movers, waiters)
+        disk = Disk(config.dir, config.disk_bytes, meters.written, host.files, movers, waiters, host.workers)
         mirror = Mirror(host.ledger, config.name, Witness() if accept_ledger else load_witness(disk))
         self.store = Store(
             config.name, mirror, disk, Peers(config.name, mirror, config.peer_secret, host.connector), meters

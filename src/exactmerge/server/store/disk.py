@@ -7,7 +7,7 @@ import functools
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from itertools import groupby
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from exactmerge import failpoints
 from exactmerge.errors import Damaged, Refused, Unavailable
@@ -20,6 +20,7 @@ from exactmerge.server.files import File, Files
 from exactmerge.server.host import Threads
 from exactmerge.server.store.meter import Meter
 from exactmerge.server.store.waiting import spawn
+from exactmerge.server.workers import Workers
 
 T = TypeVar("T")
 Runner = Callable[[Callable[[], Any]], Awaitable[Any]]  # runs work on some thread
@@ -35,6 +36,10 @@ FULL_FOR_S = 30.0  # after a blob found no room: longer than any pause before it
 WARM_BYTES = 1024 * MIB
 COLD_SYNC_BYTES = 8 * MIB  # A blob that nobody reads soon is let go as it is written, so it reuses its own pages.
 BLOBS_A_LOOK = 64
+# Each read or hash lets go of the interpreter. Many short ones go to a worker, since that trip does so only twice.
+MANY_CALLS, MANY_BLOBS = 8, 4
+SHORT_BYTES = 256 << 10  # for each call. To copy more would cost more than the calls do.
+MOST_COPIED_BYTES = 8 * MIB  # for one trip. A batch of several blobs' slices is never larger.
 FOLDERS = ("blobs", "partial", "forms")  # The last is for adapters that are being converted.
 
 
@@ -59,13 +64,45 @@ def _neighbours(parts: Sequence[int]) -> list[list[int]]:
     return [[part for _, part in run] for _, run in groupby(enumerate(parts), lambda item: item[1] - item[0])]
 
 
+class _Stored(NamedTuple):
+    blob: BlobId
+    path: Path
+    is_cold: bool
+
+
+def _read_runs(files: Files, stored: _Stored, parts: Sequence[int]) -> tuple[Header, list[bytes]]:
+    """The parts' bytes, unchecked, with neighbours joined."""
+    file = files.open(stored.path)
+    if stored.is_cold:
+        file.expect_seeks()
+    header = header_of(file, stored.blob)
+    spans = [(header.offsets[run[0]], header.offsets[run[-1] + 1]) for run in _neighbours(parts)]
+    runs = [read_exactly(file, start, end - start) for start, end in spans]
+    if stored.is_cold:
+        file.uncache()
+    return header, runs
+
+
+def _read_slices(files: Files, blobs: Sequence[_Stored], parts: Sequence[int]) -> memoryview:
+    found = (_read_runs(files, stored, parts) for stored in blobs)
+    return memoryview(b"".join(data for header, runs in found for data in (header.raw, *runs)))
+
+
 class Disk:
     def __init__(
-        self, folder: Path, limit_bytes: int | None, meter: Meter, files: Files, threads: Threads, waiters: Threads
+        self,
+        folder: Path,
+        limit_bytes: int | None,
+        meter: Meter,
+        files: Files,
+        threads: Threads,
+        waiters: Threads,
+        workers: Workers | None = None,
     ) -> None:
         """Bytes move on the few `threads`. The many `waiters` do what mostly waits, such as syncs."""
         self.folder, self.meter, self._limit = folder, meter, limit_bytes
         self.files, self.threads, self.waiters = files, threads, waiters
+        self._workers = workers or Workers()
         self.blobs: dict[BlobId, int] = {}
         self.arriving: set[Partial] = set()
         self._warm: dict[BlobId, int] = {}  # oldest first
@@ -124,23 +161,28 @@ class Disk:
     def open(self, blob: BlobId) -> File:
         return self.files.open(self.path(blob))
 
-    def read_runs(self, blob: BlobId, parts: Sequence[int]) -> tuple[Header, list[bytes]]:
-        """The parts' bytes, unchecked, with neighbours joined. It blocks, so call it through `run`."""
-        file, is_cold = self.open(blob), blob not in self._warm
-        if is_cold:
-            file.expect_seeks()
-        header = header_of(file, blob)
-        spans = [(header.offsets[run[0]], header.offsets[run[-1] + 1]) for run in _neighbours(parts)]
-        runs = [read_exactly(file, start, end - start) for start, end in spans]
-        if is_cold:
-            file.uncache()
-        return header, runs
+    def _stored(self, blob: BlobId) -> _Stored:
+        return _Stored(blob, self.path(blob), is_cold=blob not in self._warm)
 
     def read_parts(self, blob: BlobId, parts: Sequence[int]) -> tuple[Header, list[memoryview]]:
-        """Each part, checked. It blocks too."""
-        header, runs = self.read_runs(blob, parts)
+        """Each part, checked. Like the next three it blocks, so call it through `run`."""
+        header, runs = _read_runs(self.files, self._stored(blob), parts)
         pairs = zip(runs, _neighbours(parts), strict=True)
         return header, [part for data, run in pairs for part in header.split(data, run)]
+
+    def read_slices(self, blobs: Sequence[BlobId], parts: Sequence[int]) -> memoryview:
+        """Each blob's header and those of its parts, end to end and unchecked."""
+        work = functools.partial(_read_slices, self.files, list(map(self._stored, blobs)), parts)
+        return self._workers.call(work) if len(blobs) >= MANY_BLOBS else work()
+
+    def digests(self, data: Buffer, sizes: Sequence[int]) -> list[str]:
+        work = functools.partial(pack.digests, memoryview(data)[: sum(sizes)], sizes)
+        return self.in_short_calls(work, len(sizes), sum(sizes))
+
+    def in_short_calls(self, work: Callable[[], T], calls: int, size: int) -> T:
+        """Work on so many bytes, which a worker would have to be sent. It must pickle."""
+        is_worth_a_trip = calls >= MANY_CALLS and size <= min(calls * SHORT_BYTES, MOST_COPIED_BYTES)
+        return self._workers.call(work) if is_worth_a_trip else work()
 
     async def run(self, work: Callable[[], T], on: Runner | None = None) -> T:
         try:

@@ -9,7 +9,7 @@ from aiohttp.http import HttpProcessingError
 from exactmerge import limits
 from exactmerge.errors import Unavailable
 from exactmerge.formats import pack
-from exactmerge.formats.pack import Checker, Header
+from exactmerge.formats.pack import Checker, Digests, Header
 from exactmerge.server import host
 from exactmerge.server.store.disk import STEP_BYTES, Partial
 from exactmerge.server.store.gathering import Body
@@ -98,9 +98,9 @@ async def keeping_the_rest(partial: Partial, source: Source, work: Awaitable[Non
         raise
 
 
-async def copy_in(partial: Partial, header: Header, source: Source) -> None:
+async def copy_in(partial: Partial, header: Header, source: Source, hashing: Digests = pack.digests) -> None:
     """Write the header, and then all the parts from the source."""
-    checker, lead = Checker(header), [header.raw]
+    checker, lead = Checker(header, hashing), [header.raw]
     for offset in range(len(header.raw), header.total_size + 1, STEP_BYTES):
         chunks = await source.take(min(STEP_BYTES, header.total_size - offset))
 

@@ -5,12 +5,14 @@ What has been read is kept, and no batch is given up for another's failure. See 
 
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from functools import partial
+from itertools import accumulate, pairwise
 
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.flow.constants import STEP_BYTES
-from exactmerge.formats.pack import Header
+from exactmerge.formats.pack import Buffer, Header
 from exactmerge.rounds.facts import BlobId
 from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.intake import Cut
 from exactmerge.server.store.lanes import Unreachable
 from exactmerge.server.store.peers import NoneLeft
@@ -30,13 +32,21 @@ async def read_slices(store: Store, sizes: Mapping[BlobId, float], parts: Sequen
     return [reading.found[blob] for blob in sizes]
 
 
-def _unpack(chunks: list[bytes], blobs: Sequence[BlobId], parts: Sequence[int]) -> Slices:
-    rest, found = memoryview(b"".join(chunks)), []
+def _checked_spans(data: memoryview, blobs: Sequence[BlobId], parts: Sequence[int]) -> list[list[tuple[int, int]]]:
+    """Where each blob's parts begin and end."""
+    end, spans = 0, []
     for blob in blobs:
-        header = Header.parse(rest, blob.hash)
-        found.append(header.split(rest[len(header.raw) :], parts))
-        rest = rest[len(header.raw) + sum(map(len, found[-1])) :]
-    return found
+        header = Header.parse(data[end:], blob.hash)
+        first = end + len(header.raw)
+        *_, end = offsets = list(accumulate(map(len, header.split(data[first:], parts)), initial=first))
+        spans.append(list(pairwise(offsets)))
+    return spans
+
+
+def _unpack(disk: Disk, data: Buffer, blobs: Sequence[BlobId], parts: Sequence[int]) -> Slices:
+    view = memoryview(data)
+    spans = disk.in_short_calls(partial(_checked_spans, view, blobs, parts), len(blobs) * len(parts), len(view))
+    return [[view[start:end] for start, end in own] for own in spans]
 
 
 async def _each_to_its_end(reads: Iterable[Read]) -> None:
@@ -114,7 +124,7 @@ class _Reading:
     async def _read_here(self, blobs: Sequence[BlobId]) -> None:
         disk = self._store.disk
         try:
-            slices = await disk.run(lambda: [disk.read_parts(blob, self._parts)[1] for blob in blobs])
+            slices = await disk.run(lambda: _unpack(disk, disk.read_slices(blobs, self._parts), blobs, self._parts))
         except ExactMergeError as error:
             self._suspects.update(blobs)
             raise Damaged(str(error)) from error
@@ -125,7 +135,7 @@ class _Reading:
         try:
             async with self._store.reader.get(transfer, path) as source:
                 chunks = await source.take(transfer.size or 0)
-            slices = await self._store.disk.run(lambda: _unpack(chunks, blobs, self._parts))
+            slices = await self._store.disk.run(lambda: _unpack(self._store.disk, b"".join(chunks), blobs, self._parts))
         except (Unreachable, Cut):
             raise
         except (Unavailable, Refused) as error:

@@ -132,7 +132,7 @@ class Writer:
             header = await source.header(partial.blob.hash)
             if header.total_size != partial.size:
                 raise Damaged(f"blob {partial.blob} does not have the size that its header gives")
-            await intake.keeping_the_rest(partial, source, intake.copy_in(partial, header, source))
+            await intake.keeping_the_rest(partial, source, intake.copy_in(partial, header, source, self._disk.digests))
             await partial.commit()
         finally:
             partial.abandon(keep=False)
