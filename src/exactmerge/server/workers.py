@@ -21,6 +21,7 @@ from exactmerge.server import parcels
 T = TypeVar("T")
 
 SILENCE_S = 30  # after which a worker is given up. Its calls take a fraction of a second.
+BUFFER_BYTES = 4 << 20  # of a link, as far as the system allows. Each time that it fills costs two wake-ups.
 IDLE_S = 0.5  # after which it has no part in the node's memory plan, and so gives its memory back
 
 log = logging.getLogger(__name__)
@@ -55,6 +56,8 @@ class Workers:
             ours, theirs = socket.socketpair()
             for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):  # `settimeout` would cut a copy into many calls.
                 ours.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", SILENCE_S, 0))
+            for end in (ours, theirs):
+                end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
             inherited = [ours, *(worker.link for worker in self._all)]
             process = multiprocessing.get_context("fork").Process(
                 target=_serve, args=(theirs, inherited, give_memory_back), daemon=True
