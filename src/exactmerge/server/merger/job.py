@@ -56,6 +56,7 @@ class Tools:
     threads: Threads  # one matrix each
     block_threads: Threads  # blocks of one matrix, for when the matrices are too few to use every core
     finishers: Threads
+    callers: Threads  # for small matrices. They only wait for the workers, so there may be more of them.
     finishing: Budget
     early: Budget
     memory: MemoryPlan
@@ -80,9 +81,9 @@ class Tools:
         finishing, early = Budget(memory.finishing, "results"), Budget(memory.prefetch, "early reads")
         sums, finishers = SumMemory(memory.sums), pool(min(count, MOST_FINISHERS), "finish", 0)
         summers, block_threads = pool(count, "merge", NICENESS), pool(count, "block", NICENESS)
-        return cls(
-            store, catalog, summers, block_threads, finishers, finishing, early, memory, sums, workers or Workers()
-        )
+        workers = workers or Workers()
+        callers = pool(workers.count, "call", 0) if workers.count > finishers.count else finishers
+        return cls(store, catalog, summers, block_threads, finishers, callers, finishing, early, memory, sums, workers)
 
     def window_bytes(self) -> int:
         """One job's share of the memory for reading uploads ahead, however many models are busy."""
@@ -255,7 +256,8 @@ class Job:
                     return
                 inputs = self._model.inputs_of(uploads)
                 earlier = await (read_early.pop(matrix, None) or self._earlier(matrix, start))
-                made = await self._tools.finishers.run(make, *earlier, matrix)
+                threads = self._tools.callers if _is_small(spec) else self._tools.finishers
+                made = await threads.run(make, *earlier, matrix)
                 del earlier
                 if made:
                     await persist(lambda: self._record(matrix, made, inputs), "recording a result")

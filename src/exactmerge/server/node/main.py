@@ -13,6 +13,7 @@ from pathlib import Path
 
 import threadpoolctl
 
+from exactmerge.flow.constants import LANES
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.loops import new_loop
 from exactmerge.rounds.ledger import Ledger
@@ -20,7 +21,6 @@ from exactmerge.server.files import Files
 from exactmerge.server.host import Host
 from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.ledger.sqlite import SqliteLedger
-from exactmerge.server.merger.job import MOST_FINISHERS
 from exactmerge.server.node.aside import start_aside
 from exactmerge.server.node.config import NodeConfig, load_config
 from exactmerge.server.node.logs import log_to_stderr
@@ -49,10 +49,10 @@ def run(config_path: Path, accept_ledger: bool = False) -> None:
 
 
 def _worker_count(config: NodeConfig) -> int:
-    finishers = min(config.threads or len(os.sched_getaffinity(0)), MOST_FINISHERS)
-    if finishers == 1 or sysconfig.get_config_var("Py_GIL_DISABLED"):  # Nobody would hand the lock around.
+    threads = config.threads or len(os.sched_getaffinity(0))
+    if threads == 1 or sysconfig.get_config_var("Py_GIL_DISABLED"):  # Nobody would hand the lock around.
         return 0
-    return min(finishers, MemoryPlan(min(memory_limit(), config.memory_bytes or sys.maxsize)).workers)
+    return min(threads, LANES, MemoryPlan(min(memory_limit(), config.memory_bytes or sys.maxsize)).workers)
 
 
 async def _serve(config: NodeConfig, files: Files, workers: Workers, accept_ledger: bool) -> None:
