@@ -47,6 +47,11 @@ def route(*segments: object, **query: object) -> str:
     return f"{path}?{urlencode(options)}" if options else path
 
 
+def jittered(pause_s: float) -> float:
+    """A long pause is a place in a node's line, and a site that came much earlier would be turned away again."""
+    return pause_s - random.uniform(0.0, 0.8) * min(pause_s, LONGEST_BACKOFF_S)
+
+
 def in_doubt(refusal: Refused) -> ExactMergeError:
     """What a refusal means after an attempt whose fate is unknown."""
     if refusal.code not in INCONCLUSIVE:
@@ -176,7 +181,7 @@ class Transport:
                 backoff_s = min(2 * backoff_s, LONGEST_BACKOFF_S)
                 # Time in a node's queue has spaced the attempts already, and by now another node may be idle.
                 queued_s = now - began_at if failure.code == "busy" else 0.0
-                await asyncio.sleep(min(max(backoff_s, asked_s) * random.uniform(0.2, 1.0) - queued_s, left_s))
+                await asyncio.sleep(min(jittered(max(backoff_s, asked_s)) - queued_s, left_s))
 
     async def get(self, path: str, kind: type[T], hold_s: float = 0.0, probes: bool = True) -> T:
         async def action(attempt: Attempt) -> T:
