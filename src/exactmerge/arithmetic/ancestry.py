@@ -110,9 +110,8 @@ def _differs(factors: Factors, head: Head) -> bool:
         )
 
 
-def _turn(rows: Array, starts: Array) -> Array:
-    """How far each pair of rows has rotated, in the plane of their starts."""
-    cosines = rows @ starts.T
+def _turn(cosines: Array) -> Array:
+    """How far each pair of rows has rotated in the plane of their starts, from their cosines with those."""
     turn: Array = cosines - cosines.T
     return turn
 
@@ -131,17 +130,23 @@ class _Comparison:
     older_turn: float = 0.0  # and of that with itself
 
     def add(self, rows: Array, claimed: Array, older: Array) -> None:
-        rows, claimed, older = _unit(rows), _unit(claimed), _unit(older)
-        to_claimed, to_older = _dots(rows, claimed), _dots(rows, older)
-        new, old, alike = to_claimed**2, to_older**2, _dots(claimed, older) ** 2
+        # All from one product, since each call on whole rows lets go of the interpreter's lock.
+        stacked = np.concatenate([rows, claimed, older], dtype=np.float64)
+        gram = (stacked @ stacked.T).reshape(3, len(rows), 3, len(rows))
+        norms = np.maximum(np.sqrt([gram[one, :, one].diagonal() for one in range(3)]), 1e-300)
+        with_claimed, with_older, between = (
+            gram[one, :, other] / norms[one][:, None] / norms[other] for one, other in ((0, 1), (0, 2), (2, 1))
+        )
+        to_claimed, to_older = with_claimed.diagonal(), with_older.diagonal()
+        new, old, alike = to_claimed**2, to_older**2, between.diagonal() ** 2
         signs = np.sign(np.where(old > new, to_older, to_claimed))
-        turn = _turn(older, claimed)
-        self.turned += float(np.vdot(_turn(signs[:, None] * rows, claimed), turn))
-        self.older_turn += float(np.vdot(turn, turn))
-        self.rows += int(rows.any(axis=1).sum())
+        turn, used = _turn(between), int(np.count_nonzero(gram[0, :, 0].diagonal()))
+        self.turned += float(np.sum(_turn(signs[:, None] * with_claimed) * turn))
+        self.older_turn += float(np.sum(turn**2))
+        self.rows += used
         self.values += rows.size
         self.apart += float(np.sum(1 - alike))
-        self.moved += float(np.sum(_dots(rows, rows) - np.maximum(new, old)))
+        self.moved += used - float(np.sum(np.maximum(new, old)))
         self.toward_older += float(np.sum(old - new))
         self.if_older += float(np.sum((old + new) * (1 - alike) / (1 + alike)))
 
