@@ -30,6 +30,12 @@ def test_one_site_cannot_lengthen_the_pause_of_others():
     assert {returns.pause_s(0.0, site) for site in ["noisy"] * 10_000 + ["quiet"]} == {1}
 
 
+@pytest.mark.parametrize(("asked_s", "least_s"), [(1, 0.2), (100, 98)])
+def test_a_short_pause_is_spread_widely_and_a_long_one_is_kept(asked_s, least_s):
+    pauses = [transporting.jittered(asked_s) for _ in range(1000)]
+    assert least_s <= min(pauses) < max(pauses) - 0.5 and max(pauses) <= asked_s
+
+
 async def test_a_site_stays_away_for_longer_than_its_patience_if_asked(serve, monkeypatch):  # noqa: F811
     monkeypatch.setattr(transporting, "LONGEST_BACKOFF_S", 0.05)
     monkeypatch.setattr(transporting.random, "uniform", max)
