@@ -28,7 +28,7 @@ class Holders:
         self.may_answer, self.damaged = asyncio.Event(), set()
         self.may_answer.set()
         self.mirror = mirror = Mirror(None, "a", Witness())
-        disk = SimpleNamespace(blobs={}, run=asyncio.to_thread)
+        disk = SimpleNamespace(blobs={}, run=asyncio.to_thread, in_short_calls=lambda work, *_: work())
         peers = Peers("a", mirror, "secret", aiohttp.TCPConnector(limit=0))
         reader = Reader(SimpleNamespace(node="a"), mirror, disk, peers, Meters())
         self.store = SimpleNamespace(node="a", mirror=mirror, disk=disk, peers=peers, reader=reader)
