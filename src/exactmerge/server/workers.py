@@ -1,7 +1,7 @@
-"""Copies of a node's process, for arithmetic in so many short calls that threads would only hand the lock around.
+"""Copies of a node's process, for work in so many short calls that threads would only hand the lock around.
 
 A worker is given copies of all that it needs and keeps nothing, so the node can repeat whatever one fails to do.
-journal/small-cases.md has the figures.
+journal/finishing.md and journal/short-calls.md have the figures.
 """
 
 import logging
@@ -23,6 +23,7 @@ T = TypeVar("T")
 SILENCE_S = 30  # after which a worker is given up. Its calls take a fraction of a second.
 BUFFER_BYTES = 4 << 20  # of a link, as far as the system allows. Each time that it fills costs two wake-ups.
 IDLE_S = 0.5  # after which it has no part in the node's memory plan, and so gives its memory back
+KEEP_S = 5.0  # It does so this often too, since a stream of small calls can keep it from idling after a large one.
 
 log = logging.getLogger(__name__)
 
@@ -106,9 +107,11 @@ def _serve(link: socket.socket, inherited: list[socket.socket], give_memory_back
         other.close()
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to the node too.
     with suppress(ConnectionError):
+        kept_until = 0.0
         while True:
-            if not select.select([link], [], [], IDLE_S)[0]:
+            if not select.select([link], [], [], IDLE_S)[0] or time.monotonic() > kept_until:
                 give_memory_back()
+                kept_until = time.monotonic() + KEEP_S
             parcels.send(link, (_results(parcels.receive(link)), time.process_time()))
 
 
