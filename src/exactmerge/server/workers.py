@@ -1,7 +1,7 @@
 """Copies of a node's process, for work in so many short calls that threads would only hand the lock around.
 
 A worker is given copies of all that it needs and keeps nothing, so the node can repeat whatever one fails to do.
-journal/finishing.md and journal/short-calls.md have the figures.
+journal/finishing.md has the figures.
 """
 
 import logging
