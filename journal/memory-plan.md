@@ -14,9 +14,30 @@ are kept do not, so runs at the full size are as long as before. The peak for 2,
 The new shares came out of the early reads, from 12/24 of the buffers to 7/24. Taking them from the sums would have changed which
 matrices a node can merge, and could have stopped a model that ran before. At 16 GiB the early reads hold 8 matrices of 4096 x 4096
 in place of 14, and a node of the full size owns 3 or 4. A node that owns more than 8 reads the rest after the close; that cost was not measured.
-Finishing went from a quarter of the buffers to a third, or 5.2 such matrices. Exactly 4 would have been 3 on a real machine of 16 GiB, whose kernel keeps some.
+Finishing went from a quarter of the buffers to a third, or 5.1 such matrices. Exactly 4 would have been 3 on a real machine of 16 GiB, whose kernel keeps some.
 
 Documents and lists of pieces were limited to 64 each. That is no bound on bytes, and it is too few for 200 models.
+
+## The head's rank
+
+The plan for finishing went by a matrix's entries alone. The head's SVD and its patch go by the rank, so a narrow matrix of a high rank took twice its
+share. These are MiB in a third round, at the worst of float32, float64 and mixed sums. A thread's are numpy's peak and the previous version. A worker's
+are its resident peak, less the 11 to 16 MiB of libraries that it shares with the node.
+
+| Matrix, rank | A thread took | Planned before | Now | A worker took | Planned before | Now |
+|---|---|---|---|---|---|---|
+| 256 x 256, 256 | 11 | 1 | 16 | 19 | 5 | 19 |
+| 576 x 576, 64 | 8 | 7 | 10 | 17 | 16 | 19 |
+| 1024 x 1024, 64 | 23 | 22 | 23 | 40 | 42 | 43 |
+| 1024 x 1024, 256 | 36 | 22 | 57 | 50 | 42 | 77 |
+| 8192 x 256, 256 | 124 | 44 | 194 | 226 | 110 | 260, so it is left to a thread |
+| 4096 x 4096, 64 | 343 | 352 | 356 | | | |
+| 4096 x 4096, 256 | 360 | 352 | 369 | | | |
+
+A worker also takes up to 5 MiB whatever the matrix, which the plan leaves out.
+
+Adding the head's need to the rest was tried first. It planned 384 MiB for the full size, which takes 343, and a node of 640 MiB could no longer merge a
+matrix of 2560 x 2560. The head and the grid are made one after the other, so the plan takes the larger.
 
 ## Forms
 

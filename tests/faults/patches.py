@@ -121,4 +121,4 @@ def one_merger() -> None:
 
     placement.matrices_of = matrices_of
     placement.stands_in, placement.wards_of = lambda *_: False, lambda *_: {}
-    job.finishing_bytes = lambda _: 1 << 62
+    job.finishing_bytes = lambda *_: 1 << 62

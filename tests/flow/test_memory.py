@@ -36,7 +36,7 @@ def test_a_larger_cache_comes_out_of_the_rest_or_is_refused():
 @pytest.mark.parametrize("total_mib", [15_000, 16_384])  # The kernel keeps some of a machine's 16 GiB.
 def test_a_full_size_node_keeps_every_head_and_finishes_four_matrices_at_once(total_mib):
     plan = MemoryPlan(total_mib * MIB)
-    assert plan.finishing >= 4 * finishing_bytes(LARGE)
+    assert plan.finishing >= 4 * finishing_bytes(FULL_SIZE, 0)
     assert not any(Heads(plan.heads).unkept_bytes(FULL_SIZE))
 
 

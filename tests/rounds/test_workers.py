@@ -1,8 +1,11 @@
 """Worker processes give a thread's bytes, and a node does not depend on them."""
 
 import os
+import pickle
 import signal
+import tracemalloc
 from contextlib import closing
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -16,6 +19,8 @@ from exactmerge.arithmetic.types import BFLOAT16, Factors
 from exactmerge.codec.head import decode_head
 from exactmerge.codec.patch import decode_grid
 from exactmerge.codec.residual import unpack_residual
+from exactmerge.flow.memory import copy_bytes, finishing_bytes
+from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.formats.manifest import KINDS, Piece
 from exactmerge.limits import MIB
 from exactmerge.server import parcels
@@ -55,22 +60,54 @@ def fill(size):
     return int(np.ones(size, np.uint8).sum())
 
 
+def first_state(shape, rank):
+    original, piece = np.random.default_rng(1).normal(0, 0.02, shape).astype(BFLOAT16), Piece(1, "")
+    head = first_head(*shape, rank, 0)
+    return Weights(head, None, None), SiteState(original, piece, piece, head, None, BFLOAT16)
+
+
+def state_after(made, held):
+    parts, shape = dict(zip(KINDS, made.parts, strict=True)), held.original.shape
+    head, grid = decode_head(parts["head"], *shape, held.head.rank), decode_grid(parts["grid"], *shape, 0)
+    residual = unpack_residual(parts["residual"], held.original.size).reshape(shape)
+    return Weights(head, residual, grid), replace(held, head=head, grid=grid)
+
+
+def peak_bytes(work):
+    tracemalloc.start()
+    try:
+        work()
+        return tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+
+
+@pytest.mark.parametrize(("shape", "rank"), [((1024, 1024), 64), ((4096, 256), 256), ((256, 256), 256)])
+def test_finishing_takes_no_more_than_the_plan_has_for_it_at_any_rank(shape, rank):
+    layout = Layout((), (), (Matrix("key", "module", "linear", "BF16", *shape),), max_rank=rank)
+    weights, held = first_state(shape, rank)
+    for number in (1, 2):
+        weights, held = state_after(from_sum(summed(held.head, False), 21, map, number, weights, held, 0), held)
+    work = partial(from_sum, summed(held.head, False), 21, map, 3, weights, held, 0)
+    # Unlike resident memory, these figures do not depend on what the allocator has kept from other tests.
+    earlier = weights.residual.nbytes + held.original.nbytes + held.grid.cells.nbytes
+    in_a_worker = len(parcel := pickle.dumps(work)) + peak_bytes(pickle.loads(parcel))
+    assert copy_bytes(layout, 0) / 2 < in_a_worker <= copy_bytes(layout, 0)
+    assert finishing_bytes(layout, 0) / 2 < earlier + peak_bytes(work) <= finishing_bytes(layout, 0)
+
+
 @pytest.mark.parametrize("precise", [False, True])
 @pytest.mark.parametrize("shape", [(40, 24), (520, 330)])
 def test_a_worker_makes_the_same_result_as_a_thread(workers, shape, precise):
-    original, piece = np.random.default_rng(1).normal(0, 0.02, shape).astype(BFLOAT16), Piece(1, "")
-    head, residual, grid = first_head(*shape, 16, 0), None, None
+    weights, held = first_state(shape, 16)
     for number in (1, 2, 3):
-        earlier = Weights(head, residual, grid), SiteState(original, piece, piece, head, grid, BFLOAT16)
-        work = partial(from_sum, summed(head, precise), 21, map, number, *earlier, 0)
+        work = partial(from_sum, summed(held.head, precise), 21, map, number, weights, held, 0)
         there, process = workers.call(partial(with_its_process, work))
         here = work()
         assert process != os.getpid()
         assert (there.result, there.header) == (here.result, here.header)
         assert list(map(bytes, there.parts)) == list(map(bytes, here.parts))
-        parts = dict(zip(KINDS, there.parts, strict=True))
-        head, grid = decode_head(parts["head"], *shape, 16), decode_grid(parts["grid"], *shape, 0)
-        residual = unpack_residual(parts["residual"], original.size).reshape(shape)
+        weights, held = state_after(there, held)
     assert "patch" in there.result.update
 
 

@@ -12,7 +12,7 @@ from exactmerge import Admin, Refused
 from exactmerge.deploy import local_plan
 from exactmerge.deploy.local import down
 from exactmerge.flow.memory import MemoryPlan, least_memory
-from exactmerge.formats.layout import Matrix
+from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.limits import MIB
 from exactmerge.server.files import Files
 from exactmerge.server.merger.reserving import SumMemory
@@ -83,9 +83,9 @@ def test_a_matrix_that_cannot_fit_is_refused_and_never_started_on_nodes_that_hav
 
 @pytest.mark.parametrize("rows", [4096, 32_000, 262_144])
 def test_the_memory_that_a_refusal_asks_for_is_enough_and_not_much_more(rows):
-    matrix = Matrix("key", "module", "linear", "BF16", rows, 4096)
-    assert MemoryPlan(least_memory(matrix) + 8).fits(matrix)
-    assert not MemoryPlan(least_memory(matrix) * 9 // 10).fits(matrix)
+    layout = Layout(tensors=(), files=(), matrices=(Matrix("key", "module", "linear", "BF16", rows, 4096),))
+    assert MemoryPlan(least_memory(layout, 0) + 8).fits(layout, 0)
+    assert not MemoryPlan(least_memory(layout, 0) * 9 // 10).fits(layout, 0)
 
 
 async def test_sums_wait_for_room_and_an_open_round_gives_way_to_a_closed_one():

@@ -75,13 +75,13 @@ class MemoryPlan:
     def sums(self) -> int:
         return max(0, self.total - PROCESS_BYTES - self._buffers - self.finishing)
 
-    def need(self, matrices: Iterable[Matrix]) -> int:
+    def need(self, layout: Layout, matrices: Iterable[int]) -> int:
         """What a merge of these matrices takes out of `sums`. One that is too large for `finishing` adds the rest."""
-        sizes = [(sum_bytes(matrix), finishing_bytes(matrix)) for matrix in matrices]
+        sizes = [(sum_bytes(layout.matrices[matrix]), finishing_bytes(layout, matrix)) for matrix in matrices]
         return sum(size for size, _ in sizes) + max([0, *(size - self.finishing for _, size in sizes)])
 
-    def fits(self, matrix: Matrix) -> bool:
-        return self.need([matrix]) <= self.sums
+    def fits(self, layout: Layout, matrix: int) -> bool:
+        return self.need(layout, [matrix]) <= self.sums
 
 
 def sum_bytes(matrix: Matrix) -> int:
@@ -101,19 +101,23 @@ def earlier_bytes(layout: Layout, matrix: int) -> int:
     return 8 * spec.rows * spec.columns + 2 * spec.size + head_bytes(layout, matrix)
 
 
-def finishing_bytes(matrix: Matrix) -> int:
-    """The old residual, the original, two grids, and either the list of moves or the new residual packed."""
-    return 12 * matrix.rows * matrix.columns + 5 * matrix.size
+def finishing_bytes(layout: Layout, matrix: int) -> int:
+    """The previous version, and the larger of two steps. journal/memory-plan.md has the measurements."""
+    spec, rank = layout.matrices[matrix], layout.head_rank(matrix)
+    entries, values = spec.rows * spec.columns, rank * (spec.rows + spec.columns + rank)
+    for_head = 80 * values  # float64 copies of both factors and of their Gram matrix, for the SVD or the patch
+    for_grid = 4 * entries + 3 * spec.size + 8 * values  # with either its list of moves or the new residual packed
+    return 8 * entries + 2 * spec.size + max(for_head, for_grid)
 
 
-def copy_bytes(matrix: Matrix) -> int:
+def copy_bytes(layout: Layout, matrix: int) -> int:
     """What a worker process takes to finish the matrix, beside what the node holds meanwhile."""
-    return sum_bytes(matrix) + finishing_bytes(matrix)
+    return sum_bytes(layout.matrices[matrix]) + finishing_bytes(layout, matrix)
 
 
-def least_memory(matrix: Matrix) -> int:
+def least_memory(layout: Layout, matrix: int) -> int:
     """About the memory of the smallest node that can merge the matrix."""
-    merge = PROCESS_BYTES + sum_bytes(matrix) + finishing_bytes(matrix)
+    merge = PROCESS_BYTES + sum_bytes(layout.matrices[matrix]) + finishing_bytes(layout, matrix)
     return merge + min(BUFFER_BYTES, merge // 2)
 
 

@@ -81,18 +81,25 @@ def heirs(
     return tuple(node for _, node in sorted(chain.from_iterable(dealt)))
 
 
+def _largest(layout: Layout) -> int:
+    firsts: dict[object, int] = {}  # Every dealing asks, and thousands of matrices have only a few shapes.
+    for matrix, spec in enumerate(layout.matrices):
+        firsts.setdefault((spec.rows, spec.columns, spec.dtype), matrix)
+    return max(firsts.values(), key=lambda matrix: memory.least_memory(layout, matrix))
+
+
 def too_small(view: View, layout: Layout) -> set[str]:
     """The nodes whose memory cannot hold the merge of the model's largest matrix."""
-    largest = max(layout.matrices, key=memory.least_memory)
+    largest = _largest(layout)
     sizes = ((node, member.memory_bytes) for node, member in view.members.items())
-    return {node for node, size in sizes if size and not memory.MemoryPlan(size).fits(largest)}
+    return {node for node, size in sizes if size and not memory.MemoryPlan(size).fits(layout, largest)}
 
 
 def lack_of_memory(view: View, layout: Layout, node: str) -> str:
-    largest = max(layout.matrices, key=memory.least_memory)
+    spec = layout.matrices[largest := _largest(layout)]
     return (
-        f"merging {largest.module} ({largest.rows} x {largest.columns}) takes a node with "
-        f"{memory.least_memory(largest) / 1e9:.1f} GB of memory, and {node} has "
+        f"merging {spec.module} ({spec.rows} x {spec.columns}) takes a node with "
+        f"{memory.least_memory(layout, largest) / 1e9:.1f} GB of memory, and {node} has "
         f"{(view.members[node].memory_bytes or 0) / 1e9:.1f} GB"
     )
 

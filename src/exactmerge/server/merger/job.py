@@ -15,7 +15,7 @@ from exactmerge.codec.upload import Parsed, decode_to_merge, in_runs
 from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import LANES, SAMPLES, TICK_S
 from exactmerge.flow.memory import MemoryPlan, copy_bytes, earlier_bytes, finishing_bytes
-from exactmerge.formats.layout import Layout, Matrix
+from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.upload import parse_record
 from exactmerge.limits import MIB
@@ -43,8 +43,8 @@ Earlier = tuple[Weights, SiteState]
 Make = Callable[[Weights, SiteState, int], PackedResult | None]
 
 
-def _is_small(spec: Matrix) -> bool:
-    return copy_bytes(spec) <= SMALL_BYTES
+def _is_small(layout: Layout, matrix: int) -> bool:
+    return copy_bytes(layout, matrix) <= SMALL_BYTES
 
 
 @dataclass(frozen=True)
@@ -135,7 +135,7 @@ class Job:
                 await self._merge(doubtful, precise=True)
 
     def _room(self) -> AbstractAsyncContextManager[None]:
-        size = self._tools.memory.need(self._layout.matrices[matrix] for matrix in self.matrices)
+        size = self._tools.memory.need(self._layout, self.matrices)
         return self._tools.sums.reserve(size, self._is_urgent)
 
     def _is_urgent(self) -> bool:
@@ -232,7 +232,7 @@ class Job:
         number, weight, doubtful = self.round.number, sum(receipt.examples for receipt in uploads), set()
 
         def make(weights: Weights, held: SiteState, matrix: int) -> PackedResult | None:
-            is_small = _is_small(self._layout.matrices[matrix])
+            is_small = _is_small(self._layout, matrix)
             spread = map if is_small else self._spread(len(matrices))
             work = partial(results.from_sum, sums.pop(matrix), weight, spread, number, weights, held, matrix)
             if not (made := self._tools.workers.call(work) if is_small else work()):
@@ -244,8 +244,9 @@ class Job:
 
     async def _finish(self, matrix: int, start: int, make: Make, uploads: Sequence[Receipt]) -> None:
         """`make` is given what `_earlier` reads of version `start`."""
-        spec, read_early = self._layout.matrices[matrix], self._read_early
-        size = finishing_bytes(spec) + (copy_bytes(spec) if self._tools.workers.count and _is_small(spec) else 0)
+        read_early, is_small = self._read_early, _is_small(self._layout, matrix)
+        size = finishing_bytes(self._layout, matrix)
+        size += copy_bytes(self._layout, matrix) if self._tools.workers.count and is_small else 0
         if matrix in read_early:
             await read_early[matrix]
 
@@ -256,7 +257,7 @@ class Job:
                     return
                 inputs = self._model.inputs_of(uploads)
                 earlier = await (read_early.pop(matrix, None) or self._earlier(matrix, start))
-                threads = self._tools.callers if _is_small(spec) else self._tools.finishers
+                threads = self._tools.callers if is_small else self._tools.finishers
                 made = await threads.run(make, *earlier, matrix)
                 del earlier
                 if made:

@@ -35,14 +35,14 @@ def _groups(layout: Layout, matrices: set[int], memory: MemoryPlan) -> Iterator[
     """Each group fits in memory by itself. A matrix that does not is left to other nodes."""
     group: list[int] = []
     size = need = 0
-    for matrix in sorted(matrix for matrix in matrices if memory.fits(layout.matrices[matrix])):
+    for matrix in sorted(matrix for matrix in matrices if memory.fits(layout, matrix)):
         spec = layout.matrices[matrix]
         record = 4 * layout.largest_rank(matrix) * (spec.rows + spec.columns)
-        if group and (size + record > SLICE_BYTES or need + memory.need([spec]) > memory.sums):
+        if group and (size + record > SLICE_BYTES or need + memory.need(layout, [matrix]) > memory.sums):
             yield group
             group, size, need = [], 0, 0
         group.append(matrix)
-        size, need = size + record, need + memory.need([spec])
+        size, need = size + record, need + memory.need(layout, [matrix])
     if group:
         yield group
 
