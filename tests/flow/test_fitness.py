@@ -4,7 +4,7 @@ import pytest
 
 from exactmerge.flow.capacity import Channel, Load
 from exactmerge.flow.constants import DEGRADED_S, TICK_S
-from exactmerge.flow.fitness import Fitness, SelfCheck, Standing, is_slow
+from exactmerge.flow.fitness import Fitness, Retiming, SelfCheck, Standing, is_slow
 from exactmerge.flow.probes import Poll, Probes
 
 IDLE = Channel(0, 0, None)
@@ -87,6 +87,24 @@ def test_a_throttled_node_is_judged_by_its_best_timing(gflops, standing, expecte
     check.observe(0, WELL, [WELL] * 3, standing)
     assert check.observe_timings(1, [1e9 * figure for figure in gflops], standing) is expected
     assert check.is_degraded(2) == (expected is Fitness.DEGRADED)
+
+
+@pytest.mark.parametrize(
+    ("busy_share", "has_work", "begun_at"),
+    [
+        pytest.param(0.1, True, [2.0, 4.5, 7.0], id="throttled"),
+        pytest.param(0.5, True, [], id="at work"),
+        pytest.param(0.0, False, [], id="idle"),
+    ],
+)
+def test_a_core_is_timed_now_and_then_while_the_node_has_work_and_runs_little(busy_share, has_work, begun_at):
+    retiming, found = Retiming(), []
+    for now in (tick / 2 for tick in range(16)):
+        if retiming.should_begin(now, busy_share * now, has_work and now >= 2):
+            found.append(now)
+        elif found and now == found[-1] + 0.5:
+            retiming.end(16e9)
+    assert found == begun_at
 
 
 @pytest.mark.parametrize(

@@ -9,7 +9,6 @@ from exactmerge.client.http.nodes import Nodes
 from exactmerge.flow import admission, capacity, covering, fitness
 from exactmerge.rounds import placement
 from exactmerge.server.node import membership
-from exactmerge.server.store import health
 from tests.simulation.cluster import Cluster
 
 
@@ -21,7 +20,7 @@ def detection() -> None:
 
 def timing_by_the_wall() -> None:
     """A node judges its cores only by a thread's own clock."""
-    health.may_be_throttled = lambda _: False
+    fitness.may_be_throttled = lambda _: False
 
 
 def excuse() -> None:

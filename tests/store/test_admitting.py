@@ -8,13 +8,15 @@ from functools import partial
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable
+from exactmerge.flow.fitness import UNKNOWN, Standing
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway import internal
-from exactmerge.server.store import admission
+from exactmerge.server.store import admission, stopwatch
 from exactmerge.server.store.health import Health
 from exactmerge.server.store.meter import Meters
 
@@ -40,13 +42,16 @@ async def test_uploads_under_way_and_waiting_leave_a_slow_node_unless_it_is_need
     assert [isinstance(one, Unavailable) and one.code for one in outcomes] == ["busy" if is_evicted else False] * 2
 
 
-async def test_a_throttled_node_sends_its_sites_away_while_its_loop_stands_still():
+async def test_a_throttled_node_sends_its_sites_away_while_its_loop_stands_still(monkeypatch):
+    monkeypatch.setattr(stopwatch, "wall_flops", lambda: 10e9)
     (gate, health), (ours, sites) = gate_for(), socket.socketpair()
+    health._disk = SimpleNamespace(waiters=host.Threads(1, "sync"))
+    health._check.usual, health._working_as = replace(UNKNOWN, core_flops=100e9), Standing(8, 7, 0, 3)
     transport, _ = await asyncio.get_running_loop().connect_accepted_socket(asyncio.Protocol, ours)
     with sites, closing(transport):
         sites.settimeout(30)
         async with gate.slot(100, 1, transport):
-            threading.Thread(target=health.hang_up).start()
+            threading.Thread(target=health.watch_cores, args=(0.0,)).start()
             assert sites.recv(1) == b""  # It blocks the loop.
 
 

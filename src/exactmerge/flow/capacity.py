@@ -1,6 +1,5 @@
 """One weight for each node, and the load that it tells its peers."""
 
-import math
 import statistics
 from collections import deque
 from collections.abc import Mapping
@@ -30,12 +29,11 @@ class OwnCapacity:
         self._flops: float | None = None
         self._intake: float | None = None
         self._intake_until = 0.0
-        self.wall_flops = math.inf  # of a core, while that is being timed. It is too uneven to move a weight.
 
     @property
     def core_flops(self) -> float | None:
         """The latest sample."""
-        return min(self._core_flops[-1], self.wall_flops) if self._core_flops else None
+        return self._core_flops[-1] if self._core_flops else None
 
     def learn_flops(self, core_flops: float, cores: int) -> None:
         self._core_flops.append(core_flops)

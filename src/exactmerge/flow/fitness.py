@@ -4,6 +4,7 @@ Only the node itself can tell: a site cannot tell it from its own slow link. It 
 last said, so a node that is too slow to hear from them is still judged.
 """
 
+import math
 import statistics
 from collections.abc import Collection, Iterable, Sequence
 from enum import Enum, auto
@@ -16,12 +17,14 @@ from exactmerge.flow.constants import (
     LEAST_SLOWER,
     MOST_DEGRADED,
     MOST_STOLEN_TIMES,
+    RETIME_S,
     SLOW_CORES_TIMES,
     SLOW_S,
     SLOW_TICKS,
     SLOW_TIMES,
     SPARE_SHARE,
 )
+from exactmerge.flow.rates import Rate
 
 
 class Fitness(Enum):
@@ -112,6 +115,31 @@ def is_slow(own: Load, usual: Load) -> bool:
     if busy_share > SPARE_SHARE and busy_share > EXCUSING_SHARE * usual.busy_share:
         return False
     return _lags(own.link, usual.link) or _lags(own.disk, usual.disk)
+
+
+class Retiming:
+    """When to time a core by the wall's clock. Observes once a tick, from beside the node's loop."""
+
+    def __init__(self) -> None:
+        self.core_flops = math.inf  # by the latest timing, for as long as the node may be throttled
+        self._busy = Rate()
+        self._is_under_way, self._due_at = False, 0.0
+
+    def should_begin(self, now: float, each_core_s: float, has_work: bool) -> bool:
+        self._busy.observe(now, each_core_s)
+        if self._is_under_way:
+            self._due_at = now + RETIME_S
+            return False
+        if not (has_work and may_be_throttled(self._busy.per_s)):
+            self.core_flops = math.inf
+            return False
+        if now < self._due_at:
+            return False
+        self._is_under_way, self._due_at = True, now + RETIME_S
+        return True
+
+    def end(self, core_flops: float) -> None:
+        self.core_flops, self._is_under_way = core_flops, False
 
 
 class SelfCheck:

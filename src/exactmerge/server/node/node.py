@@ -106,11 +106,19 @@ class Node:
         await self._runner.setup()
         return cast(web.Server, self._runner.server)
 
+    def _each_core_s(self) -> float:
+        return (self._host.cpu_s() + self._host.workers.cpu_s()) / self._tools.threads.count
+
+    async def _watch_cores(self, _: object) -> None:
+        while not self.services.stopping:
+            self.store.health.watch_cores(self._each_core_s())
+            await asyncio.sleep(TICK_S)
+
     def _measure(self) -> None:
         """Once a tick, in one callback. A slow node's loop can take half a second for each further turn."""
         store, self._measuring = self.store, asyncio.get_running_loop().call_later(TICK_S, self._measure)
         store.meters.tick()
-        store.health.learn_busy_s((self._host.cpu_s() + self._host.workers.cpu_s()) / self._tools.threads.count)
+        store.health.learn_busy_s(self._each_core_s())
         if store.health.is_working():  # Idle cores are quicker than busy ones, and it is the busy that count.
             store.health.learn_flops(self._host.core_flops(), self._tools.threads.count)
         store.health.judge()
@@ -122,6 +130,7 @@ class Node:
         work = _work(self._membership, self._tools, services, self._accept_ledger)
         working = asyncio.ensure_future(all_of(mirror.run(), work, history))
         self._measure()
+        self._host.aside(self._watch_cores)
         try:
             await asyncio.wait([working, stop], return_when=asyncio.FIRST_COMPLETED)
             if working.done():

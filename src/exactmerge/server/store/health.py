@@ -8,8 +8,8 @@ from collections.abc import Callable
 from exactmerge.errors import Unavailable
 from exactmerge.flow import background
 from exactmerge.flow.capacity import Capacity, Channel, Load, OwnCapacity
-from exactmerge.flow.constants import DEGRADED_S, DOWNLOADS_FIRST_S, PROBE_BYTES, RETIME_S, TICK_S, TRIFLE_BYTES
-from exactmerge.flow.fitness import Fitness, SelfCheck, Standing, may_be_throttled
+from exactmerge.flow.constants import DEGRADED_S, DOWNLOADS_FIRST_S, PROBE_BYTES, TICK_S, TRIFLE_BYTES
+from exactmerge.flow.fitness import Fitness, Retiming, SelfCheck, Standing
 from exactmerge.flow.probes import Probes
 from exactmerge.flow.rates import Rate
 from exactmerge.rounds.view import View
@@ -38,7 +38,9 @@ class Health:
         self.is_finishing: Callable[[], bool] = bool  # results, which moves no bytes until they are made
         self.evict: Callable[[], object] = bool  # the uploads under way
         self.hang_up: Callable[[], object] = bool  # on them, from any thread
-        self._downloads_by = self._retime_at = 0.0
+        self._downloads_by, self._is_aside = 0.0, False
+        self._working_as: Standing | None = None  # while it has work to be slow at
+        self._retiming = Retiming()
         self._capacity, self._busy, self._probes, self._check = OwnCapacity(), Rate(), Probes(), SelfCheck()
 
     @property
@@ -108,7 +110,8 @@ class Health:
         link = Channel(max(received.per_s, sent.per_s), received.peak, self._probes.delay_s(host.now()))
         disk = Channel(written.rate.per_s, written.rate.peak, written.delays.median_s(host.now()))
         backlog_bytes = self._disk.awaited_bytes + self.merge_backlog()
-        return Load(link, disk, backlog_bytes, self._capacity.core_flops, self._busy.per_s)
+        core_flops = self._capacity.core_flops and min(self._capacity.core_flops, self._retiming.core_flops)
+        return Load(link, disk, backlog_bytes, core_flops, self._busy.per_s)
 
     async def probe(self) -> None:
         await self._poll()
@@ -127,46 +130,35 @@ class Health:
         await self._peers.conduct(poll, PROBE_BYTES)
         self._probes.end(host.now(), self._peers.is_unheard(poll))
 
-    def _time_a_core(self) -> None:
-        """The verdict is given and acted on by a thread, since a throttled node's loop takes seconds for each turn."""
-        now, standing, timings = host.now(), _standing(self._mirror.view, self._node), list[float]()
+    def watch_cores(self, each_core_s: float) -> None:
+        """Once a tick, from beside the node's loop. When a node is throttled, that takes seconds for each turn."""
+        now, standing = host.now(), self._working_as
+        if self._retiming.should_begin(now, each_core_s, standing is not None) and standing:
+            self._disk.waiters.submit(self._time_a_core, now, standing)
 
-        def time_it() -> Fitness:
-            fitness = Fitness.SUSPECT
+    def _time_a_core(self, now: float, standing: Standing) -> None:
+        fitness, timings = Fitness.SUSPECT, list[float]()
+        try:
             while fitness is Fitness.SUSPECT:
                 timings.append(stopwatch.wall_flops())
                 fitness = self._check.observe_timings(now, timings, standing)
             if fitness is Fitness.DEGRADED:
+                self._working_as = None
                 self.hang_up()
-            return fitness
-
-        def learn(timing: "asyncio.Future[Fitness]") -> None:
-            self._retime_at = host.now() + RETIME_S
-            self._capacity.wall_flops = max(timings, default=math.inf)
-            if not timing.cancelled() and timing.result() is Fitness.DEGRADED:
-                self._step_aside()
-
-        self._retime_at = math.inf
-        self._disk.waiters.run(time_it).add_done_callback(learn)
-
-    def _step_aside(self) -> None:
-        own, usual = self.load(), self._check.usual
-        log.warning("degraded for %.0f s, as this node is slow: %s against %s", DEGRADED_S, own, usual)
-        self.evict()
-        self._mirror.wake_all()
+        finally:
+            self._retiming.end(max(timings, default=math.inf))
 
     def judge(self) -> None:
         """Once a tick, and apart from the probes: a slow node's take seconds."""
-        view, now, poll = self._mirror.view, host.now(), self._probes.poll
-        own = self.load() if poll and self._node not in view.draining else None
-        was_degraded = self._check.is_degraded(now)
-        fitness = self._check.observe(now, own, poll.loads.values() if poll else (), _standing(view, self._node))
-        if fitness is Fitness.DEGRADED and not was_degraded:
-            self._step_aside()
-        elif was_degraded and fitness is not Fitness.DEGRADED:
-            log.warning("no longer degraded, as too many nodes are")
+        view, poll = self._mirror.view, self._probes.poll
+        own, standing = self.load() if poll and self._node not in view.draining else None, _standing(view, self._node)
+        fitness = self._check.observe(host.now(), own, poll.loads.values() if poll else (), standing)
+        was_aside, self._is_aside = self._is_aside, fitness is Fitness.DEGRADED
+        self._working_as = standing if own and not self._is_aside else None
+        if self._is_aside and not was_aside:
+            log.warning("degraded for %.0f s, as this node is slow: %s against %s", DEGRADED_S, own, self._check.usual)
+            self.evict()
+        elif was_aside and not self._is_aside:
+            log.warning("no longer degraded")
+        if self._is_aside != was_aside:
             self._mirror.wake_all()
-        if not (own and may_be_throttled(own.busy_share)):
-            self._capacity.wall_flops = math.inf
-        elif now >= self._retime_at and fitness is not Fitness.DEGRADED:
-            self._time_a_core()
