@@ -15,8 +15,8 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.fitness import UNKNOWN, Standing
 from exactmerge.rounds.view import View
 from exactmerge.server import host
-from exactmerge.server.gateway import internal
-from exactmerge.server.store import admission, stopwatch
+from exactmerge.server.gateway import admission, internal
+from exactmerge.server.store import stopwatch
 from exactmerge.server.store.health import Health
 from exactmerge.server.store.meter import Meters
 

@@ -14,11 +14,11 @@ from exactmerge.errors import Unavailable
 from exactmerge.formats.api import Usage
 from exactmerge.rounds.view import View
 from exactmerge.server import host
+from exactmerge.server.gateway.admission import Admission
 from exactmerge.server.gateway.heads import Heads
 from exactmerge.server.gateway.staging import Staging
 from exactmerge.server.gateway.timings import Timings
 from exactmerge.server.host import Threads
-from exactmerge.server.store.admission import Admission
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.mirror import Mirror

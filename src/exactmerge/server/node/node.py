@@ -16,6 +16,7 @@ from exactmerge.formats.names import token_hash
 from exactmerge.rounds.facts import Generation
 from exactmerge.rounds.view import Model
 from exactmerge.rounds.witness import Witness
+from exactmerge.server.gateway.admission import Admission
 from exactmerge.server.gateway.app import build_app
 from exactmerge.server.gateway.crowding import Crowd
 from exactmerge.server.gateway.dashboard import keep_history
@@ -29,7 +30,6 @@ from exactmerge.server.merger.scheduler import Scheduler
 from exactmerge.server.node.config import NodeConfig
 from exactmerge.server.node.folder import keep_models, keep_witness, load_witness, mend_ledger
 from exactmerge.server.node.membership import Membership
-from exactmerge.server.store.admission import Admission
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.disk import Disk
