@@ -11,7 +11,7 @@ from exactmerge.client.http.transport import Transport, route
 from exactmerge.client.http.versions import wait_for_version
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Latest
-from exactmerge.server.gateway import warming
+from exactmerge.server.gateway import dashboard, warming
 from tests.faults.workload import Shape, Trainer
 from tests.simulation.runner import simulate
 from tests.simulation.seeds import SimulatedWorkload
@@ -51,6 +51,27 @@ def writes_while_sites_wait(cluster):
 
 def test_waiting_sites_share_their_writes():
     assert 0 < simulate(writes_while_sites_wait) <= 10  # They make 100 polls.
+
+
+def measures_while_a_site_stays_away(cluster):
+    _, load, tokens = set_up(cluster, 1)
+    trainer, measure, times = Trainer(load, *tokens.popitem()), dashboard._measure, []
+    dashboard._measure = lambda *args: times.append(cluster.world.now) or measure(*args)
+    trainer.settings = {"rank": 8, "alpha": 4}  # Every matrix moves, so the pull reaches the end of each file.
+    trainer.pull()
+    trainer.train()
+    trainer.push()
+    cluster.admin().close_round("notes", 1)
+    time.sleep(600)
+    count = len(times)
+    trainer.pull()
+    time.sleep(160)
+    return count, dashboard.round_figures(cluster.ledger.view(), "notes")[0].turnaround_p99_s
+
+
+def test_a_version_that_a_site_does_not_fetch_is_asked_about_ever_less_often_and_still_measured():
+    count, turnaround_s = simulate(measures_while_a_site_stays_away)
+    assert 10 < count < 25 and 600 < turnaround_s < 610  # Every 5 s would make 120.
 
 
 def poll_at_a_node_that_is_behind(cluster, revokes):

@@ -12,6 +12,7 @@ from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import View
 
 ROUNDS = 200
+LONGEST_REST_S = 300.0
 
 # When each step of a round first happened for each site: "upload" began; the end of a file was sent.
 Steps = dict[str, dict[str, float]]
@@ -33,6 +34,22 @@ class Point(Struct, frozen=True, array_like=True):
     download_bytes: int
     turnaround: Turnaround | None = None
     rounding_error: float = 0.0
+
+
+class Rest:
+    """Between measures of one model: a quarter of its newest version's age, since some site may never fetch that."""
+
+    def __init__(self) -> None:
+        self._newest, self._seen_at, self._ends_at = ("", 0), 0.0, 0.0
+
+    def is_over(self, now: float, model_id: str, version: int) -> bool:
+        """If so, the next one begins."""
+        if (model_id, version) != self._newest:
+            self._newest, self._seen_at = (model_id, version), now
+        elif now < self._ends_at:
+            return False
+        self._ends_at = now + min((now - self._seen_at) / 4, LONGEST_REST_S)
+        return True
 
 
 def earliest(reports: Iterable[Steps]) -> Steps:

@@ -154,18 +154,26 @@ def _update(model: Model, measured: dict[int, history.Turnaround], view: View) -
     return history.update(view, model.name, measured) if view.models.get(model.name) is model else None
 
 
+async def _measure_unfinished(services: Services, view: View, model: Model) -> None:
+    measured = {}
+    for number, point in history.points(view, model.name).items():
+        unfinished = (point.turnaround.sites if point.turnaround else 0) < point.sites
+        recent = number in model.versions and number > model.version - timings.ROUNDS
+        if unfinished and recent and (took := await _measure(services, model, number)):
+            measured[number] = took
+    if _update(model, measured, services.view):
+        await services.mirror.transact(partial(_update, model, measured))
+
+
 async def keep_history(services: Services) -> None:
     """One node gathers what all have noted. So measuring costs the ledger a few writes a round, and none a site."""
-    await asyncio.sleep(MEASURE_EVERY_S)
-    view, node = services.view, services.store.node
-    if services.problem() or placement.rank_of(view, "history", node):
-        return
-    for model in [model for model in view.models.values() if model.version > 0]:
-        measured = {}
-        for number, point in history.points(view, model.name).items():
-            unfinished = (point.turnaround.sites if point.turnaround else 0) < point.sites
-            recent = number in model.versions and number > model.version - timings.ROUNDS
-            if unfinished and recent and (took := await _measure(services, model, number)):
-                measured[number] = took
-        if _update(model, measured, services.view):
-            await services.mirror.transact(partial(_update, model, measured))
+    rests: dict[str, history.Rest] = {}
+    while True:
+        await asyncio.sleep(MEASURE_EVERY_S)
+        view = services.view
+        if services.problem() or placement.rank_of(view, "history", services.store.node):
+            continue
+        rests = {name: rest for name, rest in rests.items() if name in view.models}
+        for model in [model for model in view.models.values() if model.version > 0]:
+            if rests.setdefault(model.name, history.Rest()).is_over(host.now(), model.round.model_id, model.version):
+                await _measure_unfinished(services, view, model)
