@@ -192,3 +192,25 @@ These hosts are not separate machines. They share a kernel and a clock, and no d
 
 The machines are uneven, since their hosts take up to half of some nodes' CPU time. A load machine plays over 1% of the sites, so the slowest one
 sets the p99 of the downloads. Fewer than 64 nodes were not run, nor lossless uploads on mixed links: at 5 Mbit/s, rank 64 needs 10 minutes.
+
+## 0.4.0's arithmetic and quality
+
+`python benchmarks/arithmetic.py`, on a nearly idle core whose large float32 product ran at 91 to 97 GFLOPS. The median of three runs, and the worst:
+
+| Merging 2,000 sites, from record bytes to the checked mean | A matrix | GFLOPS | Share of the core's large float32 product |
+|---|---|---|---|
+| 4096 x 4096 | 13.8 s (14.3) | 75 (72) | 79% (77%) |
+| 1024 x 1024 | 0.98 s (0.98) | 66 (66) | 72% (70%) |
+
+`python -m examples.federate --dtype bfloat16`, when every rank had a scale of 2:
+
+| Version | Sites counted | Held-out loss | Patch, bits a weight | Patch, MB | Head or its patch, MB |
+| --- | --- | --- | --- | --- | --- |
+| 0 | | 6.393 | | | 12.6 |
+| 1 | 8 | 4.023 | 0.063 | 0.84 | 8.7 |
+| 2 | 8 | 2.966 | 0.079 | 1.04 | 7.2 |
+| 3 | 8 | 2.132 | 0.085 | 1.12 | 7.0 |
+| 4 | 8 | 1.645 | 0.083 | 1.10 | 7.0 |
+| 5 | 8 | 1.339 | 0.087 | 1.16 | 7.0 |
+
+With uploads within 0.1 and no counted records, the small model ended at 2.162 (2.159 to 2.167) after 30 rounds, for 47 kB up. The long run ended at 2.090.

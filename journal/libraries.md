@@ -81,7 +81,7 @@ the data is another user's, and a member that may not read its data stops.
 | dp-accounting 0.6 | `PLDAccountant` and the Gaussian's distribution | Its defaults are what the manual states: one record added or removed, and losses rounded up. |
 | The stable ABI | `abi3audit` on all six modules | No symbol is outside it or newer than 3.11. No argument format has `#`, whose meaning on 3.11 depends on the headers that built it. |
 | AVX-512 VNNI | GCC's `cpuinfo.h` | It is reported only if the system also saves the registers. The other four sets that the kernel uses are not asked for; a hypervisor would have to hide one of them and leave VNNI. |
-| Forked workers | CPython 3.11's `multiprocessing` | A dead worker is reaped only when another `Process` starts or at exit, and a node starts none later. So its id is not reused, and the node cannot kill or measure a stranger. They are forked before the data folder is locked, so one that outlives a killed node does not block the restart. Their sockets are closed on exec, so the ledger's child does not keep them alive. |
+| Forked workers | CPython 3.11's `multiprocessing` | A dead worker is reaped only when another `Process` starts or at exit, and a node starts none later. An ignored `SIGCHLD` would reap it at once, so the node resets that signal. So its id is not reused, and the node cannot kill or measure a stranger. They are forked before the data folder is locked, so one that outlives a killed node does not block the restart. Their sockets are closed on exec, so the ledger's child does not keep them alive. |
 | A worker's silence | socket(7) and signal(7), and a trial | The kernel's timeout reaches Python as an `OSError`, which gives the work to a thread. A node that is stopped and continued gets `EINTR`, and the call is repeated. A whole VM that is frozen for 30 s in mid-call can lose that worker, which costs only speed. |
 | Syncing an upload while it is sent | fsync(2) | A sync through a descriptor that was opened later still writes the file's pages, but may miss an earlier error. And the folder is synced first, so a power cut can leave a name with damaged bytes. Both harm only the site's spare copy, whose hashes are checked when it is read. `sync_file_range`, which makes nothing durable, is used nowhere. |
 | SQLite's `group_concat` | Its documents on aggregates, limits and rowids | The order is arbitrary, so the rows are sorted by `rowid` afterwards, and one statement sees one snapshot. A value may have 1 GB, so a watch's 1,000 revisions would have to hold 500 MB to fail. |
