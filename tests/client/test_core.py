@@ -150,6 +150,14 @@ async def test_a_node_that_lives_may_take_its_time(serve, monkeypatch):
     assert paths.count("/v1/x") == 1 and "/live" in paths
 
 
+async def test_a_call_gets_past_more_silent_nodes_than_its_patience_could_try_in_turn(serve, monkeypatch):
+    monkeypatch.setattr(transporting, "QUIET_S", 0.5)
+    urls = [*[await serve(Cluster().dead) for _ in range(9)], await serve(in_turn(200))]
+    async with Transport(urls, "token", patience_s=20) as transport:
+        transport.nodes.urls = urls
+        assert await transport.get("/v1/x", int) == 1
+
+
 class Cluster:
     """Its live nodes take any upload, and name the others as down. Those take an upload's bytes, and answer nothing."""
 

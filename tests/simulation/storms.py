@@ -37,13 +37,23 @@ class Storm:
 
 
 def lose_a_third(
-    cluster: Cluster, nodes=24, sites=600, matrices=84, away_s=60.0, zones=False, slower=3.0, is_light=False, off=()
+    cluster: Cluster,
+    nodes=24,
+    sites=600,
+    matrices=84,
+    away_s=60.0,
+    zones=False,
+    slower=3.0,
+    is_light=False,
+    is_silent=False,
+    off=(),
 ) -> Storm:
     """They are killed once 70% of the uploads is accepted. `away_s` is None for good, or 0 for no loss.
 
     With `zones` they are one of three zones. Otherwise each node is its own, and some blobs have no live copy.
     `slower` multiplies what a loop pays, so that a small cluster's loops are as busy as those of a large one.
     With `is_light` all sites have rank 4 and finish training in turn: the same requests, and little to compute.
+    With `is_silent` their machines go too, so that no connection is refused.
     `off` names functions of unbounded.py.
     """
     for mechanism in off:
@@ -71,7 +81,7 @@ def lose_a_third(
     storm.struck_s = cluster.world.now - began
     lost, survivors = cluster.nodes[: nodes // ZONES], cluster.nodes[nodes // ZONES :]
     for node in lost if away_s != 0 else ():
-        node.kill()
+        node.kill(loses_power=is_silent)
     opened = {node: node.machine.connections for node in survivors}
     cluster.after(0, lambda: _watch(cluster, survivors, storm))
     cluster.client("admin").start(lambda: _ask_for_status(cluster, storm))

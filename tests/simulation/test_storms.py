@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 
+from exactmerge.client.http.transport import QUIET_S
 from tests.simulation.runner import Run, simulate_each
 from tests.simulation.storms import lose_a_third
 from tests.simulation.unbounded import MECHANISMS
@@ -30,3 +31,12 @@ def test_a_zone_that_is_lost_for_good_adds_little():
     healthy, struck = simulate_both(0, {"zones": True, "away_s": 0}, {"zones": True, "away_s": None})
     assert healthy.published_s < struck.published_s < healthy.published_s + 15
     assert not struck.lapsed and struck.slowest_status_s < 3
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_zone_that_falls_silent_for_good_adds_little(seed):
+    """Nothing refuses a connection, so each client that begins at such a node first waits for its probe."""
+    lost = {"zones": True, "away_s": None, "is_silent": True}
+    healthy, struck = simulate_both(seed, {"zones": True, "away_s": 0}, lost)
+    assert healthy.published_s < struck.published_s < healthy.published_s + 15
+    assert not struck.lapsed and struck.slowest_status_s < 2 * QUIET_S + 3

@@ -36,6 +36,7 @@ class Nodes:
         """Lanes get different nodes, and keep them while all is well. `tried` failed this call, the latest last.
 
         A `wary` call would be slow to notice a silent node, so it leaves it to others to give one another chance.
+        So does a call that has failed already, or it might never get past the first few.
         """
         if not tried and not self._avoided_until:
             return self.urls[lane % len(self.urls)]
@@ -43,7 +44,7 @@ class Nodes:
         if not fresh:
             return next(url for url in tried if url in self.urls or url in self.spares)
         well = [url for url in fresh if self._avoided_until.get(url, now) <= now]
-        well = [url for url in well if not (wary and url in self._avoided_until)] or well
+        well = [url for url in well if not ((wary or tried) and url in self._avoided_until)] or well
         well = [url for url in well if url not in self.spares] or well
         return well[lane % len(well)] if well else min(fresh, key=self._avoided_until.__getitem__)
 

@@ -15,7 +15,7 @@ import aiohttp
 
 from exactmerge import limits
 from exactmerge.client.http.addresses import Urls, parse_urls
-from exactmerge.client.http.attempt import Attempt, Postponed, Unusable
+from exactmerge.client.http.attempt import DOUBT_S, Attempt, Postponed, Unusable
 from exactmerge.client.http.attempt import parse as parse
 from exactmerge.client.http.body import Body
 from exactmerge.client.http.links import Connector, Links, tls_context
@@ -32,6 +32,7 @@ BUSY_PATIENCE = 20  # A cluster that says it is busy is working through a rush, 
 QUIET_S = 2.5
 FIRST_BACKOFF_S, LONGEST_BACKOFF_S = 0.05, 2.0
 MENTION_AFTER_S = 5.0
+MOST_ASKED = 6  # other nodes at once, when one is silent
 # Refusals that speak only of the present. They cannot tell whether an earlier attempt took effect, or still will.
 INCONCLUSIVE = frozenset({"unauthorized", "forbidden", "not_found", "too_few_sites"})
 # A node gives these answers before it does anything.
@@ -111,6 +112,11 @@ class Transport:
             )
         return self._session
 
+    def _attempt(self, url: str, quiet_s: float, hold_s: float = 0.0, probes: bool = False) -> Attempt:
+        attempt = Attempt(self._open(), self.links, url, quiet_s, hold_s, probes)
+        attempt.headers["Authorization"] = f"Bearer {self.token}"
+        return attempt
+
     async def call(
         self,
         action: Callable[[Attempt], Awaitable[T]],
@@ -127,11 +133,11 @@ class Transport:
         tried: list[str] = []
         unusable: set[str] = set()
         unsure = mentioned = False
+        answering: str | None = None
         while True:
             began_at = clock()
-            url = self.nodes.pick(lane, tried, began_at, wary=not probes)
-            attempt = Attempt(self._open(), self.links, url, quiet_s, hold_s, probes)
-            attempt.headers["Authorization"] = f"Bearer {self.token}"
+            url, answering = answering or self.nodes.pick(lane, tried, began_at, wary=not probes), None
+            attempt, was_silent = self._attempt(url, quiet_s, hold_s, probes), False
             if self.nodes.asking and url in self.nodes.urls:
                 attempt.headers[NODES_HEADER] = ""
             try:
@@ -144,7 +150,7 @@ class Transport:
                 failure = _explain(error, url)
                 unsent = isinstance(error, UNCONNECTED) or failure.code in WITHOUT_EFFECT
                 unsure = unsure or (writes and not unsent)
-                if isinstance(error, TimeoutError):  # If every node seems silent, the link or the load is the cause.
+                if was_silent := isinstance(error, TimeoutError):  # If all seem so, the link or the load is the cause.
                     quiet_s = min(1.5 * quiet_s, limits.IDLE_S / 2)
             else:
                 self.nodes.answered(url)
@@ -182,6 +188,34 @@ class Transport:
                 # Time in a node's queue has spaced the attempts already, and by now another node may be idle.
                 queued_s = now - began_at if failure.code == "busy" else 0.0
                 await asyncio.sleep(min(jittered(max(backoff_s, asked_s)) - queued_s, left_s))
+            if was_silent:
+                answering, _ = await self.ask_around(url, "/live", lane) or (None, None)
+
+    async def ask_around(self, silent: str, path: str, lane: int = 0) -> tuple[str, bytes] | None:
+        """The first other node to answer, and its answer. Nodes often fail together, so a late one has the next asked.
+
+        A late request is left to run, since a handshake can take that long. Its node is avoided unless it answers.
+        """
+        clock, asked = asyncio.get_running_loop().time, [silent]
+        waiting: dict[asyncio.Task[bytes], str] = {}
+        try:
+            while (has_more := len(asked) <= min(MOST_ASKED, len(self.nodes) - 1)) or waiting:
+                if has_more:
+                    self.nodes.avoid(asked[-1], clock())
+                    asked.append(url := self.nodes.pick(lane, asked, clock()))
+                    waiting[asyncio.create_task(self._attempt(url, QUIET_S).read("GET", path))] = url
+                await asyncio.wait(waiting, timeout=DOUBT_S, return_when=asyncio.FIRST_COMPLETED)
+                for task in [task for task in waiting if task.done()]:
+                    url = waiting.pop(task)
+                    with contextlib.suppress(ExactMergeError, aiohttp.ClientError, OSError):
+                        answer = task.result()
+                        self.nodes.answered(url)
+                        return url, answer
+            return None
+        finally:
+            for task in waiting:
+                task.cancel()
+            await asyncio.gather(*waiting, return_exceptions=True)
 
     async def get(self, path: str, kind: type[T], hold_s: float = 0.0, probes: bool = True) -> T:
         async def action(attempt: Attempt) -> T:

@@ -1,50 +1,23 @@
 """Sends bytes to the cluster. A cut upload goes on from where it stopped, through any node."""
 
-import asyncio
 import time
 from collections.abc import Sequence
-from contextlib import suppress
 from functools import partial
 
-from exactmerge.client.http.attempt import DOUBT_S, Attempt
+from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.body import BYTES
 from exactmerge.client.http.body import Body as Body
 from exactmerge.client.http.tasks import Progress
 from exactmerge.client.http.transport import Transport, in_doubt, parse, route
-from exactmerge.client.http.versions import get_latest
-from exactmerge.errors import ExactMergeError, Refused, Unavailable
-from exactmerge.formats.api import Latest, UploadState
+from exactmerge.client.http.versions import is_called_down
+from exactmerge.errors import Refused, Unavailable
+from exactmerge.formats.api import UploadState
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.review import METRICS_HEADER, Metrics
 
 HOLD_S = 20.0  # for which a node may keep an upload waiting until it has room
-MOST_ASKED = 4  # other nodes at once, about one that is silent
-
-
-async def _is_called_down(transport: Transport, model: str, url: str) -> bool:
-    """Every second that a large upload stands still is a second more of the round, so it is worth a request.
-
-    Nodes often fail together. So a late answer has one more node asked, and the upload resumes at one that answered.
-    """
-    nodes, clock, late = transport.nodes, asyncio.get_running_loop().time, url
-    answers: list[asyncio.Task[Latest]] = []
-    try:
-        while len(answers) < min(MOST_ASKED, len(nodes) - 1):
-            nodes.avoid(late, clock())
-            late = nodes.pick(0, (), clock())
-            answers.append(asyncio.create_task(get_latest(transport, model)))
-            if (await asyncio.wait(answers, timeout=DOUBT_S, return_when=asyncio.FIRST_COMPLETED))[0]:
-                break
-        for answer in asyncio.as_completed(answers):
-            with suppress(ExactMergeError):
-                return url in (await answer).down
-        return False
-    finally:
-        for task in answers:
-            task.cancel()
-        await asyncio.gather(*answers, return_exceptions=True)
 
 
 async def send_upload(
@@ -72,7 +45,7 @@ async def send_upload(
     async def action(attempt: Attempt) -> Receipt:
         nonlocal known_offset
         offset = again = 0
-        attempt.is_called_down = partial(_is_called_down, transport, model, attempt.url)
+        attempt.is_called_down = partial(is_called_down, transport, model, attempt.url)
         if tried_before or refused_before or body.furthest:
             state = parse(await attempt.read("GET", f"{path}?adapter={adapter}"), UploadState)
             if state.receipt is not None:

@@ -3,12 +3,13 @@
 import asyncio
 import math
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.download import Span
 from exactmerge.client.http.transport import Transport, parse, route
-from exactmerge.errors import Damaged
+from exactmerge.errors import Damaged, ExactMergeError
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Kind, Manifest, Origin, Piece
 from exactmerge.formats.pack import digest
@@ -66,6 +67,14 @@ def _heeded(transport: Transport, latest: Latest) -> Latest:
 async def get_latest(transport: Transport, model: str, seen: int | None = None) -> Latest:
     """The newest version, which is never below `seen`."""
     return _heeded(transport, await transport.get(route("models", model, "latest", seen=seen), Latest))
+
+
+async def is_called_down(transport: Transport, model: str, url: str) -> bool:
+    """By another node. Every second that a large upload stands still is a second more of the round."""
+    if found := await transport.ask_around(url, route("models", model, "latest")):
+        with suppress(ExactMergeError):
+            return url in _heeded(transport, parse(found[1], Latest)).down
+    return False
 
 
 async def wait_for_version(

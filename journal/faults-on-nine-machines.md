@@ -1,0 +1,50 @@
+# One failed node and one lost zone, on nine machines
+
+## The problem
+
+The simulator said that one failed node adds at most 8 s on clinic links, and a lost zone 2.6 s. Only one of those cases had run on separate
+machines, where it [added 22 s](slow-nodes.md#a-throttled-node-on-real-machines), and its mend had been tried on one machine alone.
+
+We ran 9 nodes in three zones, 10 load machines, each a VM of 4 cores, and one ledger host, with TLS and etcd. A node multiplied at 473 GFLOPS and exchanged 338 MB/s.
+
+    exactmerge bench --url URLS --sites 560 --matrices 224 --width 2048 --links clinic --upload-tolerance 0.1 --pulls 0
+
+We halved every site's link. An upload then lasts as long as a full-size one, and a node takes in as many bytes a second. Two things are harder than at the full
+size: a node is a ninth of the cluster, and any bytes that are sent again or sit in a buffer stand for twice the time.
+
+Faults came about 13 s into the uploads, and the zone was cut off at 15 s. Every round was exact. On `c4e717f`, healthy rounds took 34.0 and 36.5 s, with the last receipt at 21.5 s.
+
+| Fault | Turnaround p99 | The last receipt |
+|---|---|---|
+| Killed | 39.4 | 25.4 |
+| Stopped for 90 ms in every 100 | 43.5, 43.5, 45.3 | 29.6, 30.5, 30.4 |
+| The same, just after the close | 36.8 | 21.6 |
+| Paused | 49.7, 49.5 | 34.2, 32.2 |
+| A zone cut off for good, so that nothing answers | 69.7 | 49.2 |
+
+So three of the five missed, each through a handful of uploads of rank 64. We logged every request of those, and each tick of the slow node.
+
+## Three causes
+
+**Buffers hid the pause.** A site began to doubt its node after 2.5 s in which no byte left. But the paused node's kernel went on taking bytes, and so did the site's own. One site
+left 8.4 s after the fault, where the ledger knows after 3.5. The simulator's buffers had taken 2.5 s of an upload, and these took about 5.
+
+**A site tried dead nodes one after another.** With a zone gone, a third of its choices are dead. Its question to "another node" went to one of those, was cancelled
+with the probe, and so taught it nothing. It then resumed at a dead node, and each timeout made the next one half as long again: 7.5 s, then 11.3 s. That one site
+was 19 s of the 35 that the round lost. The simulator's zone was killed, and a killed process refuses a connection at once.
+
+**The throttled node's watch still began on its loop.** We had moved the verdict to a thread, and left the decision to take a timing in the tick. The tick before the fault
+was at 820.3 s and the next at 824.8. The three timings then took only 1.1 s. On one machine the first long turn had happened to come after a tick.
+
+With the first mends in, we let the simulator's zone fall silent too. On the second seed the round was never published. One site's first four nodes were all dead, and its
+very first request took 5, 7.5, 11 and 17 s at them, which used up its patience. On each new try their penalties had lapsed, so it began with the same four. That breaks no count,
+but one site in about a hundred would have missed every round while the zone was away. So the search for a live node belongs to every request, not only to uploads.
+
+## What we changed
+
+| Cause | Change | Other ways |
+|---|---|---|
+| Buffers | An upload probes its node every 2.5 s, whether or not bytes leave. It leaves early only on the cluster's word, so a busy node that answers late loses no site. That is 12 small requests a second at a full-size node. | Smaller buffers would slow a fast, distant link, and a proxy has its own. A long poll at a second node would be as quick, and holds one more connection for each site at all times. |
+| Dead nodes | When the other node is 0.5 s late, one more is asked, up to six. None is cancelled, since a handshake on a clinic's link can take that long. The late ones are avoided, so the upload resumes at one that has answered. | Keeping the timeout from growing: it grows for sites whose own link is the cause, which would then never get through. |
+| The same, for any request | After a timeout the site asks around in that way before it tries again, and prefers nodes that have never failed it. Over six seeds a silent zone now adds 6 to 9 s in the simulator, where two seeds had given 13 s and no publish. | Asking around during every late probe would save up to a second, and add handshakes just when nodes are overloaded. |
+| The watch | A thread beside the loop reads the process's CPU time each tick, and decides when to time a core. The rule is the same, so no more healthy nodes are timed than before. | Timing a core whenever a tick is late would also time busy nodes, whose cores look slow. |
