@@ -13,12 +13,17 @@ from pathlib import Path
 
 from tests.drivers.programs import ISOLATE
 from tests.independent import judge
-from tests.independent.governed import LOADS
+from tests.independent.governed import Governed
+from tests.independent.large import Large
+from tests.independent.load import Load
+from tests.independent.outbox import outbox
 from tests.independent.steering import hold, note_faults, read, show_progress
 from tests.independent.storm import storm
 from tests.independent.walk import walk
 
-PARTS = [*LOADS, "walk"]
+LOADS = {kind.name: kind for kind in (Load, Governed, Large)}
+STORIES = {"walk": walk, "outbox": outbox}
+PARTS = [*LOADS, *STORIES]
 
 
 def report(events):
@@ -56,7 +61,9 @@ def local(args):
 
 
 def inside(args):
-    return walk(args.dir) if args.part == "walk" else report(storm(args.dir, LOADS[args.part], args.seed))
+    if args.part in STORIES:
+        return STORIES[args.part](args.dir)
+    return report(storm(args.dir, LOADS[args.part], args.seed))
 
 
 def again(args):
@@ -80,8 +87,8 @@ def main():
     command.add_argument("--url", required=True, help="the nodes, with commas between")
     command.add_argument("--token", required=True, help="the admin's")
     command.add_argument("--ca")
-    command.add_argument("--model", choices=LOADS, default="plain", help="run both side by side to try every promise")
-    command.add_argument("--sites", type=int, default=12)
+    command.add_argument("--model", choices=LOADS, default="plain", help="run them side by side to try every promise")
+    command.add_argument("--sites", type=int, help="by default 12, or 5 for the large model")
     command.add_argument("--seconds", type=float, default=120)
     command = add(local, "as root: build hosts here, break them under load, and follow the deployment page")
     command.add_argument("--only", choices=PARTS)

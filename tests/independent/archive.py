@@ -1,6 +1,7 @@
 """Backs up and audits a cluster while it is being broken, and afterwards restores those backups on another."""
 
 import json
+import os
 import shutil
 import subprocess
 
@@ -37,7 +38,7 @@ def keep_backups(load):
             saved = _command(load, event, "backup", "--out", load.folder / "backup")
             if event["status"] == 0:
                 event.update(version=saved["versions"][load.model], copy=f"backups/{next(load.serial)}")
-                shutil.copytree(load.folder / "backup", load.folder / event["copy"])
+                shutil.copytree(load.folder / "backup", load.folder / event["copy"], copy_function=os.link)
         with load.call("audit", "admin") as event:
             audit = _command(load, event, "audit", load.model)
             # Status 5 says that the uploads have expired meanwhile.

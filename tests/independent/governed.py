@@ -249,6 +249,3 @@ class Governed(Load):
             self.approve(number, manifest, current=False, may=("over_cap",))
             self.cap(site, None)
             self.approve(number, manifest)
-
-
-LOADS = {kind.name: kind for kind in (Load, Governed)}

@@ -4,7 +4,6 @@ import contextlib
 import hashlib
 import itertools
 import json
-import pickle
 import secrets
 import shutil
 import threading
@@ -18,6 +17,7 @@ from exactmerge import Admin, ExactMergeError, Refused, Site
 from tests.independent import bystanders, sent, tensors
 from tests.independent.evidence import MIN_SITES, RECOVERY_S
 from tests.independent.line import Denied, Line, NoAnswer
+from tests.independent.spilling import Spill
 
 PATIENCE_S = 8
 RECEIPT = ("model", "site", "round", "upload", "examples", "rounding_error")
@@ -38,14 +38,16 @@ VERSION_FILES = ("manifest", "head", "base", "residual", "receipts", "patch", "g
 class Load:
     """A bfloat16 model with lossless uploads, whose admin only closes rounds."""
 
-    name = "plain"
+    name, sites, modules, max_rank, pulls, files = "plain", 12, tensors.SMALL, 32, PULLS, VERSION_FILES
 
-    def __init__(self, folder, urls, token, ca, sites=12, seed=0):
-        self.folder, self.urls, self.token, self.ca, self.sites, self.seed = folder, urls, token, ca, sites, seed
+    def __init__(self, folder, urls, token, ca, sites=None, seed=0):
+        self.folder, self.urls, self.token, self.ca, self.seed = folder, urls, token, ca, seed
+        self.sites = sites or self.sites
         self.model = f"{self.name}-{secrets.token_hex(4)}"
         self.path = f"/v1/models/{self.model}"
         self.admin = Admin(urls, token, ca=ca, patience_s=PATIENCE_S, progress=False)
         self.events, self.threads, self.held = [], [], {}
+        self.spill = Spill(folder / "arrays")
         self.newest = self.closed = self.examined = 0
         self.candidate = None  # the number and manifest of a held version
         self.acknowledged, self.origin = {}, time.monotonic()
@@ -59,7 +61,8 @@ class Load:
         return time.monotonic() - self.origin
 
     def note(self, kind, **facts):
-        self.events.append({"kind": kind, "outcome": "done", "began": self.now(), "ended": self.now(), **facts})
+        event = {"kind": kind, "outcome": "done", "began": self.now(), "ended": self.now(), **facts}
+        self.events.append(self.spill.keep(event))
 
     @contextlib.contextmanager
     def call(self, kind, who, **facts):
@@ -72,7 +75,7 @@ class Load:
             event.update(code=getattr(error, "code", None), crashed=crashed)
             event["error"] = traceback.format_exc() if crashed else str(error)
         event.setdefault("ended", self.now())
-        self.events.append(event)
+        self.events.append(self.spill.keep(event))
         if event["outcome"] == "unknown":
             time.sleep(0.1)
 
@@ -84,10 +87,10 @@ class Load:
 
     def create(self, dtype="BF16", **options):
         folder, rng = self.folder / "base", np.random.default_rng(self.seed)
-        base = tensors.make_base(folder, rng, tensors.DTYPES[dtype], extras="extras" in options)
-        options |= {"targets": list(tensors.SHAPES), "max_rank": 32, "min_sites": MIN_SITES}
+        base = tensors.make_base(folder, rng, tensors.DTYPES[dtype], "extras" in options, self.modules)
+        options |= {"targets": list(tensors.SHAPES), "max_rank": self.max_rank, "min_sites": MIN_SITES}
         self.admin.create_model(self.model, base=folder, **options)
-        self.note("model", base=base, site_dtype="BF16" if options.get("site_dtype") else dtype)
+        self.note("model", base=base, site_dtype="BF16" if options.get("site_dtype") else dtype, unix_time=time.time())
 
     def jobs(self):
         names = [f"site-{i}" for i in range(self.sites)]
@@ -134,7 +137,7 @@ class Load:
 
     def save_record(self):
         events = list(self.events)
-        (self.folder / "record.pickle").write_bytes(pickle.dumps(events))
+        self.spill.dump(events, self.folder / "record.pickle")
         arrays = ("base", "adapter", "start", "tensors")
         plain = (json.dumps({key: value for key, value in e.items() if key not in arrays}) for e in events)
         (self.folder / "record.jsonl").write_text("\n".join(plain))
@@ -179,13 +182,13 @@ class Load:
 
     def site(self, number, name, token):
         who, rng = f"worker-{number}", np.random.default_rng([self.seed, number])
-        site, settings = self.connect(who, token), PULLS[number % len(PULLS)]
+        site, settings = self.connect(who, token), self.pulls[number % len(self.pulls)]
         while not self.stopping.is_set():
             if rng.random() < 0.1:
                 site.close()
                 if rng.random() < 0.5:
                     shutil.rmtree(self.folder / who, ignore_errors=True)
-                site, settings = self.connect(who, token), PULLS[rng.integers(len(PULLS))]
+                site, settings = self.connect(who, token), self.pulls[rng.integers(len(self.pulls))]
             start, pulled = self.pull(who, site, settings)
             if start:
                 self.take_part(who, name, site, start, pulled, rng)
@@ -204,6 +207,7 @@ class Load:
     def take_part(self, who, name, site, start, pulled, rng):
         trained = tensors.train(pulled, rng, tensors.BF16 if rng.random() < 0.2 else np.float32)
         examples = self.save(who, name, start, pulled, trained, rng)
+        self.on_phase("trained")
         time.sleep(rng.uniform(0, 1))
         if rng.random() < 0.08:
             self.until(lambda: self.closed > start.version, 3)
@@ -349,7 +353,7 @@ class Load:
                 continue
             fetched = event["version"]
             self.newest = max(self.newest, fetched)
-            for file in VERSION_FILES[: None if fetched else 3]:
+            for file in self.files if fetched else VERSION_FILES[:3]:
                 with self.call("file", url, version=fetched, file=file) as event:
                     body = line.ask(f"{self.path}/versions/{fetched}/{file}")
                     event["digest"] = hashlib.sha256(body).hexdigest()

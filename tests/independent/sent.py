@@ -1,5 +1,7 @@
 """What the sites sent in a round, as the cluster holds it. Only here does the check use the product's reader."""
 
+import json
+
 import numpy as np
 
 from exactmerge.client.http.versions import get_origin, get_version
@@ -27,3 +29,14 @@ def read_uploads(load, receipts, event):
             if spec.kind != "whole" and (factors := read_record(record, layout, matrix, heads[matrix])):
                 found[spec.key] = factors.scale * factors.b.astype(np.float64), factors.a.astype(np.float64)
                 event["int8"] += getattr(parse_record(record, layout, matrix), "units", None) is not None
+
+
+def read_sizes(load, event):
+    """Records each counted upload's bytes, as it is stored, and whether it was rounded."""
+    number, line = event["version"], next(load.lines)
+    event["sizes"] = []
+    for receipt in json.loads(line.ask(f"{load.path}/versions/{number}/receipts"))["counted"]:
+        pack = line.ask(f"{load.path}/rounds/{number}/uploads/{receipt['upload']}/pack?parts=0")
+        event["sizes"].append(
+            (sum(Header.parse(memoryview(pack), receipt["upload"]).sizes), bool(receipt["rounding_error"]))
+        )

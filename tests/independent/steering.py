@@ -1,6 +1,7 @@
 """Files in the record's folder, by which whoever breaks a real cluster aims a fault and has it judged.
 
 hold     "uploading" keeps the round open with about half its uploads. "published" stops just after a publish.
+         "trained" stops the sites before they push, and "about to close" the admin. Strike just after the release.
          "held", "excluded" and "about to approve" stop the governed model at those steps of a held version.
 fault    "tolerated NAME" or "outage NAME". Write it once the fault is in force, and remove it before the healing.
          Rounds must go on during the first kind. Nothing may be acknowledged or closed during the second.
@@ -15,7 +16,7 @@ import time
 
 STOPS = {
     "uploading": ("rest to upload", "about to close"),
-    **{phase: (phase,) for phase in ("published", "held", "excluded", "about to approve")},
+    **{phase: (phase,) for phase in ("trained", "about to close", "published", "held", "excluded", "about to approve")},
 }
 
 

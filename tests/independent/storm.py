@@ -7,10 +7,13 @@ import threading
 import time
 from functools import partial
 
+import psutil
+
 from tests.drivers.programs import paused, run
 from tests.independent.evidence import RECOVERY_S
 from tests.independent.governed import Governed
 from tests.independent.hosts import build, cut_power, programs_of
+from tests.independent.large import Large
 from tests.independent.line import Line, NoAnswer
 
 PHASES = ("uploading", "merging", "published")
@@ -65,6 +68,16 @@ def kill_programs(hosts, name):
     yield
     for host in hosts:
         host.start(name)
+
+
+def kill_workers(hosts):
+    for host in hosts:
+        workers = psutil.Process(host.programs["node"].process.pid).children()
+        if not workers:
+            raise RuntimeError(f"{host.name} has no worker process to kill")
+        for worker in workers:
+            worker.kill()
+    yield
 
 
 def freeze(hosts, load):
@@ -139,6 +152,15 @@ def plan(hosts, load, rng):
             one("rolled-back ledger member of", roll_back_member, members),
             worst,
         ]
+    elif isinstance(load, Large):
+        steps = [("power cut of all", phase, power(hosts), 1) for phase in ("sending", "uploading", "merging")]
+        steps += [
+            one("power cut of", power, phase="sending"),
+            one("pause of", pause, phase="sending"),
+            one("two-way partition of", cut_off, phase="sending"),
+            ("kill of all workers", "merging", kill_workers(hosts), 0),
+        ]
+        losses = [worst]
     else:
         steps = [("power cut of all", phase, power(hosts), 1) for phase in PHASES]
         steps += [one("power cut of", power, phase=phase) for phase in PHASES]

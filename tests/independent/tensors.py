@@ -9,7 +9,11 @@ import numpy as np
 BF16 = np.dtype(ml_dtypes.bfloat16)
 DTYPES = {"BF16": BF16, "F16": np.dtype("f2"), "F32": np.dtype("f4"), "F64": np.dtype("f8")}
 SHAPES = {"q_proj": (96, 64), "k_proj": (24, 64), "v_proj": (40, 200), "o_proj": (512, 32)}
-MODULES = {f"model.layers.{i}.self_attn.{name}": shape for i in range(2) for name, shape in SHAPES.items()}
+SMALL = {f"model.layers.{i}.self_attn.{name}": shape for i in range(2) for name, shape in SHAPES.items()}
+# Thin matrices make uploads large and dense arithmetic cheap. The last is too large for a node's worker processes.
+LARGE_SHAPES = {"q_proj": (1024, 1024), "k_proj": (256, 1024), "v_proj": (72, 24576), "o_proj": (65536, 72)}
+LARGE = {f"model.layers.2.self_attn.{name}": shape for name, shape in LARGE_SHAPES.items()}
+MODULES = SMALL | LARGE
 FIXED = "model.norm.weight"
 EXTRAS = {"classifier.weight": (5, 64), "classifier.bias": (5,)}
 PREFIX = "base_model.model."
@@ -37,9 +41,9 @@ def read(path):
     return tensors
 
 
-def make_base(folder, rng, dtype=BF16, extras=False):
+def make_base(folder, rng, dtype=BF16, extras=False, modules=SMALL):
     folder.mkdir(parents=True)
-    tensors = {f"{module}.weight": rng.normal(0, 0.02, shape).astype(dtype) for module, shape in MODULES.items()}
+    tensors = {f"{module}.weight": rng.normal(0, 0.02, shape).astype(dtype) for module, shape in modules.items()}
     tensors[FIXED] = rng.normal(1, 0.1, 64).astype(dtype)
     if extras:  # As a new head is drawn: small weights and a bias of zeros.
         tensors |= {key: rng.normal(0, 0.02 * (len(shape) - 1), shape).astype(dtype) for key, shape in EXTRAS.items()}
@@ -76,7 +80,7 @@ def train(start, rng, dtype=np.float32):
     """Nudge the pulled factors, or those of a fresh adapter if the pull gave none."""
     if start is None:
         config = {"peft_type": "LORA", "r": 6, "lora_alpha": 9, "use_rslora": False, "target_modules": list(SHAPES)}
-        factors = {m: (np.zeros((rows, 6)), rng.normal(0, 0.1, (6, columns))) for m, (rows, columns) in MODULES.items()}
+        factors = {m: (np.zeros((rows, 6)), rng.normal(0, 0.1, (6, columns))) for m, (rows, columns) in SMALL.items()}
         start = {"config": config, "factors": factors, "whole": {}}
     step = 4e-3 / scale(start)
     factors = {

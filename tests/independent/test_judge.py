@@ -9,8 +9,9 @@ import pytest
 from tests.drivers.programs import wait_until
 from tests.independent import decisions, judge, misdeeds
 from tests.independent.evidence import Evidence
-from tests.independent.governed import LOADS
+from tests.independent.governed import Governed
 from tests.independent.hosts import EXACTMERGE, run
+from tests.independent.load import Load
 from tests.independent.misdeeds import KEY, counted, find
 
 
@@ -28,7 +29,7 @@ def true_records(tmp_path_factory):
     try:
         urls = [node["url"] for node in cluster["nodes"]]
         plain, governed = (
-            kind(folder / name, urls, cluster["admin_token"], None, 8, 1) for name, kind in LOADS.items()
+            kind(folder / kind.name, urls, cluster["admin_token"], None, 8, 1) for kind in (Load, Governed)
         )
         plain.start()
         assert plain.until(lambda: plain.newest >= 1 and any(e.get("flaw") for e in plain.events), 120)
