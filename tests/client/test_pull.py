@@ -16,6 +16,7 @@ from exactmerge.client.site import rebuilding
 from exactmerge.client.site.history import History
 from exactmerge.client.site.rebuilding import WRITE_EVERY_FOLDING
 from tests.client.federation import WEIGHTS, Federation, contents, distance, pull_until_killed, weights, with_adapter
+from tests.simulation.runner import forking
 
 ONE_UNIT = 2.0**-7  # in the last place of bfloat16
 
@@ -169,8 +170,7 @@ def test_a_kill_at_any_step_leaves_one_whole_version(federation):
     federation.advance()
     new = held(federation.site(folder="new").pull(rank=4))
     found = []
-    processes = multiprocessing.get_context("forkserver")
-    processes.set_forkserver_preload(["exactmerge.client.site.site", "exactmerge.client.admin.admin"])
+    processes = forking()
 
     def pull_with_kill(step):
         folder = federation.folder / f"killed-{step}"

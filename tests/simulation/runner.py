@@ -22,15 +22,20 @@ def simulate(scenario: Callable, *args: object, seed: int = 0, scale: int = 1, *
     return result
 
 
-def simulate_each(runs: Iterable["Run"], processes: int) -> Iterator:
+def forking() -> multiprocessing.context.ForkServerContext:
+    """A process has one fork server, which its first user sets up. So every test that wants one gets it here."""
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["tests.simulation.preloaded"])
     with mock.patch.dict(os.environ, ENVIRONMENT, PYTHONPATH=os.pathsep.join(sys.path)):
         multiprocessing.forkserver.ensure_running()
+    return context
+
+
+def simulate_each(runs: Iterable["Run"], processes: int) -> Iterator:
     # Runs that are cut short cannot remove their own folders.
     with (
         tempfile.TemporaryDirectory(prefix="simulation", dir="/dev/shm") as scratch,
-        context.Pool(processes, maxtasksperchild=1) as pool,
+        forking().Pool(processes, maxtasksperchild=1) as pool,
     ):
         yield from pool.imap(partial(Run.here, scratch=scratch), runs)
 
