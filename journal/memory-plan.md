@@ -72,6 +72,20 @@ Three nodes with 200 idle models:
 The first guess, that the schedulers' timers and their reading of layouts were all of it, was half right. A profile showed the rest: the scrub was paced by
 bytes alone, so it went through thousands of tiny blobs every ten seconds.
 
+Those models had never had a round. Once each had one version, which its site never fetched, the three nodes took 0.22 to 0.26 cores over 60 s, in four
+samples. The node that keeps the dashboard's turnaround asked all others about each such version every 5 s, for good. It now rests for a quarter of the
+version's age, and five minutes at most. That gave 0.18 in the minute after the last round, and 0.13 three minutes later, with at most 0.15 in any 5 s.
+New models still take 0.11, and none 0.05 to 0.07.
+
+## Outliers
+
+CPU seconds for all of a round's checks under `refuse_outliers`, as the median of three:
+
+| Sites | 500 | 2,000 | 8,000 | 32,000 |
+|---|---|---|---|---|
+| The usual norm afresh for every upload | 0.24 | 4.1 | | |
+| Only once the round has grown by a share (shipped) | 0.017 | 0.071 | 0.43 | 2.0 |
+
 ## Wheels
 
 The headers of Python 3.12 return None without a new reference, even under the limited API of 3.11. Mending each use would last until the next
