@@ -25,7 +25,7 @@ from exactmerge.formats.pack import Buffer
 log = logging.getLogger(__name__)
 
 PASSES = 3
-THREADS_PER_CORE = 2  # A thread waits for the disk, a shard's lock or the interpreter's for a quarter of its time.
+THREADS_PER_CORE = 2  # A thread waits up to a quarter of its time, for the disk or for a lock.
 Bars = Callable[[str, int], AbstractContextManager[Progress | None]]
 
 
