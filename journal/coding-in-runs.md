@@ -88,6 +88,60 @@ We had blamed the coding, but the sync of ninety outboxes on one disk took longe
 the first one leaves, so a kill loses nothing. Its name is durable by then, so a push after a power cut knows that an earlier one may have counted, and codes
 the same bytes again. A push returns only once the bytes are durable too.
 
-**The goal of 1.2 is still missed, by 0.8 to 1.1 s.** About 2 s now lie between the request and the receipt, where eleven clients lose 0.3.
-We suspect the node's own syncs, but did not time them. It syncs an upload after 32 MiB and reads no more of it meanwhile, and here all ninety
-get there together, with 3 GB. A smaller `SYNC_EVERY_BYTES` is the next thing to try.
+**The goal of 1.2 is still missed, by 0.6 s or more.** We suspected the node's syncs, since it syncs an upload after 32 MiB and reads no more of it
+meanwhile. Timing each step at the node showed that this was wrong. On those 32 vCPUs, in two runs of each, with the median client's seconds:
+
+| The node syncs | In those syncs | From the last byte to the end | Times what the links need |
+|---|---|---|---|
+| After 32 MiB, as it does | 0.05, 0.12 | 1.1, 1.5 | 1.32, 1.27 |
+| After 4 MiB | 0.09, 0.09 | 1.5, 1.4 | 1.25, 1.25 |
+| After half of what is left | 0.11, 0.09 | 1.3, 1.5 | 1.24, 1.23 |
+
+The very first run was the machine's first, and coded in 1.9 s where the others took 0.7. In the second run of each, the clients kept their folders until
+all had ended, in case deleting them held up the disk. That changed nothing. The 32 MiB stay, since the tail is no shorter without them.
+
+No link idled between its first byte and its last. The goal allows 3.5 s around those, and in the five warm runs they went to:
+
+| | Median client's seconds |
+|---|---|
+| Connecting, and fetching the manifest | 0.45 |
+| Coding, ninety at once | 0.7 |
+| The outbox and the history, on one disk | 0.3 to 0.5 |
+| All that comes before the first byte | 2.0 to 2.2. The last client took 2.5 to 2.7, and once 3.7 |
+| After the last byte: reading it 0.3, checking 0.4, syncing 0.2, the ledger 0.3 | 1.3 to 1.5. With two clients it is 0.3 |
+
+Each of those last steps is several times as slow as on an idle node, because the only node begins to merge the first uploads while the last still wait.
+With the merge held back until the close, the tail fell from 1.8, 1.5 and 2.6 s to 0.9, 1.0 and 1.1, in turns on 8 cores of a busy machine.
+That would about meet the goal, but would move the whole merge behind the close, where every site waits for it. So it is not shipped.
+
+## How near coding is to its roofline
+
+At 2.8 bits a value, 1 Gbit/s allows each of 4 cores 11.2 ns a value, or 29 cycles at 2.6 GHz. The least cycles are counted from each step's instructions,
+roughly, for a core that has no second thread. The measured ones are shares by `perf` of 13.6 ns at rank 64 and 14.6 at rank 4, on a busy machine with AVX-512.
+
+| Cycles a value | Least, at rank 64 | Measured | Measured at rank 4 |
+|---|---|---|---|
+| Gram matrices, for the update's norm and the error | 7 | 12 | 2 |
+| Predicting, rounding and counting symbols | 3.5 | 6 | 7 |
+| Reading and transposing the factors and their start, twice | 1 | 3.5 | 5 |
+| rANS | 1.5 | 3 | 4 |
+| Hashing | 2 | 2.5 | 4 |
+| Plans, the interpreter, copies and the kernel | 0 | 8 | 16 |
+| All | 15 | 35 | 38 |
+
+With AVX2 the least is about twice as much, which is the whole allowance. At rank 4 the interpreter's lock is the limit: one thread takes 92 ms, two
+take 64 and four 70. The profile is flat, and **this second attempt gained 3%**, which whole uploads do not show: in turns on a quiet machine with
+AVX2, ranks 4, 16 and 64 made 0.34, 0.66 and 0.57 Gbit/s before, and 0.35, 0.70 and 0.57 after. The first four rows below are of the coder without its hashing, in turns in one process.
+
+| Tried | Result | Kept |
+|---|---|---|
+| A block's lanes summed four at once, in the same order | 3% at rank 64, 1% below. The first attempt's noise had hidden it. | Yes |
+| Table entries looked up ahead of rANS, and whole stores | 2 to 3% at ranks 16 and 64, and 2% slower at 4 | No |
+| Gram matrices in runs of 256 | 1 to 4% slower | No |
+| Fused multiply-adds throughout | 3, 5 and 9% at ranks 4, 16 and 64, but the bytes would depend on the processor | No |
+| Four runs in place of eight | 58 ms against 66 at rank 4, and 124 against 118 at 16 | No |
+| Hashing each record in one call, or without its copy | Within 5 ms either way. With no hash at all, rank 4 still takes 37 ms, where the link needs 20. | No |
+| A decoded head is transposed from a padded copy | 0.16 ms against 0.83, which is a tenth of a head's decoding | Yes |
+| Leaving out the error's cross term, which is about 1/4096 of it | Not built. It would save a tenth at rank 64, and make the stated error an estimate. | No |
+
+What a site waits for is [the whole push](../docs/performance.md#a-whole-push-on-a-fast-link), which also decodes the heads and waits for the node's checks.

@@ -133,7 +133,37 @@ What lost, or was left:
 - `O_DIRECT` saves 3 s of system time and about 0.7 s of the wait, and the trainer's first read then takes 2 s longer. The stalls stay.
 - Keeping malloc's large buffers gave 6.6 CPU s against 7.4 in one run, no more than two runs differ by.
 - Switching the link before the sync would hide the disk, but a power cut could then leave a trainer a torn base.
-- Not tried: handing the small files' writes and deletions to another thread, so that the cores go on through a stall. In most stalls the threads waited outside the matrix's own write.
 
 **Room.** Between pulls there is one folded copy. During a pull there are two, since the old one must stay whole until the switch, so the full size needs
 27 GB and failed on a disk of 24. The manual's 3.5 times was right. It now also says how to do without the old copy.
+
+## Where `pull` waits for its disk
+
+`code/pull_stalls.py` samples where the threads wait in the kernel. Full size, 100 Mbit/s, 4 cores of a quiet VM with AVX2, versions 2 to 4 of each run.
+The first two rows were taken in turns, and the old code's first run was lost to a time limit. Versions in which the disk stalled are in italics.
+
+| Seconds from the last byte until ready | First run | Second | Third | Median |
+|---|---|---|---|---|
+| Before | | *8.2*, 2.5, *4.2* | *11.2*, 2.2, *4.9* | 4.5 |
+| **The changes below** | 1.8, *6.3*, 3.1 | 1.8, *5.2*, 2.7 | 2.2, *3.8*, 2.9 | 2.9 |
+| Those, and a thread for deletions | *4.8*, 2.7, *3.2* | 1.4, *4.5*, 2.2 | *8.7*, 2.9, *3.9* | 3.2 |
+
+**The median is now about 3 s, and the worst version still misses by far.** Do not read the medians as a gain. The disk stalled in every second version,
+whatever the code, so once in about 18 GB written, and the rows differ mostly in where that fell. With a steady disk the cores set the pace, as before.
+
+The threads had waited in deletions, since this file system tells the disk of freed blocks at once. With those on a thread of their own (`code/pull_deleter.patch`)
+the matrices went on through every stall. But the sync then ended up to 7 s after the last of them, so the site was ready no sooner, and the thread was taken out.
+Only writing less, or switching before the sync, would avoid that wait. We did not test whether the deletions bring the stalls on.
+
+| Change | Without | With |
+|---|---|---|
+| A patch's flags are bit masks, its moves are listed and made without branches, and AVX-512 keeps the coder's states in registers | 30, 35 and 30 ms a matrix, in turns | 22, 26 and 23 |
+| The same with AVX2 alone, in those whole pulls | 38 ms | 34 |
+| Two threads a core. At half the full size on a busy machine, in turns | 1.7, 2.0, 1.8, 2.5, 1.6 and 2.8 s after the last byte | 1.4, 1.6, 1.8, 1.7, 2.0 and 2.1 |
+| A head is [transposed from a padded copy](coding-in-runs.md#how-near-coding-is-to-its-roofline), twice a matrix | 12.9 ms to decode and patch | 12.1 |
+
+The patch's change adds 33 lines of C, for a step that was a quarter of a pull's CPU time. Encoding a patch takes as long as before.
+The further threads fill the waits for original weights that have left the page cache. They take 0.3 GB, and on the quiet VM, which had all its pages, they
+cost what the patch had saved. A model of 120 matrices of 576 x 576 keeps its three threads, and its pull took 0.89 s against 0.85, in 14 versions that ranged from 0.66 to 1.0.
+
+Rounding to bfloat16 straight from the original's bits, without widening them first, gained 1.5% of a fold and was left out. Two fifths of a fold are its products.
