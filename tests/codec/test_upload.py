@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from exactmerge.arithmetic.bounds import check_rounding
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
 from exactmerge.codec import _change, change
@@ -111,6 +112,20 @@ def test_the_stated_error_is_the_true_one_and_within_the_tolerance(shape, tolera
     assert error <= tolerance * np.linalg.norm(update(factors, head))
     assert cover.rounding_norm == pytest.approx(error, rel=1e-3)
     assert cover.rounding_error == pytest.approx(error / np.linalg.norm(update(factors, head)), rel=1e-2)
+
+
+@pytest.mark.parametrize("tolerance", [0.01, 0.5])
+@pytest.mark.parametrize("step", [1e-12, 1e-10, 1e-9, 1e-8, 1e-7, 1e-6])
+def test_an_update_near_the_error_of_its_own_start_is_stated_truly_and_accepted(step, tolerance):
+    """A site's B starts as the head's over the scale, rounded to float32. A new component can move by less."""
+    factors, head = case(rank=9, step=0, scale=3.0)
+    factors.b[:, -1] = uniform(len(factors.b), step, 7)
+    cover, found = received(factors, head, tolerance)
+    exact, sent = update(factors, head), update(found, head)
+    error = np.linalg.norm(sent - exact) / np.linalg.norm(exact)
+    assert error <= tolerance and cover.rounding_error == pytest.approx(error, rel=1e-2)
+    assert (error > 0) == (step >= 1e-7)
+    check_rounding(cover.rounding_norm, cover.rounding_error, np.linalg.norm(sent) if error else 0.0, tolerance)
 
 
 def test_a_start_that_was_only_cast_or_moved_by_last_places_is_not_given_noise():

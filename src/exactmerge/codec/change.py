@@ -204,14 +204,19 @@ def _allowance(grams: Array, rows: int, columns: int, budgets: Array, coarser: _
     return _Allowance(water, expected, (b_waters, a_waters), steps, costs)
 
 
+def _start_errors(grams: Array) -> Array:
+    """The most by which a site's start, whose B is a quotient by the scale in float32, misses the head. Squared."""
+    squared: Array = 2.0**-48 * _diagonals(grams[:, :, 2]).prod(axis=1).sum(axis=1)
+    return squared
+
+
 def _counting(survey: _Survey, allowance: _Allowance, scale: float, weight: int) -> tuple[Units, Array]:
     """Units in which each rounded change fits, and the squared error that they add. That is infinite if none do."""
     b_peaks, a_peaks = (survey.peaks[:, side] + allowance.steps[side] for side in (0, 1))
     units = Units.holding(abs(scale) * b_peaks, a_peaks, weight)
     *sides, fit = units.of_factors(scale)
     b, a = (np.square(side, dtype=np.float64) * costs for side, costs in zip(sides, allowance.costs, strict=True))
-    # A counted B starts from the head itself, and the site's from its quotient by the scale, in float32.
-    quotients = 2.0**-48 * _diagonals(survey.grams[:, :, 2]).prod(axis=1).sum(axis=1)
+    quotients = _start_errors(survey.grams)  # A counted B starts from the head itself.
     return units, np.where(fit, (b.sum(axis=1) + a.sum(axis=1)) / 6 + quotients / MEASURABLE, math.inf)
 
 
@@ -227,11 +232,12 @@ def encode_rounded(
     if not run or (first := run[0].factors).rank < first.start_rank:
         return found
     shape, survey = (len(first.b), first.a.shape[1]), _survey(run, 3)
-    updates = _squared_distances(survey.grams)
-    pending = (updates > 0) & survey.are_tame
+    # Updates are measured from the site's start, and count from the head.
+    updates, start_errors = _squared_distances(survey.grams), _start_errors(survey.grams)
+    pending = (MEASURABLE * updates > start_errors) & survey.are_tame
     grams = survey.grams
     grams[~pending] = 0
-    allowed = 0.999 * tolerance * tolerance * updates
+    allowed = 0.999 * np.square(tolerance * (np.sqrt(updates) - np.sqrt(start_errors)))
     budgets = allowed / (1 + 3 / math.sqrt(first.b.size + first.a.size))  # The error scatters about its expectation.
     allowance = _allowance(grams, *shape, budgets)
     # The steps can only get finer from here, so the change goes on fitting.
