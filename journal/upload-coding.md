@@ -80,6 +80,21 @@ The roofline for rounding is its sums: 256 multiply-adds a value at rank 64, for
 error. They may not be fused, since a resend must have the same bytes on any processor, and they are about a third of the time. An
 estimated error would save 96 of them, but then the tolerance would not be a bound. So at 0.1 four busy cores make 0.8 Gbit/s and not 1.
 
+## Updates as small as float32's rounding
+
+A fuzz found 18 of 23,122 records beyond their tolerance. A site's B starts as the head's over its scale, in float32, so it misses the head by up to
+6e-8 unless the scale is a power of two. The coder measured the update from that start, and the cluster counts it from the head.
+
+A second fuzz aimed at this, with steps of 1e-9 to 1e-3 of the factors and a reference in long double:
+
+| | Records | Rounded | Over the tolerance | Stated over 1% off | Refused by the cluster's check |
+|---|---|---|---|---|---|
+| Before | 12,000 | 9,049 | 498, by up to 3.6 times | 1,499 | 133 |
+| Now | 24,000 | 7,953 | 0 | 0 | 0 |
+
+The error's own norm was always true. Now an update under a hundred times the most that the start can miss is sent exactly, and that miss comes off a larger
+one before the tolerance is applied. Measuring from the head itself was not tried: it needs the start in float64, for updates that no training makes.
+
 ## Other choices
 
 - The tolerance holds for each matrix. Sharing it out over a whole upload would save more, and could leave a small matrix as noise.
