@@ -10,7 +10,7 @@ from exactmerge.rounds import placement
 from exactmerge.server.merger import scheduler
 from tests.rounds.toy import LAYOUT, Toy
 
-WIDE = SimpleNamespace(matrices=LAYOUT.matrices[:1] * 12, largest_rank=lambda matrix: 4)
+WIDE = SimpleNamespace(matrices=LAYOUT.matrices[:1] * 12, largest_rank=lambda matrix: 4, head_rank=lambda matrix: 4)
 
 
 class IdleJob:

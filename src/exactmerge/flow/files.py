@@ -12,17 +12,20 @@ CONNECTION_BYTES = 128 << 10  # of the node's memory for each file, since a conn
 ENOUGH_OWN = 4096  # for all its lanes to peers, and hundreds of uploads at once
 
 
+def check_enough(open_files: int) -> None:
+    if open_files < LEAST_FILES:
+        raise Refused(
+            f"a node needs at least {LEAST_FILES} open files, and may have {open_files}; "
+            "raise the hard limit, as with `ulimit -n` or systemd's LimitNOFILE"
+        )
+
+
 @dataclass(frozen=True)
 class FilePlan:
     total: int
 
     @classmethod
     def of(cls, open_files: int, memory_bytes: int) -> "FilePlan":
-        if open_files < LEAST_FILES:
-            raise Refused(
-                f"a node needs at least {LEAST_FILES} open files, and may have {open_files}; "
-                "raise the hard limit, as with `ulimit -n` or systemd's LimitNOFILE"
-            )
         return cls(min(open_files, memory_bytes // CONNECTION_BYTES))
 
     @property

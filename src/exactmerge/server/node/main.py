@@ -14,6 +14,7 @@ from pathlib import Path
 import threadpoolctl
 
 from exactmerge.flow.constants import LANES
+from exactmerge.flow.files import check_enough
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.loops import new_loop
 from exactmerge.rounds.ledger import Ledger
@@ -37,6 +38,7 @@ def run(config_path: Path, accept_ledger: bool = False) -> None:
     config = load_config(config_path)
     log_to_stderr(config.name)
     tune_process()
+    check_enough(resource.getrlimit(resource.RLIMIT_NOFILE)[0])
     # The merger has threads of its own, and BLAS gives the same bytes only for the same number of threads.
     with (
         threadpoolctl.threadpool_limits(1),
