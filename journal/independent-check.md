@@ -519,6 +519,37 @@ Each was run once, at 2d5570d with seed 1. The walk was not repeated.
 readers' 16, and so healed at version 18, after 8 s. The long polls now move the schedule's count too, which keeps such a fault in force for longer.
 The verdict is unchanged.
 
+### Repeated with large uploads
+
+The runs above had three gaps: no upload over 100 kB, few cuts in a merge, and no cut of a site. Nodes have also since gained worker processes, `push` syncs
+its copy while it sends, and sites leave a silent node in a new way. The additions were written from the manual, without reading the package's source.
+
+| | Promise | Stated in | Checked by |
+|---|---|---|---|
+| 88 | The promises hold for uploads of many MB, lossless and rounded, whose transfers are cut | sites, uploads | the model `large` |
+| 89 | If a worker dies, a thread does its work | architecture | `large`: `exact` and `live`, after a kill of all workers |
+| 90 | A site goes on through another node when its own falls silent | sites, failures | `large`: `live`, but not the 5 s |
+| 91 | A receipt's upload survives the site's power cut, and is sent again if every copy is lost | sites | `outbox` |
+| 92 | A power cut in a pull leaves one whole version, and a push that was cut counts once | sites | `outbox` |
+| 93 | Workers end with their node and give memory back, and the bytes are the same with any number | architecture, arithmetic | - |
+| 94 | `export --lora` is the best adapter of its rank, and a crowded node's `Retry-After` is followed | exports, http | - |
+
+Thin matrices give large uploads with a cheap dense oracle: 65536 x 72 at rank 64 has about as many factor values as entries. Rounding leaves 3 to 6 bits
+a value, so rounded uploads reach only 4.3 MB. The record's arrays are kept in files, 15 GB for 46 rounds, and judging them took four minutes.
+
+One run at 05a560d had `large` on one VM, and `plain`, `governed` and the control on another. [Fault runs](../docs/fault-runs.md#power-cuts-on-separate-machines) has
+its figures. Every verdict held, and no node or member exited by itself.
+
+- **Cuts now meet merges.** The load stops just before its close or its pushes, and the cut follows the release by 0.3 to 2 s. A clock on each server gives the
+  cut's moment. Six cuts fell between an answered close and any sight of its version, 0.02 to 0.8 s after the answer. Five of those met `large`. Five cuts met 13 of its pushes.
+- **Workers were used.** They spent 33 s of CPU, and the nodes logged the loss of all ten that were killed.
+- **The control gave its verdict this time.** It lost all 8 uploads of its round at the first cut, and broke four verdicts.
+- **Few uploads met a silent node.** One push of `large` took 6.1 s when a host went silent and lost power. None seems to have been at the paused node.
+- Only 20 uploads and approvals were begun without a quorum, since most outages were marked for 3 s.
+
+On one machine, at the same commit, `large` held through 8 faults, 21 versions and 98 uploads, and so did all 17 verdicts of `outbox`. With the syncs of its push
+switched off, the site could not send its upload again, and `outbox` failed as it must. `plain` (18 faults), `governed` (14) and the walk held on commits of the half hour before.
+
 ### The manuals of 0.3.0 and 0.4.0 against this release
 
 At d5793b9, all 44 and 59 commands that they show were parsed. A script then ran their examples for sites, admins, training, Python, HTTP and backups on
