@@ -1,11 +1,14 @@
 """Faults that seeds have shown, each as the shortest scenario that shows it."""
 
+import asyncio
 import time
 
 import pytest
 
 from exactmerge import Admin
 from exactmerge.client.admin.backup import back_up, restore
+from exactmerge.client.http import blocking
+from exactmerge.client.http.transport import Transport
 from tests.faults.workload import Shape, Trainer
 from tests.simulation.nemesis import BLOBS
 from tests.simulation.runner import simulate
@@ -218,3 +221,31 @@ def rounds_in_the_caches(cluster):
 
 def test_a_node_forgets_the_documents_of_versions_that_are_gone():
     assert {0, 6} <= simulate(rounds_in_the_caches) <= {0, 3, 4, 5, 6}
+
+
+def silences_that_end_past_a_power_of_two(cluster):
+    (node,), sleep, pauses = cluster.add_nodes(1), asyncio.sleep, []
+    node.pause()
+
+    async def counted_sleep(seconds, *result):
+        pauses.append(seconds)
+        assert len(pauses) < 1000, "a watcher spins while no time passes"
+        return await sleep(seconds, *result)
+
+    async def ask(transport, after_s):
+        await sleep(after_s)
+        with pytest.raises(TimeoutError):
+            await transport._attempt(node.url, 2.5).read("GET", "/live")
+
+    async def ask_all():
+        async with Transport(node.url, cluster.token) as transport:
+            await asyncio.gather(*(ask(transport, number / 13) for number in range(20)))
+
+    time.sleep(1022 - cluster.world.now)
+    asyncio.sleep = counted_sleep
+    blocking.run(ask_all())
+    return [seconds for seconds in pauses if seconds <= 0]
+
+
+def test_a_silence_ends_although_its_deadline_is_rounded_down():
+    assert simulate(silences_that_end_past_a_power_of_two) == []

@@ -153,8 +153,10 @@ class Attempt:
         self._watcher = self._loop.create_task(self._watch())
 
     async def _watch(self) -> None:
-        while (silent_s := self._loop.time() - self._heard_at) < self._longest_s:
-            heard_at, asked_at, is_silent = self._heard_at, self._loop.time(), silent_s > 0.9 * self._quiet_s
+        # The same sum as in the last pause, or rounding could leave a silence that is not over and has no time left.
+        while (asked_at := self._loop.time()) < self._heard_at + self._longest_s:
+            heard_at, silent_s = self._heard_at, asked_at - self._heard_at
+            is_silent = silent_s > 0.9 * self._quiet_s
             if self._probes and (is_silent or self.is_called_down) and not await self._lives():
                 if is_silent and heard_at == self._heard_at:
                     break
