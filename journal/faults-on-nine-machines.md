@@ -48,3 +48,29 @@ but one site in about a hundred would have missed every round while the zone was
 | Dead nodes | When the other node is 0.5 s late, one more is asked, up to six. None is cancelled, since a handshake on a clinic's link can take that long. The late ones are avoided, so the upload resumes at one that has answered. | Keeping the timeout from growing: it grows for sites whose own link is the cause, which would then never get through. |
 | The same, for any request | After a timeout the site asks around in that way before it tries again, and prefers nodes that have never failed it. Over six seeds a silent zone now adds 6 to 9 s in the simulator, where two seeds had given 13 s and no publish. | Asking around during every late probe would save up to a second, and add handshakes just when nodes are overloaded. |
 | The watch | A thread beside the loop reads the process's CPU time each tick, and decides when to time a core. The rule is the same, so no more healthy nodes are timed than before. | Timing a core whenever a tick is late would also time busy nodes, whose cores look slow. |
+
+## After
+
+The same set-up on other machines of the same kind, with `9de9449`. Healthy rounds took 34.9 and 38.3 s, and "added" is against the quicker. Each mend bears on another row.
+
+| Fault | Before | After | Added | The last receipt | Which mend |
+|---|---|---|---|---|---|
+| Stopped for 90 ms in every 100 | 43.5 to 45.3 | 41.2, 43.3 | 6.3, 8.4 | 27.0, 25.9 | The watch: the node hung up 2.7 s after the fault, both times, where it had taken 5.1 |
+| Paused | 49.5, 49.7 | 43.1 | 8.2 | 28.5 | The probes |
+| A zone cut off for good | 69.7 | 53.0 | 18.1 | 31.1 | The probes and asking around, not apart |
+
+Two rounds are still just over the goal of 8 s. An upload of rank 64 needs its link for the whole round, so it loses the 3 s until its node is known to have failed, and then
+the time for the 2 to 3 MB that the second holder lacked. On these halved links that is twice a clinic's. The rest is the eight nodes finishing and serving a ninth more. After
+the zone, six nodes took 11 s to finish what nine finish in 7, and 11 s to serve it.
+
+## Two other loads
+
+On the first machines, with `c4e717f`:
+
+| Load | Turnaround p99 | Its floor |
+|---|---|---|
+| Mixed links, halved, at a tolerance of 0.1; one round | 109 s | 101 s for those links, so 1.08 times |
+| Lossless with no limit on the links; a first round and a second | 67.5 and 65.5 s | 32.4 and 31.1 s for the nodes' links, so 2.1 times |
+
+The rush misses its goal of 1.7 times. Nodes spent 110 CPU s on the second round, which is 28 s on four cores, beside 28 s on the wire, whose tunnels use the same cores. The two
+add up where the floor lets them overlap, and the last results and the downloads, 17 s, come after both.

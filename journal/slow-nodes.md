@@ -87,6 +87,8 @@ A timing is 30 ms of products. A shorter one fits into one of the node's turns o
 A site that resumes asks how much of its upload is stored, and that node asks all others. It waited 2 s for the slow one, twice. It now goes on 0.2 s after it has found a start,
 which also helps while a dead node still has its lease. That took the step from 2.7 s or more to 0.25.
 
+[Nine machines](faults-on-nine-machines.md) later showed that the watch itself still began on the loop.
+
 ## What is left
 
 With the changes above, [the simulated cases](../docs/failures.md#one-failed-node) at the peak on clinic links add 6.4 to 8.0 s, on one seed. The rest of this section is from before them.
