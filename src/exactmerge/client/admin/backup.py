@@ -322,8 +322,12 @@ def restore(admin: Admin, source: str | Path, models: Sequence[str] = ()) -> Sum
         admin.run(transport.ask("POST", route("restore", "log"), object, lines, WORK_S))
     for model in lacking:
         wanted = begin(model)
-        with admin.progress_bar(model.name, sum(blob.size for blob in wanted)) as bar:
-            admin.run(_send(transport, folder, model, wanted, bar))
+        try:
+            with admin.progress_bar(model.name, sum(blob.size for blob in wanted)) as bar:
+                admin.run(_send(transport, folder, model, wanted, bar))
+        except Refused as refusal:  # A node that was frozen may have ended an earlier attempt meanwhile.
+            if refusal.code != "conflict" or not _is_there(model, _present(admin, model.name)):
+                raise
         admin.run(transport.ask("POST", route("restore", "models", "finish"), object, model, WORK_S))
         moved_bytes += sum(blob.size for blob in wanted)
         _warn_of_restore(model)
