@@ -214,3 +214,11 @@ sets the p99 of the downloads. Fewer than 64 nodes were not run, nor lossless up
 | 5 | 8 | 1.339 | 0.087 | 1.16 | 7.0 |
 
 With uploads within 0.1 and no counted records, the small model ended at 2.162 (2.159 to 2.167) after 30 rounds, for 47 kB up. The long run ended at 2.090.
+
+## 0.4.0's fault runs
+
+| Run | Figures |
+|---|---|
+| Combined faults | 232 faults, 181 versions, no broken promise, and one failure [in a restore](independent-check.md). Two more versions came a median of 8.1 s after a healing, and 22.2 s at worst. |
+| One lasting fault | 3 to 9 s until two more versions, but 27 s with a slow link on three nodes |
+| 500 rounds | Memory, disk and ledger grew 1.029, 0.957 and 1.012 times. Nodes had no worker processes then. |

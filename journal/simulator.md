@@ -47,6 +47,13 @@ Those rates are with the one fault that each bug needs. It is drawn in about one
 
 Three of the five are in backups and restores, which had no faults run against them before. None was in the round itself.
 
+The seeds that were run for 0.5.0 found two more:
+
+| Fault | Seen | Mended by |
+|---|---|---|
+| A client tested a silence by `now - heard < limit` and slept for `heard + limit - now`. Rounding could make the first true and the second zero. A real clock moves on by itself, but the virtual one stood still, and the seed never ended. | 5 times in 1,000 | One sum for both |
+| A frozen node woke and ended the first attempt at a restore while the second was sending blobs. Those were refused, and so was the restore, although the model was back. | seed 201 | Asking whether the model is there before passing that refusal on |
+
 One weakness stays. If a machine loses power with a request in hand and is back within 2.5 s, the client's probe finds it alive, and
 the client waits 20 to 40 s on the dead connection. No real machine boots so quickly.
 

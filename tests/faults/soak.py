@@ -125,7 +125,7 @@ def plot(record: Record, samples: list[Sample], path: Path) -> None:
         axes.axhline(1, color="firebrick", linestyle="--", linewidth=1)
     sampled = Sample(*np.array(samples).T)
     for axes, title, values in (
-        (memory, "Memory of a node never restarted, with workers", sampled.memory),
+        (memory, "Memory of a node and its workers", sampled.memory),
         (disk, "Disk, all nodes", sampled.disk),
         (ledger, "Ledger keys and values", sampled.ledger),
         (etcd, "etcd database in use", sampled.etcd),
