@@ -52,9 +52,9 @@ With eight nodes the loop holds 71% of the lock's samples. Its dearest parts are
 | [No wake-up of the pump](code/dry_links.patch) for a read that could only wait | 14% fewer wake-ups, and 8.4 s against 8.5 s for 600 sites |
 | [Spacing refused sites](code/paced_returns.patch) by the rate at which the cluster has served them | A quarter fewer refusals, but 72.1 s against 71.6 s at 4,000 sites, and 239 s against 194 s at 10,000, side by side. The last sites stay away too long. |
 
-## Where it stands
+## Where it stood
 
-**Both goals are missed.** These ran in turns at 89fc9a8, on 10 cores of a busy machine, with `--processes 5 --full-checks 1 --seed 1`.
+[Later changes](short-calls.md) have the newest figures. **Both goals were missed.** These ran in turns at 89fc9a8, on 10 cores of a busy machine, with `--processes 5 --full-checks 1 --seed 1`.
 
 | Sites | Turnaround p99, s | CPU, s | Polls a site | Refusals a site | Probes a site |
 |---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Finishing small matrices in worker processes
 
-A node finishes matrices under about 2048 x 2048 in up to eight forks of itself. Doing less work for each lost to that.
+A node finishes matrices under about 2048 x 2048 in up to sixteen forks of itself. Doing less work for each lost to that.
 
 ## The problem
 
@@ -51,8 +51,8 @@ The pilot's close to its publish now takes 0.58 to 0.66 s, against 0.70 to 0.99 
 and checked, and end at 0.43 to 0.57 s against 0.25. A matrix spends about 27 ms on its way to a worker, and 60 there. One call for all its arrays,
 a larger socket buffer, and earlier reads of the last version each changed nothing.
 
-**So the pilot still misses 0.3.0 by about 5%.** Its 28 matrices take four turns of 0.1 s on eight workers, while most of 32 cores are idle.
-[Sixteen workers](code/small/sixteen_workers.patch) should take two turns. That is built and not shipped, since we have not timed it.
+With eight workers the pilot still missed 0.3.0 by about 5%. Its 28 matrices took four turns of 0.1 s, while most of 32 cores were idle.
+Sixteen take two turns, and [close that gap](short-calls.md#each-change-by-itself).
 
 ## Choices within the workers
 

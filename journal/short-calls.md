@@ -16,7 +16,7 @@ These are one node's figures for two rounds of `bench --sites 500 --nodes 2`, wh
 | Checks | 25,000 | 11,600 | 2.6 | 1.8 |
 | Syncs, ledger and merge | 31,000 | 12,600 | 2.6 | 1.5 |
 
-The lock was never free. Seven threads waited for it on average, while the node used 1.7 cores. Letting go took 50 µs, since it wakes a waiter on a halted core,
+The lock was hardly ever free. Seven threads waited for it on average, while the node used 1.7 cores. Letting go took 50 µs, since it wakes a waiter on a halted core,
 and a record's hash takes 35. Hashes made 37% of the waits, and reads 10%. Each record is hashed three times: by the gateway, the second holder and the merger.
 
 With no hashing at all, 400 sites took 7.2 and 6.9 s against 8.2 and 8.8. **[We had dismissed that](crowds.md#what-lost) on two noisy runs, and were wrong.**
@@ -58,3 +58,30 @@ We did not time it in a round.
 | `malloc` with its thread cache and 16 heaps | The stand-in took 15.2, 15.7 and 16.0 s against 21.8, 16.1 and 17.4, of which the first was a fresh VM's first run and the last lost 22 s to its host. It takes 0.2 GB more, and the heap [grows with the rounds](independent-check.md). |
 | Each local node pinned to four cores | 14.7, 16.1 and 15.1 s, in the same turns. It would speed up only this benchmark, and no node that has its own machine. |
 
+## Where it stands
+
+All at `05a560d`, three runs in turns on a quiet VM of 32 AMD EPYC vCPUs. Every run passed its checks. The VM's host kept its cores waiting for 45 s in the older commits'
+second and third turns, and for at most 10 s in the others.
+
+| Turnaround p99, s | `9ac254a` | 0.3.0 | 0.4.0 | Now |
+|---|---|---|---|---|
+| Stand-in, round 1 | 32.9, 52.4, 56.4 | 21.1, 21.8, 21.4 | 26.9, 27.7, 28.4 | 15.0, 14.3, 14.8 |
+| Stand-in, round 2 | | | 27.3, 29.5, 28.0 | 16.2, 14.7, 16.0 |
+| Its CPU a node, in the last round run | 37, 43, 57 | 28, 29, 30 | 34, 38, 35 | 28, 26, 27 |
+| Its peak memory, GB | 0.9, 1.7, 1.6 | 0.4, 0.4, 0.4 | 1.2, 1.1, 1.1 | 1.4, 1.5, 1.4 |
+| Pilot, and its worst round | | 1.06, 1.19, 1.12; 1.25 | | 1.11, 1.10, 1.16; 1.19 |
+
+**The pilot now equals 0.3.0's**, within the noise.
+
+**The stand-in misses its goal of half, at 0.57.** The lock is still the limit: after the change it was held or being passed on for nearly all of a round, and the loop had 63% of the holding.
+A site makes about eight requests, counting those between nodes, and no function of the loop has over 4% of its time. A free-threaded Python has not been timed again.
+
+**Ten times the sites take 13.1 times as long, against a goal of 11.** The counts are from runs of their own, just before: three of 1,000 sites, and one of 10,000.
+
+| Sites | Turnaround p99, s | CPU, s | Publish to 99% held, s | Polls a site | Refusals a site | Probes a site |
+|---|---|---|---|---|---|---|
+| 1,000 | 12.6, 11.9, 12.5 | 19.4, 18.6, 19.8 | 2.3, 2.3, 2.2 | 1.1 to 1.2 | 0.8 | 0.5 to 0.7 |
+| 10,000 | 163.7, 167.7, 157.8 | 231, 237, 224 | 23.5, 23.1, 23.6 | 2.9 | 1.4 | over 1.4 |
+
+Each of those requests costs the loop about a millisecond, and a profile of 8,000 sites against 1,000 showed little else that grew. A poll cannot last over 50 s, so a longer round has more.
+Nearly half of the larger crowd's probes for uploads failed. We take those to have timed out in the first seconds, when all sites arrive and the loop is behind. That is the part to try next.
