@@ -63,6 +63,22 @@ Two rounds are still just over the goal of 8 s. An upload of rank 64 needs its l
 the time for the 2 to 3 MB that the second holder lacked. On these halved links that is twice a clinic's. The rest is the eight nodes finishing and serving a ninth more. After
 the zone, six nodes took 11 s to finish what nine finish in 7, and 11 s to serve it.
 
+## What the probes cost a crowd
+
+The simulator's spread puts 250 sites on each node, eight times the full size's share, so it is the worst case for more probes. We ran it on clinic links with today's nodes and
+each client. Turnaround p99 by seed, with the fault 4 to 10 s into the uploads:
+
+| | The earlier client | Today's |
+|---|---|---|
+| Healthy | 32.8, 32.5, 32.8 | 32.1, 31.2, 31.6 |
+| A node is lost | 41.7, 38.5, 39.7 | 40.5, 37.3, 41.9 |
+| A node is slowed to a tenth | 41.4, 38.4, 38.7 | 44.3, 39.6, 38.3 |
+
+So they gain nothing there, and both clients miss the goal of 8 s on some seeds: the earlier in two of six, today's in four, against its quicker healthy rounds.
+An early fault costs most. The second holder then had only 2 MB of a large upload, which so began almost anew when its site moved, 4 to 5 s after the loss.
+In the round of 44.3 s the slow node turned its first site away 11.5 s after the fault, against 3 s with the earlier client. On the other two seeds it was a second sooner
+with today's. The probes' handshakes on its loop may be the cause; we did not trace it. We kept the probes, for what they gain on real machines.
+
 ## Two other loads
 
 On the first machines, with `c4e717f`:

@@ -91,7 +91,7 @@ which also helps while a dead node still has its lease. That took the step from 
 
 ## What is left
 
-With the changes above, [the simulated cases](../docs/failures.md#one-failed-node) at the peak on clinic links add 6.4 to 8.0 s, on one seed. The rest of this section is from before them.
+With the changes above, the simulated cases at the peak on clinic links added 6.4 to 8.0 s on one seed. [Three seeds](faults-on-nine-machines.md#what-the-probes-cost-a-crowd) spread more widely. The rest of this section is from before them.
 
 With 2,000 sites, every case in a rush added under 6 s. On clinic links three cases at the peak missed the goal of 8 s: slowed added 9.7, lost 8.8 and paused 8.3.
 Lost had added 7.8, before the simulator charged for requests and the retries were bounded; we did not trace the difference. A first round hides this, since it is 6 s slower when healthy.
