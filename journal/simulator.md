@@ -54,6 +54,10 @@ The seeds that were run for 0.5.0 found two more:
 | A client tested a silence by `now - heard < limit` and slept for `heard + limit - now`. Rounding could make the first true and the second zero. A real clock moves on by itself, but the virtual one stood still, and the seed never ended. | 5 times in 1,000 | One sum for both |
 | A frozen node woke and ended the first attempt at a restore while the second was sending blobs. Those were refused, and so was the restore, although the model was back. | seed 201 | Asking whether the model is there before passing that refusal on |
 
+With both mended, seed 7988 alone of 10,000 fails, and the fault is the harness's. Its recorder reads each version with plain requests that it does not repeat, and lost replies
+made it fall behind. Sites wait for it, but the admin who rolls back does not. With no push after second 28, that admin alone made the versions up to 14, and version 8 expired as
+`keep_versions` says. So that seed's versions from 8 on are unchecked. Making the admin wait too would change many seeds' workloads, and we have not done it.
+
 One weakness stays. If a machine loses power with a request in hand and is back within 2.5 s, the client's probe finds it alive, and
 the client waits 20 to 40 s on the dead connection. No real machine boots so quickly.
 
