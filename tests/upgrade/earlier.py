@@ -21,6 +21,7 @@ from safetensors.numpy import load_file, save_file
 import exactmerge
 from exactmerge import Admin, Site
 from exactmerge.deploy.local import down, up
+from exactmerge.formats import upload
 from exactmerge.formats.pack import Header
 from tests.client.federation import WEIGHTS, make_base
 
@@ -87,7 +88,7 @@ def fill(admin, url, model, folder):
     if model == "rounded":
         for name in "ab":
             tags, updates = sent_by(sites[name], folder / name)
-            assert tags == {b"rF32"}
+            assert tags == {getattr(upload, "COUNTED", b"rF32")}  # From 0.5.0 a rounded upload is in counts.
             np.savez(folder / f"{name}-sent.npz", **updates)
         tokens[EXCLUDED] = admin.add_site(model, EXCLUDED)
         (folder / "tokens.json").write_text(json.dumps(tokens))

@@ -21,9 +21,10 @@ from tests.client.federation import Federation, contents, distance, make_base, w
 from tests.upgrade.earlier import EXAMPLES, EXCLUDED, RANKS, TOLERANCE, sent_by, train
 
 ROOT = Path(__file__).parents[2]
-LAST = "41410cf"  # 0.4.0, with ledger and backup 3
+ROUNDING = "41410cf"  # 0.4.0, with ledger and backup 3, and the first that could round an upload
+LAST = "2ad6f79"  # 0.5.0, with ledger and backup 4
 # The first has all formats at 1, and the second is 0.3.0, with ledger and backup 2.
-STORED = [(commit, ledger) for commit in ("9e8d54a", "b617721", LAST) for ledger in ("sqlite", "etcd")]
+STORED = [(commit, ledger) for commit in ("9e8d54a", "b617721", ROUNDING, LAST) for ledger in ("sqlite", "etcd")]
 
 pytestmark = pytest.mark.skipif(not (ROOT / ".git").exists(), reason="a source archive lacks the earlier releases")
 
@@ -112,7 +113,7 @@ def run_as(release, url, token, *command):
 
 @pytest.mark.parametrize(("commit", "ledger"), STORED)
 def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, tmp_path, commit, ledger):
-    earlier, models = built(commit), ["open", "merged", *["rounded"] * (commit == LAST)]
+    earlier, models = built(commit), ["open", "merged", *["rounded"] * (commit in (ROUNDING, LAST))]
     script = [sys.executable, "-m", "tests.upgrade.earlier", tmp_path, ledger, *models]
     subprocess.run(script, env=earlier, cwd=ROOT, check=True, timeout=300)
     for model in models:
@@ -126,7 +127,7 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
         go_on(restored, model, tmp_path / "copy" / model)
     assert back_up(Admin(upgraded.url, upgraded.admin_token), tmp_path / "backup").versions == dict.fromkeys(models, 7)
 
-    if commit == LAST:
+    if commit in (ROUNDING, LAST):
         refused = run_as(earlier, upgraded.url, upgraded.admin_token, "backup", "--out", tmp_path / "x")
     else:
         token = json.loads((tmp_path / "open" / "tokens.json").read_text())["a"]
@@ -134,8 +135,9 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
     assert refused.returncode and "upgrade exactmerge" in refused.stderr
 
 
-def test_sites_of_the_last_release_go_on_beside_new_ones(cluster, tmp_path):
-    last, federation = built(LAST), Federation(cluster, tmp_path)
+@pytest.mark.parametrize("commit", [ROUNDING, LAST])
+def test_sites_of_an_earlier_release_go_on_beside_new_ones(cluster, tmp_path, commit):
+    last, federation = built(commit), Federation(cluster, tmp_path)
     new, token = federation.site("new"), federation.admin.add_site(federation.model, "old")
     work = tmp_path / "old"
 
@@ -157,12 +159,13 @@ def test_sites_of_the_last_release_go_on_beside_new_ones(cluster, tmp_path):
             as_old("audit", federation.model, token=cluster.admin_token)
     as_old("pull", "--rank", "8", "--out", work)
     assert contents(new.pull(rank=8).base) == contents(work / "base")
-    refused = run_as(last, cluster.url, cluster.admin_token, "audit", federation.model)
-    assert refused.returncode and "upgrade exactmerge" in refused.stderr
+    if commit == ROUNDING:
+        refused = run_as(last, cluster.url, cluster.admin_token, "audit", federation.model)
+        assert refused.returncode and "upgrade exactmerge" in refused.stderr
 
 
 def test_a_site_that_is_upgraded_before_its_cluster_can_push_without_rounding(tmp_path):
-    last, folder = built(LAST), tmp_path / "cluster"
+    last, folder = built(ROUNDING), tmp_path / "cluster"
     command = [sys.executable, "-m", "exactmerge", "up", "--dir", folder, "--nodes", "1", "--json"]
     try:
         started = json.loads(subprocess.check_output(command, env=last, timeout=120))

@@ -51,7 +51,7 @@ def tag(site: str) -> str:
 class Cluster(Document, frozen=True):
     """Its format is that of the whole ledger. A node raises an older one as it starts."""
 
-    NEWEST: ClassVar[int] = 4
+    NEWEST: ClassVar[int] = 5
     id: str
     copies: int  # the fewest that it keeps; with more nodes than that it keeps more, up to COPIES
 
@@ -67,6 +67,7 @@ class Presence(Struct, frozen=True):
     slow: bool = False
     capacity: Capacity = Capacity()
     full: bool = False  # its disk has lately had no room for a blob
+    cut_off: bool = False  # it is slow because most of its peers do not answer it
 
 
 class Claims(Struct, frozen=True):
@@ -123,6 +124,7 @@ class Round(Struct, frozen=True):
     # Earlier rounds that were set aside whole, for as long as some site's latest upload is in them.
     discarded: frozenset[int] = frozenset()
     exposed: dict[str, Exposure] = {}  # by site, until its next upload is published
+    resumed_from: int | None = None  # the version of the ledger's copy, if a node's note has moved the model on from it
 
     def sets_aside(self, site: str, number: int) -> bool:
         """Of the site's latest upload, which was to round `number`. Up to format 3, long names stood for themselves."""
@@ -138,6 +140,7 @@ class Enrolment(Struct, frozen=True):
     # No use of a token of its is on record. Releases before 0.5.0 kept no record, so their sites count as used.
     unused: bool = False
     first_round: int = 0  # that it could take part in; 0 if a release before 0.5.0 enrolled it
+    ended: tuple[str, ...] = ()  # the starts of the hashes of its last tokens that were revoked or rotated, from 0.6.0
 
 
 class Entry(Struct, frozen=True):

@@ -70,6 +70,7 @@ class Model:
     obstacles: list[Obstacle] | None = None  # kept by obstacles.of, until something changes
     exposed: dict[str, str] | None = None  # likewise, by exposure.under_way
     usual_norms: tuple[Round, int, tuple[UsualNorm, ...]] | None = None  # of so many of its uploads, kept by outliers
+    # Each site's latest receipt, in the order of the entries' revisions, whether they were watched or read at once.
     _by_round: defaultdict[int, list[Receipt]] = field(default_factory=lambda: defaultdict(list))
     _inputs: tuple[Round, str] | None = None
 
@@ -165,6 +166,9 @@ class Model:
         if table in ("entry", "site", "policy", "model", "version"):
             self.obstacles = self.exposed = None
         if table == "entry":
+            if (earlier := self.receipt(item)) and earlier in self._by_round.get(earlier.round, ()):
+                self._by_round[earlier.round].remove(earlier)
+            self._inputs = None
             _update(self.entries, item, value, Entry)
             if receipt := self.receipt(item):
                 self._by_round[receipt.round].append(receipt)
