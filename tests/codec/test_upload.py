@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.arithmetic.bounds import check_rounding
-from exactmerge.arithmetic.head import starting_factors
+from exactmerge.arithmetic.head import first_head, starting_factors
 from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
 from exactmerge.codec import _change, change
 from exactmerge.codec.upload import Draft, Parsed, code_record, decode_to_judge, read_record
@@ -259,3 +259,34 @@ def test_units_out_of_range_are_refused(wrong):
     record = dataclasses.replace(record, units=dataclasses.replace(record.units, **fields))
     with pytest.raises(Refused, match="malformed"):
         read_record(b"".join(record_buffers(record)), layout_of(factors), 0, head)
+
+
+@pytest.mark.parametrize(("rows", "rank"), [(1, 1), (2, 2), (8, 2)])
+def test_rounding_is_unbiased_where_attempts_often_fail(rows, rank):
+    random, head, leanings = np.random.default_rng(0), first_head(rows, 512, rank, 0), []
+    for _ in range(1500):
+        a = head.a.astype(np.float64) + random.normal(0, 2e-3, head.a.shape)
+        factors = Factors(random.normal(0, 0.01, (rows, rank)).astype(np.float32), a.astype(np.float32), 2.0, rank)
+        exact, sent = update(factors, head), update(received(factors, head, 0.5)[1], head)
+        leanings.append(np.vdot(sent - exact, exact) / np.vdot(exact, exact))
+    assert abs(np.mean(leanings)) < 4 * np.std(leanings) / len(leanings) ** 0.5
+
+
+@pytest.mark.parametrize(("size", "stretch"), [(1e-10, 1e14), (1e-10, 1e-14), (1e-20, 1.0), (1e-22, 1.0)])
+def test_components_whose_squares_underflow_are_within_the_tolerance(size, stretch):
+    head = case(512, 512)[1]
+    b, a = uniform((512, 2), size, 8), uniform((2, 512), 0.07, 9)
+    b[:, 1], a[1] = b[:, 1] / stretch, a[1] * stretch
+    factors = Factors(b.astype(np.float32), a.astype(np.float32), 1e8, 0)
+    cover, found = received(factors, head, 0.1)
+    error = np.linalg.norm(update(found, head) - update(factors, head)) / np.linalg.norm(update(factors, head))
+    assert error <= 0.1 and cover.rounding_error == pytest.approx(error, rel=1e-2)
+
+
+def test_an_update_that_cancels_counts_in_the_stated_error():
+    (large, head), (small, _) = case(step=1e-5), case(step=2e-7)
+    records = [Factors(large.b[:, ::-1].copy(), large.a[::-1].copy(), 2.0, 8), small]
+    header, buffers = Draft(COVER, records, Layout((), (), layout_of(small).matrices * 2)).code(lambda _: head, 0.1)
+    cover = decode(header.split(b"".join(buffers[1:]), [0])[0], Cover, "the cover")
+    whole = np.linalg.norm([update(factors, head) for factors in records])
+    assert 0 < cover.rounding_error == pytest.approx(cover.rounding_norm / whole, rel=1e-3)

@@ -20,6 +20,7 @@ FLOATS: dict[str, np.dtype[Any]] = {
     "F32": np.dtype(np.float32),
     "F64": np.dtype(np.float64),
 }
+LEAST_SQUARE = 2.0**-126  # A float32 sum of squares may lose any that is smaller.
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,7 +37,7 @@ class Head:
 
 @dataclass(frozen=True, slots=True)
 class Factors:
-    """One site's adapter for one matrix. Its update is `scale * b @ a - head[:start_rank]`."""
+    """One site's adapter for one matrix. Its update is `scale * b @ a` less `head[:start_rank]` as it is pulled."""
 
     b: Array  # (out, rank), C-contiguous, in float32, float16 or bfloat16
     a: Array  # (rank, in), likewise and in the same dtype

@@ -7,13 +7,15 @@ since a call costs more than its sums. A matrix's bytes do not depend on the oth
 
 import math
 from collections.abc import Iterator, Sequence
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
 
 from exactmerge.arithmetic.counts import Counts, Units
 from exactmerge.arithmetic.panels import KINDS
-from exactmerge.arithmetic.types import Array, Factors, Head
+from exactmerge.arithmetic.pulled import pulled_b
+from exactmerge.arithmetic.types import LEAST_SQUARE, Array, Factors, Head
 from exactmerge.codec import _change
 from exactmerge.formats.upload import Coded
 
@@ -21,7 +23,9 @@ from exactmerge.formats.upload import Coded
 ROW_NOISE = 0.2
 # Below this share of its terms' squares, float32 sums cannot measure an update.
 MEASURABLE = 1e-4
+MEASURABLE_IN_FLOAT64 = 1e-12
 PLANS, ATTEMPTS = 6, 4
+SEED_BYTES = 2 * 4 * ATTEMPTS  # for each factor in each attempt
 # The least error that a plan may have, what it aims at, and the most, as shares of its budget. Steps have 4 bits of
 # fraction, so at a low rank the error jumps by up to an eighth, and no plan may fall between two close limits.
 ABOUT, WITHIN = (0.98, 1.05, 1.2), (0.0, 0.993, 1.0)
@@ -145,7 +149,7 @@ def _moved(grams: Array) -> Array:
     return moved
 
 
-def _squared_distances(grams: Array) -> Array:
+def _squared_distances(grams: Array, measurable: float = MEASURABLE) -> Array:
     """Between each product of two factors and that of their starts, from their three Gram matrices. NaN if unsure."""
     b, a = grams.transpose(1, 2, 0, 3, 4)
     # The difference is dB A + SB dA.
@@ -153,16 +157,54 @@ def _squared_distances(grams: Array) -> Array:
     squared = own + 2 * (b[1] * (a[1].mT + a[0])).sum(axis=(1, 2))
     b, a = _diagonals(b), _diagonals(a)
     terms = (b[0] * (a[0] + a[2]) + b[2] * a[0]).sum(axis=1)
-    return np.where((MEASURABLE * terms <= squared) & (squared < math.inf), squared, math.nan)
+    return np.where((measurable * terms <= squared) & (squared < math.inf), squared, math.nan)
+
+
+def _unseen(grams: Array, rows: int, columns: int) -> Array:
+    """The most that a squared distance can lack because squares were too small for float32."""
+    b, a = _diagonals(grams[:, :, ::2]).sum(axis=2).swapaxes(0, 1)
+    b_lost, a_lost = rows * LEAST_SQUARE, columns * LEAST_SQUARE
+    unseen: Array = 2 * grams.shape[-1] * (b * a_lost + b_lost * (a + a_lost)).sum(axis=1)
+    return unseen
+
+
+def _worst_of_mirrored(misses: Array) -> Array:
+    """The largest squared error among these misses and those with either factor's negated, which are as likely.
+
+    To keep a rounding by its own error would favour misses that shrink the update.
+    """
+    errors = []
+    for signs in product((1, -1), repeat=2):
+        mirrored = misses.copy()
+        mirrored[:, :, 1] *= np.array(signs)[:, None, None]
+        errors.append(_squared_distances(mirrored))
+    worst: Array = np.max(errors, axis=0)
+    return worst
+
+
+def _float64_grams(trained: Trained) -> Array:
+    """As `_survey` has them. Slow, since a BLAS product's last bits vary by machine."""
+    (factors, head), grams = trained, []
+    shared = min(factors.rank, factors.start_rank)
+    for values, start in ((factors.b.T, pulled_b(head, shared, factors.scale).T), (factors.a, head.a[:shared])):
+        whole_start = np.zeros(values.shape)
+        whole_start[:shared] = start
+        change = values.astype(np.float64, order="C") - whole_start
+        pairs = (change, change), (change, whole_start), (whole_start, whole_start)
+        grams.append([[(row * right).sum(axis=1) for row in left] for left, right in pairs])
+    return np.array([grams])
 
 
 @np.errstate(all="ignore")
 def repeatable_norm(trained: Trained) -> float:
-    """The norm of the update to the components that the factors have, or 0 if it is too small to measure.
+    """The norm of the update to the components that the factors have, or 0 if even float64 cannot measure it.
 
-    It goes into an upload's bytes. `movement.update_norm` is precise at any size, but its last bits vary by machine.
+    It goes into an upload's bytes. `movement.update_norm` is as precise, but its last bits vary by machine.
     """
-    (squared,) = _squared_distances(_survey([trained], 3).grams)
+    survey, shape = _survey([trained], 3), (len(trained.factors.b), trained.factors.a.shape[1])
+    (squared,) = _squared_distances(survey.grams)
+    if survey.peaks.any() and not MEASURABLE * squared > _unseen(survey.grams, *shape)[0]:
+        (squared,) = _squared_distances(_float64_grams(trained), MEASURABLE_IN_FLOAT64)
     return abs(trained.factors.scale) * math.sqrt(squared) if squared > 0 else 0.0
 
 
@@ -226,18 +268,17 @@ def encode_rounded(
 ) -> list[Rounded | None]:
     """Streams whose update is unbiased, and within `tolerance` of the exact one relative to its norm.
 
-    None where that cannot be made sure of. Each seed has 8 bytes, and `weight` is that of the upload in its round.
+    None where that cannot be made sure of. Each seed has SEED_BYTES, and `weight` is the upload's in its round.
     """
     found: list[Rounded | None] = [None] * len(run)
     if not run or (first := run[0].factors).rank < first.start_rank:
         return found
     shape, survey = (len(first.b), first.a.shape[1]), _survey(run, 3)
-    # Updates are measured from the site's start, and count from the head.
+    # This code's start of B can differ from the site's in its last bit.
     updates, start_errors = _squared_distances(survey.grams), _start_errors(survey.grams)
-    pending = (MEASURABLE * updates > start_errors) & survey.are_tame
-    grams = survey.grams
+    grams, allowed = survey.grams, 0.999 * np.square(tolerance * (np.sqrt(updates) - np.sqrt(start_errors)))
+    pending = (MEASURABLE * updates > start_errors) & (MEASURABLE * allowed > _unseen(grams, *shape)) & survey.are_tame
     grams[~pending] = 0
-    allowed = 0.999 * np.square(tolerance * (np.sqrt(updates) - np.sqrt(start_errors)))
     budgets = allowed / (1 + 3 / math.sqrt(first.b.size + first.a.size))  # The error scatters about its expectation.
     allowance = _allowance(grams, *shape, budgets)
     # The steps can only get finer from here, so the change goes on fitting.
@@ -247,7 +288,9 @@ def encode_rounded(
     unit_sides = units.of_factors(first.scale)[:2]
     misses = np.zeros_like(grams)  # Gram matrices as before, with the exact factors as the start
     misses[:, :, 2] = _moved(grams)
-    for _ in range(ATTEMPTS):
+    # Each attempt has a dither of its own: the last one's is known to have fallen badly.
+    dithers = [np.frombuffer(seed, ">u4").reshape(ATTEMPTS, 2) for seed in seeds]
+    for attempt in range(ATTEMPTS):
         if not (tried := np.flatnonzero(pending).tolist()):
             break
         allowance = _allowance(grams, *shape, budgets, allowance)
@@ -255,7 +298,7 @@ def encode_rounded(
             (
                 *survey.sides[2 * at + side],
                 grams[at, side, 0],
-                int.from_bytes(seeds[at][4 * side : 4 * side + 4]),
+                int(dithers[at][attempt, side]),
                 allowance.waters[side][at],
                 unit_sides[side][at] if are_counted[at] else None,
                 misses[at, side, :2],
@@ -265,11 +308,12 @@ def encode_rounded(
         ]
         coded = _in_pairs(_change.encode(jobs))
         errors = _squared_distances(misses)  # NaN or 0 if too small to measure, or finer than float32 can round
+        worst = _worst_of_mirrored(misses)
         for at, streams in zip(tried, coded, strict=True):
-            if 0 < errors[at] <= allowed[at]:
+            if 0 < errors[at] <= worst[at] <= allowed[at]:
                 error, update = (abs(first.scale) * math.sqrt(squared[at]) for squared in (errors, updates))
                 own = Units(weight, units.a[at], units.exponents[at]) if are_counted[at] else None
                 found[at] = Rounded(streams, error, update, own)
-        pending &= errors > allowed
-        budgets *= 0.97 * allowed / errors
+        pending &= worst > allowed
+        budgets *= 0.97 * allowed / worst
     return found

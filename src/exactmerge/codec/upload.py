@@ -121,7 +121,8 @@ def code_records(
     # Noise would make a start that was only cast look as if it had been trained.
     moved = [at for at, trained in enumerate(run) if tolerance and has_moved(*trained)]
     # Sites' errors must be independent of each other and from round to round, and a resend must round the same way.
-    seeds = [bytes.fromhex(digest(f"{cover.site} {cover.version} {exact_hashes[at]}".encode())[:16]) for at in moved]
+    names = [digest(f"{cover.site} {cover.version} {exact_hashes[at]}".encode()) for at in moved]
+    seeds = [bytes.fromhex(name)[: change.SEED_BYTES] for name in names]
     roundings = change.encode_rounded([run[at] for at in moved], tolerance, seeds, cover.examples)
     rounded = {at: one for at, one in zip(moved, roundings, strict=True) if one}
     many_bytes = MANY_BITS * (run[0].factors.a.size + run[0].factors.b.size) / 8
