@@ -35,3 +35,11 @@ def test_mixing_and_rescaling_the_components_hides_nothing(stretch):
     turn, _ = np.linalg.qr(RANDOM.normal(size=(8, 8)))
     factors = Factors((b @ turn * stretch).astype(np.float32), (turn.T @ a / stretch).astype(np.float32), 3.0, 8)
     assert update_norm(factors, HEAD) == pytest.approx(by_definition(factors), rel=1e-4)
+
+
+@pytest.mark.parametrize(("scale", "stretch"), [(1e6, 2.5e-23), (1e9, 1e14)])
+def test_components_whose_squares_underflow_hide_nothing(scale, stretch):
+    b, a = np.tile(RANDOM.normal(0, 1e-2, (70, 1)), 8), np.tile(RANDOM.choice([-0.1, 0.1], 531), (8, 1))
+    b[:, 1:], a[1:] = b[:, 1:] / stretch, a[1:] * stretch
+    factors = Factors((b / scale).astype(np.float32), a.astype(np.float32), scale, 0)
+    assert update_norm(factors, HEAD) == pytest.approx(by_definition(factors), rel=1e-4)

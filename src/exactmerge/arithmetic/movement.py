@@ -9,10 +9,11 @@ import numpy as np
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.differences import differences
 from exactmerge.arithmetic.panels import KINDS
-from exactmerge.arithmetic.types import Factors, Head
+from exactmerge.arithmetic.types import LEAST_SQUARE, Factors, Head
 
 # Of the terms' squares. Below it, so much cancels that float32 would leave the norm under four digits.
 LEAST_LEFT = 0.01
+MOST_UNSEEN = 1e-5  # of the squared norm
 FIRST_ROWS = 4
 
 
@@ -50,8 +51,15 @@ def precise_norm(factors: Factors, head: Head) -> float:
     return math.sqrt(max(float(np.vdot(left.T @ left, right @ right.T)), 0.0))
 
 
+def _unseen(factors: Factors, movement: Movement) -> float:
+    """The most that `movement.update` can lack because squares were too small for float32."""
+    b_lost, a_lost = len(factors.b) * LEAST_SQUARE, factors.a.shape[1] * LEAST_SQUARE
+    b, a = factors.scale**2 * movement.b, movement.a + factors.start_rank
+    return 2 * (factors.rank + factors.start_rank) * (b * a_lost + b_lost * (a + a_lost))
+
+
 def update_norm(factors: Factors, head: Head, movement: Movement | None = None) -> float:
     """The Frobenius norm of a site's update."""
     movement = movement or movement_of(factors, head)
-    is_precise = LEAST_LEFT * movement.terms < movement.update < math.inf
-    return math.sqrt(movement.update) if is_precise else precise_norm(factors, head)
+    least = max(LEAST_LEFT * movement.terms, _unseen(factors, movement) / MOST_UNSEEN)
+    return math.sqrt(movement.update) if least < movement.update < math.inf else precise_norm(factors, head)
