@@ -7,7 +7,7 @@ import pytest
 
 from exactmerge import limits
 from exactmerge.arithmetic.accumulate import Accumulator
-from exactmerge.arithmetic.head import first_head
+from exactmerge.arithmetic.head import first_head, starting_factors
 from exactmerge.arithmetic.types import Factors
 from tests.arithmetic import twin
 from tests.arithmetic.twin import attempt, merge, random_head, size, trained
@@ -175,3 +175,32 @@ def test_factors_that_do_not_fit_are_not_read(rows, columns, start_rank):
     factors = Factors(np.ones((rows, 4), np.float32), np.ones((4, columns), np.float32), 1.0, start_rank)
     with pytest.raises(ValueError, match="do not fit"):
         Accumulator(first_head(20, 30, 4, 0), 0).add(factors, 1)
+
+
+@pytest.mark.parametrize("precise", [False, True])
+def test_the_rounding_of_a_pulled_adapter_is_not_taken_for_training(precise):
+    rng = np.random.default_rng(11)
+    head = random_head(rng, (64, 48), 8)
+    sites, changes = [], []
+    for scale in (1.5, 32 / 3, 2.0):
+        b, a = starting_factors(head, 8, scale, 0)
+        moved = b + rng.normal(0, 1e-7, b.shape).astype(np.float32)
+        sites.append((Factors(moved, a, scale, 8), 1))
+        changes.append(scale * (twin.wide(moved) - twin.wide(b)) @ twin.wide(a))
+    exact = np.mean(changes, axis=0)
+    assert size(attempt(sites, head, 3, precise).update - exact) <= 1e-6 * size(exact)
+
+
+@pytest.mark.parametrize("shape", [(3, 1), (40, 40)])
+def test_an_error_that_the_probes_miss_is_not_trusted(shape):
+    """Sites that share one row of A and nearly cancel leave an error of rank one, along a row that the probes miss."""
+    rng = np.random.default_rng(12)
+    a = np.eye(1, shape[1], dtype=np.float32)
+    head = first_head(*shape, 1, 0)
+    seed = min(range(20_000), key=lambda seed: size(Accumulator(head, seed)._probes() @ a.T))
+    for _ in range(100):
+        b = rng.normal(0, 0.01, (shape[0], 1)).astype(np.float32)
+        opposed = (rng.normal(0, 4e-4, b.shape) - b).astype(np.float32)
+        sites = [(Factors(b, a, 1.0, 0), 1370), (Factors(opposed, a, 1.0, 0), 1411)]
+        exact = twin.mean(sites, head, 2781)
+        assert size(merge(sites, head, 2781, seed).update - exact) <= 1e-7 * size(exact)

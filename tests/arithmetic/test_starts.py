@@ -3,10 +3,12 @@
 import numpy as np
 import pytest
 
+from exactmerge.arithmetic.grid import typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head, residual_step, starting_factors
-from exactmerge.arithmetic.rounding import fold_tail
+from exactmerge.arithmetic.rounding import fold_tail, start
 from exactmerge.arithmetic.starts import for_sites
 from exactmerge.arithmetic.types import BFLOAT16
+from exactmerge.errors import Refused
 from tests.arithmetic.twin import DTYPES, product, size, units_off, wide
 
 SHAPES = [(1, 1), (2, 1), (1, 3), (2, 2), (3, 5), (8, 8), (1, 128), (12, 12), (20, 24), (12, 512), (150, 170)]
@@ -51,8 +53,8 @@ def worst_start(shape, dtype, sites_dtype, seed):
         merged, grid = wide(original) + residual + product(head), shared.grid if shared.base is original else None
         for rank in range(head.rank + 1):
             b, a = starting_factors(head, rank, SCALE, 0)
-            start = wide(fold_tail(shared, head, rank, sites_dtype, seed)) + SCALE * wide(b) @ wide(a)
-            worst = max(worst, units_off(start, merged, sites_dtype))
+            held = wide(fold_tail(shared, head, rank, sites_dtype, seed)) + SCALE * wide(b) @ wide(a)
+            worst = max(worst, units_off(held, merged, sites_dtype))
     return worst
 
 
@@ -77,3 +79,46 @@ def test_a_head_that_cancels_nothing_is_kept_and_so_are_the_steps(share):
         assert kept is head
         grids.append(shared.grid)
     assert grids[-1].steps is grids[1].steps
+
+
+def worst_after(original, updates, sites_dtype, rank=64):
+    """The worst start of any rank after these updates, each a function of the merged weights."""
+    head, residual, grid = first_head(*original.shape, min(*original.shape, rank), 0), None, None
+    merged = wide(original)
+    for number, update in enumerate(update(merged) for update in updates):
+        step, scale = (
+            residual_step(size(update), update.size),
+            Scale(size(update), typical_step(size(original), original.size, sites_dtype)),
+        )
+        head, residual = advance(head, residual, update, number, step, scale)
+        head, residual, shared = for_sites(original, residual, head, grid, sites_dtype, 0)
+        merged, grid = wide(original) + residual + product(head), shared.grid if shared.base is original else None
+    starts = (wide(fold_tail(shared, head, k, sites_dtype, 0)) + product(head, 0, k) for k in range(head.rank + 1))
+    return max(units_off(held, merged, sites_dtype) for held in starts)
+
+
+def test_weights_just_under_a_power_of_two_start_within_a_unit_at_every_rank():
+    signs = np.random.default_rng(0).choice([-1, 1], (192, 192))
+    assert worst_after(np.zeros(signs.shape, BFLOAT16), [lambda _: 0.97 * 2.0**-12 * signs], BFLOAT16) <= 1
+
+
+def test_a_head_too_small_to_fold_is_left_to_the_residual():
+    update = np.random.default_rng(0).normal(0, 1e-17, (8, 128))
+    assert worst_after(np.zeros(update.shape, np.float32), [lambda _: update], np.dtype(np.float32)) <= 1
+
+
+def test_an_erased_float16_matrix_starts_within_a_unit_of_float32():
+    random, shape = np.random.default_rng(0), (17, 40)
+    steps = [lambda w: -w, lambda _: 0.02 * (random.random(shape) < 0.03), lambda _: random.normal(0, 2e-4, shape)]
+    updates = [lambda w, step=step: wide(step(w).astype(np.float32)) for step in (*steps, steps[0])]
+    for _ in range(20):
+        assert worst_after(random.normal(0, 0.02, shape).astype(np.float16), updates, np.dtype(np.float32)) <= 1
+
+
+@pytest.mark.parametrize("dtype", DTYPES, ids=str)
+def test_weights_beyond_the_range_are_refused_and_not_given_as_infinite(dtype):
+    original, residual = np.ones((4, 4), dtype), np.zeros((4, 4))
+    residual[0, 0] = 1e39
+    head, _, shared = for_sites(original, residual, first_head(4, 4, 2, 0), None, dtype, 0)
+    with pytest.raises(Refused, match="too large"):
+        start(shared, head, 0, dtype, 0, "q_proj")

@@ -24,7 +24,10 @@ def product(head, first=0, last=None):
 
 
 def update(factors, head):
-    return factors.scale * wide(factors.b) @ wide(factors.a) - product(head, 0, factors.start_rank)
+    """Since the adapter that was pulled, whose B is in float32."""
+    scale, rank = factors.scale, factors.start_rank
+    pulled = wide((wide(head.b[:, :rank]) / scale).astype(np.float32))
+    return scale * wide(factors.b) @ wide(factors.a) - scale * pulled @ wide(head.a[:rank])
 
 
 def mean(sites, head, total_weight):

@@ -12,20 +12,18 @@ def trained_keys(base):
     return [key for key in base if key != FIXED]
 
 
-def product(adapter, key, head=False):
+def product(adapter, key):
     module = key.removesuffix(".weight")
     if adapter is None or module not in adapter["factors"]:
         return np.zeros(MODULES[module])
     b, a = (factor.astype(np.float64) for factor in adapter["factors"][module])
-    b = b * scale(adapter)
-    # The head is bfloat16, so this undoes the float32 rounding of HB / s, which counts as the site's own update.
-    return (b.astype(BF16).astype(np.float64) if head else b) @ a
+    return b * scale(adapter) @ a
 
 
 def update(upload, key):
     adapter, start = upload["adapter"], upload["start"]
     if key not in EXTRAS:
-        return product(adapter, key) - product(start, key, head=True)
+        return product(adapter, key) - product(start, key)
     if key not in adapter["whole"]:
         return np.zeros(EXTRAS[key])
     trained = adapter["whole"][key]  # A site that holds it in another dtype began from the start as cast to that.

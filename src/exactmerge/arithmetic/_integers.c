@@ -101,8 +101,11 @@ static PyMethodDef methods[] = {
     {NULL, NULL, 0, NULL},
 };
 
-/* Every processor with it has the other sets of TARGET too. */
-#define IS_AVAILABLE (__builtin_cpu_supports("avx512vnni") != 0)
+/* Each set of TARGET, since a hypervisor can hide any one of them. */
+#define IS_AVAILABLE                                                             \
+    (__builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512bw") &&  \
+     __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl") && \
+     __builtin_cpu_supports("avx512vnni"))
 #else
 #define methods NULL
 #define IS_AVAILABLE 0

@@ -13,11 +13,16 @@ from exactmerge.arithmetic.batches import Batch, Float32Batch, Float64Batch, Int
 from exactmerge.arithmetic.blocks import Spread, row_blocks
 from exactmerge.arithmetic.counts import Counts
 from exactmerge.arithmetic.panels import add_product, aligned
+from exactmerge.arithmetic.pulled import Pulls
 from exactmerge.arithmetic.types import Factors, Float64Matrix, Head
 
 TASK_ENTRIES = 1 << 22  # About 15 ms of work, after which a thread has to wait its turn for the GIL.
 # The promise is 1e-6. The margin covers the scatter of an estimate from a few probes.
 TRUSTED_ERROR = 3e-7
+# The probes can all but miss an error of low rank. It comes of terms that cancel, so their size is checked as well,
+# in root sum of squares against the sum's norm. A thin matrix has no other kind of error, and is cheap in float64.
+MOST_CANCELLING = 3.0
+THIN = 16
 
 Site = tuple[Factors | Counts, int]  # with its weight
 
@@ -40,8 +45,10 @@ class Accumulator:
     def __init__(self, head: Head, seed: int, precise: bool = False) -> None:
         self.head = head
         self._seed = seed
-        self._precise = precise
         self._shape = (len(head.b), head.a.shape[1])
+        self._precise = precise
+        self._in_float64 = precise or min(self._shape) <= THIN
+        self._pulls = Pulls()
         self._tasks = row_blocks(self._shape, TASK_ENTRIES)
         self._batches: dict[type[Batch], Batch] = {}
         self._total: Float64Matrix | None = None
@@ -62,6 +69,8 @@ class Accumulator:
                     batch.stack(fitting)
                     self._multiply(batch, spread)
                     fitting, room = [], batch.capacity
+                if isinstance(factors, Factors):  # Counts start from the head itself.
+                    self._pulls.add(factors, weight)
                 fitting.append((factors, weight))
                 room -= factors.rank
             batch.stack(fitting)
@@ -69,13 +78,13 @@ class Accumulator:
     def _in_a_form_to_stack(self, site: Site) -> Site:
         factors, weight = site
         if isinstance(factors, Factors) or (
-            _integers.IS_AVAILABLE and not self._precise and factors.units.weight == weight
+            _integers.IS_AVAILABLE and not self._in_float64 and factors.units.weight == weight
         ):
             return site
         return factors.factors(self.head), weight
 
     def _kind_of_batch(self, site: Site) -> type[Batch]:
-        return IntegerBatch if isinstance(site[0], Counts) else Float64Batch if self._precise else Float32Batch
+        return IntegerBatch if isinstance(site[0], Counts) else Float64Batch if self._in_float64 else Float32Batch
 
     def mean(self, total_weight: int, spread: Spread = map) -> Mean:
         """End the sum. `total_weight` includes the sites that left this matrix out."""
@@ -88,6 +97,9 @@ class Accumulator:
             np.sum([batch.images for batch in batches], 0),
             [pair for one in batches for pair in one.linear],
         )
+        if (shortfall := self._pulls.shortfall(self.head)).any():
+            linear.append((shortfall, self.head.a))
+        terms = math.sqrt(sum(batch.squared_terms for batch in batches)) / total_weight
         left = np.hstack([np.empty((self._shape[0], 0)), *(pair[0] for pair in linear)], dtype=np.float64)
         right = np.vstack([np.empty((0, self._shape[1])), *(pair[1] for pair in linear)], dtype=np.float64)
         del batches, batch, linear
@@ -101,7 +113,9 @@ class Accumulator:
         norm, missed = (math.hypot(*part) for part in zip(*spread(finish, self._tasks), strict=True))
         error = missed / norm if missed < norm < math.inf else 0.0 if missed == norm == 0 else 1.0
         # Where updates cancel beyond float64's digits, its rounding is the limit: nothing better is left to try.
-        trusted = math.isfinite(norm) if self._precise else error <= TRUSTED_ERROR
+        trusted = (
+            math.isfinite(norm) if self._in_float64 else error <= TRUSTED_ERROR and terms <= MOST_CANCELLING * norm
+        )
         return Mean(total, norm, error, trusted, self._precise)
 
     def _probes(self) -> Float64Matrix:

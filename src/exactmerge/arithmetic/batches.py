@@ -30,6 +30,7 @@ Product = Callable[[slice, Float64Matrix, bool], None]
 class Batch(Protocol):
     capacity: int
     depth: int  # components stacked since the last product
+    squared_terms: float  # the sum of the squared norms of the components that were multiplied in float32
 
     def __init__(self, head: Head, probes: Float64Matrix) -> None: ...
 
@@ -58,6 +59,7 @@ class Float32Batch:
         rows, columns = len(head.b), head.a.shape[1]
         width = padded(columns, PANEL_COLUMNS)
         self.capacity, self.depth, self._head = FLOAT_COMPONENTS, 0, head
+        self.squared_terms = 0.0
         self._panels = empty_panels(rows, columns, self.capacity)
         self._start = (in_panels(head.b, PANEL_ROWS), head.a, head.rank, NEAR)
         self._drift = aligned((head.rank, width), np.float64)
@@ -77,6 +79,8 @@ class Float32Batch:
 
     def take_product(self) -> Product:
         depth, self.depth = self.depth, 0
+        left, right = (np.einsum("pji,pji->j", side[:, :depth], side[:, :depth]) for side in self._panels[:2])
+        self.squared_terms += float(left.astype(np.float64) @ right)
         return lambda rows, total, keep: _kernels.multiply(self._panels, depth, rows.start, rows.stop, total, keep)
 
     @property
@@ -90,6 +94,8 @@ class Float32Batch:
 
 class Float64Batch:
     """The same in float64 throughout."""
+
+    squared_terms = 0.0
 
     def __init__(self, head: Head, probes: Float64Matrix) -> None:
         rows, columns = len(head.b), head.a.shape[1]
@@ -132,6 +138,8 @@ class IntegerBatch:
 
     The first two terms are summed over the sites in float64, and the last is a product of int8.
     """
+
+    squared_terms = 0.0
 
     def __init__(self, head: Head, probes: Float64Matrix) -> None:
         self.capacity, self.depth, self._head, self._probes = INTEGER_COMPONENTS, 0, head, probes

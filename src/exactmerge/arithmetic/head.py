@@ -6,7 +6,8 @@ from typing import NamedTuple
 import numpy as np
 
 from exactmerge.arithmetic.blocks import row_blocks
-from exactmerge.arithmetic.panels import add_product
+from exactmerge.arithmetic.panels import LEAST_FACTOR, add_product
+from exactmerge.arithmetic.pulled import pulled_b
 from exactmerge.arithmetic.types import BFLOAT16, Array, Float64Matrix, Head
 
 OVERSAMPLING = 8
@@ -88,7 +89,7 @@ def starting_factors(head: Head, rank: int, scale: float, seed: int) -> tuple[Ar
     shared, columns = min(rank, head.rank), head.a.shape[1]
     b = np.zeros((len(head.b), rank), np.float32)
     a = np.empty((rank, columns), np.float32)
-    b[:, :shared] = head.b[:, :shared].astype(np.float64) / scale
+    b[:, :shared] = pulled_b(head, shared, scale)
     a[:shared] = head.a[:shared]
     if rank > shared:  # A component that is zero on both sides would never train.
         a[shared:] = np.random.default_rng(seed).standard_normal((rank - shared, columns)) / math.sqrt(columns)
@@ -167,4 +168,5 @@ def _on_grid(factor: Float64Matrix, steps: Array | float) -> Array:
     """Multiples of the powers of two nearest to the steps. The codec finds such a grid by itself."""
     powers = np.exp2(np.rint(np.log2(steps)))
     rounded: Array = (np.rint(factor / powers) * powers + 0.0).astype(np.float32)  # No -0, which would cost a bit.
+    rounded[np.abs(rounded) < LEAST_FACTOR] = 0  # A site's fold would pass over it, so the residual takes it.
     return rounded.astype(BFLOAT16, order="C")

@@ -55,7 +55,8 @@ def _unseen(factors: Factors, movement: Movement) -> float:
     """The most that `movement.update` can lack because squares were too small for float32."""
     b_lost, a_lost = len(factors.b) * LEAST_SQUARE, factors.a.shape[1] * LEAST_SQUARE
     b, a = factors.scale**2 * movement.b, movement.a + factors.start_rank
-    return 2 * (factors.rank + factors.start_rank) * (b * a_lost + b_lost * (a + a_lost))
+    unseen: float = 2 * (factors.rank + factors.start_rank) * (b * a_lost + b_lost * (a + a_lost))
+    return unseen
 
 
 def update_norm(factors: Factors, head: Head, movement: Movement | None = None) -> float:

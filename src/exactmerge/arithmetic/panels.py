@@ -13,7 +13,7 @@ from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head
 KINDS = {dtype: kind for kind, dtype in enumerate(FLOATS.values())}
 _CACHE_LINE = 64
 # Products of bfloat16 values above this are exact in float32, so a fused multiply-add cannot change them.
-_LEAST_FACTOR = 2.0**-60
+LEAST_FACTOR = 2.0**-60
 
 
 class Panels(NamedTuple):
@@ -58,7 +58,7 @@ def head_panels(head: Head, first: int, dtype: DTypeLike) -> Panels:
     """The components from `first` on, such that their product is the same on every processor."""
     left, right = in_panels(head.b[:, first:], PANEL_ROWS, dtype), in_panels(head.a[first:].T, PANEL_COLUMNS, dtype)
     for panels in (left, right):
-        panels *= np.abs(panels) >= _LEAST_FACTOR
+        panels *= np.abs(panels) >= LEAST_FACTOR
     return Panels(left, right, len(head.b), head.a.shape[1], head.rank - first)
 
 

@@ -72,7 +72,7 @@ def start(
 ) -> Array:
     """The frozen weights that a site of this rank trains from. With no head, the shared base alone."""
     with in_range(module, dtype, _START_ADVICE):
-        if shared.grid is None and shared.base.dtype == np.float16 and np.isinf(shared.base).any():
+        if shared.grid is None and np.isinf(shared.base).any():
             raise OverflowError
         return fold_tail(shared, head, start_rank, dtype, matrix, empty)
 

@@ -24,6 +24,7 @@ LARGEST_HEAD = 8.0  # times the merged weights, or half that. No sample can vouc
 MOST_STEPS = 2**27 - 2
 FEW = 0.3  # The `chance` from which starts are made and measured: that of about 200 entries of one size.
 SAMPLED = 2048  # entries
+RANKS_AT_ONCE = 8
 # Shares of the squared units. The grid and a usual last rounding leave twice the first. A larger one counts so many
 # times over, since it may lie in a few entries, whose errors do not average out.
 USUAL_EXCESS, EXCESS_TIMES = 0.015, 4
@@ -73,6 +74,7 @@ def share(
 
     None if no steps do: the counts would overflow, as when a round erases a float32 matrix, or the head is at fault.
     The `last_resort` is the finest steps that cells can count, whatever they cost and however small the other weights.
+    Without a head to blame, nothing is nearer than those, so they are never turned down.
     """
     residual = np.ascontiguousarray(residual)
     squares, chance, limit, best = survey(original, residual, head, dtype)
@@ -90,7 +92,7 @@ def share(
                 return grid
         elif error + _excess(original, residual, head, grid, dtype, matrix, USUAL_EXCESS * squares) <= limit:
             return grid
-    return None
+    return grid if last_resort and not head.b.any() else None
 
 
 def _steps_to_try(best: Steps, last: Grid | None, refinements: int) -> Iterator[tuple[Steps, Array | None]]:
@@ -156,14 +158,12 @@ def _excess(
     shared = start_at(Shared(original, grid), positions, FLOATS["F64"], matrix, "")
     parts = b.take(rows, axis=0)
     parts *= a.take(columns, axis=0)
-    # How the squared norm of what a site freezes grows with each component, from the last to the first.
-    gram, crossed = (parts.T * counts) @ parts, (counts * shared) @ parts
-    growth = 2 * (crossed + np.triu(gram).sum(axis=1)) - gram.diagonal()
-    ranks = np.array([0, np.append(growth[::-1].cumsum()[::-1], 0).argmax(), head.rank])
-    is_frozen = np.arange(head.rank) >= ranks[:, None]
-    tails = is_frozen @ parts.T
-    merged = original.take(positions).astype(np.float64) + residual.take(positions) + tails[0]
-    excess = _rounding_excess(tails + shared, merged, counts, dtype) - usual
+    merged = original.take(positions).astype(np.float64) + residual.take(positions) + parts.sum(axis=1)
+    is_frozen = np.arange(head.rank) >= np.arange(1 + (head.rank if strengths.any() else 0))[:, None]  # by rank
+    some_ranks = np.array_split(is_frozen, math.ceil(len(is_frozen) / RANKS_AT_ONCE))
+    excess = (
+        np.hstack([_rounding_excess(each @ parts.T + shared, merged, counts, dtype) for each in some_ranks]) - usual
+    )
     # The errors of a pulled B take a fifth of their squares, and chance the rest.
     pulled = FLOAT32_ROUNDING**2 * (~is_frozen @ strengths / 5 + np.sqrt(~is_frozen @ fourths))
     return float((np.maximum(excess, EXCESS_TIMES * excess) + pulled).max())
