@@ -67,6 +67,9 @@ class Presence(Struct, frozen=True):
     slow: bool = False
     capacity: Capacity = Capacity()
     full: bool = False  # its disk has lately had no room for a blob
+    tight: bool = False  # or none for a copy beyond a quorum
+    failed: bool = False  # its disk cannot be written, so its copies can be read at best and do not count
+    volume: str = ""  # the same for nodes whose folders share a file system
     cut_off: bool = False  # it is slow because most of its peers do not answer it
 
 

@@ -28,6 +28,8 @@ async def ready(call: Call) -> str:
         raise Unavailable(problem, "not_ready")
     if services.store.node in services.view.draining:
         raise Unavailable("the node is draining", "draining")
+    if (told := services.view.presence.get(services.store.node)) and told.failed:
+        raise Unavailable("the node's disk cannot be written", "not_ready")
     if services.store.node not in services.view.fit:
         raise Unavailable("the node is slow", "not_ready")
     return "ready"
