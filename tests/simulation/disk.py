@@ -1,6 +1,7 @@
 """A node's files in memory. Until they are synced, a power cut may take any of a file's new bytes, and any new name."""
 
 import errno
+import os
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -22,6 +23,12 @@ class Inode:
     modelled_bytes: int = 0
     unsynced_bytes: int = 0  # modelled too
     is_cached: bool = True
+    error: int = 0  # the errno that reading it gives
+
+
+def fail_with(number: int) -> None:
+    if number:
+        raise OSError(number, os.strerror(number))
 
 
 class OpenFile(File):
@@ -30,6 +37,7 @@ class OpenFile(File):
 
     def read(self, offset: int, size: int) -> bytes:
         inode = self._inode
+        fail_with(self._disk.read_error or inode.error)
         data = bytes(memoryview(inode.data)[offset : offset + size])
         modelled_bytes = len(data) * inode.modelled_bytes / max(1, len(inode.data)) if offset else len(data)
         self._disk.world.compute(READ_S_PER_BYTE * modelled_bytes)
@@ -39,6 +47,7 @@ class OpenFile(File):
 
     def append(self, buffers: Sequence) -> None:
         inode, data = self._inode, b"".join(buffers)
+        fail_with(self._disk.write_error)
         room = self._disk.free_bytes(Path())
         inode.data += data[:room]
         if len(data) > room:
@@ -67,6 +76,7 @@ class Disk(Files):
         self.random = self.world.random_for(f"disk of {machine.name}")
         self.folders: dict[Path, dict[str, Inode]] = {}
         self.is_full = False
+        self.read_error = self.write_error = 0  # an errno
         self._synced_names: dict[Path, dict[str, Inode]] = {}
 
     def wait(self, size: float, latency_s: float) -> None:
@@ -145,6 +155,7 @@ class Disk(Files):
         self.folders.get(path.parent, {}).pop(path.name, None)
 
     def size(self, path: Path) -> int:
+        fail_with(self._inode(path).error)
         return len(self._inode(path).data)
 
     def exists(self, path: Path) -> bool:
@@ -168,6 +179,9 @@ class Disk(Files):
 
     def free_bytes(self, folder: Path) -> int:
         return 0 if self.is_full else self.machine.hardware.disk_bytes // self.world.scale
+
+    def holds_lock(self, folder: Path) -> bool:
+        return folder in self.folders
 
     def lock(self, folder: Path) -> None:
         self.make_folder(folder)

@@ -92,6 +92,11 @@ PLAN_S = 2.0  # for which a list of copies to make is followed before it is draw
 COPY_RETRY_S = 1.0  # after a copy has failed
 YIELD_S = 2.0  # without background copies, after a source has said that it is busy
 
+# Disks
+UNREADABLE_S = 5.0  # for which a copy that gives errors still counts. Network storage has hiccups of a few seconds.
+RECHECK_S = 1.0  # at least, between two reads of a copy that is in doubt
+RECHECK_SHARE = 0.02  # of the time may go into reading one such copy
+
 # Work in flight
 LANES = 16  # results, or reads of the previous version, at once. It hides the syncs, and leaves time for heartbeats.
 WAVES = 5  # of slices that are read ahead, so that one slow holder does not idle the cores

@@ -90,11 +90,16 @@ class Files:
     def free_bytes(self, folder: Path) -> int:
         return shutil.disk_usage(folder).free
 
+    def holds_lock(self, folder: Path) -> bool:
+        """No longer once the folder has been emptied, or another has been mounted in its place."""
+        path, held = folder / "lock", self._locks.get(folder)
+        return held is not None and path.exists() and os.path.samestat(path.stat(), os.fstat(held.fileno()))
+
     def lock(self, folder: Path) -> None:
         """Keep other nodes out until `close`. Call it again if the folder may have been emptied."""
-        path, held = folder / "lock", self._locks.get(folder)
-        if held and path.exists() and os.path.samestat(path.stat(), os.fstat(held.fileno())):
+        if self.holds_lock(folder):
             return
+        path, held = folder / "lock", self._locks.get(folder)
         self.make_folder(folder)
         file = path.open("wb")
         try:

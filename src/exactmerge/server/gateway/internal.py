@@ -1,5 +1,6 @@
 """The routes that nodes use among themselves."""
 
+import asyncio
 from typing import Annotated
 
 from aiohttp import web
@@ -15,6 +16,7 @@ from exactmerge.rounds.facts import BlobId, BlobKind
 from exactmerge.server.files import File
 from exactmerge.server.gateway.call import Access, Call, Number, Routes
 from exactmerge.server.store.disk import Span, header_of
+from exactmerge.server.store.holdings import Finding
 from exactmerge.server.store.intake import Source
 
 COPY_IDLE_S = 300.0  # A copy comes only as fast as the site sends, and in large steps.
@@ -115,7 +117,13 @@ async def put_blob(call: Call) -> int:
 @routes.add("POST", "/peer/blobs/{blob}/check", Access.PEER)
 async def check_blob(call: Call) -> bool:
     """Read this node's copy in full, and say whether it is whole."""
-    return await call.services.store.holdings.check(blob_in_path(call))
+    return await examine_blob(call) == "good"
+
+
+@routes.add("POST", "/peer/blobs/{blob}/examine", Access.PEER)
+async def examine_blob(call: Call) -> Finding:
+    """Read this node's copy in full."""
+    return await asyncio.shield(call.services.store.holdings.check(blob_in_path(call)))
 
 
 @routes.add("GET", "/peer/starts/{blob}/size", Access.PEER)
@@ -139,7 +147,7 @@ async def discard_start(call: Call) -> bool:
     """Forget a start that turned out to be damaged."""
     store, blob = call.services.store, blob_in_path(call)
     await store.disk.discard_cut(blob.__eq__)
-    return blob in store.disk.blobs and await store.holdings.check(blob)
+    return blob in store.disk.blobs and await asyncio.shield(store.holdings.check(blob)) == "good"
 
 
 @routes.add("GET", "/peer/usage", Access.PEER)

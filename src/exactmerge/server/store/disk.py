@@ -2,9 +2,9 @@
 
 import asyncio
 import errno
-import fnmatch
 import functools
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from itertools import groupby
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -40,7 +40,10 @@ BLOBS_A_LOOK = 64
 MANY_CALLS, MANY_BLOBS = 8, 4
 SHORT_BYTES = 256 << 10  # for each call. To copy more would cost more than the calls do.
 MOST_COPIED_BYTES = 8 * MIB  # for one trip. A batch of several blobs' slices is never larger.
-FOLDERS = ("blobs", "partial", "forms")  # The last is for adapters that are being converted.
+FOLDERS = ("blobs", "partial")
+FORMS = "forms"  # for adapters that are being converted. A disk with no room for this folder still serves its blobs.
+NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
+SHORTAGES = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # of the process or the machine, and no fault of a file
 
 
 def read_exactly(file: File, offset: int, size: int) -> bytes:
@@ -62,6 +65,14 @@ def header_of(file: File, blob: BlobId) -> Header:
 def _neighbours(parts: Sequence[int]) -> list[list[int]]:
     """The parts, in runs that lie end to end. One read each lets go of the interpreter less often."""
     return [[part for _, part in run] for _, run in groupby(enumerate(parts), lambda item: item[1] - item[0])]
+
+
+def _blob_named(name: str) -> BlobId | None:
+    """Other programs leave their own files in a node's folders."""
+    with suppress(ValueError):
+        if str(blob := BlobId.parse(name)) == name:
+            return blob
+    return None
 
 
 class _Stored(NamedTuple):
@@ -104,56 +115,92 @@ class Disk:
         self.files, self.threads, self.waiters = files, threads, waiters
         self._workers = workers or Workers()
         self.blobs: dict[BlobId, int] = {}
+        self.aside: dict[BlobId, int] = {}  # files in `blobs/` that are damaged or unreadable, and so do not count
         self.arriving: set[Partial] = set()
+        self._removals: dict[BlobId, asyncio.Task[None]] = {}
+        self._stored_bytes = 0
         self._warm: dict[BlobId, int] = {}  # oldest first
         self._warm_bytes = 0
         self._full_until = 0.0
         self._to_look_for: list[BlobId] = []
         self.cut: dict[Path, tuple[BlobId, int]] = {}
-        files.lock(folder)
-        files.remove_folder(folder / "forms")
         self.make_folders()
-        for path in self._paths("blobs", "*.*.*"):
-            self.blobs[BlobId.parse(path.name)] = files.size(path)
-        for path in self._paths("partial", "*.*.*.*"):
-            self.cut[path] = (BlobId.parse(path.stem), files.size(path))
-        self._stored_bytes = sum(self.blobs.values())
+        with suppress(OSError):
+            for name in files.names(folder / FORMS):
+                files.remove_folder(folder / FORMS / name)
+        self._take_stock(self._sizes(self._names()))
+        for name in sorted(files.names(folder / "partial")):
+            if blob := _blob_named(name.rpartition(".")[0]):
+                path = folder / "partial" / name
+                self.cut[path] = (blob, self._size(path) or 0)
 
-    def _paths(self, folder: str, pattern: str) -> list[Path]:
-        names = fnmatch.filter(self.files.names(self.folder / folder), pattern)
-        return [self.folder / folder / name for name in sorted(names)]
+    def _names(self) -> list[BlobId]:
+        return list(filter(None, map(_blob_named, sorted(self.files.names(self.folder / "blobs")))))
+
+    def _size(self, path: Path) -> int | None:
+        try:
+            return self.files.size(path)
+        except OSError:
+            return None
+
+    def _sizes(self, blobs: Iterable[BlobId]) -> dict[BlobId, int | None]:
+        return {blob: self._size(self.path(blob)) for blob in blobs}
+
+    def _take_stock(self, sizes: Mapping[BlobId, int | None]) -> None:
+        for blob, size in sizes.items():
+            self.add(blob, size or 0, is_cold=True)
+            if size is None:
+                self.set_aside(blob)
 
     def make_folders(self) -> None:
         self.files.lock(self.folder)
         for name in FOLDERS:
             self.files.make_folder(self.folder / name)
+        with suppress(OSError):
+            self.files.make_folder(self.folder / FORMS)
         self.files.sync_folder(self.folder)
         self.files.sync_folder(self.folder.parent)
+
+    def _has_folders(self) -> bool:
+        """Those that this node has locked. A disk that is mounted over them brings others."""
+        return self.files.holds_lock(self.folder) and all(self.files.exists(self.folder / name) for name in FOLDERS)
+
+    def _is_gone(self, blob: BlobId) -> bool:
+        """For certain. A check deals with a file that cannot be looked at."""
+        try:
+            return not self.files.exists(self.path(blob))
+        except OSError:
+            return False
 
     async def seems_whole(self) -> bool:
         """Looks for the folders, and for a few blobs in turn. A listing lets go of the interpreter for every name."""
         self._to_look_for = self._to_look_for or list(self.blobs)
         blobs, self._to_look_for = self._to_look_for[:BLOBS_A_LOOK], self._to_look_for[BLOBS_A_LOOK:]
-        paths = [self.folder / name for name in FOLDERS] + [self.path(blob) for blob in blobs if blob in self.blobs]
-        return await self.wait_for(lambda: all(map(self.files.exists, paths)))
+        blobs = [blob for blob in blobs if blob in self.blobs]
+        return await self.wait_for(lambda: self._has_folders() and not any(map(self._is_gone, blobs)))
 
     async def forget_missing(self) -> bool:
-        """Whether something else has removed blobs or folders. The disk then no longer claims those blobs."""
+        """Whether something else has removed blobs, or replaced folders. The disk then claims just what it has."""
+        known = dict.fromkeys((*self.blobs, *self.aside, *self._removals))
 
-        def names() -> set[str] | None:
-            has_folders = all(self.files.exists(self.folder / name) for name in FOLDERS)
-            return set(self.files.names(self.folder / "blobs")) if has_folders else None
+        def look() -> tuple[bool, list[BlobId], dict[BlobId, int | None]]:
+            has_folders = self._has_folders()
+            present = dict.fromkeys(self._names() if has_folders else ())
+            gone = [blob for blob in known if blob not in present and self._is_gone(blob)]
+            return has_folders, gone, self._sizes(blob for blob in present if blob not in known)
 
-        known = list(self.blobs)
-        present = await self.wait_for(names)
-        missing = [blob for blob in known if blob in self.blobs and str(blob) not in (present or ())]
-        if present is None:
-            missing = await self.run(lambda: [blob for blob in missing if not self.files.exists(self.path(blob))])
-        for blob in missing:
-            self._unlist(blob)
-        if missing or present is None:
+        has_folders, gone, found = await self.wait_for(look)
+        missing = [blob for blob in gone if blob in self.blobs]
+        for blob in gone:
+            self.unlist(blob)
+        in_hand = {*self.blobs, *self.aside, *self._removals, *(partial.blob for partial in self.arriving)}
+        self._take_stock({blob: size for blob, size in found.items() if blob not in in_hand})
+        if missing or not has_folders:
             await self.discard_cut(lambda _: True)
-        return present is None or bool(missing)
+        return bool(missing) or not has_folders
+
+    def has_file(self, blob: BlobId) -> bool:
+        return blob in self.blobs or blob in self.aside
 
     def path(self, blob: BlobId) -> Path:
         return self.folder / "blobs" / str(blob)
@@ -190,7 +237,7 @@ class Disk:
             return result
         except OSError as error:
             cause = f"a node's disk failed: {error.strerror}"
-            raise self._full(cause) if error.errno in (errno.ENOSPC, errno.EDQUOT) else Unavailable(cause) from error
+            raise self._full(cause) if error.errno in NO_ROOM else Unavailable(cause) from error
 
     def _full(self, cause: str) -> Unavailable:
         self._full_until = host.now() + FULL_FOR_S
@@ -229,7 +276,7 @@ class Disk:
         return partial
 
     def add(self, blob: BlobId, size: int, is_cold: bool) -> None:
-        self._stored_bytes += size - self.blobs.get(blob, 0)
+        self._stored_bytes += size - self.blobs.get(blob, 0) - self.aside.pop(blob, 0)
         self.blobs[blob] = size
         if is_cold:
             return
@@ -239,13 +286,35 @@ class Disk:
             self._warm_bytes -= self._warm.pop(oldest)
             self.waiters.submit(lambda blob: self.open(blob).uncache(), oldest)
 
-    def _unlist(self, blob: BlobId) -> None:
-        self._stored_bytes -= self.blobs.pop(blob, 0)
+    def set_aside(self, blob: BlobId) -> None:
+        """The file stays, until a good copy is renamed over it or the blob can do without it."""
+        self.aside[blob] = self.blobs.pop(blob)
+        self._warm_bytes -= self._warm.pop(blob, 0)
+
+    def unlist(self, blob: BlobId) -> None:
+        self._stored_bytes -= self.blobs.pop(blob, 0) + self.aside.pop(blob, 0)
         self._warm_bytes -= self._warm.pop(blob, 0)
 
     async def delete(self, blob: BlobId) -> None:
-        self._unlist(blob)
-        await self.wait_for(lambda: self.files.remove(self.path(blob)))
+        """Unless it is being written again, when the removal could hit the new file."""
+        if self.has_file(blob) and not any(partial.blob == blob and partial.is_committing for partial in self.arriving):
+            size = self.blobs.get(blob) or self.aside.get(blob, 0)
+            self.unlist(blob)
+            self._removals[blob] = spawn(self._remove(blob, size))
+            await asyncio.shield(self._removals[blob])
+
+    async def _remove(self, blob: BlobId, size: int) -> None:
+        try:
+            await self.wait_for(lambda: self.files.remove(self.path(blob)))
+        except Unavailable:  # The file still takes its room, and a later sweep tries again.
+            self._take_stock({blob: size})
+            self.set_aside(blob)
+        finally:
+            del self._removals[blob]
+
+    async def removal_of(self, blob: BlobId) -> None:
+        if blob in self._removals:
+            await asyncio.wait([self._removals[blob]])
 
     async def discard_cut(self, unwanted: Callable[[BlobId], bool]) -> None:
         paths = [path for path, (blob, _) in self.cut.items() if unwanted(blob)]
@@ -284,7 +353,7 @@ class Partial:
     def __init__(self, disk: Disk, blob: BlobId, size: int, is_cold: bool) -> None:
         self.blob, self.size, self.written, self._is_cold = blob, size, 0, is_cold
         self.path = disk.folder / "partial" / f"{blob}.{host.token(4)}"
-        self._disk, self._synced = disk, 0
+        self._disk, self._synced, self.is_committing = disk, 0, False
         self._next_step: asyncio.Future[Sequence[Buffer]] = asyncio.Future()
         self._file: File | None = None
 
@@ -341,6 +410,8 @@ class Partial:
             self._disk.files.rename(self.path, target)
             self._disk.files.sync_folder(target.parent)
 
+        self.is_committing = True
+        await self._disk.removal_of(self.blob)
         failpoints.reach("before_blob_sync")
         await self._sync(rename)
         failpoints.reach("after_blob_sync")

@@ -12,6 +12,7 @@ from exactmerge.flow.constants import DEGRADED_S, DOWNLOADS_FIRST_S, PROBE_BYTES
 from exactmerge.flow.fitness import Fitness, Retiming, SelfCheck, Standing
 from exactmerge.flow.probes import Probes
 from exactmerge.flow.rates import Rate
+from exactmerge.rounds.facts import Presence
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.store import stopwatch
@@ -67,6 +68,9 @@ class Health:
     def is_failing(self) -> bool:
         """This node's own verdict, which it tells the ledger."""
         return self._check.is_degraded(host.now()) or self._probes.is_cut_off
+
+    def presence(self, incarnation: int, capacity: Capacity) -> Presence:
+        return Presence(incarnation, self.is_failing(), capacity, self._disk.is_full)
 
     def is_degraded(self) -> bool:
         """By its own verdict too: a slow link may carry no word to or from the ledger until it is relieved."""

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator, Collection, Sequence
 from contextlib import asynccontextmanager
 from functools import partial
-from typing import TypeVar
+from typing import TypeVar, cast
 
 from aiohttp import ClientResponse
 
@@ -14,7 +14,7 @@ from exactmerge.formats.pack import Header
 from exactmerge.rounds.facts import BlobId
 from exactmerge.server.store import intake
 from exactmerge.server.store.disk import Disk
-from exactmerge.server.store.holdings import Holdings
+from exactmerge.server.store.holdings import Finding, Holdings
 from exactmerge.server.store.intake import Source
 from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.mirror import Mirror
@@ -78,11 +78,18 @@ class Reader:
         message = f"no copy of blob {blobs[0]} can be read just now ({cause})"
         return Blocked(message, partial(self._mirror.wait_for_a_holder, blobs))
 
+    async def examine(self, node: str, blob: BlobId, timeout_s: float) -> Finding:
+        """Have a node read its copy in full. That of a node which does not answer is unknown."""
+        try:
+            return cast(Finding, await self._peers.ask(node, "POST", f"blobs/{blob}/examine", str, timeout_s))
+        except Unavailable:
+            return "unknown"
+
     def _report(self, node: str, blob: BlobId) -> None:
         """Has a holder read its copy in full. A cut answer may be only a broken link, so few are asked for at once."""
         if (node, blob) not in self._reported and len(self._reported) < MOST_REPORTS:
             self._reported.add((node, blob))
-            asking = spawn(self._peers.ask(node, "POST", f"blobs/{blob}/check", bool, limits.IDLE_S))
+            asking = spawn(self.examine(node, blob, limits.IDLE_S))
             asking.add_done_callback(lambda _: self._reported.discard((node, blob)))
 
     @asynccontextmanager

@@ -95,6 +95,6 @@ class Repair:
             async with store.reader.get(transfer, path) as source:
                 await store.writer.take_in(await store.writer.begin(blob, copies.size, copies.kind), source)
 
-        if not (blob in self._disk.blobs and await asyncio.shield(store.holdings.check(blob))):
+        if blob not in self._disk.blobs or await asyncio.shield(store.holdings.check(blob)) != "good":
             await store.reader.from_a_holder(blob, fetch)
         await store.holdings.declare([blob], holds=True)

@@ -37,6 +37,7 @@ class Upkeep:
             forever(self._sweep, 0.5, "the sweep of the disk"),
             forever(self._purge, 1, "the removal of deleted models"),
             forever(self._scrub, 10, "the scrub"),
+            forever(self._store.holdings.recheck, 0.5, "the reading of copies in doubt"),
             forever(self._compact, 0, "compaction"),
         )
 
@@ -62,7 +63,7 @@ class Upkeep:
         self._swept = -1
         revision, now = view.revision, host.now()
         await self._store.holdings.disown_missing()
-        strays = [blob for blob in self._disk.blobs if blob not in view.blobs]
+        strays = [blob for blob in (*self._disk.blobs, *self._disk.aside) if blob not in view.blobs]
         orphans = (blob for blob in strays if retention.is_orphan(view, blob))
         self._orphans_since = {blob: self._orphans_since.get(blob, now) for blob in orphans}
         for blob in strays:
@@ -89,7 +90,7 @@ class Upkeep:
             return blob.model_id in self._mirror.view.gone
 
         await self._disk.discard_cut(is_gone)
-        for blob in list(filter(is_gone, self._disk.blobs)):
+        for blob in filter(is_gone, (*self._disk.blobs, *self._disk.aside)):
             if is_gone(blob):  # A restore may have begun.
                 await self._disk.delete(blob)
 
