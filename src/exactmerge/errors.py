@@ -1,5 +1,8 @@
 """Every error says what the caller may conclude. Its `code` is the same in Python and over HTTP."""
 
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
 
 class ExactMergeError(Exception):
     """The base of all errors. Raised as itself, it says nothing about the outcome and a retry will not help."""
@@ -27,6 +30,17 @@ class Damaged(Unavailable):
     """Bytes do not match their hash. Another copy, or another try, may be whole."""
 
     code = "damaged"
+
+
+@contextmanager
+def unless_landed(landed: Callable[[], str | None]) -> Iterator[None]:
+    """No refusal leaves the block if a part of the request has taken effect. `landed` says which part, if any."""
+    try:
+        yield
+    except Refused as refusal:
+        if not (part := landed()):
+            raise
+        raise ExactMergeError(f"{part}, and the rest was turned down: {refusal}", refusal.code) from None
 
 
 def quote(text: object, limit: int = 200) -> str:

@@ -97,14 +97,17 @@ def test_2000_sites_are_enrolled_and_a_rerun_adds_only_the_new(federation, comma
 
 
 def test_tokens_are_on_disk_before_they_take_effect(federation, tmp_path, monkeypatch):
-    async def cut(*_):
+    ask = federation.admin.transport.ask
+
+    async def cut(*request):
+        await ask(*request)
         raise Unavailable("the link broke")
 
     with monkeypatch.context() as patch, pytest.raises(Unavailable):
         patch.setattr(federation.admin.transport, "ask", cut)
         enrol(federation.admin, federation.model, {"a": None}, tmp_path / "tokens.csv")
     written = tokens_in(tmp_path / "tokens.csv")
-    assert enrol(federation.admin, federation.model, {"a": None}, tmp_path / "tokens.csv").enrolled == 1
+    assert enrol(federation.admin, federation.model, {"a": None}, tmp_path / "tokens.csv").already == 1
     assert Site(federation.urls, written["a"]).whoami().site == "a"
 
 

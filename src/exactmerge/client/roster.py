@@ -16,7 +16,7 @@ from msgspec import Struct
 from exactmerge import limits
 from exactmerge.client import files
 from exactmerge.client.admin.admin import Admin
-from exactmerge.client.http.transport import route
+from exactmerge.client.admin.changing import end_enrolments, enrol_all
 from exactmerge.errors import Refused, quote
 from exactmerge.formats import api
 from exactmerge.formats.names import check_name, check_site_name, named_in, new_site_token, token_hash
@@ -167,7 +167,8 @@ def _footer(header: Row, rows: list[Row], name_at: int) -> Row | None:
 
 def _cap(cell: str) -> int | None:
     # A count has no fraction, so 5,000 and 5.000 are both five thousand. So is 5000.00.
-    match = re.fullmatch(r"(\d{1,13}|[1-9]\d{0,2}(?:[,.'\u2019\s]\d{3}){1,4})(?:[.,]00?)?", cell)
+    # One number has one separator of thousands, or 5,000.000 would be five million.
+    match = re.fullmatch(r"(\d{1,13}|[1-9]\d{0,2}([,.'\u2019\s])\d{3}(?:\2\d{3}){0,3})(?:[.,]00?)?", cell)
     number = int(re.sub(r"\D", "", match[1])) if match else 0
     if re.fullmatch(r"\d([.,]\d{1,14})?[eE]\+?\d\d?", cell):  # as a narrow column shows a large number
         exact = Decimal(cell.replace(",", "."))
@@ -240,26 +241,23 @@ def _write_tokens(path: Path, tokens: dict[str, str]) -> None:
 def enrol(admin: Admin, model: str, sites: dict[str, int | None], token_file: str | Path) -> Enrolment:
     """Enrol those that are new, and add their tokens to the file. Repeating it, even after a crash, is safe.
 
-    A token in the file is used again only if its enrolment was cut short. Any other has been in force, here before a
-    restore or in an earlier model of this name, and may have been revoked or replaced since.
+    A token in the file is never used again. It may have been in force, here before a restore or in an earlier model of
+    this name, and have been revoked or replaced since.
     """
     path = Path(token_file).expanduser().resolve()
+
+    def not_enrolled() -> list[str]:
+        known = {site.name for site in admin.sites(model)}
+        return [name for name in sites if name not in known]
+
     with files.disk_errors(path.parent, "the enrolment"), files.locked(path.with_name(f".{path.name}.lock")):
-        tokens, known = _read_tokens(path, check_name(model, "model")), {site.name for site in admin.sites(model)}
-        fresh = [name for name in sites if name not in known]
-        note, model_id = path.with_name(f".{path.name}.pending"), admin.model_status(model).id
-        pending = set(note.read_text().split()) if note.exists() else set()
-        tokens |= {
-            name: new_site_token(model, name)
-            for name in fresh
-            if name not in tokens or f"{model_id}.{token_hash(tokens[name])}" not in pending
-        }
-        files.write_whole(note, [f"{model_id}.{token_hash(tokens[name])}\n".encode() for name in fresh], mode=0o600)
+        tokens, fresh = _read_tokens(path, check_name(model, "model")), not_enrolled()
+        if tokens.keys() & fresh:  # Or an earlier run's request could still land, with a token that the file has lost.
+            admin.run(end_enrolments(admin.transport, model))
+            fresh = not_enrolled()
+        tokens |= {name: new_site_token(model, name) for name in fresh}
         if fresh:
             _write_tokens(path, tokens)
         new = [api.NewSite(name=name, max_examples=sites[name], token_hash=token_hash(tokens[name])) for name in fresh]
-        for first in range(0, len(new), limits.SITES_PER_REQUEST):
-            batch = api.NewSites(sites=new[first : first + limits.SITES_PER_REQUEST])
-            admin.run(admin.transport.ask("POST", route("models", model, "sites"), object, batch, limits.IDLE_S))
-        note.unlink()
+        admin.run(enrol_all(admin.transport, model, new))
     return Enrolment(model, len(fresh), len(sites) - len(fresh), path, sum(bool(sites[name]) for name in fresh))

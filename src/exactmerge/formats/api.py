@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from exactmerge import limits
+from exactmerge.errors import ExactMergeError
 from exactmerge.formats.layout import Chunk, Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.review import Metrics, Obstacle, RoundMetrics, Settings
@@ -150,6 +151,19 @@ class Closed(Struct, frozen=True):
     sites: int | None  # None if the round's version is no longer kept
     published: bool
     held: str | None = None  # the manifest of its version, if that waits for approval
+    restores: int | None = None  # the version whose weights it repeats; None of a discard that is no longer kept
+    model_id: str = ""
+
+    def restoring(self, version: int) -> "Closed":
+        """For a rollback that has taken effect. Until the publish, a discard or another rollback can replace it."""
+        found = self.round - 1 if self.restores is None else self.restores
+        if found != version:
+            raise ExactMergeError(
+                f"a later rollback or discard took this one's place: round {self.round} has the weights of version "
+                f"{found}, not {version}; look again",
+                "conflict",
+            )
+        return self
 
 
 class Drop(Request, frozen=True):
@@ -248,11 +262,11 @@ class ClusterStatus(Struct, frozen=True):
 
 
 class CopyCheck(Struct, frozen=True):
-    """The outcome of reading one copy of one blob in full."""
+    """The outcome of reading one copy of one blob in full. A blob that no node holds is `lost`, and names no node."""
 
     blob: str
     node: str
-    state: Literal["good", "damaged", "unreachable"]
+    state: Literal["good", "damaged", "unreachable", "lost"]
 
 
 class Action(Struct, frozen=True):

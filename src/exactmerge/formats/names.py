@@ -45,9 +45,13 @@ def new_secret(prefix: str) -> str:
     return f"{prefix}.{secrets.token_urlsafe(32)}"
 
 
-def new_site_token(model: str, site: str) -> str:
+def new_site_token(model: str, site: str, seed: bytes | None = None) -> str:
+    """Random, unless a secret `seed` is given: the same seed gives the same token."""
     names = base64.urlsafe_b64encode(f"{model}/{site}".encode()).decode().rstrip("=")
-    return new_secret(f"{SITE_TOKEN_PREFIX}.{names}")
+    prefix = f"{SITE_TOKEN_PREFIX}.{names}"
+    if seed is None:
+        return new_secret(prefix)
+    return f"{prefix}.{base64.urlsafe_b64encode(hmac.digest(seed, prefix.encode(), 'sha256')).decode().rstrip('=')}"
 
 
 def named_in(token: str) -> SiteName | None:

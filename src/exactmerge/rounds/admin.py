@@ -5,11 +5,12 @@ from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import asdict, replace
 
-from exactmerge.errors import Refused, Unavailable, quote
+from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.formats.api import Action, Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
-from exactmerge.rounds import obstacles, placement, rules
+from exactmerge.formats.manifest import Receipts
+from exactmerge.rounds import obstacles, placement, rules, tokens
 from exactmerge.rounds.facts import MOST_TAGS, Cluster, Enrolment, Placed, Recorded, Round, blob_prefix, tag
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
@@ -154,7 +155,10 @@ def set_token(
     enrolment = _enrolment(view, name, site)
     changed = replace(enrolment, token_hash=token_hash, unused=enrolment.unused and not was_used)
     action = "rotate_token" if token_hash else "revoke_token"
-    return logged(_set(view, f"site/{name}/{site}", encode(changed)), now, action, f"{name}: {quote(site)}")
+    if transaction := _set(view, f"site/{name}/{site}", encode(changed)):
+        last = tokens.note(view.model(name).round.model_id, site, token_hash)
+        transaction = Transaction(transaction.guards, (*transaction.writes, last))
+    return logged(transaction, now, action, f"{name}: {quote(site)}")
 
 
 def join(view: View, name: str, site: str) -> Transaction | None:
@@ -172,7 +176,9 @@ def set_cap(view: View, name: str, site: str, cap: int | None, now: float) -> Tr
 
 
 def set_pin(view: View, name: str, number: int, pinned: bool, now: float) -> Transaction | None:
-    view.model(name).kept(number)
+    model = view.model(name)
+    if pinned or number > model.version:  # An unpinned version may have expired by the time of a repeat.
+        model.kept(number)
     transaction = _set(view, f"pin/{name}/{number}", b"1" if pinned else None, f"version/{name}/{number}")
     return logged(transaction, now, "pin" if pinned else "unpin", f"{name}: version {number}")
 
@@ -192,14 +198,36 @@ def _without(model: Model, sites: Sequence[str]) -> Round:
     return replace(model.round, dropped=dropped)
 
 
-def exclude(view: View, name: str, number: int, sites: Sequence[str], now: float) -> Transaction | None:
+def _forgotten(model: Model, number: int, what: str) -> ExactMergeError:
+    """For a request about a round that is over, of which an earlier attempt may have taken effect."""
+    return ExactMergeError(
+        f"version {number} of {model.name} is no longer kept, so the cluster cannot tell whether {what}", "forgotten"
+    )
+
+
+def _check_left_out(model: Model, number: int, sites: Sequence[str], receipts: Receipts | None) -> None:
+    """Passes if these sites' uploads were set aside in a published round. `receipts` are its version's, once read."""
+    moved_on = {site for site in sites if site in model.entries and model.entries[site].round > number}
+    left_out = all(model.is_set_aside(site) and model.entries[site].round == number for site in {*sites} - moved_on)
+    if left_out and moved_on:
+        if receipts is None and number in model.versions:
+            raise Unavailable(f"round {number} has just been published")
+        if receipts is None:
+            raise _forgotten(model, number, "those uploads were set aside")
+        left_out = moved_on <= {receipt.site for receipt in receipts.dropped}
+    if not left_out:
+        raise Refused(f"round {number} is published, so it is too late to exclude from it; roll back", "conflict")
+
+
+def exclude(
+    view: View, name: str, number: int, sites: Sequence[str], now: float, receipts: Receipts | None = None
+) -> Transaction | None:
     """It takes effect even if what is left may not be published: a bad upload must not win for want of others."""
     model = view.model(name)
     rules.check_round(model, number)
     if number < model.round.number:
-        if all(model.is_set_aside(site) and model.entries[site].round == number for site in sites):
-            return None
-        raise Refused(f"round {number} is published, so it is too late to exclude from it; roll back", "conflict")
+        _check_left_out(model, number, sites, receipts)
+        return None
     uploaded = {receipt.site for receipt in model.accepted}
     if absent := [site for site in sites if site not in uploaded]:
         raise Refused(f"round {number} has no upload from {_names(absent)}, so nothing was excluded", "conflict")
@@ -220,6 +248,8 @@ def approve(
     model = view.model(name)
     rules.check_round(model, number)
     published = number < model.round.number
+    if published and number not in model.versions:
+        raise _forgotten(model, number, "it was approved")
     if (model.kept(number) if published else model.round).restores is not None:
         raise Refused(f"round {number} was discarded or rolled back, so it has nothing to approve", "conflict")
     if not published:
@@ -240,9 +270,14 @@ def approve(
     return logged(transaction, now, "approve", f"{name}: version {number}, manifest {version.manifest}")
 
 
-def drop(view: View, name: str, number: int, sites: Sequence[str], now: float) -> Transaction | None:
+def drop(
+    view: View, name: str, number: int, sites: Sequence[str], now: float, receipts: Receipts | None = None
+) -> Transaction | None:
     """Let a closed round go on without uploads that are lost."""
     model = view.model(name)
+    if 0 < number < model.round.number:
+        _check_left_out(model, number, sites, receipts)
+        return None
     if number != model.round.number or model.round.open:
         raise Refused(f"uploads can be dropped only from a closed round that waits for them, not {number}", "conflict")
     done = {receipt.site for receipt in model.excluded}
@@ -256,12 +291,19 @@ def drop(view: View, name: str, number: int, sites: Sequence[str], now: float) -
     return logged(transaction, now, "drop_uploads", f"{name}: round {number} goes on without {_names(fresh)}")
 
 
+def restored_by(model: Model, number: int) -> int | None:
+    """The version whose weights this round repeats. Of a discard there is a record only while its version is kept."""
+    outcome = model.round if number == model.round.number else model.versions.get(number)
+    return outcome.restores if outcome else model.rollbacks.get(number)
+
+
 def rollback(view: View, name: str, number: int, version: int, discard: bool, now: float) -> Transaction | None:
     """Make round `number` publish an earlier version's weights."""
     model = view.model(name)
-    outcome = model.round if number == model.round.number else model.versions.get(number)
-    if outcome and outcome.restores == version:
+    if restored_by(model, number) == version:
         return None
+    if 0 < number <= model.version and number not in model.versions and version == number - 1:
+        raise _forgotten(model, number, "its round was discarded")
     if number != model.round.number:
         raise Refused(f"model {name} is in round {model.round.number}, not {number}; look again", "conflict")
     model.kept(version)

@@ -15,13 +15,13 @@ import msgspec
 from msgspec.structs import replace
 
 from exactmerge import limits
-from exactmerge.client.admin.changing import change
+from exactmerge.client.admin.changing import change, enrol_all
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import route
 from exactmerge.client.http.versions import POLL_S, get_latest, get_origin, get_version
 from exactmerge.client.settings import remarks
 from exactmerge.client.units import seconds, whole_number
-from exactmerge.errors import Refused, Unavailable
+from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.formats import api
 from exactmerge.formats.names import check_name, check_site_name, new_site_token, token_hash
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport
@@ -38,6 +38,14 @@ class Exported(msgspec.Struct, frozen=True):
     manifest: str
     folder: Path
     left_out: float | None = None  # with `lora`: the share of the change since version 0, in Frobenius norm
+
+
+class _Aim(msgspec.Struct):
+    """The round of a call that raised Unavailable."""
+
+    model_id: str
+    round: int
+    seen_published: bool = False  # by the caller since, who may then mean the round after
 
 
 def _plain(value: Any) -> Any:
@@ -82,47 +90,60 @@ class Admin(Client):
         return {}
 
     @functools.cached_property
-    def _unsettled(self) -> dict[object, Any]:
+    def _unsettled(self) -> dict[tuple[str, object], _Aim]:
+        """By model and call, so that the caller's own retry is the same request too."""
         return {}
 
-    @contextlib.contextmanager
-    def _same_on_repeat(self, call: object, choose: Callable[[], T]) -> Iterator[T]:
-        """A choice that outlives Unavailable, so that the caller's own retry is the same request too."""
-        choice: T = self._unsettled.pop(call) if call in self._unsettled else choose()
-        try:
-            yield choice
-        except Unavailable:
-            self._unsettled[call] = choice
-            raise
+    @functools.cached_property
+    def _unshown(self) -> dict[tuple[str, str], str]:
+        """By model and site, tokens that may be in force and that no call has returned."""
+        return {}
+
+    def _aim_again(self, model: str, call: object) -> _Aim:
+        aim, status = self._unsettled[model, call], self._get(_model(model), api.ModelStatus)
+        moved_on = status.round > aim.round + 1 or (aim.seen_published and status.accepted)
+        if status.id != aim.model_id or moved_on:
+            del self._unsettled[model, call]
+            raise ExactMergeError(
+                f"the same call got no answer in round {aim.round}, and model {model} is now in round {status.round}. "
+                "Nothing was changed this time; say which round is meant (round=)",
+                "unknown",
+            )
+        return aim
 
     @contextlib.contextmanager
     def _round(
-        self, action: str, model: str, round: int | None, was_done: Callable[[int], bool] = lambda _: False
+        self, call: object, model: str, round: int | None, was_done: Callable[[int], bool] = lambda _: False
     ) -> Iterator[int]:
-        """Fixed before the first attempt, so that no retry can reach the round after.
+        """Fixed before the first attempt, so that no retry can reach the round after. `call` includes its arguments.
 
         What cannot be undone is refused if it `was_done` to the last round, since it may be a repeat.
         """
-
-        def choose() -> int:
-            last = self.latest(model).version
-            if last and was_done(last):
-                raise Refused(
-                    f"this was already done to round {last}, so nothing was changed. To do it to round {last + 1} "
-                    f"too, name that round: --round {last + 1}",
-                    "conflict",
-                )
-            return last + 1
-
         if round is not None:
-            self._unsettled.pop((action, model), None)
+            self._unsettled.pop((model, call), None)
             yield whole_number(round, "the round", 1)
             return
-        with self._same_on_repeat((action, model), choose) as current:
-            try:
-                yield current
-            except Unavailable as error:
-                raise Unavailable(f"{error}. To repeat this, name the round: --round {current}", error.code) from None
+        if (model, call) in self._unsettled:
+            aim = self._aim_again(model, call)
+        else:
+            latest = self.latest(model)
+            aim = _Aim(latest.model_id, latest.version + 1)
+            if latest.version and was_done(latest.version):
+                raise Refused(
+                    f"this was already done to round {latest.version}, so nothing was changed. To do it to round "
+                    f"{aim.round} too, name that round: --round {aim.round}",
+                    "conflict",
+                )
+        self._unsettled.pop((model, call), None)
+        try:
+            yield aim.round
+        except Unavailable as error:
+            self._unsettled[model, call] = aim
+            raise Unavailable(f"{error}. To repeat this, name the round: --round {aim.round}", error.code) from None
+
+    def _shown(self, model: str, version: int) -> None:
+        for (name, _), aim in self._unsettled.items():
+            aim.seen_published |= name == model and aim.round <= version
 
     def _get(self, path: str, kind: type[T]) -> T:
         return self.run(self.transport.get(path, kind))
@@ -197,26 +218,29 @@ class Admin(Client):
         self._do("DELETE", _model(model, id=id))
         if self._ids.get(model, id) == id:
             self._seen.pop(model, None)
+        for call in [call for call, aim in self._unsettled.items() if aim.model_id == id]:
+            del self._unsettled[call]
 
     def status(self) -> api.ClusterStatus:
         return self._get(route("status"), api.ClusterStatus)
 
     def model_status(self, model: str) -> api.ModelStatus:
-        return self._get(_model(model), api.ModelStatus)
+        status = self._get(_model(model), api.ModelStatus)
+        self._shown(model, status.round - 1)
+        return status
 
     def latest(self, model: str) -> api.Latest:
         """Never older than a version that this object has been shown."""
         latest = self.run(get_latest(self.transport, check_name(model, "model")))
-        if self._ids.get(model, latest.model_id) != latest.model_id:  # The name has passed to another model.
-            self._seen.pop(model, None)
-        self._ids[model] = latest.model_id
-        if latest.version < self._seen.get(model, 0):
+        if self._ids.get(model) == latest.model_id and latest.version < self._seen.get(model, 0):
             latest = self.run(get_latest(self.transport, model, self._seen[model]))
-        self._saw(model, latest.version)
+        self._saw(model, latest.model_id, latest.version)
         return latest
 
-    def _saw(self, model: str, version: int) -> None:
-        self._seen[model] = max(version, self._seen.get(model, 0))
+    def _saw(self, model: str, model_id: str, version: int) -> None:
+        before = self._seen.get(model, 0) if self._ids.get(model) == model_id else 0  # A name can pass to another.
+        self._seen[model], self._ids[model] = max(version, before), model_id
+        self._shown(model, version)
 
     def set_policy(self, model: str, **changes: Any) -> api.Policy:
         """Change the given fields only. None switches off `close_at`, `round_every` or `max_examples`."""
@@ -240,12 +264,16 @@ class Admin(Client):
         names = tuple(entry.name for entry in entries)
         if twice := [name for name, count in Counter(names).items() if count > 1]:
             raise Refused(f"site {twice[0]} is listed twice")
+        is_repeat = any((model, name) in self._unshown for name in names)
+        in_parts = len(names) > limits.SITES_PER_REQUEST  # A node checks only one request's names before it begins.
+        if in_parts and not is_repeat and (taken := {site.name for site in self.sites(model)}.intersection(names)):
+            raise Refused(f"model {model} already has {quote(min(taken))}; rotate a token to get a new one", "conflict")
         # Made here, a token survives a lost answer.
-        with self._same_on_repeat((model, names), lambda: {n: new_site_token(model, n) for n in names}) as tokens:
-            entries = [replace(entry, token_hash=token_hash(tokens[entry.name])) for entry in entries]
-            for first in range(0, len(entries), limits.SITES_PER_REQUEST):
-                batch = api.NewSites(sites=entries[first : first + limits.SITES_PER_REQUEST])
-                self._change("POST", _model(model, "sites"), list[api.Enrolled], batch, hold_s=limits.IDLE_S)
+        tokens = {name: self._unshown.setdefault((model, name), new_site_token(model, name)) for name in names}
+        entries = [replace(entry, token_hash=token_hash(tokens[entry.name])) for entry in entries]
+        self.run(enrol_all(self.transport, check_name(model, "model"), entries))
+        for name in names:
+            self._unshown.pop((model, name), None)
         return tokens
 
     def sites(self, model: str) -> list[api.SiteStatus]:
@@ -290,7 +318,7 @@ class Admin(Client):
     ) -> api.Closed:
         """End the open round by publishing the weights of `version` as the next version."""
         request = _request(api.Rollback, {"version": version, "discard_uploads": discard_uploads})
-        with self._round("rollback", model, round, lambda last: self._restores(model, last) == version) as number:
+        with self._round(request, model, round, lambda last: self._restores(model, last) == version) as number:
             path = _model(model, "rounds", number, "rollback")
             closed = self._change("POST", path, api.Closed, request)
             if version < number - 1:
@@ -301,7 +329,7 @@ class Admin(Client):
                     version + 1,
                     version + 1,
                 )
-            return self._follow(model, closed, wait, math.inf)
+            return self._follow(model, closed, wait, math.inf).restoring(request.version)
 
     def _restores(self, model: str, version: int) -> int | None:
         return self.run(get_version(self.transport, model, version)).manifest.restores
@@ -321,7 +349,7 @@ class Admin(Client):
             excluded = {row.site for row in self.round_report(model, last).sites if row.excluded}
             return action == "exclude" and excluded >= set(names)
 
-        with self._round(action, model, round, was_done) as number:
+        with self._round((action, frozenset(names)), model, round, was_done) as number:
             self._do("POST", _model(model, "rounds", number, action), _request(api.Drop, {"sites": names}))
             self._warn_of(model, "exposed_update", "dominant_site")
 
@@ -332,9 +360,9 @@ class Admin(Client):
         request = _request(api.Approval, {"manifest": manifest})
         if manifest and round is None and (latest := self.latest(model)).open and latest.manifest.startswith(manifest):
             round = latest.version or None  # A repeat
-        with self._round("approve", model, round) as number:
+        with self._round(request, model, round) as number:
             closed = self._change("POST", _model(model, "rounds", number, "approve"), api.Closed, request)
-        self._saw(model, number)
+        self._saw(model, closed.model_id, number)
         return closed
 
     def discard_round(self, model: str, round: int | None = None, wait: bool = True) -> api.Closed:
@@ -371,7 +399,7 @@ class Admin(Client):
             log.warning("%s", news)
             explain_at = time.monotonic() + EXPLAIN_EVERY_S
         if closed.published:
-            self._saw(model, closed.round)
+            self._saw(model, closed.model_id, closed.round)
         return closed
 
     def export(

@@ -3,27 +3,30 @@
 import asyncio
 from contextlib import suppress
 from functools import partial
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
-from exactmerge.errors import Refused, Unavailable, quote
+from exactmerge.errors import Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import api
+from exactmerge.formats.documents import encode
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
-from exactmerge.rounds import admin, placement, status
+from exactmerge.rounds import admin, placement, status, tokens
 from exactmerge.rounds.facts import BlobId, Enrolment
 from exactmerge.rounds.ledger import Transaction
-from exactmerge.rounds.view import View
+from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.changing import NAMES, POLICY, SITES, ChangeQuery, about, change
 from exactmerge.server.gateway.services import Services
+from exactmerge.server.store.holdings import Finding
 from exactmerge.server.store.peers import ASK_S
 from exactmerge.server.store.waiting import all_of
 
 SITES_AT_ONCE = 100  # in one transaction, to stay within etcd's limit
 CHECK_S = 120.0
+CHECK_PASSES = 3
 CHECKS_AT_ONCE = 4  # on each node, so that it hashes one copy while it reads another
 
 routes = Routes()
@@ -59,6 +62,9 @@ async def delete_model(call: Call) -> None:
     `id` is the one in the model's status. So a repeat is safe, even once another model has the name.
     """
     name, model_id = call.path("model"), call.query(DeleteQuery).id
+    note_tokens = partial(tokens.before_deletion, name=name, model_id=model_id)
+    while note_tokens(call.services.view):
+        await call.services.mirror.transact(note_tokens)
     await change(
         call, about(NAMES, name), lambda view: admin.delete_model(view, name, model_id, host.wall()), model_id, "delete"
     )
@@ -77,32 +83,47 @@ async def set_policy(call: Call) -> api.Policy:
     return call.model.policy
 
 
-def _token(model: str, site: str, given_hash: str | None) -> tuple[str | None, str]:
+def _token(call: Call, site: str, given_hash: str | None) -> tuple[str | None, str]:
+    """Every attempt of a request that states its key and revision gets the same token, whichever node makes it."""
     if given_hash:
         return None, given_hash
-    token = new_site_token(model, site)
+    key, revision, seed = call.request.headers.get(api.REQUEST_HEADER), call.query(ChangeQuery).revision, None
+    if key and revision is not None:
+        request = [ascii(key), revision, ascii(call.request.path), call.model.round.model_id]
+        seed = encode([call.services.peer_secret_hash, call.token, *request])
+    token = new_site_token(call.model.name, site, seed)
     return token, token_hash(token)
 
 
 @routes.add("POST", MODEL + "/sites", Access.ADMIN, query=ChangeQuery, body=api.NewSites, answer=list[api.Enrolled])
 async def add_sites(call: Call) -> list[api.Enrolled]:
     """Enrol sites. Each token is shown only this once."""
-    name, enrolled, sites = call.model.name, [], dict[str, Enrolment]()
+    enrolled, sites = [], dict[str, Enrolment]()
     for new in (await call.json(api.NewSites)).sites:
         site = check_site_name(new.name)
         if site in sites:
             raise Refused(f"site {quote(site)} is listed twice")
-        token, hashed = _token(name, site, new.token_hash)
+        token, hashed = _token(call, site, new.token_hash)
         sites[site] = Enrolment(hashed, new.max_examples, unused=True)
         enrolled.append(api.Enrolled(site, token))
 
     def enrol(batch: dict[str, Enrolment], view: View) -> Transaction | None:
         return admin.add_sites(view, call.model.name, batch, host.wall())
 
-    fresh = admin.new_sites(call.model, sites)
-    for start in range(0, len(fresh), SITES_AT_ONCE):
-        batch = {site: sites[site] for site in fresh[start : start + SITES_AT_ONCE]}
-        await change(call, SITES, partial(enrol, batch), once=False)
+    def landed() -> str | None:
+        """By this attempt or by another."""
+        model = call.services.view.models.get(call.path("model"))
+        known = model.sites if model else {}
+        found = sum(site in known and known[site].token_hash == new.token_hash for site, new in sites.items())
+        return f"{max(done, found):,} of the {len(sites):,} sites were enrolled" if done or found else None
+
+    done = 0
+    with unless_landed(landed):
+        fresh = admin.new_sites(call.model, sites)
+        for start in range(0, len(fresh), SITES_AT_ONCE):
+            batch = {site: sites[site] for site in fresh[start : start + SITES_AT_ONCE]}
+            await change(call, SITES, partial(enrol, batch), once=False)
+            done += len(batch)
     return enrolled
 
 
@@ -118,7 +139,7 @@ async def list_sites(call: Call) -> list[api.SiteStatus]:
 async def rotate_token(call: Call) -> api.Enrolled:
     """Replace a site's token. This also lets a revoked site back in."""
     name, site = call.model.name, check_site_name(call.path("site"))
-    token, hashed = _token(name, site, (await call.json(api.NewToken)).token_hash)
+    token, hashed = _token(call, site, (await call.json(api.NewToken)).token_hash)
     await change(call, about(SITES, site), lambda view: admin.set_token(view, name, site, hashed, host.wall()), hashed)
     return api.Enrolled(site, token)
 
@@ -145,29 +166,43 @@ async def pin(call: Call) -> None:
     await change(call, about("pin/", number), lambda view: admin.set_pin(view, name, number, pinned, host.wall()))
 
 
+def _lost(view: View, model: Model, number: int) -> list[BlobId]:
+    """Those of a round's blobs, and of the base that every version rests on, that no node holds."""
+    return [
+        blob
+        for blob, copies in view.blobs.items()
+        if blob.model_id == model.round.model_id and blob.round in (0, number)
+        if view.members.keys().isdisjoint(copies.holders)
+    ]
+
+
 @routes.add("POST", MODEL + "/versions/{version}/check", Access.ADMIN, answer=list[api.CopyCheck])
 async def check_copies(call: Call) -> list[api.CopyCheck]:
     """Read every copy of a version's blobs, and of its uploads while they are kept. Damaged ones get repaired."""
-    model, number, view = call.model, call.number("version"), call.services.view
+    model, number, services = call.model, call.number("version"), call.services
     model.stored(number)
-    held: dict[str, list[BlobId]] = {}
-    for blob, copies in view.blobs.items():
-        if blob == model.blob(blob.hash, number):
-            for node in copies.holders:
-                held.setdefault(node, []).append(blob)
+    found: dict[tuple[str, BlobId], Finding] = {}
 
-    async def check_on(node: str, blobs: list[BlobId]) -> list[api.CopyCheck]:
-        checks = []
+    async def check_on(node: str, blobs: list[BlobId]) -> None:
         for blob in blobs:
-            state: Literal["good", "damaged", "unreachable"] = "unreachable"
-            with suppress(Unavailable):
-                if node in view.live:
-                    whole = await call.services.store.peers.ask(node, "POST", f"blobs/{blob}/check", bool, CHECK_S)
-                    state = "good" if whole else "damaged"
-            checks.append(api.CopyCheck(blob.hash, node, state))
-        return checks
+            is_up = node in services.view.live
+            found[node, blob] = await services.store.reader.examine(node, blob, CHECK_S) if is_up else "unknown"
 
-    lanes = (
-        check_on(node, held[node][lane::CHECKS_AT_ONCE]) for node in sorted(held) for lane in range(CHECKS_AT_ONCE)
-    )
-    return [check for checks in await all_of(*lanes) for check in checks]
+    for _ in range(CHECK_PASSES):
+        held: dict[str, list[BlobId]] = {}
+        for blob, copies in services.view.blobs.items():
+            for node in copies.holders if blob == model.blob(blob.hash, number) else ():
+                if (node, blob) not in found:
+                    held.setdefault(node, []).append(blob)
+        await all_of(
+            *(check_on(node, held[node][lane::CHECKS_AT_ONCE]) for node in held for lane in range(CHECKS_AT_ONCE))
+        )
+        await services.mirror.sync()
+        if "absent" not in found.values():  # Otherwise copies have moved meanwhile, as in a drain.
+            break
+    checks = [
+        api.CopyCheck(blob.hash, node, "unreachable" if finding == "unknown" else finding)
+        for (node, blob), finding in sorted(found.items())
+        if finding != "absent"
+    ]
+    return [*checks, *(api.CopyCheck(blob.hash, "", "lost") for blob in _lost(services.view, model, number))]

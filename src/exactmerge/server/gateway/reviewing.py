@@ -2,10 +2,12 @@
 
 from aiohttp import web
 from msgspec import Struct
+from msgspec.structs import replace
 
 from exactmerge import limits
 from exactmerge.errors import Refused
 from exactmerge.formats import api
+from exactmerge.formats.manifest import Receipts
 from exactmerge.formats.names import check_site_name
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, metrics_csv
 from exactmerge.rounds import admin, refusals, report, rules
@@ -56,9 +58,10 @@ async def _closed(call: Call, number: int, wait_s: float) -> api.Closed:
 
     await services.mirror.milestone.until(is_merged, min(wait_s, limits.LONGEST_WAIT_S))
     model = call.model
+    closed = api.Closed(number, None, True, None, admin.restored_by(model, number), model.round.model_id)
     if model.version < number:
-        return api.Closed(number, len(model.counted), False, model.held.manifest if model.held else None)
-    return api.Closed(number, model.versions[number].sites if number in model.versions else None, True)
+        return replace(closed, sites=len(model.counted), published=False, held=model.held and model.held.manifest)
+    return replace(closed, sites=model.versions[number].sites) if number in model.versions else closed
 
 
 @routes.add("GET", A_ROUND, Access.ADMIN, query=WaitQuery, answer=api.Closed)
@@ -86,20 +89,27 @@ async def _sites(call: Call) -> list[str]:
     return [check_site_name(site) for site in (await call.json(api.Drop)).sites]
 
 
+async def _receipts(call: Call, number: int) -> Receipts | None:
+    """Of a round that is over, by which a repeat is told from a request that comes too late."""
+    return await call.services.catalog.receipts(call.model, number) if number in call.model.versions else None
+
+
 @routes.add("POST", A_ROUND + "/drop", Access.ADMIN, query=ChangeQuery, body=api.Drop)
 async def drop_uploads(call: Call) -> None:
     """Let a closed round go on without accepted uploads of which no copy can be reached."""
     name, number, sites = call.model.name, call.number("round"), await _sites(call)
-    await change(call, ROUND, lambda view: admin.drop(view, name, number, sites, host.wall()), sites)
+    receipts = await _receipts(call, number)
+    await change(call, ROUND, lambda view: admin.drop(view, name, number, sites, host.wall(), receipts), sites)
 
 
 @routes.add("POST", A_ROUND + "/exclude", Access.ADMIN, query=ExpectingQuery, body=api.Drop)
 async def exclude_uploads(call: Call) -> None:
     """Set these sites' uploads aside for good, at any time before the publish. The round is merged without them."""
     name, number, sites = call.model.name, call.number("round"), await _sites(call)
+    receipts = await _receipts(call, number)
 
     def decide(view: View) -> Transaction | None:
-        return admin.exclude(view, name, number, sites, host.wall())
+        return admin.exclude(view, name, number, sites, host.wall(), receipts)
 
     expected = call.query(ExpectingQuery).expected
     await change(call, ROUND, as_expected(name, number, expected, decide, sites), sites, "exclude")
@@ -148,7 +158,7 @@ async def rollback(call: Call) -> api.Closed:
         return admin.rollback(view, name, number, asked.version, asked.discard_uploads, host.wall())
 
     await change(call, ROUND, as_expected(name, number, query.expected, decide), asked)
-    return await _closed(call, number, query.wait)
+    return (await _closed(call, number, query.wait)).restoring(asked.version)
 
 
 @routes.add("GET", A_ROUND + "/report", Access.ADMIN, answer=RoundReport)
