@@ -4,9 +4,11 @@ A restore begins by creating the model as unfinished, under its old id. So its b
 no site can use it. The write that ends the restore moves the model to its old round, as a publish would.
 """
 
+import re
 from collections.abc import Iterable, Iterator, Sequence
-from typing import ClassVar, TypeVar
+from typing import ClassVar, NamedTuple, TypeVar
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -16,10 +18,11 @@ from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.names import check_name, check_site_name
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import RoundMetrics
-from exactmerge.rounds import admin, history, rules
+from exactmerge.rounds import admin, history, rules, tokens
 from exactmerge.rounds.facts import BlobId, BlobKind, Cluster, Enrolment, Entry, Placed, Round, Version
 from exactmerge.rounds.history import Point
-from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.ledger import Is, Put, Transaction
+from exactmerge.rounds.retention import LOG_LINES
 from exactmerge.rounds.view import Model, View
 
 T = TypeVar("T")
@@ -32,6 +35,15 @@ class SavedBlob(Struct, frozen=True):
     hash: Digest
     kind: BlobKind
     size: int
+
+
+class Position(NamedTuple):
+    """How far a model had come. Within a round, both counts only grow."""
+
+    version: int
+    uploads: int = 0  # to the round after that version
+    set_aside: int = 0  # of those
+    mark: str = ""  # the same only for the same version and the same uploads; empty if the version is all that is known
 
 
 class SavedModel(Document, frozen=True):
@@ -52,6 +64,20 @@ class SavedModel(Document, frozen=True):
     @property
     def version(self) -> int:
         return self.round.number - 1
+
+    @property
+    def uploads(self) -> dict[str, Entry]:
+        """Of the round under way, in ledger order."""
+        return {site: entry for site, entry in self.entries.items() if entry.round == self.round.number}
+
+    def sets_aside(self, site: str) -> bool:
+        return self.round.sets_aside(site, self.round.number)
+
+    @property
+    def position(self) -> Position:
+        uploads = [(site, entry.upload, self.sets_aside(site)) for site, entry in self.uploads.items()]
+        mark = digest(encode([self.versions[self.version].manifest, self.round.restores, uploads]))[:16]
+        return Position(self.version, len(uploads), sum(set_aside for *_, set_aside in uploads), mark)
 
     def id_of(self, blob: SavedBlob) -> BlobId:
         return BlobId(self.round.model_id, blob.round, blob.hash)
@@ -84,11 +110,19 @@ def at_version(name: str, version: int) -> str:
     return f"{name}: version {version}"
 
 
+def _at_position(name: str, at: Position) -> str:
+    return f"{at_version(name, at.version)}, then {at.uploads} uploads with {at.set_aside} set aside ({at.mark})"
+
+
+def put_back_at(log: Iterable[Action], name: str) -> list[Position]:
+    """What those lines say, in order."""
+    pattern = rf"{re.escape(name)}: version (\d+)(?:, then (\d+) uploads with (\d+) set aside \((\w+)\))?"
+    found = (re.match(pattern, line.detail) for line in log if line.action in ("restore", "accept_ledger"))
+    return [Position(int(at[1]), int(at[2] or 0), int(at[3] or 0), at[4] or "") for at in found if at]
+
+
 def went_back_to(log: Iterable[Action], name: str) -> list[int]:
-    """The versions in those lines."""
-    lead = at_version(name, 0).removesuffix("0")
-    details = (line.detail for line in log if line.action in ("restore", "accept_ledger"))
-    return [int(detail.removeprefix(lead)) for detail in details if detail.startswith(lead)]
+    return [position.version for position in put_back_at(log, name)]
 
 
 def _saved(view: View, model: Model) -> SavedModel:
@@ -127,8 +161,9 @@ def snapshot(view: View, now: float) -> Backup:
 
 
 def _placeholder(saved: SavedModel) -> Round:
-    # Its time is the backup's revision, which tells an interrupted restore of this backup from one of another.
-    return Round(saved.round.model_id, saved.round.layout, saved.round.version_bytes, 0, False, float(saved.revision))
+    # Its time tells an interrupted restore of these very facts from one of another backup, or by another release.
+    mark = int(digest(encode(msgspec.to_builtins(saved, str_keys=True, order="deterministic")))[:12], 16)
+    return Round(saved.round.model_id, saved.round.layout, saved.round.version_bytes, 0, False, float(mark))
 
 
 def is_restored(view: View, saved: SavedModel) -> bool:
@@ -159,32 +194,39 @@ def missing(view: View, saved: SavedModel) -> list[SavedBlob]:
     return [blob for blob in saved.blobs if len(view.live_holders(saved.id_of(blob))) < view.quorum]
 
 
-def restoring(view: View, name: str, model_id: str) -> Model:
+def restoring(view: View, name: str, model_id: str) -> Is:
+    """Names the restore that is under way. All that a request writes is tied to the one that it first saw."""
     model = view.model(name, unfinished=True)
     if model.version >= 0 or model.round.model_id != model_id:
         raise Refused(f"model {name} is not being restored from this backup", "conflict")
-    return model
+    return view.unchanged(f"model/{name}")
 
 
-def add_blob(view: View, name: str, placed: Placed, kind: BlobKind) -> Transaction:
-    restoring(view, name, placed.blob.model_id)
+def _check_same(view: View, name: str, model_id: str, begun: Is) -> None:
+    if restoring(view, name, model_id) != begun:
+        raise Unavailable(f"the restore of model {name} was begun anew during this request; run the restore again")
+
+
+def add_blob(view: View, name: str, begun: Is, placed: Placed, kind: BlobKind) -> Transaction:
+    _check_same(view, name, placed.blob.model_id, begun)
     guards, copies = rules.register(view, placed, kind)
-    return Transaction((view.unchanged(f"model/{name}"), *guards), (copies,))
+    return Transaction((begun, *guards), (copies,))
 
 
 def batches(facts: Sequence[T]) -> Iterator[Sequence[T]]:
     return (facts[start : start + AT_ONCE] for start in range(0, len(facts), AT_ONCE))
 
 
-def fact_batches(saved: SavedModel) -> Iterator[Sequence[Put]]:
+def _fact_batches(view: View, saved: SavedModel) -> Iterator[Sequence[Put]]:
     """All but the model's own key. Uploads of the round under way go one by one, as revisions give their order."""
-    name = saved.name
+    name, model_id = saved.name, saved.round.model_id
+    sites = {site: tokens.after_restore(view, model_id, site, item) for site, item in saved.sites.items()}
     entries = {site: Put(f"entry/{name}/{site}", encode(entry)) for site, entry in saved.entries.items()}
-    current = [entries.pop(site) for site, entry in saved.entries.items() if entry.round == saved.round.number]
+    current = [entries.pop(site) for site in saved.uploads]
     yield [Put(f"policy/{name}", encode(saved.policy)), Put(f"history/{name}", encode(saved.history))]
     yield from batches([Put(f"version/{name}/{number}", encode(item)) for number, item in saved.versions.items()])
     yield from batches([Put(f"pin/{name}/{number}", b"1") for number in saved.pins])
-    yield from batches([Put(f"site/{name}/{site}", encode(item)) for site, item in saved.sites.items()])
+    yield from batches([Put(f"site/{name}/{site}", encode(item)) for site, item in sites.items()])
     yield from batches([Put(f"means/{name}/{item.round}", encode(item)) for item in saved.metrics])
     yield from batches(list(entries.values()))
     yield from ([entry] for entry in current)
@@ -196,24 +238,36 @@ def put_new(view: View, facts: Sequence[Put], *relied_on: str) -> Transaction | 
     return Transaction(tuple(map(view.unchanged, keys)), writes) if writes else None
 
 
-def add_facts(view: View, facts: Sequence[Put], saved: SavedModel) -> Transaction | None:
-    if is_restored(view, saved):
-        return None
-    if view.model(saved.name, unfinished=True).round != _placeholder(saved):
-        raise Refused(f"model {saved.name} is not being restored from this backup", "conflict")
-    return put_new(view, facts, f"model/{saved.name}")
+class Finishing:
+    """One request's way through a model's facts."""
 
+    def __init__(self, view: View, saved: SavedModel) -> None:
+        self._saved, self._begun = saved, restoring(view, saved.name, saved.round.model_id)
+        if view.models[saved.name].round != _placeholder(saved):
+            raise Refused(f"model {saved.name} is not being restored from this backup", "conflict")
+        self.batches = list(_fact_batches(view, saved))
 
-def finish(view: View, saved: SavedModel, now: float) -> Transaction | None:
-    if short := missing(view, saved):
-        raise Unavailable(f"{len(short)} blobs of model {saved.name} are short of copies; run the restore again")
-    # An open round gets its whole time again, or the outage would have used it up.
-    current = replace(saved.round, opened_at=now) if saved.round.open else saved.round
-    transaction = add_facts(view, [Put(f"model/{saved.name}", encode(current))], saved)
-    return admin.logged(transaction, now, "restore", at_version(saved.name, saved.version))
+    def add(self, view: View, facts: Sequence[Put]) -> Transaction | None:
+        if is_restored(view, self._saved):
+            return None
+        _check_same(view, self._saved.name, self._saved.round.model_id, self._begun)
+        return put_new(view, facts, self._begun.key)
+
+    def end(self, view: View, now: float) -> Transaction | None:
+        saved = self._saved
+        # An open round gets its whole time again, or the outage would have used it up.
+        current = replace(saved.round, opened_at=now) if saved.round.open else saved.round
+        if (transaction := self.add(view, [Put(self._begun.key, encode(current))])) is None:
+            return None
+        if short := missing(view, saved):
+            raise Unavailable(f"{len(short)} blobs of model {saved.name} are short of copies; run the restore again")
+        if any(fact.key not in view.raw for facts in self.batches for fact in facts):
+            raise Unavailable(f"some facts of model {saved.name} are not written yet; run the restore again")
+        return admin.logged(transaction, now, "restore", _at_position(saved.name, saved.position))
 
 
 def log_batches(view: View, log: Sequence[Action]) -> Iterator[Sequence[Put]]:
-    """The lines that the log lacks, under keys that sort in their order."""
-    known, prefix = set(view.log.values()), digest(encode(log))[:8]
-    return batches([Put(f"log/{prefix}{n:08}", encode(line)) for n, line in enumerate(log) if line not in known])
+    """The lines that the log lacks, under keys that sort in their order. They push none of its own lines out."""
+    known, prefix, room = set(view.log.values()), digest(encode(log))[:8], LOG_LINES - len(view.log)
+    lines = [Put(f"log/{prefix}{n:08}", encode(line)) for n, line in enumerate(log) if line not in known]
+    return batches(lines[-room:] if room > 0 else [])

@@ -1,49 +1,125 @@
 """When a new backup may take the place of an old one, and what it must take over from it."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.api import Action
-from exactmerge.rounds.backup import Backup, SavedModel, went_back_to
+from exactmerge.formats.manifest import Receipts
+from exactmerge.rounds.backup import Backup, Position, SavedModel, put_back_at
+from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.retention import LOG_LINES
+from exactmerge.rounds.tokens import ENDINGS
 
 
-def _lacks_of(was: SavedModel, now: SavedModel | None, news: Sequence[Action]) -> str | None:
-    """`news` is what the admin log has gained since `was`."""
-    version = f"version {was.version} of model {was.name}"
-    if now is None or now.version < was.version:
-        return version
+def _went_back(was: SavedModel, news: Sequence[Action]) -> list[Position]:
+    """Where the model has been put since, leaving out all up to a restore of this very position."""
+    positions, own = put_back_at(news, was.name), was.position
+    last = max((at for at, position in enumerate(positions) if position == own), default=-1)
+    return positions[last + 1 :]
+
+
+def _has_version(was: SavedModel, now: SavedModel, positions: Sequence[Position]) -> bool:
     if was.version in now.versions:
-        if now.versions[was.version].manifest != was.versions[was.version].manifest:
-            return version
-    elif any(number < was.version for number in went_back_to(news, was.name)):
-        return version  # The cluster has since made that number anew, and let it go.
+        return now.versions[was.version].manifest == was.versions[was.version].manifest
+    # The cluster may have made that number anew, and let it go.
+    return now.version > was.version and all(position.version >= was.version for position in positions)
+
+
+def _lacks_of_round(
+    was: SavedModel, now: SavedModel, receipts: Receipts | None, positions: Sequence[Position]
+) -> Iterator[str]:
+    """Of the round that was under way. `receipts` are those of its version, if that is published and kept."""
+    number, own = was.round.number, was.position
+    where = f"round {number} of model {was.name}"
     if now.version == was.version:
-        for site, entry in was.entries.items():
-            later = now.entries.get(site)
-            set_aside = was.round.sets_aside(site, entry.round) or now.round.sets_aside(site, entry.round)
-            counts = entry.round == was.round.number and not set_aside
-            if counts and (later is None or later.upload != entry.upload):
-                return f"an upload of site {quote(site)} to round {entry.round} of model {was.name}"
-    if missing := was.sites.keys() - now.sites.keys():
-        return f"site {quote(min(missing))} of model {was.name}"
+        accepted = {site: entry.upload for site, entry in now.uploads.items()}
+        set_aside, restores = set(filter(now.sets_aside, was.uploads)), now.round.restores
+    elif number in now.versions:
+        receipts = receipts or Receipts(())
+        accepted = {receipt.site: receipt.upload for receipt in (*receipts.counted, *receipts.dropped)}
+        set_aside, restores = {receipt.site for receipt in receipts.dropped}, now.versions[number].restores
+    else:  # Only the log can still tell whether the round went on from all that the old backup has of it.
+        for position in positions:
+            if position.version == own.version and position.uploads < own.uploads:
+                yield f"an upload to {where}"
+            if position.version == own.version and position.set_aside < own.set_aside:
+                yield f"the exclusion of an upload from {where}"
+        return
+    if was.round.restores is not None and restores is None:
+        yield f"the discard or rollback of {where}"
+    for site, entry in was.uploads.items() if restores is None else ():
+        is_counted = site not in set_aside and accepted.get(site) == entry.upload
+        if was.sets_aside(site) and is_counted:
+            yield f"the exclusion of site {quote(site)} from {where}"
+        if not (was.sets_aside(site) or site in set_aside or is_counted):
+            yield f"an upload of site {quote(site)} to {where}"
+
+
+def _lacks_of_tokens(was: SavedModel, now: SavedModel, news: Sequence[Action], went_back: bool) -> Iterator[str]:
+    ended = {line.detail for line in news if line.action in ENDINGS}
     readmitted = {line.detail for line in news if line.action == "rotate_token"}
     for site, enrolment in was.sites.items():
-        changed = now.sites[site].token_hash not in (None, enrolment.token_hash)
-        if changed and f"{was.name}: {quote(site)}" not in readmitted and len(news) < LOG_LINES:
-            return f"the end of a token of site {quote(site)} of model {was.name}"
-    return None
+        token_hash = now.sites[site].token_hash
+        is_explained = f"{was.name}: {quote(site)}" in (readmitted if token_hash else ended)
+        if token_hash != enrolment.token_hash and (token_hash or went_back) and not is_explained:
+            yield f"the end of a token of site {quote(site)} of model {was.name}"
 
 
-def lacks(old: Backup, new: Backup) -> str | None:
-    """Something that the old backup holds, and that the cluster has neither kept, built on, nor deleted on purpose."""
+def _lacks_of_settings(was: SavedModel, now: SavedModel, news: Sequence[Action]) -> Iterator[str]:
+    """Each must be as it was, or as the admin has set it since."""
+    lead = f"{was.name}: "
+    done = {(line.action, line.detail.removeprefix(lead)) for line in news if line.detail.startswith(lead)}
+    for number in sorted(set(was.pins) ^ set(now.pins)):
+        action, undone = ("pin", "unpinning") if number in now.pins else ("unpin", "pin")
+        if (action, f"version {number}") not in done:
+            yield f"the {undone} of version {number} of model {was.name}"
+    policies = [f", {detail}, " for action, detail in done if action == "set_policy"]
+    for field, value in asdict(now.policy).items():
+        if value != getattr(was.policy, field) and not any(f", {field}={value}, " in each for each in policies):
+            yield f"another {field} in the policy of model {was.name}"
+    for site, enrolment in was.sites.items():
+        cap = now.sites[site].max_examples
+        if cap != enrolment.max_examples and ("cap_site", f"{quote(site)} at {cap}") not in done:
+            yield f"another cap of site {quote(site)} of model {was.name}"
+
+
+def _lacks_of(
+    was: SavedModel, now: SavedModel | None, news: Sequence[Action], receipts: Receipts | None
+) -> Iterator[str]:
+    """`news` is what the admin log has gained since `was`."""
+    positions, went_back = _went_back(was, news), bool(put_back_at(news, was.name))
+    if now is None or now.version < was.version or not _has_version(was, now, positions):
+        yield f"version {was.version} of model {was.name}"
+        return
+    yield from _lacks_of_round(was, now, receipts, positions)
+    if missing := was.sites.keys() - now.sites.keys():
+        yield f"site {quote(min(missing))} of model {was.name}"
+    elif len(news) < LOG_LINES:
+        yield from _lacks_of_tokens(was, now, news, went_back)
+        if went_back:  # A deletion leaves the log in place, so its old lines no longer show that they are in force.
+            yield from _lacks_of_settings(was, now, news)
+
+
+def ended_rounds(old: Backup, new: Backup) -> Iterator[tuple[SavedModel, int]]:
+    """The models as they are now, and their rounds, whose receipts `lacks` needs."""
+    models = {model.round.model_id: model for model in new.models}
+    for was in old.every_model:
+        if (now := models.get(was.round.model_id)) and was.uploads and was.round.number in now.versions:
+            yield now, was.round.number
+
+
+def lacks(old: Backup, new: Backup, receipts: Mapping[str, Receipts]) -> str | None:
+    """Something that the old backup holds, and that the cluster has neither kept, built on, nor deleted on purpose.
+
+    `receipts` are those of `ended_rounds`, by model id.
+    """
     known, models = set(old.log), {model.round.model_id: model for model in new.models}
     news = [line for line in new.log if line not in known]
     expected = [was for was in old.models if was.round.model_id not in new.deleted]
     for was in (*expected, *(was for was in old.deleted_models if was.round.model_id in models)):
-        if missing := _lacks_of(was, models.get(was.round.model_id), news):
+        for missing in _lacks_of(was, models.get(was.round.model_id), news, receipts.get(was.round.model_id)):
             return missing
     trimmed = len(news) >= LOG_LINES
     if old.log and old.log[-1] not in new.log and not trimmed:
@@ -66,3 +142,46 @@ def carried_over(old: Backup, new: Backup, forget: Collection[str] = ()) -> Back
         raise Refused(f"no deleted model has the id {quote(min(unknown))}; nothing was changed", "not_found")
     deleted = tuple(model for model_id, model in earlier.items() if model_id not in forget)
     return replace(new, models=models, deleted_models=deleted)
+
+
+def _unreadable_versions(model: SavedModel, unreadable: Collection[BlobId]) -> set[int]:
+    return {blob.round for blob in model.blobs if blob.kind == "version" and model.id_of(blob) in unreadable}
+
+
+def _needs(model: SavedModel, numbers: set[int]) -> bool:
+    """Whether it cannot go on without one of these versions."""
+    return bool(numbers & {0, model.version, model.round.restores})
+
+
+def _without(model: SavedModel, unreadable: Collection[BlobId]) -> SavedModel | None:
+    if _needs(model, numbers := _unreadable_versions(model, unreadable)):
+        return None
+    uploads = {blob.hash for blob in model.blobs if blob.kind == "upload" and model.id_of(blob) in unreadable}
+    lost = {*model.lost, *(site for site, entry in model.uploads.items() if entry.upload in uploads)}
+    return replace(
+        model,
+        versions={number: version for number, version in model.versions.items() if number not in numbers},
+        pins=[number for number in model.pins if number not in numbers],
+        blobs=[blob for blob in model.blobs if blob.round not in numbers and model.id_of(blob) not in unreadable],
+        lost=[site for site in model.uploads if site in lost],
+    )
+
+
+def all_but(old: Backup, new: Backup, unreadable: Collection[BlobId]) -> Backup:
+    """All that can be saved without these blobs. A model that needs one of them stays as the old backup has it."""
+    earlier = {model.round.model_id: model for model in old.every_model}
+    rests = [(now, _without(now, unreadable)) for now in new.models]
+    models = (rest or earlier.get(now.round.model_id) for now, rest in rests)
+    stuck, known = tuple(f"{now.name}: " for now, rest in rests if not rest), set(old.log)
+    log = [line for line in new.log if line in known or not line.detail.startswith(stuck)]
+    return replace(new, models=[model for model in models if model], log=log)
+
+
+def gaps(new: Backup, unreadable: Collection[BlobId]) -> str:
+    """In words, what `all_but` leaves out apart from uploads."""
+    found = []
+    for model in new.models:
+        if numbers := _unreadable_versions(model, unreadable):
+            versions = f"version {', '.join(map(str, sorted(numbers)))} of model {model.name}"
+            found.append(f"it lacks {versions}" + ", and all else that is new in that model" * _needs(model, numbers))
+    return "; ".join(found)

@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import errno
+import fcntl
 import logging
 import mmap
 import os
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -24,9 +27,11 @@ from exactmerge.errors import Damaged, Refused, Unavailable, quote
 from exactmerge.formats import pack
 from exactmerge.formats.api import ModelStatus
 from exactmerge.formats.documents import Document, decode, encode
+from exactmerge.formats.manifest import Receipts
 from exactmerge.rounds import superseding
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
 from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.obstacles import listed
 
 log = logging.getLogger(__name__)
 
@@ -38,6 +43,7 @@ LANES = 4
 SMALL_BYTES, SMALL_LANES = 2 * limits.MIB, 16
 STEP_BYTES = limits.MIB
 SNAPSHOTS = 10
+TRIES = 2  # at a blob that cannot be read, each with all of the patience, before the backup goes on without it
 WORK_S = 600.0  # for which a node may be silent while it copies a blob or writes a model's facts
 
 
@@ -74,6 +80,7 @@ def _summary(folder: Path, backup: Backup, moved_bytes: int) -> Summary:
 
 
 def _read_index(folder: Path) -> Backup:
+    """Its models are still to be checked, so that a faulty one does not keep the others from being restored."""
     if folder.is_file():
         raise Refused(f"{folder} is a file; give the backup's folder")
     if not (folder / INDEX).is_file():
@@ -81,7 +88,10 @@ def _read_index(folder: Path) -> Backup:
     index = decode((folder / INDEX).read_bytes(), _Index, str(folder / INDEX))
     if pack.digest(bytes(index.backup)) != index.digest:
         raise Refused(f"{folder / INDEX} does not match its hash; use another copy of the backup")
-    backup = decode(bytes(index.backup), Backup, str(folder / INDEX))
+    return decode(bytes(index.backup), Backup, str(folder / INDEX))
+
+
+def _checked(backup: Backup) -> Backup:
     for model in backup.every_model:
         model.check()
     return backup
@@ -97,6 +107,10 @@ def _is_whole(path: Path, blob: BlobId) -> bool:
                 checker.feed(data)
             return file.tell() == header.total_size
     except (FileNotFoundError, Damaged, Refused):
+        return False
+    except OSError as error:
+        if error.errno not in (errno.EIO, errno.EBADMSG):  # A bad sector, or a checksum of the file system's own.
+            raise OSError(error.errno, error.strerror, str(path)) from error
         return False
 
 
@@ -125,6 +139,12 @@ async def _not_whole(folder: Path, blobs: Iterable[BlobId]) -> list[BlobId]:
     return found
 
 
+class _Unreadable(Unavailable):
+    def __init__(self, blob: BlobId, error: Unavailable) -> None:
+        super().__init__(str(error), error.code)
+        self.blob = blob
+
+
 async def _fetch(transport: Transport, folder: Path, sizes: dict[BlobId, int], progress: Progress | None) -> None:
     async def fetch(blob: BlobId, lane: int) -> None:
         draft = folder / BLOBS / f"{lane}{files.DRAFT}"
@@ -140,7 +160,10 @@ async def _fetch(transport: Transport, folder: Path, sizes: dict[BlobId, int], p
             if not await asyncio.to_thread(_is_whole, draft, blob):
                 raise Damaged(f"blob {blob} does not match its hash")
 
-        await transport.call(action, hold_s=limits.QUEUE_S, lane=lane)
+        try:
+            await transport.call(action, hold_s=limits.QUEUE_S, lane=lane)
+        except Unavailable as error:
+            raise _Unreadable(blob, error) from None
         await asyncio.to_thread(files.sync, draft)
         if progress:
             progress(draft.stat().st_size)
@@ -149,12 +172,16 @@ async def _fetch(transport: Transport, folder: Path, sizes: dict[BlobId, int], p
     await _each_by_size(sizes, fetch)
 
 
-def _superseding(folder: Path, new: Backup, forget: Sequence[str]) -> Backup:
+def _check_supersedes(admin: Admin, folder: Path, old: Backup, new: Backup) -> None:
     """A nightly job that meets an empty or rolled-back cluster must not overwrite the last good backup."""
-    old = _read_index(folder) if (folder / INDEX).exists() else Backup(new.time, [], [])
-    if missing := superseding.lacks(old, new):
+    receipts = {
+        model.round.model_id: admin.run(
+            admin.transport.get(route("models", model.name, "versions", number, "receipts"), Receipts)
+        )
+        for model, number in superseding.ended_rounds(old, new)
+    }
+    if missing := superseding.lacks(old, new, receipts):
         raise Refused(f"{folder} holds {missing}, which this cluster lacks; back up to another folder", "conflict")
-    return superseding.carried_over(old, new, forget)
 
 
 @contextlib.contextmanager
@@ -167,40 +194,83 @@ def _claim(folder: Path) -> Iterator[None]:
         yield
 
 
+@contextlib.contextmanager
+def _reading(folder: Path) -> Iterator[None]:
+    """Waits for a backup that is under way, and has the next one wait. It writes nothing, so any medium will do."""
+    with contextlib.ExitStack() as stack:
+        if (folder / LOCK).exists():
+            fcntl.flock(stack.enter_context((folder / LOCK).open("rb")), fcntl.LOCK_SH)
+        yield
+
+
+def _keep_only(folder: Path, needed: Collection[BlobId]) -> None:
+    for path in (folder / BLOBS).iterdir():
+        with contextlib.suppress(ValueError):  # A file of another name is not ours to delete.
+            if path.suffix == files.DRAFT or BlobId.parse(path.name) not in needed:
+                path.unlink()
+
+
+class _Update:
+    """One run of `back_up`. Rounds go on and nodes fail meanwhile, so it may take several snapshots."""
+
+    def __init__(self, admin: Admin, folder: Path, forget: Sequence[str]) -> None:
+        self._admin, self._folder, self._forget = admin, folder, forget
+        self._old = _checked(_read_index(folder)) if (folder / INDEX).exists() else Backup(0.0, [], [])
+        self._whole, self._failures = set[BlobId](), Counter[BlobId]()
+        self.moved_bytes = 0
+
+    def run(self) -> Backup:
+        expired = 0
+        while expired < SNAPSHOTS:
+            snapshot = _checked(self._admin.run(self._admin.transport.get(route("backup"), Backup)))
+            full = superseding.carried_over(self._old, snapshot, self._forget)
+            try:
+                _check_supersedes(self._admin, self._folder, self._old, snapshot)
+                return self._save(full, _sizes(snapshot.models))
+            except _Unreadable as error:  # By the next snapshot, the cluster may know that it is lost.
+                self._failures[error.blob] += 1
+            except Refused as refusal:
+                if refusal.code != "not_found":  # Otherwise rounds went on and a blob expired, so look again.
+                    raise
+                expired += 1
+        raise Unavailable("versions expire faster than they can be copied; raise keep_versions, and try again")
+
+    def _save(self, full: Backup, offered: Collection[BlobId]) -> Backup:
+        """`offered` are the blobs that the cluster lists. `full` also has those that only the folder may have."""
+        folder, sizes = self._folder, _sizes(full.models)
+        lacking = set(self._admin.run(_not_whole(folder, sizes.keys() - self._whole)))
+        self._whole |= sizes.keys() - lacking
+        unreadable = {blob for blob in lacking if blob not in offered or self._failures[blob] >= TRIES}
+        backup = superseding.all_but(self._old, full, unreadable)
+        _keep_only(folder, sizes | _sizes(self._old.every_model))  # What a cut run has left may fill the disk.
+        wanted = (lacking - unreadable) & _sizes(backup.models).keys()
+        self._copy({blob: sizes[blob] for blob in sorted(wanted)})
+        text = encode(_checked(backup))
+        files.write_whole(folder / INDEX, [encode(_Index(pack.digest(text), msgspec.Raw(text)))], mode=0o600)
+        _keep_only(folder, sizes | _sizes(backup.every_model))
+        if gaps := superseding.gaps(full, unreadable):
+            raise Unavailable(f"no copy of a part of some versions can be read. {folder} has all else, but {gaps}")
+        return backup
+
+    def _copy(self, sizes: dict[BlobId, int]) -> None:
+        files.need_space(self._folder, sum(sizes.values()), "the backup")
+        try:
+            with self._admin.progress_bar("backup", sum(sizes.values())) as bar:
+                self._admin.run(_fetch(self._admin.transport, self._folder, sizes, bar))
+        finally:
+            self.moved_bytes += sum(size for blob, size in sizes.items() if (self._folder / BLOBS / str(blob)).exists())
+        files.sync(self._folder / BLOBS)
+
+
 def back_up(admin: Admin, out: str | Path, forget: Sequence[str] = ()) -> Summary:
     """Bring the folder up to date. Until that is done, it holds the backup that it held before.
 
     It keeps the models that the cluster has deleted, until `forget` gives their ids.
     """
-    folder, whole, moved_bytes = Path(out).expanduser().resolve(), set[BlobId](), 0
+    folder = Path(out).expanduser().resolve()
     with files.disk_errors(folder, "the backup"), _claim(folder):
-        for _ in range(SNAPSHOTS):
-            backup = _superseding(folder, admin.run(admin.transport.get(route("backup"), Backup)), forget)
-            sizes = _sizes(backup.models)
-            wanted = sorted(admin.run(_not_whole(folder, sizes.keys() - whole)))
-            whole |= sizes.keys() - set(wanted)
-            wanted_bytes = sum(sizes[blob] for blob in wanted)
-            files.need_space(folder, wanted_bytes, "the backup")
-            try:
-                with admin.progress_bar("backup", wanted_bytes) as bar:
-                    admin.run(_fetch(admin.transport, folder, {blob: sizes[blob] for blob in wanted}, bar))
-                break
-            except Refused as refusal:
-                if refusal.code != "not_found":  # Otherwise rounds went on and a blob expired, so look again.
-                    raise
-            finally:
-                moved_bytes += sum(sizes[blob] for blob in wanted if (folder / BLOBS / str(blob)).exists())
-        else:
-            raise Unavailable("versions expire faster than they can be copied; raise keep_versions, and try again")
-        files.sync(folder / BLOBS)
-        text = encode(backup)
-        files.write_whole(folder / INDEX, [encode(_Index(pack.digest(text), msgspec.Raw(text)))], mode=0o600)
-        needed = _sizes(backup.every_model)
-        for path in (folder / BLOBS).iterdir():
-            with contextlib.suppress(ValueError):  # A file of another name is not ours to delete.
-                if path.suffix == files.DRAFT or BlobId.parse(path.name) not in needed:
-                    path.unlink()
-    return _summary(folder, backup, moved_bytes)
+        update = _Update(admin, folder, forget)
+        return _summary(folder, update.run(), update.moved_bytes)
 
 
 def _check_blobs(folder: Path, models: Iterable[SavedModel]) -> None:
@@ -214,8 +284,8 @@ def _check_blobs(folder: Path, models: Iterable[SavedModel]) -> None:
 def verify(source: str | Path) -> Summary:
     """Read and hash all of a backup. It needs no cluster."""
     folder = Path(source).expanduser().resolve()
-    with files.disk_errors(folder, "the check"):
-        backup = _read_index(folder)
+    with files.disk_errors(folder, "the check"), _reading(folder):
+        backup = _checked(_read_index(folder))
         _check_blobs(folder, backup.every_model)
     return _summary(folder, backup, 0)
 
@@ -281,10 +351,17 @@ def _is_there(saved: SavedModel, present: ModelStatus | None) -> bool:
     return True
 
 
-def _warn_of_restore(model: SavedModel) -> None:
-    """The cluster cannot know what came after the backup, so only the admin can judge these."""
+def _warn_of_restore(admin: Admin, model: SavedModel) -> None:
+    """The cluster may not know what came after the backup, so only the admin can judge these."""
+    valid = {site for site, enrolment in model.sites.items() if enrolment.token_hash}
+    if ended := [site.name for site in admin.sites(model.name) if site.revoked and site.name in valid]:
+        log.warning(
+            "the backup's tokens of %s were revoked or rotated since, and stay dead; `site rotate` lets a site back in",
+            listed(ended, 100),
+        )
     log.warning(
-        "tokens of %s that were revoked or rotated since the backup work again; revoke or rotate them once more",
+        "tokens of %s that were revoked or rotated since the backup work again, unless that was on this cluster; "
+        "revoke or rotate them once more",
         model.name,
     )
     log.warning(
@@ -302,22 +379,28 @@ def restore(admin: Admin, source: str | Path, models: Sequence[str] = ()) -> Sum
 
     `models` chooses some, by name or id. A model that was deleted before the last backup comes back only if chosen.
     """
-    folder, transport, moved_bytes = Path(source).expanduser().resolve(), admin.transport, 0
-    with files.disk_errors(folder, "the restore"):
-        backup = _read_index(folder)
-        picked = {model.round.model_id: model for model in (_chosen(backup, name) for name in models)}
-        chosen = list(picked.values()) or backup.models
-        if len({model.name for model in chosen}) < len(chosen):
-            raise Refused("two of those models have the same name, and a cluster can hold only one of them")
-        lacking = [model for model in chosen if not _is_there(model, _present(admin, model.name))]
-        _check_blobs(folder, lacking)
+    folder = Path(source).expanduser().resolve()
+    with files.disk_errors(folder, "the restore"), _reading(folder):
+        return _restore(admin, folder, models)
+
+
+def _restore(admin: Admin, folder: Path, models: Sequence[str]) -> Summary:
+    backup, transport, moved_bytes = _read_index(folder), admin.transport, 0
+    picked = {model.round.model_id: model for model in (_chosen(backup, name) for name in models)}
+    chosen = list(picked.values()) or backup.models
+    for model in chosen:
+        model.check()
+    if len({model.name for model in chosen}) < len(chosen):
+        raise Refused("two of those models have the same name, and a cluster can hold only one of them")
+    lacking = [model for model in chosen if not _is_there(model, _present(admin, model.name))]
+    _check_blobs(folder, lacking)
 
     def begin(model: SavedModel) -> list[SavedBlob]:
         return admin.run(change(transport, "POST", route("restore", "models"), list[SavedBlob], model))
 
     if lacking:
         begin(lacking[0])  # Nodes may refuse the models' format, so that comes before anything that would stay.
-        subjects = ("",) if chosen == backup.models else tuple(f"{model.name}: " for model in lacking)
+        subjects = ("",) if lacking == backup.models else tuple(f"{model.name}: " for model in lacking)
         lines = [line for line in backup.log if line.detail.startswith(subjects)]
         admin.run(transport.ask("POST", route("restore", "log"), object, lines, WORK_S))
     for model in lacking:
@@ -330,7 +413,7 @@ def restore(admin: Admin, source: str | Path, models: Sequence[str] = ()) -> Sum
                 raise
         admin.run(transport.ask("POST", route("restore", "models", "finish"), object, model, WORK_S))
         moved_bytes += sum(blob.size for blob in wanted)
-        _warn_of_restore(model)
+        _warn_of_restore(admin, model)
     left_out = tuple(model for model in backup.deleted_models if model.round.model_id not in picked)
     summary = _summary(folder, replace(backup, models=chosen, deleted_models=left_out), moved_bytes)
     return replace(summary, restored=tuple(model.name for model in lacking))

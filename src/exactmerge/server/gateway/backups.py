@@ -73,7 +73,7 @@ async def begin_restore(call: Call) -> list[SavedBlob]:
 async def restore_blob(call: Call) -> None:
     """One of those blobs. It is checked against its name and made durable."""
     store, name, blob, kind = call.services.store, call.path("model"), blob_in_path(call), call.query(KindQuery).kind
-    backup.restoring(call.services.view, name, blob.model_id)
+    begun = backup.restoring(call.services.view, name, blob.model_id)
     store.writer.check_quorum()
     arriving = await store.writer.begin(blob, call.length(limits.MODEL_BYTES), "version")
     await store.writer.take_in(arriving, Source(call.body()))
@@ -81,7 +81,8 @@ async def restore_blob(call: Call) -> None:
         store.node: store.holdings.incarnation,
         **await store.writer.copy_out(blob, arriving.size, "version", arriving.follow),
     }
-    await store.mirror.transact(lambda view: backup.add_blob(view, name, Placed(blob, arriving.size, holders), kind))
+    placed = Placed(blob, arriving.size, holders)
+    await store.mirror.transact(lambda view: backup.add_blob(view, name, begun, placed, kind))
 
 
 @routes.add("POST", RESTORE + "/finish", Access.ADMIN, body=SavedModel)
@@ -89,10 +90,13 @@ async def finish_restore(call: Call) -> None:
     """Write the model's facts. Only then can sites use it."""
     saved, mirror = await _facts(call, SavedModel), call.services.mirror
     saved.check()
-    for facts in backup.fact_batches(saved):
-        if backup.add_facts(mirror.view, facts, saved):
-            await mirror.transact(partial(backup.add_facts, facts=facts, saved=saved))
-    await mirror.transact(lambda view: backup.finish(view, saved, host.wall()))
+    if backup.is_restored(mirror.view, saved):
+        return
+    finishing = backup.Finishing(mirror.view, saved)
+    for facts in finishing.batches:
+        if finishing.add(mirror.view, facts):
+            await mirror.transact(partial(finishing.add, facts=facts))
+    await mirror.transact(lambda view: finishing.end(view, host.wall()))
 
 
 @routes.add("POST", "/v1/restore/log", Access.ADMIN, body=list[Action])

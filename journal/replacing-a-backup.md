@@ -1,0 +1,29 @@
+# When a backup may replace the last one
+
+A run must be refused if the cluster lacks something that the folder has. While history runs straight that is easy: the
+folder's last log line is in the cluster's log. A restore in place breaks it, because the log survives and the model goes
+back. These options were weighed by reading; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Refuse after any restore, unless it was of this very folder | A weekly folder could never follow a restore from the newer nightly one |
+| Compare the backups' times | They come from different nodes' clocks |
+| Compare their revisions | Those of two ledgers, or of one that was put back, have no order |
+| Name each backup's last log line, and trace the lineage | Earlier releases' backups have no such name, nor has a deleted model that a folder carries along |
+| Compare the states, and let the log explain each difference | Chosen. It needs nothing new in a backup |
+
+A pin, a field of the policy, a cap or a token may differ only if a new line in the log sets it to its present value. Any
+line about the item would not do: a cap of 500 that became 600, and then went back to none with the restore, has one. So
+an admin can also clear a refusal by making the change again.
+
+The round that was under way is compared with the present round, or with its version's receipts. So a site that pushes
+the same bytes again after a restore clears the refusal too.
+
+Once that version has expired nothing is left to compare, and that is the usual case: 8 versions are four hours of
+half-hour rounds. Refusing there would stop every nightly job after an ordinary restore. So the restore's log line states
+the round's counts of uploads and of exclusions, which only grow, and a digest of them. Every restore at that version must
+have at least the folder's counts, except those before a restore of the very same state. That lets a wrong restore be
+followed by the right one.
+
+What it cannot see: more than 10,000 admin actions between two runs push the restore's line out of the log. Versions,
+sites and the uploads of a kept round are still compared then.

@@ -1,0 +1,181 @@
+"""The rules by which a backup is put back, and by which a newer one may replace it."""
+
+import pytest
+from msgspec.structs import replace
+
+from exactmerge.errors import Unavailable
+from exactmerge.formats.api import Action
+from exactmerge.formats.documents import encode
+from exactmerge.rounds import admin, backup, retention, superseding, tokens
+from exactmerge.rounds.facts import Enrolment, Placed
+from exactmerge.rounds.ledger import Put, Transaction
+from tests.rounds.toy import Toy
+
+
+def snapshot(toy):
+    return backup.snapshot(toy.view(), 0)
+
+
+def delete(toy):
+    while noting := tokens.before_deletion(toy.view(), "m", "m1"):
+        assert toy.commit(noting)
+    assert toy.commit(admin.delete_model(toy.view(), "m", "m1", toy.revision))
+
+
+def begin(toy, saved):
+    """As far as the last blob."""
+    assert toy.commit(backup.begin(toy.view(), saved))
+    begun = backup.restoring(toy.view(), "m", "m1")
+    for blob in saved.blobs:
+        placed = Placed(saved.id_of(blob), blob.size, toy.holders("abc"))
+        assert toy.commit(backup.add_blob(toy.view(), "m", begun, placed, blob.kind))
+    return backup.Finishing(toy.view(), saved)
+
+
+def restore_in_place(toy, taken):
+    delete(toy)
+    finishing = begin(toy, taken.models[0])
+    for facts in finishing.batches:
+        assert toy.commit(finishing.add(toy.view(), facts))
+    assert toy.commit(finishing.end(toy.view(), toy.revision))
+
+
+def with_uploads(sites="x", **policy):
+    toy = Toy(**policy)
+    toy.round()
+    for site in sites:
+        assert toy.commit(toy.accepting(site, site))
+    return toy
+
+
+def test_a_request_that_sleeps_through_a_deletion_writes_nothing_into_the_next_restore():
+    toy = with_uploads("xyz")
+    (saved,) = snapshot(toy).models
+    delete(toy)
+    sleeper, begun = begin(toy, saved), backup.restoring(toy.view(), "m", "m1")
+    for facts in sleeper.batches[:-1]:
+        assert toy.commit(sleeper.add(toy.view(), facts))
+    delete(toy)
+    begin(toy, saved)
+    for step in (
+        lambda view: sleeper.add(view, sleeper.batches[-1]),
+        lambda view: sleeper.end(view, 0),
+        lambda view: backup.add_blob(view, "m", begun, toy.placed("late"), "version"),
+    ):
+        with pytest.raises(Unavailable, match="begun anew"):
+            step(toy.view())
+
+
+def test_a_restore_does_not_end_while_a_fact_is_missing():
+    toy = with_uploads("xyz")
+    (saved,) = snapshot(toy).models
+    delete(toy)
+    finishing = begin(toy, saved)
+    for facts in finishing.batches[:-1]:
+        assert toy.commit(finishing.add(toy.view(), facts))
+    with pytest.raises(Unavailable, match="not written yet"):
+        finishing.end(toy.view(), 0)
+
+
+@pytest.mark.parametrize("cut", ["by an earlier release", "of another backup with the same revision"])
+def test_a_restore_starts_over_unless_the_cut_one_wrote_the_same_facts(cut):
+    toy = with_uploads("xy")
+    (saved,) = snapshot(toy).models
+    delete(toy)
+    other = replace(saved, sites={**saved.sites, "stranger": Enrolment("hash")})
+    finishing = begin(toy, saved if cut == "by an earlier release" else other)
+    if cut == "by an earlier release":
+        toy.put("model/m", replace(toy.model().round, opened_at=float(saved.revision)))
+    for facts in finishing.batches:
+        assert toy.commit(backup.put_new(toy.view(), facts))
+    assert toy.commit(backup.begin(toy.view(), saved))
+    assert not (toy.model().entries or toy.model().sites)
+    assert backup.begin(toy.view(), saved) is None
+
+
+@pytest.mark.parametrize("room", [0, 3])
+def test_a_backups_lines_push_none_out_of_the_log(room):
+    toy = Toy()
+    own = range(retention.LOG_LINES - len(toy.view().log) - room)
+    toy.commit(Transaction((), tuple(Put(f"log/{n}", encode(Action(100 + n, "pin", ""))) for n in own)))
+    older = [Action(n, "unpin", "") for n in range(5)]
+    for facts in backup.log_batches(toy.view(), older):
+        assert toy.commit(backup.put_new(toy.view(), facts))
+    assert retention.trim_log(toy.view()) is None
+    assert [line for line in toy.view().log.values() if line in older] == older[5 - room :]
+
+
+CHANGES = {
+    "the pin of version 1": lambda view, now: admin.set_pin(view, "m", 1, True, now),
+    "another hold": lambda view, now: admin.set_policy(view, "m", {"hold": True}, now),
+    "another cap of site 'y'": lambda view, now: admin.set_cap(view, "m", "y", 500, now),
+    "the exclusion of site 'x'": lambda view, now: admin.exclude(view, "m", 2, ["x"], now),
+    "the discard": lambda view, now: admin.rollback(view, "m", 2, 1, True, now),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_restore_in_place_lets_no_backup_erase_a_change_until_it_is_made_again(change):
+    toy = with_uploads()
+    early = snapshot(toy)
+    assert toy.commit(CHANGES[change](toy.view(), 1))
+    nightly = snapshot(toy)
+    restore_in_place(toy, early)
+    assert superseding.lacks(nightly, snapshot(toy), {}).startswith(change)
+    assert superseding.lacks(early, snapshot(toy), {}) is None
+    assert toy.commit(CHANGES[change](toy.view(), 2))
+    assert superseding.lacks(nightly, snapshot(toy), {}) is None
+    restore_in_place(toy, nightly)
+    assert superseding.lacks(early, snapshot(toy), {}) is None
+
+
+@pytest.mark.parametrize("is_kept", [True, False])
+@pytest.mark.parametrize("restored", ["early", "early nightly", "late"])
+def test_an_upload_leaves_a_backup_only_if_its_round_went_on_with_it(restored, is_kept):
+    toy, taken = with_uploads("", keep_versions=1, keep_uploads=0), {}
+    for name, site in (("early", "x"), ("nightly", "y"), ("late", "z")):
+        assert toy.commit(toy.accepting(site, site))
+        taken[name] = snapshot(toy)
+    for name in restored.split():
+        restore_in_place(toy, taken[name])
+    receipts = {"m1": toy.model().receipts}
+    assert toy.commit(toy.closing())
+    toy.finish()
+    if not is_kept:
+        toy.round()
+        assert toy.commit(retention.collect(toy.view(), "m")) and 2 not in toy.model().versions
+    missing = superseding.lacks(taken["nightly"], snapshot(toy), receipts if is_kept else {})
+    assert missing.startswith("an upload") if restored == "early" else missing is None
+
+
+def test_a_token_that_this_cluster_has_ended_stays_dead_through_any_restore():
+    toy = Toy(sites="uvwxyz")
+    early = snapshot(toy)
+    assert toy.commit(admin.set_token(toy.view(), "m", "x", None, 0))
+    assert toy.commit(admin.set_token(toy.view(), "m", "y", "new", 0))
+    toy.put("site/m/v", Enrolment(None))  # These two as earlier releases did it.
+    toy.commit(admin.logged(Transaction((), (Put("site/m/w", encode(Enrolment("new"))),)), 0, "rotate_token", "m: 'w'"))
+    late = snapshot(toy)
+    for taken, valid in ((early, "uz"), (late, "uwyz"), (early, "uz")):
+        restore_in_place(toy, taken)
+        assert {site for site, enrolment in toy.model().sites.items() if enrolment.token_hash} == set(valid)
+
+
+def test_a_site_that_was_added_anew_keeps_its_token_through_a_restore():
+    toy = Toy()
+    early = snapshot(toy)
+    assert toy.commit(admin.add_sites(toy.view(), "m", {"a": Enrolment("first")}, 0))
+    assert toy.commit(admin.set_token(toy.view(), "m", "a", None, 0))
+    restore_in_place(toy, early)
+    assert toy.commit(admin.add_sites(toy.view(), "m", {"a": Enrolment("second")}, 0))
+    restore_in_place(toy, snapshot(toy))
+    assert toy.model().sites["a"].token_hash == "second"
+
+
+@pytest.mark.xfail(strict=True, reason="on empty disks, nothing can know of a token that was ended after the backup")
+def test_a_revoked_token_stays_dead_after_a_restore_on_empty_disks():
+    first, second = Toy(), Toy()
+    taken = snapshot(first)
+    first.commit(admin.set_token(first.view(), "m", "x", None, 0))
+    restore_in_place(second, taken)
+    assert second.model().sites["x"].token_hash is None
