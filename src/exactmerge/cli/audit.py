@@ -17,7 +17,9 @@ def register(commands: Commands) -> None:
     parser = add_command(commands, "audit", help, _audit, connects=True)
     parser.add_argument("model", help="the model's name")
     parser.add_argument("--version", type=int, help="by default the newest")
-    parser.epilog = "Exits with 1 on a mismatch, and with 5 if what the version was made from is no longer kept."
+    parser.epilog = (
+        "Exits with 1 on a mismatch or damage, and with 5 if what the version was made from is no longer kept."
+    )
 
 
 def _text(audit: "Audit") -> str:
@@ -38,8 +40,8 @@ def _text(audit: "Audit") -> str:
     if audit.matrices:
         worst = max(audit.matrices, key=lambda check: check.error)
         lines.append(f"Recomputed {len(audit.matrices)} matrices. Largest error: {worst.error:.1e}, in {worst.module}.")
-    else:
-        lines.append(f"Not recomputed: {audit.not_recomputed}.")
+    if audit.not_recomputed:
+        lines.append(f"{'The rest is not' if audit.matrices else 'Not'} recomputed: {audit.not_recomputed}.")
     lines += [f"PROBLEM: {problem}" for problem in audit.problems]
     return "\n".join([*lines, f"The audit {'is ' * (audit.verdict == 'incomplete')}{audit.verdict}."])
 

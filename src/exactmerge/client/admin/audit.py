@@ -29,8 +29,8 @@ from exactmerge.codec.head import encode_head
 from exactmerge.codec.head_patch import apply_head_patch
 from exactmerge.codec.patch import apply_patch, decode_grid, plain_grid
 from exactmerge.codec.upload import read_record
-from exactmerge.errors import Damaged, Refused, quote
-from exactmerge.formats.api import CopyCheck
+from exactmerge.errors import Damaged, Refused, Unavailable, quote
+from exactmerge.formats.api import CopyCheck, ModelStatus, VersionStatus
 from exactmerge.formats.documents import decode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt, Receipts
@@ -89,14 +89,21 @@ class _Sum:
     def __init__(self, layout: Layout, matrix: int) -> None:
         self._total: Float64Matrix | None = None  # of the factors that no longer fitted the stacks
         self.started = np.zeros(layout.head_rank(matrix))
+        # What the adapters that sites pulled lack of the head's `b`, since float32 holds it divided by their scale.
+        self.shortfall = np.zeros((layout.matrices[matrix].rows, layout.head_rank(matrix)))
         self.magnitude = 0.0
         self._left: list[Float64Matrix] = []
         self._right: list[Float64Matrix] = []
 
-    def add(self, factors: Factors, weight: float) -> None:
+    def add(self, factors: Factors, head: Head, weight: float) -> None:
         self._left.append(weight * factors.scale * factors.b.astype(np.float64))
         self._right.append(factors.a.astype(np.float64))
         self.started[: factors.start_rank] += weight
+        start = head.b[:, : factors.start_rank].astype(np.float64)
+        with np.errstate(all="ignore"):
+            lacking = start - factors.scale * (start / factors.scale).astype(np.float32).astype(np.float64)
+        if np.isfinite(lacking).all():
+            self.shortfall[:, : start.shape[1]] += weight * lacking
         self.magnitude += float(np.linalg.norm(self._left[-1], axis=0) @ np.linalg.norm(self._right[-1], axis=1))
         if sum(map(len, self._right)) >= STACK_COLUMNS:
             product = np.hstack(self._left) @ np.vstack(self._right)
@@ -145,6 +152,7 @@ class _Recomputation:
             self._spans |= {"old grid": before.spans("grid"), "patch": version.spans("patch")}
             self._spans["head patch"] = version.spans("head_patch")
         self.rounding_norms: dict[str, float] = {}  # by site, from its upload's cover
+        self.update_norms: dict[int, float] = {}  # by matrix
         self.problems: list[str] = []
         self.matrices: list[MatrixCheck] = []
 
@@ -180,10 +188,12 @@ class _Recomputation:
 
         largest = max(spec.rows * spec.columns for spec in self._layout.matrices)
         async with workers(PIECE_BYTES * largest) as pool:
-            await together(lane() for _ in range(min(GROUPS_AT_ONCE, jobs_at_once(PIECE_BYTES * largest))))
-        for _, (outcome, problems) in sorted(found.items()):
-            self.matrices.append(outcome)
-            self.problems += problems
+            try:
+                await together(lane() for _ in range(min(GROUPS_AT_ONCE, jobs_at_once(PIECE_BYTES * largest))))
+            finally:  # What was found stands, even if the rest cannot be read.
+                for _, (outcome, problems) in sorted(found.items()):
+                    self.matrices.append(outcome)
+                    self.problems += problems
 
     async def _add_all(
         self, counted: Sequence[Counted], sums: dict[int, _Sum], heads: dict[int, Head], pool: Executor
@@ -208,7 +218,7 @@ class _Recomputation:
                     self.problems.append(f"the upload of {quote(upload.site)} does not match its receipt or its start")
                 for (matrix, total), record in zip(sums.items(), records, strict=True):
                     if factors := read_record(record, self._layout, matrix, heads[matrix]):
-                        total.add(factors, upload.weight)
+                        total.add(factors, heads[matrix], upload.weight)
 
         await asyncio.get_running_loop().run_in_executor(pool, add)
 
@@ -246,25 +256,33 @@ class _Recomputation:
             shared = np.full(original.shape, np.inf, dtype)
         left, right, blocks = np.hstack([old_b, -b]), np.vstack([old_a, a]), []
         for rows, difference in summed.updates(old_b, old_a):
-            norms = [_norm(difference), _norm(old_residual[rows])]
+            shortfall = summed.shortfall[rows] @ old_a
+            norms = [_norm(difference), _norm(difference + shortfall), _norm(old_residual[rows])]
             difference += old_residual[rows]
             difference -= residual[rows]
             difference += left[rows] @ right
             # What sites download must be those same weights.
             unrounded = original[rows].astype(np.float64)
             unrounded += residual[rows]
-            norms += [_norm(difference), _norm(unrounded)]
+            norms += [_norm(difference), _norm(difference + shortfall), _norm(unrounded)]
             unrounded -= shared[rows].astype(np.float64)
             blocks.append([*norms, _norm(unrounded)])
-        update_norm, old_norm, error, base_norm, base_error = (math.hypot(*each) for each in zip(*blocks, strict=True))
+        totals = (math.hypot(*each) for each in zip(*blocks, strict=True))
+        from_head, from_pulled, old_norm, off_head, off_pulled, base_norm, base_error = totals
+        # An update is measured from the adapter as it was pulled. Releases up to 0.5.0 measured it from the head.
+        error, update_norm = min((off_pulled, from_pulled), (off_head, from_head))
 
         magnitude = summed.magnitude + old_norm + float(np.linalg.norm(old_b, axis=0).sum())
         exact = error <= TOLERANCE * update_norm + ROUNDING * magnitude
         if not exact:
             problems.append(f"{spec.module} is off by {error:.3g}, where the exact mean update is {update_norm:.3g}")
-        limits = finfo(dtype if grid else max(dtype, original.dtype, key=lambda each: finfo(each).eps))  # type: ignore[no-untyped-call]
+        # Where the terms cancel, the manifest's norm is as good as this one.
+        noise, stated = ROUNDING * magnitude, self._version.manifest.matrices[matrix].update_norm
+        self.update_norms[matrix] = min(max(stated, update_norm - noise), update_norm + noise)
+        limits = [finfo(each) for each in ((dtype,) if grid else (dtype, original.dtype))]  # type: ignore[no-untyped-call]
+        eps, least = max(float(each.eps) for each in limits), max(float(each.smallest_subnormal) for each in limits)
         base_norm += float(np.linalg.norm(b))  # A grid's step follows the merged weights.
-        if not base_error <= float(limits.eps) * base_norm + float(limits.smallest_subnormal) * shared.size**0.5:
+        if not base_error <= eps * base_norm + least * shared.size**0.5:
             problems.append(f"{spec.module}: the base that sites get is not the merged weights, rounded")
         if not self._patches_hold(matrix, data):
             problems.append(f"{spec.module}: the patches do not lead to the head and the grid")
@@ -289,7 +307,7 @@ class _Recomputation:
         return True
 
 
-def _paper_problems(version: Version, receipts: Receipts, copies: list[CopyCheck]) -> Iterator[str]:
+def _paper_problems(version: Version, receipts: Receipts) -> Iterator[str]:
     manifest, counted = version.manifest, receipts.counted
     if (manifest.sites, manifest.examples) != (len(counted), sum(receipt.examples for receipt in counted)):
         yield "the manifest's totals do not match the receipts"
@@ -297,59 +315,115 @@ def _paper_problems(version: Version, receipts: Receipts, copies: list[CopyCheck
         yield "a site is counted twice"
     if any(receipt.round != version.number for receipt in counted):
         yield "an upload of another round is counted"
+
+
+def _copy_problems(copies: list[CopyCheck], dropped: Sequence[Receipt]) -> Iterator[str]:
+    needless = {receipt.upload for receipt in dropped}
     for copy in copies:
         if copy.state == "damaged":
-            yield f"the copy of blob {copy.blob} on {copy.node} was damaged; the cluster is replacing it"
+            yield f"the copy of blob {copy.blob} on {copy.node} was damaged; the cluster replaces it from a good one"
+        elif copy.state == "lost" and copy.blob not in needless:
+            yield f"no node has a good copy of blob {copy.blob}; only a backup can bring it back"
+
+
+def _kept(status: ModelStatus) -> dict[int, VersionStatus]:
+    return {item.version: item for item in (*status.versions, status.held) if item}
+
+
+class _Findings:
+    """Of one version. They stand even if the audit cannot be taken to its end."""
+
+    def __init__(self, admin: Admin, model: str, kept: Mapping[int, VersionStatus], number: int) -> None:
+        self._admin, self._model, self._kept, self._number = admin, model, kept, number
+        self.copies: list[CopyCheck] = []
+        self.receipts = Receipts(())
+        self.problems: list[str] = []
+        self.matrices: list[MatrixCheck] = []
+
+    @property
+    def counted(self) -> list[Counted]:
+        total = sum(receipt.examples for receipt in self.receipts.counted)
+        return [
+            Counted(item.site, item.examples, item.examples / total, item.upload, item.rounding_error)
+            for item in self.receipts.counted
+        ]
+
+    @property
+    def _before(self) -> int:
+        restores = self._kept[self._number].restores
+        return max(0, self._number - 1) if restores is None else restores
+
+    def expired(self, kept: Mapping[int, VersionStatus]) -> str | None:
+        """Why the weights cannot be checked, if the cluster keeps only these versions."""
+        if self._number not in kept:
+            return "it is no longer kept (keep_versions)"
+        if self._before not in kept:
+            return f"version {self._before}, which it was made from, is no longer kept (keep_versions)"
+        if kept[self._number].sites and not kept[self._number].uploads_kept:
+            return "its uploads have been deleted (keep_uploads)"
+        return None
+
+    def _load(self, number: int) -> Version:
+        return self._admin.run(get_version(self._admin.transport, self._model, number, self._kept[number].manifest))
+
+    def gather(self) -> None:
+        admin, number = self._admin, self._number
+        self.copies = admin.check_copies(self._model, number)  # First, since any read repairs the damage that it meets.
+        audited = self._load(number)
+        path = route("models", self._model, "versions", number, "receipts")
+        self.receipts = admin.run(admin.transport.get(path, Receipts))
+        self.problems += _paper_problems(audited, self.receipts)
+        if number - 1 in self._kept and audited.manifest.parent != self._kept[number - 1].manifest:
+            self.problems.append(f"its parent is not version {number - 1}")
+        if not self.expired(self._kept):
+            self._recompute(audited)
+
+    def _recompute(self, audited: Version) -> None:
+        admin, counted = self._admin, self.counted
+        layout = admin.run(get_origin(admin.transport, audited.manifest)).layout
+        job = _Recomputation(admin.transport, layout, self._load(0), self._load(self._before), audited)
+        try:
+            with admin.progress_bar("audit", sum(spec.size for spec in layout.matrices)) as bar, one_blas_thread():
+                admin.run(job.run(counted, bar))
+        finally:
+            self.problems += job.problems
+            self.matrices = job.matrices
+        combined = math.hypot(*(item.weight * job.rounding_norms[item.site] for item in counted))
+        stated = audited.manifest.rounding_error * (math.hypot(*job.update_norms.values()) or 1.0)
+        if not math.isclose(combined, stated, rel_tol=1e-3):
+            self.problems.append("the rounding error that it states does not follow from those of its uploads")
+
+    def all_problems(self) -> list[str]:
+        return list(dict.fromkeys((*_copy_problems(self.copies, self.receipts.dropped), *self.problems)))
 
 
 def audit(admin: Admin, model: str, version: int | None = None) -> Audit:
-    transport, status = admin.transport, admin.model_status(model)
-    kept = {item.version: item for item in (*status.versions, status.held) if item}
+    status = admin.model_status(model)
+    kept = _kept(status)
     number = status.version if version is None else version
     if number is None or number not in kept:
         raise Refused(f"model {model} has no version {number}; it keeps {', '.join(map(str, kept))}", "not_found")
-
-    def load(wanted: int) -> Version:
-        return admin.run(get_version(transport, model, wanted, kept[wanted].manifest))
-
-    copies = admin.check_copies(model, number)  # First, since any read repairs the damage that it meets.
-    audited = load(number)
-    receipts = admin.run(transport.get(route("models", model, "versions", number, "receipts"), Receipts))
-    total = sum(receipt.examples for receipt in receipts.counted)
-    counted = [
-        Counted(item.site, item.examples, item.examples / total, item.upload, item.rounding_error)
-        for item in receipts.counted
-    ]
-    problems, restores = list(_paper_problems(audited, receipts, copies)), audited.manifest.restores
-    if number - 1 in kept and audited.manifest.parent != kept[number - 1].manifest:
-        problems.append(f"its parent is not version {number - 1}")
-
-    before, obstacle, matrices = max(0, number - 1) if restores is None else restores, None, []
-    if before not in kept:
-        obstacle = f"version {before}, which it was made from, is no longer kept (keep_versions)"
-    elif counted and not kept[number].uploads_kept:
-        obstacle = "its uploads have been deleted (keep_uploads)"
-    else:
-        layout = admin.run(get_origin(transport, audited.manifest)).layout
-        job = _Recomputation(transport, layout, load(0), load(before), audited)
-        with admin.progress_bar("audit", sum(spec.size for spec in layout.matrices)) as bar, one_blas_thread():
-            admin.run(job.run(counted, bar))
-        problems, matrices = list(dict.fromkeys(problems + job.problems)), job.matrices
-        combined = math.hypot(*(item.weight * job.rounding_norms[item.site] for item in counted))
-        stated = audited.manifest.rounding_error * (math.hypot(*(check.update_norm for check in matrices)) or 1.0)
-        if not math.isclose(combined, stated, rel_tol=1e-3):
-            problems.append("the rounding error that it states does not follow from those of its uploads")
+    found = _Findings(admin, model, kept, number)
+    obstacle = found.expired(kept)
+    try:
+        found.gather()
+    except (Refused, Unavailable) as error:
+        if found.all_problems():
+            obstacle = str(error)
+        elif (obstacle := found.expired(_kept(admin.model_status(model)))) in (None, found.expired(kept)):
+            raise  # It was not for something that expired meanwhile.
+    problems = found.all_problems()
     return Audit(
         model=model,
         version=number,
-        manifest=audited.digest,
+        manifest=kept[number].manifest,
         verdict="failed" if problems else "incomplete" if obstacle else "passed",
         problems=problems,
         not_recomputed=obstacle,
-        restores=restores,
-        counted=counted,
-        dropped=list(receipts.dropped),
-        copies=copies,
-        matrices=matrices,
-        rounding_error=audited.manifest.rounding_error,
+        restores=kept[number].restores,
+        counted=found.counted,
+        dropped=list(found.receipts.dropped),
+        copies=found.copies,
+        matrices=found.matrices,
+        rounding_error=kept[number].rounding_error,
     )
