@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
+from exactmerge.formats.names import check_site_name
 from exactmerge.rounds import admin, backup, retention, superseding, tokens
 from exactmerge.rounds.facts import Enrolment, Placed
 from exactmerge.rounds.ledger import Put, Transaction
@@ -179,3 +180,13 @@ def test_a_revoked_token_stays_dead_after_a_restore_on_empty_disks():
     first.commit(admin.set_token(first.view(), "m", "x", None, 0))
     restore_in_place(second, taken)
     assert second.model().sites["x"].token_hash is None
+
+
+def test_a_name_that_only_a_later_python_can_print_spoils_no_backup():
+    site = "\U0003a000 clinic"  # No Unicode has it yet.
+    toy = Toy(sites=[check_site_name(site)])
+    before = snapshot(toy)
+    before.models[0].check()
+    rotation = Transaction((), (Put(f"site/m/{site}", encode(Enrolment("new"))),))
+    assert toy.commit(admin.logged(rotation, 0, "rotate_token", f"m: '{site}'"))
+    assert superseding.lacks(before, snapshot(toy), {}) is None

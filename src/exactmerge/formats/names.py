@@ -24,11 +24,17 @@ def check_name(name: str, what: str) -> str:
     return name
 
 
+def _is_printable(character: str) -> bool:
+    """A later Python knows more characters, and a name that it has enrolled must be one for this Python too."""
+    is_reserved = "\ufdd0" <= character <= "\ufdef" or ord(character) & 0xFFFE == 0xFFFE
+    return character.isprintable() or (unicodedata.category(character) == "Cn" and not is_reserved)
+
+
 def check_site_name(name: str) -> str:
     """A site's name is free text in any script. Returns it in the form that is stored."""
     name = unicodedata.normalize("NFC", name)
-    fits = 0 < len(name) <= limits.NAME_CHARACTERS and name.isprintable() and name == name.strip()
-    if not fits or "/" in name or name in (".", ".."):
+    fits = 0 < len(name) <= limits.NAME_CHARACTERS and name == name.strip()
+    if not (fits and (name.isprintable() or all(map(_is_printable, name)))) or "/" in name or name in (".", ".."):
         raise Refused(
             f"{quote(name)} is not a valid site name: use 1 to {limits.NAME_CHARACTERS} printable characters, "
             "with no slash and no space at either end"

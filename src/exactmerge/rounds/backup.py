@@ -12,10 +12,10 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from exactmerge.errors import Refused, Unavailable
+from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.api import Action, Digest, Policy
 from exactmerge.formats.documents import Document, encode
-from exactmerge.formats.names import check_name, check_site_name
+from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import RoundMetrics
 from exactmerge.rounds import admin, history, rules, tokens
@@ -85,7 +85,8 @@ class SavedModel(Document, frozen=True):
     def check(self) -> None:
         check_name(self.name, "model")
         for site in (*self.sites, *self.entries):
-            check_site_name(site)
+            if not site or "/" in site:  # What else a name may hold was settled by the node that enrolled it.
+                raise Refused(f"the backup of model {self.name} has a site {quote(site)}, which is no valid name")
         listed = {(blob.round, blob.hash) for blob in self.blobs}
         needed = {(0, self.round.layout), *((number, version.blob) for number, version in self.versions.items())}
         named = self.round.model_id.isascii() and self.round.model_id.isalnum()

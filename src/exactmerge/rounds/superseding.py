@@ -13,6 +13,11 @@ from exactmerge.rounds.retention import LOG_LINES
 from exactmerge.rounds.tokens import ENDINGS
 
 
+def _escaped(text: str) -> str:
+    """Which characters of a quoted name are escaped depends on the Python that quoted it."""
+    return text.encode("ascii", "backslashreplace").decode()
+
+
 def _went_back(was: SavedModel, news: Sequence[Action]) -> list[Position]:
     """Where the model has been put since, leaving out all up to a restore of this very position."""
     positions, own = put_back_at(news, was.name), was.position
@@ -58,11 +63,11 @@ def _lacks_of_round(
 
 
 def _lacks_of_tokens(was: SavedModel, now: SavedModel, news: Sequence[Action], went_back: bool) -> Iterator[str]:
-    ended = {line.detail for line in news if line.action in ENDINGS}
-    readmitted = {line.detail for line in news if line.action == "rotate_token"}
+    ended = {_escaped(line.detail) for line in news if line.action in ENDINGS}
+    readmitted = {_escaped(line.detail) for line in news if line.action == "rotate_token"}
     for site, enrolment in was.sites.items():
         token_hash = now.sites[site].token_hash
-        is_explained = f"{was.name}: {quote(site)}" in (readmitted if token_hash else ended)
+        is_explained = _escaped(f"{was.name}: {quote(site)}") in (readmitted if token_hash else ended)
         if token_hash != enrolment.token_hash and (token_hash or went_back) and not is_explained:
             yield f"the end of a token of site {quote(site)} of model {was.name}"
 
@@ -70,18 +75,19 @@ def _lacks_of_tokens(was: SavedModel, now: SavedModel, news: Sequence[Action], w
 def _lacks_of_settings(was: SavedModel, now: SavedModel, news: Sequence[Action]) -> Iterator[str]:
     """Each must be as it was, or as the admin has set it since."""
     lead = f"{was.name}: "
-    done = {(line.action, line.detail.removeprefix(lead)) for line in news if line.detail.startswith(lead)}
+    done = {(line.action, _escaped(line.detail).removeprefix(lead)) for line in news if line.detail.startswith(lead)}
     for number in sorted(set(was.pins) ^ set(now.pins)):
         action, undone = ("pin", "unpinning") if number in now.pins else ("unpin", "pin")
         if (action, f"version {number}") not in done:
             yield f"the {undone} of version {number} of model {was.name}"
     policies = [f", {detail}, " for action, detail in done if action == "set_policy"]
     for field, value in asdict(now.policy).items():
-        if value != getattr(was.policy, field) and not any(f", {field}={value}, " in each for each in policies):
+        setting = _escaped(f", {field}={value}, ")
+        if value != getattr(was.policy, field) and not any(setting in each for each in policies):
             yield f"another {field} in the policy of model {was.name}"
     for site, enrolment in was.sites.items():
         cap = now.sites[site].max_examples
-        if cap != enrolment.max_examples and ("cap_site", f"{quote(site)} at {cap}") not in done:
+        if cap != enrolment.max_examples and ("cap_site", _escaped(f"{quote(site)} at {cap}")) not in done:
             yield f"another cap of site {quote(site)} of model {was.name}"
 
 
