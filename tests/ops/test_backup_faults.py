@@ -10,7 +10,7 @@ from exactmerge.client.admin import backup
 from exactmerge.client.admin.backup import back_up, restore, verify
 from exactmerge.rounds.backup import Backup
 from tests.client.federation import Federation
-from tests.ops.test_backup import push
+from tests.ops.test_backup import admin_of, push
 from tests.ops.test_going_back import replace_with_backup
 
 
@@ -61,6 +61,18 @@ def test_a_revoked_token_stays_dead_when_its_model_is_restored_in_place(federati
     back_up(federation.admin, folder)
 
 
+def test_a_restore_adds_no_log_lines_of_a_model_that_it_leaves_alone(federation, folder, start_cluster):
+    admin, other = federation.admin, admin_of(start_cluster(nodes=1))
+    back_up(admin, federation.folder / "early")
+    admin.create_model("spare", federation.base)
+    admin.set_policy(federation.model, hold=True)
+    back_up(admin, folder)
+    restore(other, federation.folder / "early")
+    assert restore(other, folder).restored == ("spare",)
+    with pytest.raises(Refused, match="another hold"):
+        back_up(other, folder)
+
+
 def test_a_faulty_snapshot_does_not_replace_the_last_backup(federation, folder, monkeypatch):
     federation.advance()
     back_up(federation.admin, folder)
@@ -93,7 +105,7 @@ def test_all_else_is_saved_if_an_upload_is_lost_during_the_run_or_in_both_places
 @pytest.mark.parametrize("version", [1, 2])
 def test_a_lost_version_does_not_keep_the_rest_from_being_saved(federation, folder, version):
     admin, model = federation.admin, federation.model
-    federation.site("a")
+    push(federation, "a")
     back_up(admin, folder)
     admin.rotate_token(model, "a")
     federation.advance(2)

@@ -35,14 +35,13 @@ def _has_version(was: SavedModel, now: SavedModel, positions: Sequence[Position]
 def _lacks_of_round(
     was: SavedModel, now: SavedModel, receipts: Receipts | None, positions: Sequence[Position]
 ) -> Iterator[str]:
-    """Of the round that was under way. `receipts` are those of its version, if that is published and kept."""
+    """Of the round that was under way. `receipts` are those of its version, if they can still be read."""
     number, own = was.round.number, was.position
     where = f"round {number} of model {was.name}"
     if now.version == was.version:
         accepted = {site: entry.upload for site, entry in now.uploads.items()}
         set_aside, restores = set(filter(now.sets_aside, was.uploads)), now.round.restores
-    elif number in now.versions:
-        receipts = receipts or Receipts(())
+    elif receipts and number in now.versions:
         accepted = {receipt.site: receipt.upload for receipt in (*receipts.counted, *receipts.dropped)}
         set_aside, restores = {receipt.site for receipt in receipts.dropped}, now.versions[number].restores
     else:  # Only the log can still tell whether the round went on from all that the old backup has of it.

@@ -23,7 +23,7 @@ from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.body import Body
 from exactmerge.client.http.download import Progress, together
 from exactmerge.client.http.transport import Transport, route
-from exactmerge.errors import Damaged, Refused, Unavailable, quote
+from exactmerge.errors import Damaged, Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import pack
 from exactmerge.formats.api import ModelStatus
 from exactmerge.formats.documents import Document, decode, encode
@@ -174,12 +174,11 @@ async def _fetch(transport: Transport, folder: Path, sizes: dict[BlobId, int], p
 
 def _check_supersedes(admin: Admin, folder: Path, old: Backup, new: Backup) -> None:
     """A nightly job that meets an empty or rolled-back cluster must not overwrite the last good backup."""
-    receipts = {
-        model.round.model_id: admin.run(
-            admin.transport.get(route("models", model.name, "versions", number, "receipts"), Receipts)
-        )
-        for model, number in superseding.ended_rounds(old, new)
-    }
+    receipts = {}
+    for model, number in superseding.ended_rounds(old, new):
+        path = route("models", model.name, "versions", number, "receipts")
+        with contextlib.suppress(Unavailable):  # The log then decides, as for a version that has expired.
+            receipts[model.round.model_id] = admin.run(admin.transport.get(path, Receipts))
     if missing := superseding.lacks(old, new, receipts):
         raise Refused(f"{folder} holds {missing}, which this cluster lacks; back up to another folder", "conflict")
 
@@ -353,12 +352,6 @@ def _is_there(saved: SavedModel, present: ModelStatus | None) -> bool:
 
 def _warn_of_restore(admin: Admin, model: SavedModel) -> None:
     """The cluster may not know what came after the backup, so only the admin can judge these."""
-    valid = {site for site, enrolment in model.sites.items() if enrolment.token_hash}
-    if ended := [site.name for site in admin.sites(model.name) if site.revoked and site.name in valid]:
-        log.warning(
-            "the backup's tokens of %s were revoked or rotated since, and stay dead; `site rotate` lets a site back in",
-            listed(ended, 100),
-        )
     log.warning(
         "tokens of %s that were revoked or rotated since the backup work again, unless that was on this cluster; "
         "revoke or rotate them once more",
@@ -372,6 +365,12 @@ def _warn_of_restore(admin: Admin, model: SavedModel) -> None:
         model.name,
         model.round.number,
     )
+    valid = {site for site, enrolment in model.sites.items() if enrolment.token_hash}
+    if ended := [site.name for site in admin.sites(model.name) if site.revoked and site.name in valid]:
+        log.warning(
+            "the backup's tokens of %s were revoked or rotated since, and stay dead; `site rotate` lets a site back in",
+            listed(ended, 100),
+        )
 
 
 def restore(admin: Admin, source: str | Path, models: Sequence[str] = ()) -> Summary:
@@ -400,20 +399,24 @@ def _restore(admin: Admin, folder: Path, models: Sequence[str]) -> Summary:
 
     if lacking:
         begin(lacking[0])  # Nodes may refuse the models' format, so that comes before anything that would stay.
-        subjects = ("",) if lacking == backup.models else tuple(f"{model.name}: " for model in lacking)
-        lines = [line for line in backup.log if line.detail.startswith(subjects)]
+        subjects = ("",) if chosen == backup.models else tuple(f"{model.name}: " for model in lacking)
+        left = tuple(f"{model.name}: " for model in chosen if model not in lacking)  # They may lack those changes.
+        lines = [line for line in backup.log if line.detail.startswith(subjects) and not line.detail.startswith(left)]
         admin.run(transport.ask("POST", route("restore", "log"), object, lines, WORK_S))
-    for model in lacking:
-        wanted = begin(model)
-        try:
-            with admin.progress_bar(model.name, sum(blob.size for blob in wanted)) as bar:
-                admin.run(_send(transport, folder, model, wanted, bar))
-        except Refused as refusal:  # A node that was frozen may have ended an earlier attempt meanwhile.
-            if refusal.code != "conflict" or not _is_there(model, _present(admin, model.name)):
-                raise
-        admin.run(transport.ask("POST", route("restore", "models", "finish"), object, model, WORK_S))
-        moved_bytes += sum(blob.size for blob in wanted)
-        _warn_of_restore(admin, model)
+    restored: list[str] = []
+    with unless_landed(lambda: f"{', '.join(restored)} was restored" if restored else None):
+        for model in lacking:
+            wanted = begin(model)
+            try:
+                with admin.progress_bar(model.name, sum(blob.size for blob in wanted)) as bar:
+                    admin.run(_send(transport, folder, model, wanted, bar))
+            except Refused as refusal:  # A node that was frozen may have ended an earlier attempt meanwhile.
+                if refusal.code != "conflict" or not _is_there(model, _present(admin, model.name)):
+                    raise
+            admin.run(transport.ask("POST", route("restore", "models", "finish"), object, model, WORK_S))
+            moved_bytes += sum(blob.size for blob in wanted)
+            restored.append(model.name)
+            _warn_of_restore(admin, model)
     left_out = tuple(model for model in backup.deleted_models if model.round.model_id not in picked)
     summary = _summary(folder, replace(backup, models=chosen, deleted_models=left_out), moved_bytes)
-    return replace(summary, restored=tuple(model.name for model in lacking))
+    return replace(summary, restored=tuple(restored))
