@@ -10,6 +10,7 @@ go.
 **Fix.** A node tells good, damaged, absent and unknown apart. An absent copy gives no row, and the copies that took its
 place are read in a further pass.
 
-**Test.** `tests/ops/test_audit_verdicts.py`: `test_a_copy_that_its_node_has_rightly_let_go_is_not_called_damaged`.
+**Test.** `tests/ops/test_audit_verdicts.py`: `test_a_copy_that_moves_during_the_check_is_read_where_it_went`.
+A first test drained real nodes beside a loop of checks. It passed without the fix too, so this one picks the moment.
 
 **Cost.** Nothing.

@@ -1,6 +1,8 @@
 """An audit fails for a loss, and for nothing that is in order."""
 
+import asyncio
 from pathlib import Path
+from types import SimpleNamespace
 
 import ml_dtypes
 import numpy as np
@@ -10,9 +12,12 @@ from safetensors.numpy import load_file, save_file
 from exactmerge import Admin, Factors, Site
 from exactmerge.client.admin import audit as auditing
 from exactmerge.client.admin.audit import audit
+from exactmerge.rounds.facts import Copies
+from exactmerge.server.gateway.models import check_copies
 from tests.client.federation import Federation
 from tests.ops.test_backup_faults import copies, spoil
 from tests.ops.tools import until
+from tests.rounds.toy import Toy
 
 
 def test_a_version_of_which_a_part_is_lost_fails_every_audit(start_cluster, tmp_path):
@@ -47,20 +52,26 @@ def test_inputs_that_expire_during_the_audit_leave_it_incomplete(federation, mon
     assert audit(admin, model).verdict == "incomplete"
 
 
-def test_a_copy_that_its_node_has_rightly_let_go_is_not_called_damaged(start_cluster, tmp_path):
-    federation = Federation(start_cluster(nodes=4), tmp_path)
-    admin, model, seen = federation.admin, federation.model, set()
-    federation.advance()
+def test_a_copy_that_moves_during_the_check_is_read_where_it_went():
+    toy = Toy(nodes="abcd")
+    services = SimpleNamespace(view=toy.view())
+    blob = toy.model().blob("result0", 0)
 
-    def is_drained(name):
-        seen.update(copy.state for version in (0, 1) for copy in admin.check_copies(model, version))
-        return any(node.name == name and node.state == "drained" for node in admin.status().nodes)
+    async def examine(node, asked, _):
+        if (node, asked) != ("a", blob):
+            return "good"
+        toy.put(blob.key("version"), Copies("version", 1, tuple("bcd")))  # as in a drain
+        return "absent"
 
-    for node in federation.cluster.nodes[:2]:
-        admin.drain(node.name)
-        until(lambda node=node: is_drained(node.name), "the drain")
-        admin.undrain(node.name)
-    assert seen <= {"good", "unreachable"}
+    async def sync():
+        services.view = toy.view()
+
+    services.store, services.mirror = (
+        SimpleNamespace(reader=SimpleNamespace(examine=examine)),
+        SimpleNamespace(sync=sync),
+    )
+    rows = asyncio.run(check_copies(SimpleNamespace(model=toy.model(), number=lambda _: 0, services=services)))
+    assert {row.node: row.state for row in rows if row.blob == blob.hash} == dict.fromkeys("bcd", "good")
 
 
 def small_model(cluster, folder, tensors, sites, **options):
