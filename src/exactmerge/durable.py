@@ -1,7 +1,10 @@
 """Making files outlast a power cut."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
+
+LEAST_ROOM_BYTES = 16 << 10
 
 
 def sync(path: Path) -> None:
@@ -23,3 +26,33 @@ def write_private(path: Path, content: str | bytes) -> None:
         os.fsync(file.fileno())
     unfinished.replace(path)
     sync(path.parent)
+
+
+def write_reserved(path: Path, content: bytes) -> None:
+    """The same, and it works on a full disk: the file trades places with a spare, and both have room to grow.
+
+    That room is spaces at the end, which a reader must ignore.
+    """
+    spare, leaving = path.with_name(f".{path.name}.spare"), path.with_name(f".{path.name}.old")
+    path.parent.mkdir(parents=True, exist_ok=True)
+    room = max(LEAST_ROOM_BYTES, 2 ** (3 * len(content) // 2).bit_length())
+    _overwrite(spare, content, room)
+    leaving.unlink(missing_ok=True)
+    with suppress(FileNotFoundError):
+        os.link(path, leaving)
+    spare.replace(path)
+    with suppress(FileNotFoundError):
+        leaving.replace(spare)
+    sync(path.parent)
+    _overwrite(spare, b"", room)
+
+
+def _overwrite(path: Path, content: bytes, room: int) -> None:
+    """In place. The file then has `room` bytes, or as many as the disk allows."""
+    with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
+        size = os.fstat(file.fileno()).st_size
+        file.write(content.ljust(min(size, room)))
+        file.truncate()
+        with suppress(OSError):
+            os.write(file.fileno(), b" " * (room - file.tell()))
+        os.fsync(file.fileno())

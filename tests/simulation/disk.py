@@ -147,6 +147,13 @@ class Disk(Files):
         self._folder(path.parent)[path.name] = inode
         self.sync_folder(path.parent)
 
+    def write_reserved(self, path: Path, data: bytes) -> None:
+        self.make_folder(path.parent)
+        inode = Inode(bytearray(data), unsynced_bytes=len(data))
+        OpenFile(self, inode).sync()
+        self._folder(path.parent)[path.name] = inode
+        self.sync_folder(path.parent)
+
     def rename(self, path: Path, target: Path) -> None:
         self._folder(target.parent)[target.name] = self._inode(path)
         self.remove(path)

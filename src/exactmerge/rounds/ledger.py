@@ -78,7 +78,8 @@ class Ledger(Protocol):
     def watch(self, after: int) -> AsyncGenerator[list[Change], None]:
         """Every later change, in order, in batches of whole revisions.
 
-        It may lag without bound. It ends only by raising `Unavailable`, as when that history is compacted.
+        It may lag without bound. It ends only by raising `Unavailable`, as when that history is compacted or
+        replaced.
         """
 
     async def grant(self, ttl_s: int) -> int:
@@ -91,6 +92,6 @@ class Ledger(Protocol):
         """Forget the history before a revision. Repeating it is harmless."""
 
     def suspect(self) -> None:
-        """The member in use seems stale or stuck, so later calls should try another."""
+        """The member that gave the last snapshot seems stale, damaged or stuck, so later calls try another."""
 
     async def close(self) -> None: ...

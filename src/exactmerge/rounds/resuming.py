@@ -2,20 +2,22 @@
 
 The node remembers each model as a backup would list it. A ledger at one of the recent versions is taken as it is. An
 older one lists versions that the disks have let go, so its model resumes from the newest version that the node saw.
+An operator may try several copies in turn, so a note keeps what an accepted ledger lacks until its model moves on.
 """
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
+from typing import NamedTuple
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin, backup
 from exactmerge.rounds.backup import Backup, SavedModel
 from exactmerge.rounds.facts import Copies, Round, blob_prefix
-from exactmerge.rounds.ledger import Delete, Put, Transaction
+from exactmerge.rounds.ledger import Delete, Guard, NotWritten, Put, Transaction
 from exactmerge.rounds.view import Model, View
 
 ACTION = "accept_ledger"
@@ -23,16 +25,69 @@ ACTION = "accept_ledger"
 Rule = Callable[[View], Transaction | None]
 
 
-def note(view: View, now: float) -> Backup:
+class Ended(NamedTuple):
+    """A token that was revoked or rotated."""
+
+    model_id: str
+    site: str
+    token_hash: str
+
+
+class Note(Backup, frozen=True):
+    left: tuple[SavedModel, ...] = ()  # as they were before a ledger was accepted that lacks them or their versions
+    ended: tuple[tuple[Ended, bool], ...] = ()  # each with whether its site may have used a token
+
+    @property
+    def furthest(self) -> list[SavedModel]:
+        return list({saved.round.model_id: saved for saved in (*self.models, *self.left)}.values())
+
+
+def _is_left_behind(view: View, saved: SavedModel) -> bool:
+    """Whether the ledger lacks the model, or has it where an acceptance put it back to."""
+    model = view.models.get(saved.name)
+    if model is None or model.round.model_id != saved.round.model_id:
+        return saved.round.model_id not in view.deletions
+    if model.version >= saved.version:
+        return False
+    moves = [(line.action, backup.went_back_to([line], saved.name)) for line in view.log.values()]
+    return [move for move in moves if move[1]][-1:] == [(ACTION, [model.version])]
+
+
+def _ended(view: View, before: Note | None) -> dict[Ended, bool]:
+    """A token that the ledger has as valid is left out: a restore, or the admin, has brought it back."""
+    ended = {token: used for token, used in (before.ended if before else ()) if token.model_id not in view.gone}
+    for model in view.models.values():
+        for site, enrolment in model.sites.items():
+            for token_hash in enrolment.ended:
+                ended[Ended(model.round.model_id, site, token_hash)] = not enrolment.unused
+            if enrolment.token_hash:
+                ended.pop(Ended(model.round.model_id, site, enrolment.token_hash), None)
+    return ended
+
+
+def note(view: View, now: float, before: Note | None = None) -> Note:
     """What to remember."""
     whole = backup.snapshot(view, now)
-    return replace(whole, log=[line for line in whole.log if line.action == ACTION])
+    return Note(
+        **asdict(replace(whole, log=[line for line in whole.log if line.action == ACTION])),
+        left=tuple(saved for saved in (before.furthest if before else ()) if _is_left_behind(view, saved)),
+        ended=tuple(_ended(view, before).items()),
+    )
 
 
-def steps(noted: Backup, now: float) -> Iterator[Rule]:
+def steps(noted: Note, now: float) -> Iterator[Rule]:
     """In order. Each may be repeated, and by several nodes at once."""
-    for seen in noted.models:
+    yield from (partial(_end_token, token=token, was_used=used, now=now) for token, used in noted.ended)
+    for seen in noted.furthest:
         yield from _Mending(seen, frozenset(noted.log), now).steps()
+
+
+def _end_token(view: View, token: Ended, was_used: bool, now: float) -> Transaction | None:
+    for model in view.models.values():
+        enrolment = model.sites.get(token.site) if model.round.model_id == token.model_id else None
+        if model.version >= 0 and enrolment and enrolment.token_hash == token.token_hash:
+            return admin.set_token(view, model.name, token.site, None, now, was_used)
+    return None
 
 
 @dataclass(frozen=True)
@@ -43,7 +98,7 @@ class _Mending:
 
     def steps(self) -> Iterator[Rule]:
         seen = self.seen
-        yield from (partial(self._end_token, site=site) for site in seen.sites)
+        yield from (partial(self._end_older_token, site=site) for site in seen.sites)
         # Listed first, since a node deletes any blob of a past round that the ledger does not list.
         yield from (partial(self._list, facts=facts) for facts in backup.batches(self._kept_facts()))
         yield self._decide
@@ -64,13 +119,26 @@ class _Mending:
         model = self._model(view)
         return model if model and model.version <= max(self._decided(view), default=model.version) else None
 
-    def _is_stranded(self, model: Model) -> bool:
-        return not set(range(model.version, self.seen.version + 1)) <= self.seen.versions.keys()
+    def _copy_version(self, view: View, model: Model) -> int:
+        """Where the model was in the ledger's copy, though a node with an older note may have resumed it since.
 
-    def _end_token(self, view: View, site: str) -> Transaction | None:
-        """Never the reverse: a node that was away remembers tokens that have ended since."""
+        An upload that was accepted after that settles the matter, as a published version would.
+        """
+        resumed_from = model.round.resumed_from
+        return model.version if resumed_from is None or not self._decided(view) or model.accepted else resumed_from
+
+    def _is_stranded(self, view: View, model: Model) -> bool:
+        between = range(self._copy_version(view, model), self.seen.version + 1)
+        return model.version < self.seen.version and not set(between) <= self.seen.versions.keys()
+
+    def _end_older_token(self, view: View, site: str) -> Transaction | None:
+        """Releases before 0.6.0 did not list ended tokens, so one that they wrote is compared with the note.
+
+        Never the reverse: a node that was away remembers tokens that have ended since.
+        """
         model, name = self._model(view), self.seen.name
-        if not model or site not in model.sites or view.revision_of(f"site/{name}/{site}") > self.seen.revision:
+        newest = self.seen.revision
+        if not model or site not in model.sites or view.revision_of(f"site/{name}/{site}") > newest:
             return None
         if model.sites[site].token_hash in (None, self.seen.sites[site].token_hash):
             return None
@@ -87,7 +155,7 @@ class _Mending:
         ]
 
     def _list(self, view: View, facts: Sequence[Put]) -> Transaction | None:
-        if not (model := self._untouched(view)) or not self._is_stranded(model):
+        if not (model := self._untouched(view)) or not self._is_stranded(view, model):
             return None
         return backup.put_new(view, [fact for fact in facts if fact.key not in view.raw], f"model/{model.name}")
 
@@ -97,11 +165,14 @@ class _Mending:
         if model is None or model.version >= self.seen.version:
             return None
         key, version, writes = f"model/{model.name}", model.version, list[Put | Delete]()
-        if self._is_stranded(model):
+        guards: list[Guard] = [view.unchanged(key)]
+        if self._is_stranded(view, model):
             following = Round(was.model_id, was.layout, was.version_bytes, was.number, True, self.now)
             following = replace(following, precedent=was.precedent, exposed=was.exposed)
             following = replace(following, dropped_earlier=was.dropped_earlier, discarded=was.discarded)
+            following = replace(following, resumed_from=self._copy_version(view, model))
             version = self.seen.version
+            guards.append(NotWritten(f"entry/{model.name}/", view.revision))
             writes += [
                 Put(key, encode(following)),
                 Delete(f"held/{model.name}"),
@@ -109,7 +180,7 @@ class _Mending:
             ]
         elif self._decided(view):
             return None
-        transaction = Transaction((view.unchanged(key),), tuple(writes))
+        transaction = Transaction(tuple(guards), tuple(writes))
         return admin.logged(transaction, self.now, ACTION, backup.at_version(model.name, version))
 
     def _recall(self, view: View, sites: Sequence[str]) -> Transaction | None:

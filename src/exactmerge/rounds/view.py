@@ -1,7 +1,7 @@
 """The ledger as of one revision, in typed form."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -32,10 +32,12 @@ from exactmerge.rounds.facts import (
     Version,
 )
 from exactmerge.rounds.ledger import Change, Is, Snapshot
+from exactmerge.rounds.seals import DamagedFact, opened
 
 K = TypeVar("K")
 V = TypeVar("V")
 
+WEIGHTS_DIGITS = 16
 _NO_ROUND = Round("", "", 0, 0, False, 0.0)
 
 
@@ -150,10 +152,11 @@ class Model:
         """A version that is kept or held. Only the admin may be shown the second kind."""
         return self.held if self.held and number == self.round.number else self.kept(number)
 
-    def inputs_of(self, uploads: Iterable[Receipt]) -> str:
-        """Names what a result is made from: the parent version and these uploads, in this order."""
+    def inputs_of(self, uploads: Sequence[Receipt]) -> str:
+        """Names what a result is made from: the parent version and these uploads, in this order, and their weights."""
         parent = self.versions[self.version].manifest if self.round.number else self.round.model_id
-        return digest(f"{parent} {self.round.restores} {' '.join(item.upload for item in uploads)}".encode())
+        named = digest(f"{parent} {self.round.restores} {' '.join(item.upload for item in uploads)}".encode())
+        return named
 
     @property
     def inputs(self) -> str:
@@ -161,6 +164,10 @@ class Model:
         if self._inputs is None or self._inputs[0] is not self.round:
             self._inputs = (self.round, self.inputs_of(self.counted))
         return self._inputs[1]
+
+    def is_made_of_its_inputs(self, recorded: Recorded) -> bool:
+        """A result from before 0.6.0 does not name its weights."""
+        return recorded.inputs in (self.inputs, self.inputs.partition(" ")[0])
 
     def apply(self, table: str, item: str, value: bytes | None) -> None:
         if table in ("entry", "site", "policy", "model", "version"):
@@ -206,6 +213,7 @@ class View:
     draining: set[str] = field(default_factory=set)
     copies: int = COPIES
     live: frozenset[str] = frozenset()  # nodes that hold a lease and have checked their disks
+    cut_off: frozenset[str] = frozenset()  # live, but out of reach of the other nodes, which are more
     fit: frozenset[str] = frozenset()  # live, and neither slow nor draining
     weights: dict[str, float] = field(default_factory=dict)  # of the live nodes, where they are not 1
     models: dict[str, Model] = field(default_factory=dict)
@@ -250,8 +258,9 @@ class View:
         return self.blobs.get(blob) or Copies("upload", 0, ())
 
     def live_holders(self, blob: BlobId) -> list[str]:
+        """Those that the nodes which merge can read it from."""
         copies = self.blobs.get(blob)
-        return [node for node in copies.holders if node in self.live] if copies else []
+        return [node for node in copies.holders if node in self.live and node not in self.cut_off] if copies else []
 
     def model(self, name: str, unfinished: bool = False) -> Model:
         model = self.models.get(name)
@@ -269,12 +278,15 @@ class View:
         return self.unchanged(f"deleted/{model_id}")
 
     def apply(self, changes: Iterable[Change]) -> set[str]:
-        """Move on by whole revisions. Returns the tables that changed."""
+        """Move on by whole revisions. Returns the tables that changed. If a seal is broken, nothing changes."""
         tables = set()
-        for change in changes:
+        for change in list(map(opened, changes)):
             table, _, rest = change.key.partition("/")
             tables.add(table)
-            self._apply(table, rest, change.value)
+            try:
+                self._apply(table, rest, change.value)
+            except ValueError as error:
+                raise DamagedFact(change.key) from error
             if change.value is None:
                 self.raw.pop(change.key, None)
             else:
@@ -285,6 +297,8 @@ class View:
             present = self.presence.items()
             self.live = frozenset(node for node, presence in present if presence.incarnation == self.incarnation(node))
             self.fit = frozenset(node for node in self.live - self.draining if not self.presence[node].slow)
+            apart = frozenset(node for node in self.live if self.presence[node].cut_off)
+            self.cut_off = apart if 2 * len(apart) < len(self.live) else frozenset()
             self.weights = capacity.weights({node: self.presence[node].capacity for node in self.live})
         if tables & {"model", "deleted"}:
             self.gone = frozenset(self.deletions).difference(model.round.model_id for model in self.models.values())

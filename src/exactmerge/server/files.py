@@ -61,6 +61,10 @@ class Files:
         """Atomic and durable."""
         durable.write_private(path, data)
 
+    def write_reserved(self, path: Path, data: bytes) -> None:
+        """The same, with spaces after it, in room that is kept for it however full the disk gets."""
+        durable.write_reserved(path, data)
+
     def rename(self, path: Path, target: Path) -> None:
         """Durable once the target's folder is synced."""
         os.replace(path, target)

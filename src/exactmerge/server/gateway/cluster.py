@@ -55,7 +55,8 @@ async def cluster_status(call: Call) -> ClusterStatus:
     for name in sorted(services.view.models):
         with suppress(Refused):  # It was deleted meanwhile.
             models.append(await status_of(services, name))
-    return status.cluster_status(services.view, services.store.node, problem or services.problem(), usage, models)
+    problem = services.mirror.whole_problem or problem or services.problem()
+    return status.cluster_status(services.view, services.store.node, problem, usage, models)
 
 
 @routes.add("GET", "/v1/log", Access.ADMIN, answer=list[Action])

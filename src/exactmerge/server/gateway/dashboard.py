@@ -53,6 +53,10 @@ class RoundFigures(Struct, frozen=True):
     turnaround_p99_s: float | None
 
 
+class OverviewQuery(Struct):
+    stale: bool = False  # answer without a quorum too, with what this node last knew
+
+
 class Overview(Struct, frozen=True):
     """All as of one revision of the ledger, which a change that is decided on it names."""
 
@@ -115,10 +119,13 @@ def _progress(view: View, model: Model, number: int, module: str) -> MatrixProgr
     return MatrixProgress(module, "collecting" if model.round.open else "merging", None)
 
 
-@routes.add("GET", MODEL + "/overview", Access.ADMIN, answer=Overview, current=False)
+@routes.add("GET", MODEL + "/overview", Access.ADMIN, query=OverviewQuery, answer=Overview, current=False)
 async def overview(call: Call) -> Overview:
     """The round under way, who has uploaded, what was refused lately, each matrix's progress, and figures by round."""
     services = call.services
+    if not call.query(OverviewQuery).stale:
+        services.check_serving()
+        await services.mirror.sync()
     await services.mirror.check(lambda view: view.model(call.path("model")))
     layout = await services.catalog.layout(call.model)
     described = await status_of(services, call.model.name)

@@ -42,6 +42,7 @@ class Services:
     summed: Callable[[str, int, int], int]  # uploads, by model, round and matrix
     workers: Workers
     stopping: bool = False
+    unsaved: set[str] = field(default_factory=set)  # the node's notes of the ledger that its disk would not take
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
     pending: dict[str, asyncio.Task[web.StreamResponse]] = field(default_factory=dict)  # slow requests, by ticket
     timings: Timings = field(default_factory=Timings)
@@ -59,7 +60,7 @@ class Services:
         return self.store.mirror.view
 
     def problem(self) -> str | None:
-        """Why this node cannot take part in a round just now."""
+        """Why this node cannot take part in a round just now. Anyone may be told, so it names no model or site."""
         if self.stopping:
             return "the node is stopping"
         if self.mirror.problem:
@@ -70,6 +71,8 @@ class Services:
             return "the node cannot reach a quorum of the ledger"
         if len(self.view.live) < self.view.quorum:
             return f"no storage quorum: fewer than {self.view.quorum} nodes are up"
+        if self.unsaved:
+            return f"the node cannot save {min(self.unsaved)}, so it could not tell an old ledger from the newest"
         return None
 
     def down(self) -> tuple[str, ...]:

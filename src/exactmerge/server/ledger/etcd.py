@@ -2,6 +2,7 @@
 
 A member that is paused or cut off gives no error, only silence, and so does one that is merely busy. A call that
 has waited a while therefore probes its member, and goes on waiting only if the member answers and has a leader.
+A member whose disk hangs passes that probe, so one that lets a call run out of time is left too.
 """
 
 import asyncio
@@ -49,6 +50,8 @@ class EtcdLedger:
         self._gateway = Gateway(tls)
         self._slots = asyncio.Semaphore(MOST_CALLS)
         self._term = 0
+        self._source: _Member | None = None  # of the last snapshot, and of the watch that follows it
+        self._read_at = 0  # that snapshot's revision
         self._last_failure = "no member answered"
 
     async def commit(self, transaction: Transaction) -> int | None:
@@ -63,22 +66,27 @@ class EtcdLedger:
         return outcome.header.revision if outcome.succeeded else None
 
     async def snapshot(self, revision: int = 0) -> Snapshot:
-        """By default at the newest revision."""
+        """By default at the newest revision. All of it is from one member, since two may not agree."""
         entries: list[Change] = []
-        start = wire.ROOT
+        start, source = wire.ROOT, None
         while True:
-            page = await self._call(
-                "kv/range", wire.page_request(start, revision, PAGE_KEYS), wire.Page, _not_compacted
-            )
-            revision = revision or page.header.revision
+            request = wire.page_request(start, revision, PAGE_KEYS)
+            member, page = await self._call_any("kv/range", request, wire.Page, _not_compacted)
+            if source and source is not member:
+                raise CallFailed(source.url, "it was left during a snapshot")
+            revision, source = revision or page.header.revision, member
             entries += [entry.change() for entry in page.kvs]
             if not page.more:
+                self._source, self._read_at = source, revision
                 return Snapshot(revision, entries)
             start = page.kvs[-1].key + b"\0"
 
     async def watch(self, after: int) -> AsyncGenerator[list[Change], None]:
-        """Stays on one member. After any break the caller reads afresh, and so notices a restored ledger."""
-        member = self._member()
+        """Stays on one member: the one that gave the snapshot which it follows, if any.
+
+        After any break the caller reads afresh, and so notices a restored ledger.
+        """
+        member = self._source = self._source if self._source and after == self._read_at else self._member()
         ahead: list[int] = []
 
         def check_progress(header: wire.Header) -> None:
@@ -137,7 +145,7 @@ class EtcdLedger:
                 raise
 
     def suspect(self) -> None:
-        self._member().failed_s = time.monotonic()
+        (self._source or self._member()).failed_s = time.monotonic()
 
     async def close(self) -> None:
         await _cancel(*[member.probe for member in self._members if member.probe])
@@ -151,18 +159,24 @@ class EtcdLedger:
         self._last_failure = str(failure)
 
     @asynccontextmanager
-    async def _deadline(self) -> AsyncIterator[None]:
+    async def _deadline(self) -> AsyncIterator[asyncio.Timeout]:
         started_s = time.monotonic()
         try:
-            async with asyncio.timeout(CALL_DEADLINE_S):
-                yield
+            async with asyncio.timeout(CALL_DEADLINE_S) as deadline:
+                yield deadline
         except TimeoutError:
             recent = any(member.failed_s > started_s for member in self._members)
             cause = f" ({self._last_failure})" if recent else ""
             raise Unavailable(f"the ledger did not answer in {CALL_DEADLINE_S:g} s{cause}", "no_quorum") from None
 
     async def _call(self, path: str, request: wire.Request, reply: type[T], retry: Callable[[CallFailed], bool]) -> T:
-        async with self._deadline(), self._slots:
+        return (await self._call_any(path, request, reply, retry))[1]
+
+    async def _call_any(
+        self, path: str, request: wire.Request, reply: type[T], retry: Callable[[CallFailed], bool]
+    ) -> tuple[_Member, T]:
+        """The answer, and who gave it."""
+        async with self._deadline() as deadline, self._slots:
             while True:
                 member = self._member()
                 call = self._gateway.call(member.url, path, request, reply)
@@ -173,10 +187,15 @@ class EtcdLedger:
                     if not retry(failure):
                         raise
                     await asyncio.sleep(RETRY_PAUSE_S)
+                except asyncio.CancelledError:
+                    if deadline.expired():
+                        member.failed_s = time.monotonic()
+                        self._last_failure = f"the member at {member.url} kept the call waiting"
+                    raise
                 else:
                     assert isinstance(answer, wire.Reply)
                     self._term = answer.header.raft_term
-                    return answer
+                    return member, answer
 
     @staticmethod
     def _check_term(member: _Member, term: int, header: wire.Header) -> None:

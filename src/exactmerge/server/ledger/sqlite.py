@@ -114,18 +114,21 @@ class _Poller:
         self.worker = _Worker(path, writes=False)
         self.nudged = threading.Event()
         self._after = after
+        self._last: Change | None = None  # at that revision. A copy that was put back may have moved on past it.
         self._changed_s, self._rest_s = time.monotonic(), 0.0
 
     def wait(self, tables: Tables) -> list[Change] | None:
         """The next changes, which may be none yet. None says that a lease is due to end."""
-        end_s = time.monotonic() + SWEEP_S
+        end_s, self._last = time.monotonic() + SWEEP_S, self._last or tables.last_change(self._after)
         while (now_s := time.monotonic()) < end_s:
             self.nudged.wait(max(self._rest_s, min(IDLE_POLL_S, BUSY_POLL_S + (now_s - self._changed_s) / 20)))
             self.nudged.clear()
             began_s, changes = time.monotonic(), tables.changes(self._after)
             self._rest_s = min(LONGEST_REST_S, (time.monotonic() - began_s) / LOOKING_SHARE)
             if changes:
-                self._after, self._changed_s = changes[-1].revision, now_s
+                if self._last and tables.last_change(self._after) not in (self._last, None):
+                    raise tables.replaced()
+                self._after, self._last, self._changed_s = changes[-1].revision, changes[-1], now_s
                 return changes
         return None if tables.expired_leases() else []
 

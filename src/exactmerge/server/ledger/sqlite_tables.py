@@ -29,7 +29,7 @@ SCHEMA = (
 EXPIRED_LEASES = "SELECT id FROM leases WHERE abs(? - renewed_s) > ttl_s"
 # As one value, since sqlite3 lets go of the interpreter for each row and column. Rows are numbered as they are written.
 CHANGES = """
-    SELECT (SELECT compacted FROM progress), group_concat(
+    SELECT (SELECT compacted FROM progress), (SELECT revision FROM progress), group_concat(
         rowid || ' ' || revision || ' ' || hex(key) || ' ' || CASE WHEN value IS NULL THEN '-' ELSE hex(value) END
     ) FROM history WHERE revision BETWEEN ? AND ?
 """
@@ -74,14 +74,25 @@ class Tables:
             return Snapshot(self.revision(), [Change(key.decode(), value, revision) for key, value, revision in rows])
 
     def changes(self, after: int) -> list[Change]:
-        compacted, joined = self._run(CHANGES, (after + 1, after + WATCH_BATCH_REVISIONS)).fetchone()
+        compacted, newest, joined = self._run(CHANGES, (after + 1, after + WATCH_BATCH_REVISIONS)).fetchone()
         if after + 1 < compacted:
             raise Unavailable(f"the ledger's history before revision {compacted} is compacted")
+        if newest < after:
+            raise self.replaced()
         rows = sorted((row.split(" ") for row in joined.split(",")), key=lambda row: int(row[0])) if joined else ()
         return [
             Change(bytes.fromhex(key).decode(), None if value == "-" else bytes.fromhex(value), int(revision))
             for _, revision, key, value in rows
         ]
+
+    def last_change(self, revision: int) -> Change | None:
+        """Of that revision, unless it is compacted."""
+        last = "SELECT key, value FROM history WHERE revision = ? ORDER BY rowid DESC LIMIT 1"
+        row = self._run(last, (revision,)).fetchone()
+        return Change(row[0].decode(), row[1], revision) if row else None
+
+    def replaced(self) -> Unavailable:
+        return Unavailable(f"the ledger {self._path} was replaced by another copy while it was in use")
 
     def expired_leases(self) -> list[int]:
         return [lease for (lease,) in self._run(EXPIRED_LEASES, (time.monotonic(),))]

@@ -2,22 +2,26 @@
 
 import asyncio
 import logging
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
-from exactmerge.errors import Refused
+from msgspec.structs import replace
+
+from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.pack import digest
 from exactmerge.rounds import resuming
-from exactmerge.rounds.backup import Backup
-from exactmerge.rounds.witness import SeenAction, Witness
+from exactmerge.rounds.resuming import Note
+from exactmerge.rounds.witness import Mark, SeenAction, Witness
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.disk import Disk
 
 T = TypeVar("T")
 
-WITNESS, MODELS = "witness.json", "models.json"  # each one line of JSON, and one with its digest
+WITNESS, MODELS = "witness.json", "models.json"  # each one line of JSON, and one with its digest and padding
+MARK_WITHIN_S = 0.25  # The facts are not kept waiting longer for the write that vouches for them.
 
 log = logging.getLogger(__name__)
 
@@ -26,7 +30,7 @@ def _load(disk: Disk, name: str, kind: type[T]) -> T | None:
     path = disk.folder / name
     try:
         text, _, checksum = disk.files.read_whole(path).partition(b"\n")
-        if checksum != digest(text).encode():
+        if checksum.rstrip() != digest(text).encode():
             raise Refused(f"{path} does not match its hash")
         return decode(text, kind, str(path))
     except FileNotFoundError:
@@ -36,31 +40,48 @@ def _load(disk: Disk, name: str, kind: type[T]) -> T | None:
         return None
 
 
-async def _save(store: Store, name: str, value: object) -> None:
-    text = encode(value)
-    await store.disk.wait_for(
-        partial(store.disk.files.write_whole, store.disk.folder / name, text + b"\n" + digest(text).encode())
-    )
+async def _save(store: Store, name: str, value: object, unsaved: set[str]) -> None:
+    disk, text = store.disk, encode(value)
+    content = text + b"\n" + digest(text).encode()
+    try:
+        await disk.wait_for(partial(disk.files.write_reserved, disk.folder / name, content))
+    except (OSError, Unavailable):
+        unsaved.add(name)
+        raise
+    unsaved.discard(name)
 
 
 def load_witness(disk: Disk) -> Witness:
     return _load(disk, WITNESS, Witness) or Witness()
 
 
-async def keep_witness(store: Store) -> None:
-    """Saves the latest facts soon after they change."""
-    mirror, saved = store.mirror, None
+async def _load_note(disk: Disk) -> Note | None:
+    return await disk.wait_for(partial(_load, disk, MODELS, Note))
+
+
+async def keep_witness(store: Store, unsaved: set[str]) -> None:
+    """Saves the latest facts soon after they change, with a write of this node's that came after them."""
+    mirror, saved, seen_at, marked_at = store.mirror, None, 0, 0
     while True:
-        witness, incarnation = mirror.witness, store.holdings.incarnation
-        if (witness, incarnation) != saved:  # A new incarnation may have an emptied folder.
-            await _save(store, WITNESS, witness)
-            saved = (witness, incarnation)
+        facts, incarnation = Witness.of(mirror.view), store.holdings.incarnation
+        is_new = (facts, incarnation) != saved  # A new incarnation may have an emptied folder.
+        if is_new:
+            seen_at = mirror.view.revision
+            with suppress(Unavailable, TimeoutError):
+                async with asyncio.timeout(MARK_WITHIN_S):
+                    await mirror.sync()
+        mark = Mark.of(mirror.view, store.node)
+        if is_new or marked_at <= seen_at < mark.revision:
+            await _save(store, WITNESS, replace(facts, mark=mark), unsaved)
+            saved, marked_at = (facts, incarnation), mark.revision
         await mirror.milestone.wait(0.25)
 
 
-async def keep_models(store: Store) -> None:
+async def keep_models(store: Store, unsaved: set[str]) -> None:
     """Far larger than the witness, so it is saved only after a version or an admin's change."""
-    saved = None
+    noted, saved = None, None
+    with suppress(OSError, Unavailable):  # A note that cannot be read must not keep the next from being written.
+        noted = await _load_note(store.disk)
     while True:
         view = store.mirror.view
         state = (
@@ -69,14 +90,15 @@ async def keep_models(store: Store) -> None:
             [tuple(model.versions) for model in view.models.values()],
         )
         if state != saved:
-            await _save(store, MODELS, resuming.note(view, host.wall()))
+            noted = resuming.note(view, host.wall(), noted)
+            await _save(store, MODELS, noted, unsaved)
             saved = state
         await asyncio.sleep(1)
 
 
 async def mend_ledger(store: Store) -> None:
     """For a ledger that an operator has accepted, before this node serves from it."""
-    noted, mirror = _load(store.disk, MODELS, Backup), store.mirror
+    noted, mirror = await _load_note(store.disk), store.mirror
     await mirror.sync()
     for rule in resuming.steps(noted, host.wall()) if noted else ():
         if rule(mirror.view):

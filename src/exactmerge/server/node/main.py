@@ -8,7 +8,6 @@ import sys
 import sysconfig
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
-from functools import partial
 from pathlib import Path
 
 import threadpoolctl
@@ -22,7 +21,7 @@ from exactmerge.server.files import Files
 from exactmerge.server.host import Host
 from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.ledger.sqlite import SqliteLedger
-from exactmerge.server.node.aside import start_aside
+from exactmerge.server.node.aside import AsideLoops
 from exactmerge.server.node.config import NodeConfig, load_config
 from exactmerge.server.node.logs import log_to_stderr
 from exactmerge.server.node.node import Node
@@ -72,9 +71,10 @@ async def _serve(config: NodeConfig, files: Files, workers: Workers, accept_ledg
         finally:
             await own.close()
 
+    aside = AsideLoops(ledger_aside)
     host = Host(
         ledger=ledger,
-        aside=partial(start_aside, ledger_aside),
+        aside=aside.start,
         connector=connector(pumps),
         files=files,
         cores=len(os.sched_getaffinity(0)),
@@ -90,5 +90,6 @@ async def _serve(config: NodeConfig, files: Files, workers: Workers, accept_ledg
     try:
         await node.run(stop, listener.close)
     finally:
+        await aside.close()
         await pumps.close()
         await host.ledger.close()

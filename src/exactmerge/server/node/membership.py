@@ -7,7 +7,7 @@ from contextlib import suppress
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin
-from exactmerge.rounds.facts import Cluster, Member, Presence
+from exactmerge.rounds.facts import Cluster, Member
 from exactmerge.rounds.ledger import Delete, Is, Ledger, Put, Transaction
 from exactmerge.server import host
 from exactmerge.server.host import Aside
@@ -30,13 +30,15 @@ class Membership:
         self._lease: int | None = None
         self._aside, self._is_staying = aside, False
         self._beat_at = self._renewed_at = 0.0
-        self._behind = 0  # a revision that the ledger had at the last beat and the view had not
+
+    async def take_up(self) -> None:
+        """Before this node writes any fact, so that no earlier release goes on with a ledger of the new format."""
+        new = Cluster(host.token(8), self._config.copies)
+        await persist(lambda: self._mirror.transact(lambda view: admin.take_up(view, new)), "reading the ledger")
 
     async def join(self) -> None:
         """Take a new incarnation, then own up to what the disk has lost. Only then does this node count."""
         config, key = self._config, f"node/{self._name}"
-        new = Cluster(host.token(8), config.copies)
-        await persist(lambda: self._mirror.transact(lambda view: admin.take_up(view, new)), "reading the ledger")
         member = Put(key, encode(Member(config.url.rstrip("/"), config.zone or config.name, self._memory_bytes)))
         await persist(
             lambda: self._mirror.transact(lambda view: Transaction((view.unchanged(key),), (member,))), "joining"
@@ -98,17 +100,12 @@ class Membership:
         self._renewed_at = started
         health, told = self._store.health, mirror.view.presence.get(self._name)
         capacity = health.capacity if told is None or health.capacity.differs_from(told.capacity) else told.capacity
-        presence = Presence(self._store.holdings.incarnation, health.is_failing(), capacity, self._store.disk.is_full)
+        presence = health.presence(self._store.holdings.incarnation, capacity)
         if revision is None or told != presence:
             alive = Put(f"alive/{self._name}", encode(presence), self._lease or 0)
-            await mirror.ledger.commit(
-                Transaction((Is(f"node/{self._name}", self._store.holdings.incarnation),), (alive,))
-            )
-        if revision is None or mirror.view.revision < self._behind:
-            mirror.sync_soon()  # It also finds a watch that is stuck.
-        elif not mirror.problem:
-            mirror.confirmed_at = max(mirror.confirmed_at, started - BEAT_S)
-        self._behind = revision or 0
+            await mirror.commit(Transaction((Is(f"node/{self._name}", self._store.holdings.incarnation),), (alive,)))
+        if revision is None:
+            mirror.sync_soon()
 
     async def leave(self) -> None:
         """Lets the others take over at once, rather than when the lease ends."""

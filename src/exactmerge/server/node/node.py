@@ -149,17 +149,19 @@ class Node:
 
 
 async def _work(membership: Membership, tools: Tools, services: Services, accept_ledger: bool) -> None:
+    await membership.take_up()
     if accept_ledger:
         await persist(lambda: mend_ledger(tools.store), "mending the ledger")
     await membership.join()
     log.info("joined the cluster as incarnation %d", tools.store.holdings.incarnation)
     await all_of(
         membership.stay(),
+        forever(tools.store.mirror.confirm, 0, "confirming this node's view of the ledger"),
         forever(membership.watch_folder, 0.5, "looking through the data folder"),
         forever(tools.store.health.probe, TICK_S, "probing peers"),
         forever(services.admission.pace_a_burst, 0, "pacing uploads"),
-        forever(lambda: keep_witness(tools.store), 1, "saving what this node has seen"),
-        forever(lambda: keep_models(tools.store), 1, "saving this node's note of the models"),
+        forever(lambda: keep_witness(tools.store, services.unsaved), 1, "saving what this node has seen"),
+        forever(lambda: keep_models(tools.store, services.unsaved), 1, "saving this node's note of the models"),
         Upkeep(tools.store).run(),
         _tend_models(tools, services),
     )

@@ -12,12 +12,14 @@ from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.flow.constants import RETURN_S
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.ledger import Change, Ledger, Put, Transaction
+from exactmerge.rounds.seals import DamagedFact, sealed
 from exactmerge.rounds.view import View
-from exactmerge.rounds.witness import Witness
+from exactmerge.rounds.witness import Loss, Mark, Witness
 from exactmerge.server import host
 from exactmerge.server.store.waiting import Signal, spawn
 
 LAG_S = 3.0  # A watch that does not move for this long, while it is known to be behind, is started afresh.
+CONFIRM_EVERY_S = 1.0
 ATTEMPTS = 20
 MILESTONES = {"model", "policy", "held"}
 
@@ -32,12 +34,22 @@ class Signals:
     milestone: Signal = field(default_factory=Signal)  # its round or policy: thousands of long polls wait on it
 
 
+class _Behind(Unavailable):
+    def __init__(self, loss: Loss) -> None:
+        super().__init__(
+            f"the ledger is behind what this node has seen: {loss.what}. If it was restored on purpose, "
+            "start every node with `exactmerge node --accept-ledger`"
+        )
+        self.detail = loss.detail
+
+
 class Mirror:
     def __init__(self, ledger: Ledger, node: str, witness: Witness) -> None:
         self.ledger = ledger
         self.view = View()
         self.problem: str | None = "the node has not read the ledger yet"
-        self.confirmed_at = 0.0  # monotonic time at which the view was last known to be current
+        self.detail = ""  # of the problem. It may name models and sites, so it is for the admin and the log.
+        self.confirmed_at = 0.0  # monotonic time at which a write last showed the view to be current
         self.changed = Signal()
         self.milestone = Signal()  # only for changes of any model's round, and of the nodes
         self._signals: dict[str, Signals] = {}
@@ -52,7 +64,11 @@ class Mirror:
 
     @property
     def witness(self) -> Witness:
-        return Witness.of(self.view) if self.view.revision else self._witness
+        return Witness.of(self.view, Mark.of(self.view, self._node)) if self.view.revision else self._witness
+
+    @property
+    def whole_problem(self) -> str | None:
+        return f"{self.problem} ({self.detail})" if self.problem and self.detail else self.problem
 
     async def run(self) -> None:
         while True:
@@ -62,23 +78,23 @@ class Mirror:
             finally:
                 self._following.cancel()
             error = None if self._following.cancelled() else self._following.exception()
-            problem = str(error or "the ledger's watch fell behind")
-            if problem != self.problem:
-                log.warning("reading the ledger again: %s", problem)
-            self.problem = problem
+            problem = str(error or "the ledger's watch fell out of step")
+            detail = error.detail if isinstance(error, _Behind | DamagedFact) else ""
+            is_news, self.problem, self.detail = (problem, detail) != (self.problem, self.detail), problem, detail
+            if is_news:
+                log.warning("reading the ledger again: %s", self.whole_problem)
+            if isinstance(error, _Behind | DamagedFact):
+                self.ledger.suspect()
             if error and not isinstance(error, Unavailable):
                 raise error
             await asyncio.sleep(0.2)
 
     async def _follow(self) -> None:
         view = View.of(await self.ledger.snapshot())
-        missing = self.witness.missing_from(view) or (view.revision < self.view.revision and "its revision is older")
-        if missing:
-            self.ledger.suspect()
-            raise Unavailable(
-                f"the ledger is behind what this node has seen: {missing}. If it was restored on purpose, "
-                "start every node with `exactmerge node --accept-ledger`"
-            )
+        if loss := self.witness.loss_in(view):
+            raise _Behind(loss)
+        if view.revision < self.view.revision:
+            raise _Behind(Loss("its revision is older"))
         self._note_absent(self.view.live - view.live)
         self.view, self.problem = view, None
         self.wake_all()
@@ -87,9 +103,9 @@ class Mirror:
                 self._apply(view, changes)
 
     def _apply(self, view: View, changes: list[Change]) -> None:
-        live, fit = view.live, view.fit
+        live, fit, cut_off = view.live, view.fit, view.cut_off
         tables = view.apply(changes)
-        if tables & {"node", "drain"} or (live, fit) != (view.live, view.fit):
+        if tables & {"node", "drain"} or (live, fit, cut_off) != (view.live, view.fit, view.cut_off):
             self._note_absent(live - view.live)
             self.wake_all()
         for table, name, *_ in (f"{change.key}/".split("/", 2) for change in changes):
@@ -140,17 +156,40 @@ class Mirror:
             if await self.changed.until(lambda: self.view.revision >= revision, LAG_S):
                 return
             if self.view.revision == before:
-                if self._following and not self.problem:
-                    self.ledger.suspect()
-                    self._following.cancel()
+                self._read_afresh()
                 break
         raise Unavailable("this node's view of the ledger is behind", "behind")
 
-    async def _commit(self, transaction: Transaction) -> int | None:
+    def _read_afresh(self) -> None:
+        if self._following and not self.problem:
+            self.problem, self.detail = "this node's view is out of step with the ledger", ""
+            self.ledger.suspect()
+            self._following.cancel()
+
+    async def commit(self, transaction: Transaction) -> int | None:
+        """One try, which the view may not show yet."""
         # While the watch is broken the ledger may have been swapped, and guards would mean nothing.
         if not await self.changed.until(lambda: not self.problem, 1.0):
             raise Unavailable(f"no ledger quorum: {self.problem}", "no_quorum")
-        return await self.ledger.commit(transaction)
+        least = self.view.revision + any(isinstance(write, Put) for write in transaction.writes)
+        revision = await self.ledger.commit(sealed(transaction))
+        if revision is not None and revision < least:  # The view is of another history, and would never show it.
+            self._read_afresh()
+            raise Unavailable("the ledger's revision went back", "no_quorum")
+        return revision
+
+    async def confirm(self) -> None:
+        """Keeps `confirmed_at` recent. A member whose disk hangs still answers reads and renews leases, so it takes a
+        write. One that changes nothing passes through the member's log too, and wakes no other node.
+        """
+        await asyncio.sleep(max(0.0, self.confirmed_at + CONFIRM_EVERY_S - host.now()))
+        if (started := host.now()) < self.confirmed_at + CONFIRM_EVERY_S / 2:
+            return
+        revision = await self.commit(Transaction((), ())) or 0
+        if await self.changed.until(lambda: self.view.revision >= revision, CONFIRM_EVERY_S):
+            self.confirmed_at = max(self.confirmed_at, started)
+        else:  # The watch is stuck, or the revision was taken by a key outside the ledger's.
+            await self.sync()
 
     async def sync(self) -> None:
         """Make the view include everything that was committed before this call.
@@ -173,9 +212,9 @@ class Mirror:
         async with self._syncing:
             self._next_sync = None
             started, self.syncs_begun = host.now(), self.syncs_begun + 1
-            revision = await self._commit(Transaction((), (Put(f"beat/{self._node}", b"1"),)))
+            revision = await self.commit(Transaction((), (Put(f"beat/{self._node}", b"1"),)))
             await self.reach(revision or 0)
-            self.confirmed_at, self._last_synced = started, self.syncs_begun
+            self.confirmed_at, self._last_synced = max(self.confirmed_at, started), self.syncs_begun
 
     async def transact(self, decide: Callable[[View], Transaction | None], step: str = "", wait: bool = True) -> None:
         """Try a rule until its write lands or it has nothing to do. With `wait`, the view then shows the write.
@@ -194,7 +233,7 @@ class Mirror:
                 return
             if transaction is not None:
                 failpoints.reach(f"before_{step}")
-                if (revision := await self._commit(transaction)) is not None:
+                if (revision := await self.commit(transaction)) is not None:
                     failpoints.reach(f"after_{step}")
                     if wait:
                         await self.reach(revision)

@@ -17,7 +17,7 @@ let state = null, doubt = null, turn = 0, timer;
 async function loadAdmin(me) {
   const cluster = await ask("status"), models = cluster.models.filter((model) => model.version !== null);
   const chosen = models.find(({ name }) => name === sessionStorage.model) ?? models[0];
-  const overview = chosen && (await ask(ofModel(chosen.name, "overview")));
+  const overview = chosen && (await ask(ofModel(chosen.name, cluster.problem ? "overview?stale=true" : "overview")));
   return { me, cluster, models, overview, model: overview?.model, current: overview?.current };
 }
 

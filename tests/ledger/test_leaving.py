@@ -1,0 +1,73 @@
+"""Which member the etcd client uses, against stand-ins that fail in ways that a real member's disk would cause."""
+
+import asyncio
+from contextlib import AsyncExitStack, suppress
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from exactmerge.errors import Unavailable
+from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.server.ledger import etcd
+
+WRITE = Transaction((), (Put("key", b""),))
+
+
+class Member:
+    """It answers reads from memory, whatever becomes of writes."""
+
+    def __init__(self):
+        self.writes, self.asked = "work", asyncio.Queue()
+        app = web.Application()
+        app.router.add_post("/v3/{path:.*}", self._answer)
+        self.server = TestServer(app, handler_cancellation=True)
+
+    async def _answer(self, request):
+        path = request.match_info["path"]
+        self.asked.put_nowait(path)
+        if path == "watch" or (path == "kv/txn" and self.writes == "hang"):
+            await asyncio.Future()
+        if path == "kv/txn" and self.writes == "fail":
+            return web.json_response({"message": "etcdserver: too many requests"}, status=429)
+        return web.json_response({"header": {"revision": "7", "raft_term": "1"}, "succeeded": True})
+
+
+@pytest.fixture
+async def scene():
+    members = [Member(), Member()]
+    async with AsyncExitStack() as stack:
+        urls = [str((await stack.enter_async_context(member.server)).make_url("")) for member in members]
+        ledger = etcd.EtcdLedger(urls, None)
+        ledger._members.sort(key=lambda member: urls.index(member.url))
+        yield ledger, *members
+        await ledger.close()
+
+
+async def test_a_member_that_answers_probes_and_no_write_is_left(scene, monkeypatch):
+    ledger, first, _ = scene
+    first.writes = "hang"
+    with monkeypatch.context() as patch, pytest.raises(Unavailable):
+        patch.setattr(etcd, "CALL_DEADLINE_S", 0.2)
+        await ledger.commit(WRITE)
+    assert await ledger.commit(WRITE) == 7
+
+
+async def test_a_watch_is_on_the_member_that_gave_its_snapshot(scene):
+    ledger, first, second = scene
+    revision, first.writes = (await ledger.snapshot()).revision, "fail"
+    assert await ledger.commit(WRITE) == 7
+
+    async def watched(member):
+        while await member.asked.get() != "watch":
+            pass
+        return member
+
+    waits = [asyncio.create_task(watched(member)) for member in (first, second)]
+    watching = asyncio.ensure_future(anext(ledger.watch(revision)))
+    done, _ = await asyncio.wait(waits, timeout=60, return_when=asyncio.FIRST_COMPLETED)
+    for task in (watching, *waits):
+        task.cancel()
+    with suppress(asyncio.CancelledError):
+        await watching
+    assert [task.result() for task in done] == [first]

@@ -1,0 +1,93 @@
+"""A node's view follows only a ledger that is whole and that it can write to."""
+
+import asyncio
+import sqlite3
+from contextlib import asynccontextmanager, closing
+
+import pytest
+
+from exactmerge.errors import Unavailable
+from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.witness import Witness
+from exactmerge.server.ledger.sqlite import SqliteLedger
+from exactmerge.server.store.mirror import Mirror
+
+
+def put(key, value=b"1"):
+    return Transaction((), (Put(key, value),))
+
+
+def copy(source, target):
+    with closing(sqlite3.connect(source, timeout=60)) as reading, closing(sqlite3.connect(target, timeout=60)) as to:
+        reading.backup(to)
+
+
+@asynccontextmanager
+async def following(ledger):
+    mirror = Mirror(ledger, "a", Witness())
+    running = asyncio.create_task(mirror.run())
+    try:
+        assert await mirror.changed.until(lambda: not mirror.problem, 60)
+        yield mirror
+    finally:
+        running.cancel()
+        await asyncio.wait([running])
+
+
+async def problem_of(mirror, words):
+    async with asyncio.timeout(60):
+        while words not in (mirror.problem or ""):
+            await asyncio.sleep(0.02)
+    return mirror.problem
+
+
+@pytest.fixture
+async def ledger(tmp_path):
+    yield (ledger := SqliteLedger(tmp_path / "ledger.db"))
+    await ledger.close()
+
+
+async def test_a_file_that_is_put_back_under_a_running_node_is_refused(ledger, tmp_path):
+    async with following(ledger) as mirror:
+        copy(tmp_path / "ledger.db", tmp_path / "copy.db")
+        await mirror.transact(lambda _: put("deleted/m1"))
+        copy(tmp_path / "copy.db", tmp_path / "ledger.db")
+        await problem_of(mirror, "lacks the deletion")
+        with pytest.raises(Unavailable):
+            await mirror.transact(lambda _: put("deleted/m2"))
+
+
+async def test_a_watch_ends_if_the_file_is_replaced_by_one_that_has_moved_on_further(ledger, tmp_path):
+    other = SqliteLedger(tmp_path / "other.db")
+    for key in "bc":
+        await other.commit(put(key))
+    await other.close()
+    watch = ledger.watch(await ledger.commit(put("a")) - 1)
+    assert [change.key for change in await anext(watch)] == ["a"]
+    copy(tmp_path / "other.db", tmp_path / "ledger.db")
+    with pytest.raises(Unavailable, match="replaced"):
+        await anext(watch)
+
+
+async def test_a_write_that_lands_in_another_history_than_the_views_is_not_confirmed(ledger, tmp_path):
+    other = SqliteLedger(tmp_path / "other.db")
+    async with following(ledger) as mirror:
+        await mirror.transact(lambda _: put("deleted/m1"))
+        ledger.commit = other.commit
+        with pytest.raises(Unavailable, match="went back"):
+            await mirror.transact(lambda _: put("deleted/m2"))
+    await other.close()
+
+
+async def test_a_damaged_fact_is_never_taken_in_and_only_the_admin_is_told_its_key(ledger, tmp_path):
+    async with following(ledger) as mirror:
+        await mirror.transact(lambda _: put("deleted/secret"))
+    with closing(sqlite3.connect(tmp_path / "ledger.db", timeout=60)) as file, file:
+        (value,) = file.execute("SELECT value FROM entries").fetchone()
+        file.execute("UPDATE entries SET value = ?", (value.replace(b"1", b"9"),))
+    mirror = Mirror(ledger, "a", Witness())
+    running = asyncio.create_task(mirror.run())
+    assert "secret" not in await problem_of(mirror, "damaged")
+    assert "deleted/secret" in mirror.whole_problem and not mirror.view.deletions
+    running.cancel()
+    await asyncio.wait([running])
