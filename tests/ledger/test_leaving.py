@@ -1,13 +1,14 @@
-"""Which member the etcd client uses, against stand-ins that fail in ways that a real member's disk would cause."""
+"""The etcd client against stand-ins for members whose disks hang, or whose watches skip changes."""
 
 import asyncio
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, aclosing, suppress
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from exactmerge.errors import Unavailable
+from exactmerge.formats.documents import encode
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.server.ledger import etcd
 
@@ -19,6 +20,7 @@ class Member:
 
     def __init__(self):
         self.writes, self.asked = "work", asyncio.Queue()
+        self.compacted, self.messages = 0, []  # The second is what a watch is sent, as lists of revisions.
         app = web.Application()
         app.router.add_post("/v3/{path:.*}", self._answer)
         self.server = TestServer(app, handler_cancellation=True)
@@ -26,6 +28,13 @@ class Member:
     async def _answer(self, request):
         path = request.match_info["path"]
         self.asked.put_nowait(path)
+        if path == "watch":
+            await (stream := web.StreamResponse()).prepare(request)
+            for revisions in self.messages:
+                events = [{"kv": {"key": b"/exactmerge/key", "mod_revision": revision}} for revision in revisions]
+                await stream.write(encode({"result": {"events": events}}) + b"\n")
+        elif 0 < int((await request.json()).get("revision", 0)) < self.compacted:
+            return web.json_response({"message": "mvcc: required revision has been compacted"}, status=400)
         if path == "watch" or (path == "kv/txn" and self.writes == "hang"):
             await asyncio.Future()
         if path == "kv/txn" and self.writes == "fail":
@@ -71,3 +80,20 @@ async def test_a_watch_is_on_the_member_that_gave_its_snapshot(scene):
     with suppress(asyncio.CancelledError):
         await watching
     assert [task.result() for task in done] == [first]
+
+
+@pytest.mark.parametrize("messages", [[[20]], [[8, 9, 10]], [[8], [9], [20]]])
+async def test_a_watch_that_may_have_skipped_compacted_changes_ends(scene, messages):
+    """The second case lacks no revision, but could lack the deletions in one."""
+    ledger, first, _ = scene
+    first.messages = messages
+
+    async def follow():
+        async with aclosing(ledger.watch(7)) as watch:
+            while (await anext(watch))[-1].revision < messages[-1][-1]:
+                pass
+
+    await follow()  # Other users of etcd take revisions too.
+    first.compacted = 10
+    with pytest.raises(Unavailable, match="compacted"):
+        await follow()

@@ -19,6 +19,7 @@ from exactmerge.rounds.backup import Backup, SavedModel
 from exactmerge.rounds.facts import Copies, Round, blob_prefix
 from exactmerge.rounds.ledger import Delete, Guard, NotWritten, Put, Transaction
 from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.witness import Witness
 
 ACTION = "accept_ledger"
 
@@ -33,13 +34,32 @@ class Ended(NamedTuple):
     token_hash: str
 
 
+class Home(NamedTuple):
+    """Where a model was seen. Once restored it has the same id, and other versions by the same numbers."""
+
+    cluster: str | None
+    deletions: int
+
+    @classmethod
+    def of(cls, view: View, model_id: str) -> "Home":
+        return cls(view.cluster.id if view.cluster else None, view.deletions.get(model_id, 0))
+
+
 class Note(Backup, frozen=True):
     left: tuple[SavedModel, ...] = ()  # as they were before a ledger was accepted that lacks them or their versions
     ended: tuple[tuple[Ended, bool], ...] = ()  # each with whether its site may have used a token
+    homes: dict[str, Home] = {}  # noqa: RUF012 - of the furthest, by id; msgspec copies the default
 
     @property
     def furthest(self) -> list[SavedModel]:
         return list({saved.round.model_id: saved for saved in (*self.models, *self.left)}.values())
+
+
+def completed(noted: Note, witness: Witness) -> Note:
+    """A note from before 0.6.0 does not say where its models were, but the witness beside it does."""
+    ids = (saved.round.model_id for saved in noted.models)
+    homes = {model_id: Home(witness.cluster, witness.deletions.get(model_id, 0)) for model_id in ids}
+    return replace(noted, homes=homes | noted.homes)
 
 
 def _is_left_behind(view: View, saved: SavedModel) -> bool:
@@ -68,9 +88,14 @@ def _ended(view: View, before: Note | None) -> dict[Ended, bool]:
 def note(view: View, now: float, before: Note | None = None) -> Note:
     """What to remember."""
     whole = backup.snapshot(view, now)
+    left = tuple(saved for saved in (before.furthest if before else ()) if _is_left_behind(view, saved))
+    homes = {saved.round.model_id: Home.of(view, saved.round.model_id) for saved in whole.models}
+    if before:
+        homes |= {saved.round.model_id: before.homes[saved.round.model_id] for saved in left}
     return Note(
         **asdict(replace(whole, log=[line for line in whole.log if line.action == ACTION])),
-        left=tuple(saved for saved in (before.furthest if before else ()) if _is_left_behind(view, saved)),
+        left=left,
+        homes=homes,
         ended=tuple(_ended(view, before).items()),
     )
 
@@ -79,7 +104,7 @@ def steps(noted: Note, now: float) -> Iterator[Rule]:
     """In order. Each may be repeated, and by several nodes at once."""
     yield from (partial(_end_token, token=token, was_used=used, now=now) for token, used in noted.ended)
     for seen in noted.furthest:
-        yield from _Mending(seen, frozenset(noted.log), now).steps()
+        yield from _Mending(seen, noted.homes[seen.round.model_id], frozenset(noted.log), now).steps()
 
 
 def _end_token(view: View, token: Ended, was_used: bool, now: float) -> Transaction | None:
@@ -93,6 +118,7 @@ def _end_token(view: View, token: Ended, was_used: bool, now: float) -> Transact
 @dataclass(frozen=True)
 class _Mending:
     seen: SavedModel
+    home: Home
     known: frozenset[Action]  # earlier acceptances
     now: float
 
@@ -106,8 +132,12 @@ class _Mending:
         yield from (partial(self._forget, number=number) for number in range(seen.version))
 
     def _model(self, view: View) -> Model | None:
-        model = view.models.get(self.seen.name)
-        return model if model and model.round.model_id == self.seen.round.model_id and model.version >= 0 else None
+        """None also if it was restored after this node saw it, here or on another cluster."""
+        model, model_id = view.models.get(self.seen.name), self.seen.round.model_id
+        home = Home.of(view, model_id)
+        if self.home.cluster not in (None, home.cluster) or self.home.deletions < home.deletions:
+            return None
+        return model if model and model.round.model_id == model_id and model.version >= 0 else None
 
     def _decided(self, view: View) -> list[int]:
         """The versions that other nodes have taken the model on from."""
@@ -172,9 +202,15 @@ class _Mending:
             following = replace(following, dropped_earlier=was.dropped_earlier, discarded=was.discarded)
             following = replace(following, resumed_from=self._copy_version(view, model))
             version = self.seen.version
-            guards.append(NotWritten(f"entry/{model.name}/", view.revision))
+            guards += [NotWritten(f"entry/{model.name}/", view.revision), view.unchanged(f"policy/{model.name}")]
+            policy = replace(  # Or the resumed versions would expire before an admin could raise it again.
+                model.policy,
+                keep_versions=max(model.policy.keep_versions, self.seen.policy.keep_versions),
+                keep_uploads=max(model.policy.keep_uploads, self.seen.policy.keep_uploads),
+            )
             writes += [
                 Put(key, encode(following)),
+                Put(f"policy/{model.name}", encode(policy)),
                 Delete(f"held/{model.name}"),
                 Delete(f"result/{model.name}/", prefix=True),
             ]

@@ -253,19 +253,42 @@ class EtcdLedger:
         fragments: list[Change] = []
         async with aclosing(self._gateway.stream(member.url, "watch", request, wire.WatchLine)) as stream:
             async for lines in stream:
-                whole: list[Change] = []
+                messages: list[list[Change]] = []
                 for line in lines:
                     if line.result is None:
                         raise CallFailed(member.url, line.error.message)
                     if line.result.compact_revision:
-                        raise Unavailable(f"the ledger's history after revision {after} is compacted")
+                        raise _compacted(after)
                     if line.result.canceled:
                         raise CallFailed(member.url, f"it cancelled the watch: {line.result.cancel_reason}")
                     fragments += [event.kv.change(event.type == "DELETE") for event in line.result.events]
                     if not line.result.fragment:
-                        whole += [change for change in fragments if change.revision > after]
+                        if news := [change for change in fragments if change.revision > after]:
+                            messages.append(news)
                         fragments.clear()
-                yield whole
+                if not _is_unbroken(after, messages):
+                    await self._check_kept(member, after)
+                after = messages[-1][-1].revision if messages else after
+                yield [change for changes in messages for change in changes]
+
+    async def _check_kept(self, member: _Member, revision: int) -> None:
+        """Before 3.4.31 and 3.5.13, etcd skips what was compacted while a watch was behind, and does not say so."""
+        request = {"key": wire.ROOT, "revision": str(max(revision, 1)), "serializable": True}
+        try:
+            await self._gateway.call(member.url, "kv/range", request, wire.Reply)
+        except CallFailed as failure:
+            if _not_compacted(failure):
+                raise
+            raise _compacted(revision) from None
+
+
+def _compacted(revision: int) -> Unavailable:
+    return Unavailable(f"the ledger's history after revision {revision} is compacted")
+
+
+def _is_unbroken(after: int, messages: Sequence[Sequence[Change]]) -> bool:
+    """A watch that keeps up gets each revision as a message of its own."""
+    return all(change.revision == after + n for n, changes in enumerate(messages, 1) for change in changes)
 
 
 def _never_proposed(failure: CallFailed) -> bool:

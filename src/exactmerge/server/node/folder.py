@@ -56,7 +56,8 @@ def load_witness(disk: Disk) -> Witness:
 
 
 async def _load_note(disk: Disk) -> Note | None:
-    return await disk.wait_for(partial(_load, disk, MODELS, Note))
+    noted = await disk.wait_for(partial(_load, disk, MODELS, Note))
+    return noted and resuming.completed(noted, await disk.wait_for(partial(load_witness, disk)))
 
 
 async def keep_witness(store: Store, unsaved: set[str]) -> None:
@@ -96,10 +97,12 @@ async def keep_models(store: Store, unsaved: set[str]) -> None:
         await asyncio.sleep(1)
 
 
-async def mend_ledger(store: Store) -> None:
+async def mend_ledger(store: Store, unsaved: set[str]) -> None:
     """For a ledger that an operator has accepted, before this node serves from it."""
     noted, mirror = await _load_note(store.disk), store.mirror
     await mirror.sync()
     for rule in resuming.steps(noted, host.wall()) if noted else ():
         if rule(mirror.view):
             await mirror.transact(rule)
+    with suppress(OSError, Unavailable):  # Now, since an older note is read with the witness that is about to go.
+        await _save(store, MODELS, resuming.note(mirror.view, host.wall(), noted), unsaved)

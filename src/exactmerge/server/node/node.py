@@ -151,7 +151,7 @@ class Node:
 async def _work(membership: Membership, tools: Tools, services: Services, accept_ledger: bool) -> None:
     await membership.take_up()
     if accept_ledger:
-        await persist(lambda: mend_ledger(tools.store), "mending the ledger")
+        await persist(lambda: mend_ledger(tools.store, services.unsaved), "mending the ledger")
     await membership.join()
     log.info("joined the cluster as incarnation %d", tools.store.holdings.incarnation)
     await all_of(
