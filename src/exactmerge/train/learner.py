@@ -28,6 +28,7 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
 from exactmerge.train import frozen, steps
 from exactmerge.train.deadline import Deadline, Uplink
+from exactmerge.train.fresh import check_marks, mark
 from exactmerge.train.group import own_group
 from exactmerge.train.live import LiveModel, Lora
 from exactmerge.train.loading import Load, default_loader, without_code
@@ -102,6 +103,13 @@ class Learner:
             self.load_newest()
         return self.live.model
 
+    @property
+    def start(self) -> Stamp:
+        """What the model in memory began from."""
+        if not self._ready:
+            raise Refused("the last load did not finish; call load_newest, and train again", "wrong_start")
+        return self._stamp
+
     @functools.cached_property
     def tokenizer(self) -> Any:
         if not any(path.name.startswith(("tokenizer", "vocab", "spiece")) for path in self._files.iterdir()):
@@ -119,6 +127,8 @@ class Learner:
         """Refuse a model or tokenizer that has changed in a way that no upload carries. `push` calls this."""
         self.live.check()
         self._setup.check()
+        if not self._stamp.rank:
+            check_marks(self.live.first_rows(), self.site.name, self._stamp.version)
 
     def rounds(
         self,
@@ -192,6 +202,9 @@ class Learner:
         fetch = functools.partial(self._fetch, shape, spoiled, apply)
         self._stamp = self.group.lead("load_newest", lambda: patiently(fetch), apply)
         self.live.attach(lora, self._stamp)
+        for matrix in () if shape.rank else shape.matrices:
+            columns = self.layout.matrices[matrix].columns
+            self.live.set_first_row(matrix, mark(self.site.name, self._stamp.version, matrix, columns))
         if self._loaded:
             save_with_base(self.live.model, SavedBase(self._stamp, self._loaded.write_base))
         self._ready = True

@@ -152,6 +152,13 @@ class LiveModel:
             factors = starting_factors(leading, wrapper.r[ADAPTER_NAME], wrapper.scaling[ADAPTER_NAME], seed)
             self.set_factors(matrix, *factors)
 
+    def set_first_row(self, matrix: int, values: Array) -> None:
+        self._factors(matrix)[1].data[0].copy_(as_tensor(values))
+
+    def first_rows(self) -> dict[int, Array]:
+        """Of each matrix's A."""
+        return {matrix: as_array(self._factors(matrix)[1][0].float()) for matrix in self._wrappers}
+
     def set_factors(self, matrix: int, b: Array, a: Array) -> None:
         for parameter, values in zip(self._factors(matrix), (b, a), strict=True):
             parameter.data.copy_(as_tensor(values))

@@ -45,6 +45,9 @@ class Member(Protocol):
     send_losses: bool
     exact: bool
 
+    @property
+    def start(self) -> Stamp: ...
+
     def check(self) -> None: ...
 
 
@@ -97,6 +100,8 @@ class Round:
         began_at, learner = time.monotonic(), self._learner
         if self._over:
             raise Refused(f"the model has moved on from round {self.number}; push inside the loop", "wrong_start")
+        if learner.start.manifest == self._stamp.manifest:  # It may have been loaded again, in another shape.
+            self._stamp = learner.start
         weight = max(1, round(whole_number(examples, "examples", 1) * self.share))
         trained, *others = learner.group.each("push", lambda: frozen.fingerprint(learner.live.trained()))
         if trained == self._sent:
