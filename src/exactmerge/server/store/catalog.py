@@ -3,8 +3,9 @@
 import asyncio
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
+from functools import partial
 from itertools import accumulate
 from typing import Any, NamedTuple, TypeVar
 
@@ -74,12 +75,12 @@ class PieceCache:
         self._pieces.move_to_end(address)
         return cached.data.result()
 
+    def has_room(self, address: Address) -> bool:
+        return address in self._pieces or self._make_room(address.size)
+
     @asynccontextmanager
     async def hold(self, address: Address) -> AsyncIterator[memoryview]:
-        def has_room() -> bool:
-            return address in self._pieces or self._make_room(address.size)
-
-        if not has_room() and not await self._released.until(has_room, ROOM_WAIT_S):
+        if not self.has_room(address) and not await self._released.until(partial(self.has_room, address), ROOM_WAIT_S):
             raise Unavailable("the node has no room for more downloads just now", "busy")
         cached = self._pieces.get(address)
         if cached is None:
@@ -209,7 +210,12 @@ class Catalog:
     async def head(self, model: Model, version: int, matrix: int) -> Head:
         layout = await self.layout(model)
         shape = (layout.matrices[matrix].rows, layout.matrices[matrix].columns, layout.head_rank(matrix))
-        async with self.updates.hold(await self._address(model, version, matrix, "head")) as data:
+        address = await self._address(model, version, matrix, "head")
+        async with AsyncExitStack() as stack:
+            if self.updates.has_room(address):
+                data = await stack.enter_async_context(self.updates.hold(address))
+            else:  # Slow downloads can hold the cache for minutes, and uploads and the merge must not queue with them.
+                data = await _read(self._store, address, self._largest_bytes)
             return await self._store.disk.run(lambda: decode_head(data, *shape))
 
     async def base(self, model: Model, version: int, matrix: int) -> Array:
