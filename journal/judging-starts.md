@@ -1,5 +1,7 @@
 # Judging an upload's start by its factors
 
+[signed-starts.md](signed-starts.md) has what was added later, and the present figures.
+
 ## The problem
 
 The merge subtracts the start that an upload claims, and the stamp shows only where the config came from. A fresh adapter made from

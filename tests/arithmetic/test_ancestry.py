@@ -28,7 +28,7 @@ def verdict(b, a, start_rank=RANK):
         Factors(b.astype(np.float32), a.astype(np.float32), SCALE, start_rank),
     )
     try:
-        ancestry.add(factors, NEW, "layer")
+        ancestry.add(0, factors, NEW, "layer")
         if ancestry.takes_as_sample(factors):
             ancestry.compare(factors, NEW, {1: OLD})
         ancestry.finish()

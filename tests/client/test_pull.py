@@ -96,7 +96,7 @@ def test_a_trainer_writes_each_grid_in_its_turn_from_the_first_version_on(cluste
     federation = Federation(cluster, tmp_path, width=256, max_rank=8, keep_versions=2, keep_uploads=0)
     site, bases, kept = federation.site(), {}, set()
     version = site.fetch()
-    for number in (1, 2, 4, 5):  # It misses one.
+    for number in (1, 2, 3, 5):  # It misses one, late enough for two patches to be shorter than the grid.
         federation.advance(number - version.version, step=2e-4)
         version = site.fetch(since=version, each=lambda matrix, change, _: bases.update({matrix: change.whole()}))
         names = site.workspace.pieces.names()
@@ -135,11 +135,14 @@ def test_a_workspace_with_every_piece_damaged_is_mended_by_one_pull(cluster, tmp
 
 def test_a_rollback_gives_the_start_that_it_repeats(federation):
     federation.advance(2, step=5e-3)
-    before = held(federation.site().pull(rank=4))
+    start = federation.site().pull(rank=4)
+    base, acting = contents(start.base), with_adapter(start.base, start.adapter)
     federation.advance(step=5e-3)
     federation.site().pull(rank=4)
     federation.admin.rollback(federation.model, 2)
-    assert held(federation.site().pull(rank=4, wait=True, timeout=60)) == before
+    start = federation.site().pull(rank=4, wait=True, timeout=60)
+    assert contents(start.base) == base
+    assert distance(with_adapter(start.base, start.adapter), acting) == 0
 
 
 def test_one_new_version_costs_its_head_and_patch_and_another_rank_nothing(federation):

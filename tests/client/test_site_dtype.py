@@ -67,7 +67,7 @@ def test_a_site_follows_through_new_steps_and_a_new_base(cluster, tmp_path):
     spec, original = version.layout.matrices[0], version.base(0).astype(np.float64)
     for share in (-0.01, -0.01, -0.6, -0.3799, 0.9999):
         change = Factors((share * original).astype(np.float32), np.eye(32, dtype=np.float32), 1.0, 0)
-        site.push_factors([change, None], 1, version.stamp(0))
+        site.push_factors([change, None], 1, version.stamp(0), assume_start=True)  # One change comes twice.
         admin.close_round("erased", wait=True)
         version, start = site.fetch(), site.pull(rank=0)
         admin.export("erased", tmp_path / "export", dtype="float64")

@@ -2,7 +2,8 @@
 
 The merge subtracts the claimed start, so an adapter that began elsewhere erases earlier rounds or repeats them.
 Training adds to a row of A and leaves what was there, so each row still shows which row it began as. Rows are compared
-by their cosines, which rescaling a component does not change.
+by their cosines, which rescaling a component does not change. An older start shows for certain in their signs; see
+signs.py. Where the rows are too few for that, or the start had no signs, they are compared with older heads.
 """
 
 import math
@@ -13,6 +14,7 @@ import numpy as np
 
 from exactmerge.arithmetic.differences import NEAR
 from exactmerge.arithmetic.movement import FIRST_ROWS, Movement, movement_of
+from exactmerge.arithmetic.signs import Signs
 from exactmerge.arithmetic.types import BFLOAT16, Array, Factors, Head
 from exactmerge.errors import Refused
 
@@ -38,9 +40,8 @@ def _dots(one: Array, other: Array) -> Array:
     return dots
 
 
-def _are_kept(rows: Array, starts: Array) -> Array:
-    least = min(KEPT_DEVIATIONS / math.sqrt(rows.shape[1]), KEPT_COSINE)
-    return np.abs(_dots(_unit(rows), _unit(starts))) >= least
+def _least_cosine(length: int) -> float:
+    return min(KEPT_DEVIATIONS / math.sqrt(length), KEPT_COSINE)
 
 
 def _held(factors: Factors, b: Array, a: Array) -> tuple[float, float]:
@@ -62,14 +63,29 @@ def multiplies_its_start(factors: Factors, head: Head, pulled_scale: float) -> b
     return abs(held - whole * factors.scale / pulled_scale) < abs(held - whole)
 
 
-def has_lost_its_start(factors: Factors, head: Head, movement: Movement) -> bool:
-    shared = min(factors.rank, factors.start_rank)
-    if movement.first_rows <= min(shared, FIRST_ROWS) * NEAR**2:  # as after nearly all training
-        return False
-    kept = _are_kept(factors.a[:shared], head.a[:shared])[factors.a[:shared].any(axis=1)]
+def has_lost_its_start(factors: Factors, head: Head, cosines: Array) -> bool:
+    """`cosines` are those of A's rows with their starts."""
+    kept = np.abs(cosines[factors.a[: len(cosines)].any(axis=1)]) >= _least_cosine(factors.a.shape[1])
     if kept.any() and 2 * kept.sum() >= len(kept):
         return False
     return not _holds_half(factors, head.b[:, : factors.start_rank], head.a[: factors.start_rank])
+
+
+def _is_on_its_side(cosines: Array, length: int) -> bool:
+    """Whether the rows together lean to their starts by more than chance, and none clearly away.
+
+    A fresh matrix can learn the directions of its start again, but not which way each one pointed.
+    """
+    least, used = _least_cosine(length), np.count_nonzero(cosines)
+    return bool(used and cosines.sum() >= least * math.sqrt(used) and cosines.min() > -least)
+
+
+def _spans_its_start(factors: Factors, head: Head) -> bool:
+    """Whether the rows of A still hold half of the start's rows, in any order or mix."""
+    rows, starts = _unit(factors.a), _unit(head.a[: factors.start_rank])
+    overlaps = rows @ starts.T
+    held = np.sort(np.sum(overlaps * (np.linalg.pinv(rows @ rows.T, hermitian=True) @ overlaps), axis=0))[::-1]
+    return bool(held[: np.count_nonzero(rows.any(axis=1))].mean() >= 0.5) if rows.any() else False
 
 
 def repeats_the_tail(factors: Factors, head: Head) -> bool:
@@ -128,6 +144,9 @@ class _Comparison:
     if_older: float = 0.0  # what `toward_older` would be for an adapter that began at the older one
     turned: float = 0.0  # the inner product of the rows' turn from the claimed start with the older one's
     older_turn: float = 0.0  # and of that with itself
+    # Of the rows that have opposite signs in the two starts, how many are on the side of each.
+    on_claimed_side: int = 0
+    on_older_side: int = 0
 
     def add(self, rows: Array, claimed: Array, older: Array) -> None:
         # All from one product, since each call on whole rows lets go of the interpreter's lock.
@@ -137,6 +156,11 @@ class _Comparison:
         with_claimed, with_older, between = (
             gram[one, :, other] / norms[one][:, None] / norms[other] for one, other in ((0, 1), (0, 2), (2, 1))
         )
+        opposed = between.diagonal() <= -KEPT_COSINE
+        self.on_claimed_side += int(np.count_nonzero(with_claimed.diagonal()[opposed] > 0))
+        self.on_older_side += int(np.count_nonzero(with_claimed.diagonal()[opposed] < 0))
+        aligned = np.where(between.diagonal() < 0, -1.0, 1.0)
+        with_older, between = with_older * aligned, between * aligned[:, None]
         to_claimed, to_older = with_claimed.diagonal(), with_older.diagonal()
         new, old, alike = to_claimed**2, to_older**2, between.diagonal() ** 2
         signs = np.sign(np.where(old > new, to_older, to_claimed))
@@ -173,17 +197,34 @@ class Ancestry:
     _rank: int = 0
     _sampled: int = 0
     _comparisons: dict[int, _Comparison] = field(default_factory=dict)
+    _on_their_side: int = 0  # matrices
+    _astray: int = 0  # and the rest
+    _relearnt: str | None = None  # one of those, which holds its start's product without the rows of its start
+
+    def __post_init__(self) -> None:
+        self._signs = Signs(self.version)
 
     def add(
-        self, factors: Factors, head: Head, module: str, whole: bool = False, movement: Movement | None = None
+        self,
+        matrix: int,
+        factors: Factors,
+        head: Head,
+        module: str,
+        whole: bool = False,
+        movement: Movement | None = None,
     ) -> None:
         """A tensor that is trained `whole` is sent as its change, which shows nothing of its start."""
-        if has_lost_its_start(factors, head, movement or movement_of(factors, head)):
+        if factors.start_rank:
+            self._add_rows(matrix, factors, head, module, movement or movement_of(factors, head))
+        if (
+            not self.vouched
+            and factors.rank < factors.start_rank
+            and head.b[:, factors.rank : factors.start_rank].any()
+        ):
             raise Refused(
-                f"{module}: the factors did not start from those of version {self.version}, so merging them would "
-                "erase earlier rounds. The adapter was made afresh from the pulled config, or resumed from an old "
-                "checkpoint, or PEFT did not load these factors (it then warns of missing adapter keys). Train again "
-                "from the pulled adapter, loaded with PeftModel.from_pretrained",
+                f"{module}: the factors have rank {factors.rank}, but their start has rank {factors.start_rank}, so "
+                "merging them would erase the rest of it. To change rank, start from the new rank and train that. "
+                "To drop those components on purpose, push with assume_start=True",
                 "wrong_start",
             )
         if not whole and repeats_the_tail(factors, head):
@@ -194,9 +235,38 @@ class Ancestry:
             )
         self._moved = self._moved or has_moved(factors, head)
 
-    def takes_as_sample(self, factors: Factors) -> bool:
-        """Whether to `compare` this record too. A whole adapter is resumed or not, so a few records tell."""
-        if not factors.start_rank or self._sampled >= SAMPLED_VALUES:
+    def _add_rows(self, matrix: int, factors: Factors, head: Head, module: str, movement: Movement) -> None:
+        shared = min(factors.rank, factors.start_rank)
+        if movement.first_rows <= min(shared, FIRST_ROWS) * NEAR**2:  # as after nearly all training
+            self._signs.add(matrix, [1.0] * min(shared, FIRST_ROWS))
+            self._on_their_side += 1
+            return
+        cosines = _dots(_unit(factors.a[:shared]), _unit(head.a[:shared]))
+        if has_lost_its_start(factors, head, cosines):
+            raise self._lost_start(module)
+        self._signs.add(matrix, cosines.tolist())
+        if _is_on_its_side(cosines, factors.a.shape[1]):
+            self._on_their_side += 1
+        else:
+            self._astray += 1
+            if not self._relearnt and head.b[:, : factors.start_rank].any() and not _spans_its_start(factors, head):
+                self._relearnt = module
+
+    def _lost_start(self, module: str) -> Refused:
+        return Refused(
+            f"{module}: the factors did not start from those of version {self.version}, so merging them would "
+            "erase earlier rounds. The adapter was made afresh from the pulled config, or resumed from an old "
+            "checkpoint, or PEFT did not load these factors (it then warns of missing adapter keys). Train again "
+            "from the pulled adapter, loaded with PeftModel.from_pretrained",
+            "wrong_start",
+        )
+
+    def takes_as_sample(self, factors: Factors, is_telling: bool = True) -> bool:
+        """Whether to `compare` this record too. A whole adapter is resumed or not, so a few records tell.
+
+        A matrix that no round has trained has the same rows in every version, and is not telling.
+        """
+        if not (factors.start_rank and is_telling) or self._sampled >= SAMPLED_VALUES:
             return False
         self._sampled += factors.a[: factors.start_rank, :SAMPLED_COLUMNS].size
         return True
@@ -220,6 +290,8 @@ class Ancestry:
         Only the version that the claimed one was merged from is sure to lie behind it.
         """
         comparison, is_behind = self._comparisons[version], self.restores is None and version == self.version - 1
+        if comparison.on_claimed_side and not comparison.on_older_side:  # No training takes a row across.
+            return False
         return comparison.leaning() > RESUMED_LEANING and (is_behind or comparison.shares_the_turn())
 
     def check_descent(self) -> None:
@@ -235,8 +307,23 @@ class Ancestry:
                 "wrong_start",
             )
 
+    def _check_signs(self) -> None:
+        version, is_sure = self._signs.earlier_start() or (None, False)
+        if version is not None and (is_sure or not self.vouched):
+            way_out = "" if is_sure else ". So few rows can mislead: if nothing was resumed, push with --assume-start"
+            raise Refused(
+                f"the factors descend from version {version}, not from version {self.version}, so an old update would "
+                "count again. A Trainer does this when it resumes an earlier round's checkpoint. Train again from the "
+                f"pulled adapter, with an empty output_dir{way_out}",
+                "wrong_start",
+            )
+
     def finish(self) -> None:
+        self._check_signs()
         self.check_descent()
+        # A trainer that mixes components anew, or trains until the rows are lost, does so in more than a few matrices.
+        if self._relearnt and self._on_their_side >= 3 * self._astray:
+            raise self._lost_start(self._relearnt)
         if not (self._moved or self.vouched):
             raise Refused(
                 "the adapter did not move from its start, so it would only dilute the other sites' updates. Check "

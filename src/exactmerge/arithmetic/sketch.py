@@ -1,4 +1,4 @@
-"""Whether an adapter that claims to be fresh goes on from the site's last one. journal/judging-starts.md has figures.
+"""Whether an adapter that claims to be fresh goes on from the site's last one. journal/signed-starts.md has figures.
 
 The same seed gives a fresh adapter the same A, and the same data a like B. A resumed one holds the last B and more.
 """
@@ -10,7 +10,10 @@ from exactmerge.errors import Refused
 
 MATRICES, B_VALUES, A_VALUES = 2, 192, 64
 LEAST_COSINE = 0.4
-LEAST_HELD, LEAST_GROWTH = 0.7, 1.15  # of the last B: its coefficient in the new one, and the ratio of their norms
+LEAST_HELD, LEAST_GROWTH = 0.95, 1.15  # of the last B: its coefficient in the new one, and the ratio of their norms
+# The last steps of a schedule move B little, and onward. The same training again moves it as little, but sideways.
+FEW_STEPS, LEAST_ONWARD = 0.03, 0.3  # the move, relative to the last B, and its cosine with that
+LEAST_GAIN = 0.0015  # along the last B. At a very low rate, the same training again gains up to 0.001.
 
 
 def _spread(factor: Array, count: int) -> Array:
@@ -27,6 +30,13 @@ def _read(sketch: bytes) -> tuple[Array, Array]:
 
 def _are_alike(one: Array, other: Array) -> bool:
     return bool(np.vdot(one, other) > LEAST_COSINE * np.linalg.norm(one) * np.linalg.norm(other))
+
+
+def _goes_on(b: Array, last: Array) -> bool:
+    size, move = np.linalg.norm(last), np.linalg.norm(b - last)
+    if move <= FEW_STEPS * size:
+        return bool(np.vdot(b - last, last) > size * max(LEAST_ONWARD * move, LEAST_GAIN * size))
+    return bool(np.vdot(b, last) >= LEAST_HELD * size**2 and np.linalg.norm(b) >= LEAST_GROWTH * size)
 
 
 class Sketch:
@@ -47,9 +57,7 @@ class Sketch:
         if len(last) != len(own := bytes(self)):
             return
         (b, a), (last_b, last_a) = _read(own), _read(last)
-        square = np.vdot(last_b, last_b)
-        goes_on = np.vdot(b, last_b) >= LEAST_HELD * square and np.vdot(b, b) >= LEAST_GROWTH**2 * square
-        if goes_on and _are_alike(b, last_b) and _are_alike(a, last_a):
+        if _goes_on(b, last_b) and _are_alike(b, last_b) and _are_alike(a, last_a):
             raise Refused(
                 f"the factors hold this site's upload of round {round} and more, so that update would count again. "
                 "A Trainer does this when it resumes an earlier round's checkpoint: train again with an empty "

@@ -18,7 +18,7 @@ from exactmerge.checkpoints.patterns import Patterns
 from exactmerge.checkpoints.stamp import Stamp, check_start
 from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS, KEY_PREFIX, scale
 from exactmerge.checkpoints.tensorfile import TensorFile
-from exactmerge.checkpoints.whole import whole_factors
+from exactmerge.checkpoints.whole import check_not_rounded, whole_factors
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Matrix
 
@@ -82,7 +82,7 @@ def read_adapter(
     found = Stamp.parse(options.revision) if stamp else None
     stamped = stamp is not None and _check_stamp(found, stamp, records, layout, assume_start, learnt)
     if found and found.scale and head and not assume_start:
-        _check_scale(found.scale, records, layout, head)
+        _check_scale(found.scale, {matrix: records[matrix] for matrix in sorted(learnt)}, layout, head)
     for base_key, keys in copies.items():
         matrix = names.matrices.get(base_key, -1)
         base = base_tensor(base_key) if matrix < 0 else base_matrix(matrix)
@@ -107,6 +107,8 @@ def _whole_change(file: TensorFile, keys: list[str], spec: Matrix, start: Array,
     trained = file.floats(keys[0])
     if any(file.floats(key).tobytes() != trained.tobytes() for key in keys[1:]):
         raise Refused(f"the file holds {spec.module} twice, with different values; save one adapter only")
+    if not assume_start:
+        check_not_rounded(spec, trained, start)
     return whole_factors(spec, trained, start, assume_start)
 
 
@@ -259,10 +261,11 @@ def _check_stamp(
     return found == start and not vouched
 
 
-def _check_scale(pulled: float, records: list[Factors | None], layout: Layout, head: Callable[[int], Head]) -> None:
+def _check_scale(pulled: float, learnt: dict[int, Factors | None], layout: Layout, head: Callable[[int], Head]) -> None:
+    """Only matrices that earlier rounds trained have a say, since a start of zero looks the same at every scale."""
     changed = {
         matrix: factors
-        for matrix, factors in enumerate(records)
+        for matrix, factors in learnt.items()
         if factors and factors.start_rank and not math.isclose(factors.scale, pulled, rel_tol=1e-4)
     }
     with np.errstate(all="ignore"):

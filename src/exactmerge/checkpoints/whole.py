@@ -5,12 +5,13 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from exactmerge.arithmetic.types import Array, Factors
+from exactmerge.arithmetic.types import FLOATS, Array, Factors
 from exactmerge.checkpoints.architecture import MATRIX_DTYPES, Architecture
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import WHOLE_COLUMNS, Matrix, Tensor
 
 BIAS = "bias"  # As an extra, it means every bias.
+ROUNDING_DEVIATIONS = 5.0  # from chance, at which a change is taken to hold the start's rounding
 
 
 def within(name: str, extras: Sequence[str]) -> bool:
@@ -54,6 +55,32 @@ def _was_drawn_anew(trained: Array, start: Array) -> bool:
     after, before = (values.astype(np.float64).reshape(-1) for values in (trained, start))
     size = float(before @ before)
     return before.size >= 256 and size / 4 < float(after @ after) < 4 * size and abs(float(after @ before)) < size / 4
+
+
+@np.errstate(all="ignore")
+def check_not_rounded(spec: Matrix, trained: Array, start: Array) -> None:
+    """Refuse a tensor that was loaded in 16 bits and then widened, whose rounding would count as training.
+
+    The rounding is not taken out instead: a site that undid the last small updates by training would look alike.
+    """
+    if trained.dtype.itemsize < 4:  # It is saved as it was held, and `whole_factors` allows for that.
+        return
+    after, before = (values.astype(np.float64).reshape(-1) for values in (trained, start))
+    change = after - before
+    for half in (FLOATS["BF16"], FLOATS["F16"]):
+        rounding = start.astype(half).astype(np.float64).reshape(-1) - before
+        square = rounding @ rounding
+        share = change @ rounding / square
+        # Each entry's own scatter, since large weights are rounded most and may also be trained most.
+        scatter = np.linalg.norm((change - share * rounding) * rounding) / square
+        if np.count_nonzero(rounding) >= 32 and abs(share - 1) < 0.5 and share > ROUNDING_DEVIATIONS * scatter:
+            raise Refused(
+                f"{spec.module} was pulled in {start.dtype}, and has been through {half} before it was trained. That "
+                "rounding would count as training, and undo what earlier rounds taught it. Load the base in the "
+                'dtype that it was pulled in (dtype="auto"), train under autocast, or use a Learner. Only if it was '
+                "loaded so, push with --assume-start (assume_start=True)",
+                "wrong_start",
+            )
 
 
 @np.errstate(all="ignore")  # Values that are not finite are refused with the rest of the upload's.

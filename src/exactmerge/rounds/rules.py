@@ -124,10 +124,11 @@ def check_offer(model: Model, offer: Offer) -> None:
         )
     obstacles.check_claim(model, cover.site, cover.examples)
     entry = model.entries.get(cover.site)
-    if entry and not cover.stamped and offer.factors in entry.recent:
+    # A site that sends no change on purpose may send the same factors in every round.
+    if entry and offer.factors in entry.recent and not (cover.stamped and cover.vouched):
         raise Refused(
-            "this adapter was already accepted in an earlier round and would count twice; "
-            "train a new one from the version that you pulled",
+            "this adapter was already accepted in an earlier round, so it would count twice, or come back after a "
+            "rollback; train a new one from the version that you pulled, with an empty output_dir",
             "wrong_start",
         )
     refusals.check_not_refused(model, cover.site, model.round.number, offer.name, offer.again)

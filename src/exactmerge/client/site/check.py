@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from exactmerge.arithmetic.ancestry import Ancestry
 from exactmerge.arithmetic.bounds import check_factors, check_update
-from exactmerge.checkpoints.adapter import read_adapter, stamp_of
+from exactmerge.checkpoints.adapter import read_adapter, stamp_of, weights_path
 from exactmerge.checkpoints.config import check_saved_config
 from exactmerge.checkpoints.model_card import check_loaded_base
 from exactmerge.checkpoints.tokenizer import check_tokenizer
@@ -164,7 +164,7 @@ def _adapter(
             raise Refused(f"it started from version {start.version} and the newest is {now.version}; pull again")
         pulled = Unfolded(client, space.pieces if space.stamp() else Pieces(Path(scratch)), origin, version)
         seen = start or pulled.stamp(0, None)
-        records = read_adapter(
+        read = read_adapter(
             folder,
             layout,
             start,
@@ -173,8 +173,11 @@ def _adapter(
             False,
             version.manifest.learnt,
             pulled.head,
-        ).records
-        check_loaded_base(folder, space.base, layout, version.manifest.learnt, lambda at: pulled.folded(at, seen))
+        )
+        records, learnt = read.records, version.manifest.learnt
+        if not read.stamped:
+            space.history().check_saved_at(weights_path(folder).stat().st_mtime_ns, version.number, bool(learnt))
+        check_loaded_base(folder, space.base, layout, learnt, lambda at: pulled.folded(at, seen))
         space.earlier.check(records, pulled, seen, vouched=False)
         check_tokenizer(folder, space.base)
         check_saved_config(folder, space.base)
@@ -192,8 +195,8 @@ def _adapter(
                 largest = max_update * origin.update_scale(matrix)
                 check_factors(factors, module, largest, version.manifest.matrices[matrix].head_norm)
                 check_update(factors, head, module, largest)
-                ancestry.add(factors, head, module, layout.matrices[matrix].whole)
-                if ancestry.takes_as_sample(factors):
+                ancestry.add(matrix, factors, head, module, layout.matrices[matrix].whole)
+                if ancestry.takes_as_sample(factors, matrix in learnt or not learnt):
                     ancestry.compare(factors, head, {number: old.head(matrix) for number, old in older.items()})
         ancestry.finish()
     ranks = sorted(

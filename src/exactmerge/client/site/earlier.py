@@ -25,7 +25,8 @@ class EarlierStarts:
 
     def note(self, version: Unfolded, stamp: Stamp) -> None:
         sample: Sample = {}
-        for matrix in stamp.matrices if stamp.rank else ():
+        learnt = version.published.manifest.learnt  # The others have the same rows in every version.
+        for matrix in sorted(stamp.matrices, key=lambda matrix: matrix not in learnt) if stamp.rank else ():
             if sum(map(len, sample.values())) >= 4 * SAMPLED_VALUES:
                 break
             if rank := stamp.start_rank(version.layout, matrix):

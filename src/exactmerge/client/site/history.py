@@ -12,7 +12,8 @@ SENT_KEPT = 256
 
 class Pulled(Struct, frozen=True):
     version: int
-    at_ns: int  # when it was first pulled, by the file system's clock
+    at_ns: int  # when it was first pulled so, by the file system's clock
+    rank: int | None = 0  # None if it was only fetched, which leaves `base` as it was
 
 
 class Sent(Struct, frozen=True):
@@ -46,10 +47,16 @@ class History(Document, frozen=True):
             return replace(self, seen_manifest=manifest)
         return self
 
-    def pulled(self, version: int, at_ns: int) -> "History":
-        if version == self.last_pulled:
+    @property
+    def _starts(self) -> list[Pulled]:
+        """What `base` has held, in turn."""
+        return [pull for pull in self.pulls if pull.rank is not None]
+
+    def pulled(self, version: int, at_ns: int, rank: int | None = 0) -> "History":
+        held = [(pull.version, pull.rank) for pull in self._starts[-1:]]
+        if version == self.last_pulled and (rank is None or held == [(version, rank)]):
             return self
-        return replace(self.saw(version), pulls=(*self.pulls, Pulled(version, at_ns))[-PULLS_KEPT:])
+        return replace(self.saw(version), pulls=(*self.pulls, Pulled(version, at_ns, rank))[-PULLS_KEPT:])
 
     def sending(self, adapter: Sent, vouched: bool) -> "History":
         """Refuses an adapter that went as another site's, unless it is `vouched` for."""
@@ -67,13 +74,26 @@ class History(Document, frozen=True):
     def without(self, adapter: Sent) -> "History":
         return replace(self, sent=tuple(sent for sent in self.sent if sent != adapter))
 
-    def check_saved_at(self, saved_ns: int, version: int) -> None:
-        """Refuse an adapter with no stamp if the workspace held another start than `version` when it was saved."""
-        held = [pull.version for pull in self.pulls if pull.at_ns <= saved_ns]
-        if held[-1] < version if held else self.reused:
-            start = f"version {held[-1]}, whose round is closed" if held else "the model that this folder held before"
-            raise Refused(
-                f"the adapter was saved before version {version} was pulled, so it started from {start}; train "
-                "again from the new pull, or push it from the folder that it was trained from",
-                "wrong_start",
-            )
+    def check_saved_at(self, saved_ns: int, version: int, has_learnt: bool) -> None:
+        """Refuse a fresh adapter that was saved before `base` held this version at rank 0.
+
+        Until the model `has_learnt` something, all its starts have the same base.
+        """
+        held = next((pull for pull in reversed(self._starts) if pull.at_ns <= saved_ns), None)
+        came_later = any(pull.at_ns > saved_ns and (pull.version, pull.rank) == (version, 0) for pull in self._starts)
+        if held and held.version < version:
+            start = f"version {held.version}, whose round is closed"
+        elif held and held.rank and came_later and has_learnt:
+            start = f"the pull at rank {held.rank}, whose base lacks part of what earlier rounds taught"
+        elif not held and self.reused:
+            start = "the model that this folder held before"
+        elif not held and came_later and has_learnt:
+            start = "a pull that this folder has no record of"
+        else:
+            return
+        raise Refused(
+            f"the adapter was saved before version {version} was pulled at rank 0, so it started from {start}; train "
+            "again from the new pull, or push it from the folder that it was trained from. Only if it was trained on "
+            "this very version at rank 0, push with --assume-start (assume_start=True)",
+            "wrong_start",
+        )

@@ -125,7 +125,7 @@ class Site(Client):
             adapter = self.workspace.adapter if rank else None
             return Start(version.version, self.workspace.base, adapter, stamp, downloaded_bytes)
 
-        return self._take(fold, wait, timeout)
+        return self._take(fold, rank, wait, timeout)
 
     def fetch(
         self,
@@ -147,7 +147,7 @@ class Site(Client):
             self._update(version, kept, Changes(version, earlier, each) if each else None)
             return version
 
-        return self._take(update, wait, timeout)
+        return self._take(update, None, wait, timeout)
 
     def push(
         self,
@@ -181,7 +181,7 @@ class Site(Client):
         if not assume_start:
             check_loaded_base(folder, self.workspace.base, version.layout, learnt, folded)
         if not (read.stamped or assume_start):
-            self.workspace.history().check_saved_at(weights_path(folder).stat().st_mtime_ns, stamp.version)
+            self._check_saved_at(folder, stamp.version, bool(learnt))
         cover = Cover(self.name, stamp.version, stamp.manifest, examples, read.stamped, assume_start)
         return self._sender().send(cover, read.records, version, stamp, metrics, exact)
 
@@ -210,7 +210,18 @@ class Site(Client):
     def _sender(self) -> Sender:
         return Sender(self, self.workspace, self.model, self.latest)
 
-    def _take(self, use: Callable[[Unfolded, Sequence[int]], T], wait: bool, timeout: float | str | None) -> T:
+    def _check_saved_at(self, adapter: Path, version: int, has_learnt: bool) -> None:
+        try:
+            self.workspace.history().check_saved_at(weights_path(adapter).stat().st_mtime_ns, version, has_learnt)
+        except Refused:
+            # In a new folder this may repeat a push that counted. The cluster gives its receipt, and takes no other.
+            receipt = self.latest().receipt
+            if not receipt or receipt.round != version + 1:
+                raise
+
+    def _take(
+        self, use: Callable[[Unfolded, Sequence[int]], T], rank: int | None, wait: bool, timeout: float | str | None
+    ) -> T:
         latest = self._watcher().wait(None, timeout) if wait else self.latest()
         with disk_errors(self.workspace.folder, "this pull"), self.workspace.pulling():
             if latest.version < (self.workspace.history().seen or 0):  # Another pull went first.
@@ -225,7 +236,7 @@ class Site(Client):
                         raise
                     latest = newer
                 else:
-                    self.workspace.note_pull(latest.version)
+                    self.workspace.note_pull(latest.version, rank)
                     return result
 
     def _update(self, version: Unfolded, kept: Sequence[int], output: Output | None) -> int:

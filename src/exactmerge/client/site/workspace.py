@@ -71,11 +71,12 @@ class Workspace:
             if (after := change(before)) != before:
                 files.write_whole(self._private / "history.json", [encode(after)])
 
-    def note_pull(self, version: int) -> None:
+    def note_pull(self, version: int, rank: int | None) -> None:
+        """`rank` is None for a version that was only fetched."""
         # This is compared with the times of saved files, and a network disk's clock is not this machine's.
         (self._private / "pull.lock").touch()
         now_ns = (self._private / "pull.lock").stat().st_mtime_ns
-        self.remember(lambda history: history.pulled(version, now_ns))
+        self.remember(lambda history: history.pulled(version, now_ns, rank))
 
     def stamp(self) -> Stamp | None:
         """Of what `base` and `adapter` now hold."""

@@ -1,8 +1,8 @@
 """Judges an upload's records as they arrive. One that could not be merged would block its round for ever."""
 
+import logging
 import math
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -14,7 +14,7 @@ from exactmerge.arithmetic.movement import Movement, measure
 from exactmerge.arithmetic.sketch import Sketch
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.codec.upload import Parsed, decode_to_judge, in_runs
-from exactmerge.errors import ExactMergeError, Refused
+from exactmerge.errors import Refused
 from exactmerge.formats import upload
 from exactmerge.formats.manifest import Manifest, Origin
 from exactmerge.formats.pack import Buffer
@@ -22,6 +22,9 @@ from exactmerge.formats.review import Measures
 from exactmerge.rounds.rules import Offer
 from exactmerge.server.gateway.call import Call
 from exactmerge.server.store.disk import Runner
+from exactmerge.server.store.waiting import Blocked
+
+log = logging.getLogger(__name__)
 
 VERSIONS_FOR_A_FORM = 16
 
@@ -32,7 +35,7 @@ class Inspection:
     def __init__(self, call: Call, origin: Origin, start: Manifest, offer: Offer, from_form: bool) -> None:
         self._call, self._origin, self._start, self._offer = call, origin, start, offer
         self._ancestry = Ancestry(start.version, offer.cover.vouched, start.restores)
-        self.sketch = Sketch()
+        self.sketch, self._learnt = Sketch(), start.learnt
         self._rank, self._square, self._changes = 0, 0.0, [False] * len(origin.layout.matrices)
         self._rounded_square = 0.0
         self._to_compare: list[tuple[int, Factors, Head]] = []
@@ -74,14 +77,14 @@ class Inspection:
         norm = check_update(factors, head, module, largest_update, movement)
         if rounded:
             self._rounded_square += norm**2
-        self._ancestry.add(factors, head, module, spec.whole, movement)
-        if not (spec.whole or self._offer.cover.stamped):
+        self._ancestry.add(matrix, factors, head, module, spec.whole, movement)
+        if not spec.whole:
             self.sketch.add(factors)
         self._rank = max(self._rank, 0 if spec.whole else factors.rank)
         if has_moved(factors, head):
             self._changes[matrix] = True
             self._square += norm**2
-        if self._older and self._ancestry.takes_as_sample(factors):
+        if self._older and self._ancestry.takes_as_sample(factors, matrix in self._learnt or not self._learnt):
             self._to_compare.append((matrix, factors, head))
 
     async def compare(self, on: Runner) -> None:
@@ -97,8 +100,13 @@ class Inspection:
     async def _older_heads(self, matrix: int) -> dict[int, Head]:
         heads = {}
         for version in list(self._older):
-            with suppress(ExactMergeError):  # An old version that has expired or is lost must not stop new rounds.
+            try:
                 heads[version] = await self.head(matrix, version)
+            except (Blocked, Refused) as error:
+                # One that is lost or has expired must not stop new rounds. After any other failure the site retries.
+                if isinstance(error, Refused) and error.code != "not_found":
+                    raise
+                log.warning("an upload of %s is not compared with version %d: %s", self._offer.model, version, error)
         self._older = list(heads)
         return heads
 

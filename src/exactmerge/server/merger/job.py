@@ -117,10 +117,9 @@ class Job:
 
     async def run(self) -> None:
         if (start := self.round.restores) is not None:
+            restore = partial(results.same_weights, start, self.round.number)
             async with self._room():
-                await all_of(
-                    *(self._finish(matrix, start, results.same_weights, []) for matrix in sorted(self.matrices))
-                )
+                await all_of(*(self._finish(matrix, start, restore, []) for matrix in sorted(self.matrices)))
             return
         async with AsyncExitStack() as stack:
             await self._wait_for_room()

@@ -13,6 +13,7 @@ from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.bounds import norm
 from exactmerge.arithmetic.grid import Grid, Shared, typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head, norm_bound, residual_step
+from exactmerge.arithmetic.signs import signed
 from exactmerge.arithmetic.starts import for_sites
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head, raw_bytes
 from exactmerge.codec.head import encode_head
@@ -105,10 +106,11 @@ def _packed_result(
     return PackedResult(replace(result, update=tuple(update)), made.header, made.parts)
 
 
-def same_weights(weights: Weights, held: SiteState, matrix: int) -> PackedResult:
+def same_weights(restored: int, number: int, weights: Weights, held: SiteState, matrix: int) -> PackedResult:
     """For a rollback. The steps are those of the version that it repeats, so the starts are too."""
     alike = weights.grid and held.grid and weights.grid.steps.equals(held.grid.steps)
-    return _packed_result(weights.head, weights.residual, held.grid if alike else weights.grid, held, matrix)
+    head = signed(weights.head, matrix, restored, number)
+    return _packed_result(head, weights.residual, held.grid if alike else weights.grid, held, matrix)
 
 
 def next_version(previous: Weights, held: SiteState, mean: Mean, number: int, matrix: int) -> PackedResult:
@@ -117,7 +119,7 @@ def next_version(previous: Weights, held: SiteState, mean: Mean, number: int, ma
         step, entries = residual_step(mean.norm, mean.update.size), mean.update.size
         scale = Scale(mean.norm, typical_step(norm(held.original), entries, held.dtype))
         head, residual = advance(head, residual, mean.update, seed_for(number, matrix), step, scale)
-    made = _packed_result(head, residual, held.grid, held, matrix)
+    made = _packed_result(signed(head, matrix, number - 1, number), residual, held.grid, held, matrix)
     result = replace(made.result, update_norm=mean.norm, error=mean.error, precise=mean.precise)
     return PackedResult(result, made.header, made.parts)
 

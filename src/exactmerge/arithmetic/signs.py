@@ -1,0 +1,89 @@
+"""Each version gives the components of its heads signs of its own. journal/signed-starts.md has the figures.
+
+A component that is negated in both factors adds the same to the weights, and trains to the same product. Training
+leaves a row of A on the side where it began. So an adapter shows which version it started from, however long ago that
+was, and even if that version has the very weights of the one that it claims.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from exactmerge.arithmetic.types import Array, Head
+
+ENOUGH_ROWS = 256
+# Bounds the share of adapters that are taken for resumed ones because their components were given random signs on
+# purpose. The true share is some ten times less, and no other adapter with the right start can be mistaken.
+CHANCE = 1e-2
+LEAST_AGREEMENT = 1 / 3  # Rounds turn a head, so some rows of an old start have come round to the other side.
+SURE_DEVIATIONS = 6.0
+AGES = 4096  # versions that are tried at once
+
+
+def _are_negated(versions: Array, matrices: Array, components: Array) -> Array:
+    """One bit of SplitMix64's hash. Published heads follow it, so it must never change."""
+    version, matrix, component = (np.asarray(each, np.uint64) for each in (versions, matrices, components))
+    bits = (version << 32 | matrix << 16 | component) + 0x9E3779B97F4A7C15
+    for shift, factor in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
+        bits = (bits ^ bits >> shift) * factor
+    negated: Array = bits >> 63 == 1
+    return negated
+
+
+def _differ(versions: Array, other: int, matrices: Array, components: Array) -> Array:
+    differ: Array = _are_negated(versions, matrices, components) != _are_negated(np.array(other), matrices, components)
+    return differ
+
+
+def signed(head: Head, matrix: int, was: int, version: int) -> Head:
+    """A head that has the signs of version `was`, with those of `version`."""
+    sign_bits = _differ(np.array(was), version, np.array(matrix), np.arange(head.rank)).astype(np.uint16) << 15
+
+    def negate(factor: Array, bits: Array) -> Array:
+        values = factor.view(np.uint16)
+        negated: Array = (values ^ bits * (values != 0)).view(factor.dtype)  # No -0, which no patch can hold.
+        return negated
+
+    return Head(negate(head.b, sign_bits), negate(head.a, sign_bits[:, None]))
+
+
+Row = tuple[int, int, float]  # the matrix, the component, and its row's cosine with that of the claimed start
+
+
+def _best_fit(rows: list[Row], version: int) -> tuple[float, int] | None:
+    """The earlier version whose signs the rows have, if any, and by how many deviations that is beyond chance."""
+    matrices, components, cosines = map(np.array, zip(*rows, strict=True))
+    weights = cosines / np.linalg.norm(cosines)  # So their sum under random signs has a deviation of 1.
+    least = max(weights.sum(), LEAST_AGREEMENT * np.abs(weights).sum())
+    found: list[tuple[float, int]] = []
+    for first in range(1, version + 1, AGES):
+        ages = np.arange(first, min(first + AGES, version + 1))
+        fits = np.where(_differ(version - ages[:, None], version, matrices, components), -1, 1) @ weights
+        # Hoeffding's bound, with the chance shared out over all ages, and most of it given to the nearest.
+        fitting = (fits > least + 1e-9) & (fits**2 >= 2 * np.log(ages * (ages + 1.0) / CHANCE))
+        found += zip(fits[fitting].tolist(), (version - ages[fitting]).tolist(), strict=True)
+    return max(found, default=None)
+
+
+@dataclass
+class Signs:
+    """Collects how an upload's rows lie to those of the start that it claims."""
+
+    version: int
+    _crossed: list[Row] = field(default_factory=list)  # of matrices that have a row on the other side
+    _others: list[Row] = field(default_factory=list)
+
+    def add(self, matrix: int, cosines: Sequence[float]) -> None:
+        rows = self._crossed if min(cosines) < -max(cosines) / 2 and min(cosines) < 0 else self._others
+        if len(rows) < ENOUGH_ROWS:
+            rows += [(matrix, component, cosine) for component, cosine in enumerate(cosines)]
+
+    def earlier_start(self) -> tuple[int, bool] | None:
+        """The earlier version whose signs the rows have, and whether that is beyond all doubt."""
+        if not self._crossed:
+            return None
+        # A checkpoint may cover only some of the matrices.
+        fits = (_best_fit(rows, self.version) for rows in (self._crossed, self._crossed + self._others))
+        best = max(filter(None, fits), default=None)
+        return best and (best[1], best[0] >= SURE_DEVIATIONS)

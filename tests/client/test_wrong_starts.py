@@ -1,0 +1,121 @@
+"""Adapters that would count an update twice, erase earlier rounds, or bring back one that was undone."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file, save_file
+
+from exactmerge import Factors, Refused
+from exactmerge.client.site.check import check
+from tests.client.federation import CONFIG, WEIGHTS, Federation, distance, weights
+from tests.client.test_careless import curl
+
+
+def fresh_factors(seed):
+    b, a = (np.random.default_rng(seed).normal(0, 0.01, shape).astype(np.float32) for shape in ((96, 4), (4, 96)))
+    return [Factors(b, a, 1.0, 0), None, None, None]
+
+
+def test_fresh_factors_from_memory_count_once(federation):
+    site = federation.site()
+    for seed in (1, 2):
+        site.push_factors(fresh_factors(seed), 1, site.fetch().stamp(0))
+        federation.close()
+    with pytest.raises(Refused, match="already accepted"):
+        site.push_factors(fresh_factors(1), 1, site.fetch().stamp(0))
+    last = fresh_factors(2)[0]
+    with pytest.raises(Refused, match="upload of round 2 and more"):
+        site.push_factors([Factors(1.5 * last.b, last.a, 1.0, 0), None, None, None], 1, site.fetch().stamp(0))
+
+
+def test_no_change_may_be_sent_on_purpose_in_every_round(federation):
+    site, nothing = federation.site(), [Factors(np.zeros((96, 1), "f4"), np.ones((1, 96), "f4"), 1.0, 0), *[None] * 3]
+    for number in (1, 2):
+        assert site.push_factors(nothing, 1, site.fetch().stamp(0), assume_start=True).round == number
+        federation.close()
+
+
+def test_factors_from_memory_do_not_drop_part_of_their_start_unasked(federation):
+    federation.advance()
+    site = federation.site()
+    version = site.fetch()
+    head = version.head(0)
+    records = [Factors(head.b[:, :2].astype("f4") + 1e-4, head.a[:2].astype("f4"), 1.0, 8), None, None, None]
+    with pytest.raises(Refused, match="their start has rank 8"):
+        site.push_factors(records, 1, version.stamp(8))
+    assert site.push_factors(records, 1, version.stamp(8), assume_start=True).round == 2
+
+
+@pytest.mark.parametrize("undo", ["rollback", "discard"])
+def test_an_update_that_was_undone_does_not_return_with_its_checkpoint(federation, undo):
+    federation.advance()
+    site, restored = federation.site(), weights(federation.export(dtype="float64"))
+    site.push(checkpoint := federation.train(site.pull(rank=16)), examples=1)
+    if undo == "rollback":
+        federation.close()
+        federation.admin.rollback(federation.model, 1)
+    else:
+        federation.admin.discard_round(federation.model)
+    start = site.pull(rank=16)
+    assert distance(weights(federation.export(dtype="float64")), restored) == 0
+    factors = load_file(checkpoint / WEIGHTS)
+    save_file({key: values * np.float32(1.001) for key, values in factors.items()}, checkpoint / WEIGHTS)
+    shutil.copy(start.adapter / CONFIG, checkpoint)
+    with pytest.raises(Refused, match="descend from version 1,"):
+        site.push(checkpoint, examples=1, assume_start=True)
+    assert "descend from version 1," in str(curl(federation, checkpoint))
+    assert site.push(federation.train(start), examples=1).round == start.version + 1
+
+
+def test_a_checkpoint_shows_its_version_when_neither_cluster_nor_workspace_has_that(cluster, tmp_path):
+    federation = Federation(cluster, tmp_path, max_rank=16, keep_versions=2)
+    federation.advance(step=1e-2)
+    checkpoint = federation.train(federation.site(folder="lost").pull(rank=8), 1e-4)
+    federation.advance(3, step=1e-5)
+    site = federation.site()
+    shutil.copy(site.pull(rank=8).adapter / CONFIG, checkpoint)
+    with pytest.raises(Refused, match="descend from version 1,"):
+        site.push(checkpoint, examples=1)
+
+
+def test_matrices_that_no_round_has_trained_do_not_excuse_another_scale(federation):
+    first, site = federation.site("first"), federation.site()
+    first.push(federation.train(first.pull(rank=4, targets=["v_proj"])), examples=1)
+    federation.close()
+    trained = federation.train(site.pull(rank=4), 1e-5)
+    config = json.loads((trained / CONFIG).read_text())
+    (trained / CONFIG).write_text(json.dumps(config | {"lora_alpha": 4 * config["lora_alpha"]}))
+    with pytest.raises(Refused, match="would multiply what earlier rounds taught by 4"):
+        site.push(trained, examples=1)
+
+
+@pytest.mark.parametrize("slip", ["another rank", "a new folder", "only fetched", "an older version"])
+def test_a_fresh_adapter_that_was_saved_before_its_base_was_pulled_is_refused_by_push_and_check(federation, slip):
+    federation.advance()
+    site = federation.site()
+    start = site.pull(rank=4 if slip == "another rank" else 0)
+    if slip != "another rank":
+        federation.advance()
+    if slip == "only fetched":
+        site.fetch()
+    stale = federation.train(start, fresh_rank=4)
+    if slip == "a new folder":
+        shutil.rmtree(site.workspace.folder)
+    start = site.pull(rank=0)
+    with pytest.raises(Refused, match="was saved before version"):
+        site.push(stale, examples=1)
+    *_, finding = check(federation.urls, federation.tokens["a"], federation.cluster.ca, site.workspace.folder, stale)
+    assert (finding.state, "was saved before version" in finding.message) == ("failed", True)
+    trained = federation.train(start, fresh_rank=4)
+    site.pull(rank=0)
+    assert site.push(trained, examples=1).round == start.version + 1
+
+
+def test_a_push_that_is_repeated_from_a_new_folder_gets_its_receipt(federation):
+    federation.advance()
+    site, anew = federation.site(), federation.site(folder="anew")
+    receipt = site.push(trained := federation.train(site.pull(rank=0), fresh_rank=4), examples=1)
+    anew.pull(rank=0)
+    assert anew.push(trained, examples=1) == receipt
