@@ -36,8 +36,8 @@ def write_reserved(path: Path, content: bytes) -> None:
     spare, leaving = path.with_name(f".{path.name}.spare"), path.with_name(f".{path.name}.old")
     path.parent.mkdir(parents=True, exist_ok=True)
     room = max(LEAST_ROOM_BYTES, 2 ** (3 * len(content) // 2).bit_length())
-    _overwrite(spare, content, room)
     leaving.unlink(missing_ok=True)
+    _overwrite(spare, content, room)
     with suppress(FileNotFoundError):
         os.link(path, leaving)
     spare.replace(path)

@@ -21,7 +21,6 @@ from exactmerge.server.store.disk import Disk
 T = TypeVar("T")
 
 WITNESS, MODELS = "witness.json", "models.json"  # each one line of JSON, and one with its digest and padding
-MARK_WITHIN_S = 0.25  # The facts are not kept waiting longer for the write that vouches for them.
 
 log = logging.getLogger(__name__)
 
@@ -61,20 +60,19 @@ async def _load_note(disk: Disk) -> Note | None:
 
 
 async def keep_witness(store: Store, unsaved: set[str]) -> None:
-    """Saves the latest facts soon after they change, with a write of this node's that came after them."""
-    mirror, saved, seen_at, marked_at = store.mirror, None, 0, 0
+    """Saves the latest facts soon after they change, and again once a write of this node's has followed them."""
+    mirror, saved, seen_at = store.mirror, None, 0
     while True:
-        facts, incarnation = Witness.of(mirror.view), store.holdings.incarnation
-        is_new = (facts, incarnation) != saved  # A new incarnation may have an emptied folder.
-        if is_new:
-            seen_at = mirror.view.revision
-            with suppress(Unavailable, TimeoutError):
-                async with asyncio.timeout(MARK_WITHIN_S):
-                    await mirror.sync()
-        mark = Mark.of(mirror.view, store.node)
-        if is_new or marked_at <= seen_at < mark.revision:
+        view = mirror.view
+        facts, mark = Witness.of(view), Mark.of(view, store.node)
+        state = (facts, store.holdings.incarnation)  # A new incarnation may have an emptied folder.
+        if saved is None or saved[0] != state:
+            seen_at = view.revision
+        if not (is_marked := mark.revision > seen_at):
+            mirror.sync_soon()
+        if saved != (state, is_marked):
             await _save(store, WITNESS, replace(facts, mark=mark), unsaved)
-            saved, marked_at = (facts, incarnation), mark.revision
+            saved = (state, is_marked)
         await mirror.milestone.wait(0.25)
 
 
