@@ -81,14 +81,14 @@ def test_a_witness_takes_a_deletion_but_neither_its_loss_nor_a_model_that_just_v
     after, mark = Witness.of(toy.view()), toy.keys["deleted/m1"]
     assert before.missing_from(toy.view()) is None
     del toy.keys["deleted/m1"]
-    assert "lacks version 2" in before.missing_from(toy.view())
+    assert "lacks version 2" in before.missing_from(toy.view()).what
     toy.keys = dict(keys)
-    assert "lacks the deletion" in after.missing_from(toy.view())
+    assert "lacks the deletion" in after.missing_from(toy.view()).what
 
     toy.keys["deleted/m1"] = mark  # as after a restore, when the old mark must excuse nothing more
     restored = Witness.of(toy.view())
     toy.keys = {key: change for key, change in toy.keys.items() if not key.startswith("site/")}
-    assert "lacks sites" in restored.missing_from(toy.view())
+    assert "lacks sites" in restored.missing_from(toy.view()).what
 
 
 def test_a_witness_file_from_before_deletions_opens(toy):

@@ -145,15 +145,15 @@ def test_a_restored_ledger_is_refused_even_after_its_revision_has_caught_up(toy)
     witness = Witness.of(toy.view())
     toy.keys = dict(backup)
     assert toy.commit(toy.accepting("y", "other"))
-    assert "lacks uploads" in witness.missing_from(toy.view())
+    assert "lacks uploads" in witness.missing_from(toy.view()).what
 
     toy.round()
     witness = Witness.of(toy.view())
     assert witness.missing_from(toy.view()) is None
     toy.keys = dict(backup)
-    assert "lacks version 1" in witness.missing_from(toy.view())
+    assert "lacks version 1" in witness.missing_from(toy.view()).what
     toy.round()
-    assert "different version 1" in witness.missing_from(toy.view())
+    assert "different version 1" in witness.missing_from(toy.view()).what
 
 
 def test_a_node_that_takes_no_more_copies_only_delays_collection_by_a_round(toy):

@@ -31,11 +31,11 @@ def test_a_lost_upload_is_noticed_after_its_round_was_published(rounds):
     witness, whole = witness_of(toy), toy.keys
     toy.keys = copy
     go_on(toy, *rounds)
-    assert "lacks uploads accepted in round 1" in witness.loss_in(toy.view()).what
+    assert "lacks uploads accepted in round 1" in witness.missing_from(toy.view()).what
 
     toy.keys = whole
     go_on(toy, "x", *rounds[1:])
-    assert witness.loss_in(toy.view()) is None
+    assert witness.missing_from(toy.view()) is None
 
 
 def test_a_version_that_was_made_anew_is_noticed_after_its_number_has_expired():
@@ -45,7 +45,7 @@ def test_a_version_that_was_made_anew_is_noticed_after_its_number_has_expired():
     witness, toy.keys = witness_of(toy), copy
     go_on(toy, *"xxx")
     assert 1 not in toy.model().versions
-    assert "different version 1" in witness.loss_in(toy.view()).what
+    assert "different version 1" in witness.missing_from(toy.view()).what
 
 
 def test_a_node_that_was_forgotten_takes_up_the_ledger_again():
@@ -55,6 +55,6 @@ def test_a_node_that_was_forgotten_takes_up_the_ledger_again():
     go_on(toy, "x", "y")
     toy.stop("c")
     assert toy.commit(admin.forget_node(toy.view(), "c", 0))
-    assert witness.loss_in(toy.view()) is None
+    assert witness.missing_from(toy.view()) is None
     toy.start("c")
-    assert witness.loss_in(toy.view()) is None
+    assert witness.missing_from(toy.view()) is None

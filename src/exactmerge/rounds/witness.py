@@ -121,11 +121,7 @@ class Witness(Document, frozen=True):
         models = {name: Seen.of(view, model) for name, model in view.models.items() if model.version >= 0}
         return cls(view.cluster.id if view.cluster else None, models, dict(view.deletions), SeenAction.of(view), mark)
 
-    def missing_from(self, view: View) -> str | None:
-        loss = self.loss_in(view)
-        return loss.what if loss else None
-
-    def loss_in(self, view: View) -> Loss | None:
+    def missing_from(self, view: View) -> Loss | None:
         """The first remembered fact that the view lacks."""
         if self.cluster and (view.cluster is None or view.cluster.id != self.cluster):
             return Loss("it is empty or belongs to another cluster")

@@ -91,7 +91,7 @@ class Mirror:
 
     async def _follow(self) -> None:
         view = View.of(await self.ledger.snapshot())
-        if loss := self.witness.loss_in(view):
+        if loss := self.witness.missing_from(view):
             raise _Behind(loss)
         if view.revision < self.view.revision:
             raise _Behind(Loss("its revision is older"))
