@@ -10,7 +10,7 @@ back. These options were weighed by reading; only the last was built.
 | Compare the backups' times | They come from different nodes' clocks |
 | Compare their revisions | Those of two ledgers, or of one that was put back, have no order |
 | Name each backup's last log line, and trace the lineage | Earlier releases' backups have no such name, nor has a deleted model that a folder carries along |
-| Compare the states, and let the log explain each difference | Chosen. It needs nothing new in a backup |
+| Compare the states, and let the log explain each difference | Chosen. It works for earlier releases' backups too |
 
 A pin, a field of the policy, a cap or a token may differ only if a new line in the log sets it to its present value. Any
 line about the item would not do: a cap of 500 that became 600, and then went back to none with the restore, has one. So
@@ -25,5 +25,6 @@ the round's counts of uploads and of exclusions, which only grow, and a digest o
 have at least the folder's counts, except those before a restore of the very same state. That lets a wrong restore be
 followed by the right one.
 
-What it cannot see: more than 10,000 admin actions between two runs push the restore's line out of the log. Versions,
-sites and the uploads of a kept round are still compared then.
+The first version of this knew of a restore only from the log, and so was blind once 10,000 later actions had pushed that
+line out. A saved model now names its cluster and its count of deletions. If those have changed and the log does not say
+why, the model is taken to have gone back to the start, and whatever cannot be compared is refused.

@@ -130,6 +130,17 @@ def test_a_restore_in_place_lets_no_backup_erase_a_change_until_it_is_made_again
     assert superseding.lacks(early, snapshot(toy), {}) is None
 
 
+def test_a_restore_is_noticed_after_its_line_has_left_the_log():
+    toy = with_uploads()
+    early = snapshot(toy)
+    assert toy.commit(admin.set_pin(toy.view(), "m", 1, True, 1))
+    nightly = snapshot(toy)
+    restore_in_place(toy, early)
+    later = replace(snapshot(toy), log=[Action(n, "drain", "a") for n in range(retention.LOG_LINES)])
+    assert superseding.lacks(nightly, later, {}).startswith("the pin of version 1")
+    assert superseding.lacks(early, later, {}) is None
+
+
 @pytest.mark.parametrize("is_kept", [True, False])
 @pytest.mark.parametrize("restored", ["early", "early nightly", "late"])
 def test_an_upload_leaves_a_backup_only_if_its_round_went_on_with_it(restored, is_kept):

@@ -60,6 +60,7 @@ class SavedModel(Document, frozen=True):
     blobs: list[SavedBlob]
     lost: list[str]  # sites whose accepted upload had no reachable copy, and will be asked for again
     metrics: tuple[RoundMetrics, ...] = ()
+    life: str = ""  # changes with every restore; releases before 0.6.0 did not note it
 
     @property
     def version(self) -> int:
@@ -152,6 +153,7 @@ def _saved(view: View, model: Model) -> SavedModel:
         blobs=blobs,
         lost=lost,
         metrics=tuple(item for _, item in sorted(model.means.items())),
+        life=f"{view.cluster.id if view.cluster else ''}.{view.generation(model).deletions}",
     )
 
 

@@ -18,9 +18,13 @@ def _escaped(text: str) -> str:
     return text.encode("ascii", "backslashreplace").decode()
 
 
-def _went_back(was: SavedModel, news: Sequence[Action]) -> list[Position]:
-    """Where the model has been put since, leaving out all up to a restore of this very position."""
-    positions, own = put_back_at(news, was.name), was.position
+def _put_back(was: SavedModel, now: SavedModel, news: Sequence[Action]) -> list[Position]:
+    """Where the model has been put since. A restore that the log no longer has may have gone back to the start."""
+    return put_back_at(news, was.name) or ([Position(0)] if was.life not in ("", now.life) else [])
+
+
+def _since_own(positions: Sequence[Position], own: Position) -> Sequence[Position]:
+    """A restore of this very position makes up for all before it."""
     last = max((at for at, position in enumerate(positions) if position == own), default=-1)
     return positions[last + 1 :]
 
@@ -94,14 +98,15 @@ def _lacks_of(
     was: SavedModel, now: SavedModel | None, news: Sequence[Action], receipts: Receipts | None
 ) -> Iterator[str]:
     """`news` is what the admin log has gained since `was`."""
-    positions, went_back = _went_back(was, news), bool(put_back_at(news, was.name))
+    put_back = _put_back(was, now, news) if now else []
+    positions, went_back = _since_own(put_back, was.position), bool(put_back)
     if now is None or now.version < was.version or not _has_version(was, now, positions):
         yield f"version {was.version} of model {was.name}"
         return
     yield from _lacks_of_round(was, now, receipts, positions)
     if missing := was.sites.keys() - now.sites.keys():
         yield f"site {quote(min(missing))} of model {was.name}"
-    elif len(news) < LOG_LINES:
+    elif went_back or len(news) < LOG_LINES:
         yield from _lacks_of_tokens(was, now, news, went_back)
         if went_back:  # A deletion leaves the log in place, so its old lines no longer show that they are in force.
             yield from _lacks_of_settings(was, now, news)
