@@ -57,3 +57,10 @@ def test_a_busy_source_holds_back_every_spare_copy_and_a_failure_only_its_own():
         ["failed", "needed"],
         ["failed", "needed", "spare"],
     ]
+
+
+@pytest.mark.parametrize("stuck", [SPARE, NEEDED._replace(can_be_copied=False)])
+def test_copies_that_matter_less_or_cannot_be_made_keep_no_other_from_its_stand_in(stuck):
+    plan, shorts = CopyPlan(), {**dict.fromkeys(range(100), stuck), "needed": NEEDED}
+    plan.due(0, shorts, True, 3, anyone)
+    assert "needed" in plan.due(10, shorts, True, 3, lambda _, depth: depth > 1)

@@ -3,9 +3,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from exactmerge.errors import Refused
-from exactmerge.rounds import admin, placement
-from exactmerge.rounds.facts import Cluster, Member
+from exactmerge.errors import Refused, Unavailable
+from exactmerge.rounds import admin, placement, status
+from exactmerge.rounds.facts import Cluster, Member, Presence
 from tests.rounds.toy import Toy
 
 NODES = frozenset(f"node{number}" for number in range(64))
@@ -31,10 +31,54 @@ def test_a_failure_moves_only_the_dead_nodes_matrices_each_to_a_different_node()
 
 
 def test_copies_go_to_different_zones_unless_the_zones_are_too_few():
-    assert placement.in_other_zones(Toy("abcdef", "112233").view(), "abcdef", "ac") == ["e", "f"]
-    assert placement.in_other_zones(Toy("abcdef", "112233").view(), "abcd", "ac") == []
-    assert placement.in_other_zones(Toy("abcdef", "112233").view(), "ab", "a") == ["b"]  # for a quorum
-    assert placement.in_other_zones(Toy("abcd", "1122").view(), "abcd", "ac") == ["b", "d"]
+    toy = Toy("abcdef", "112233")
+    assert placement.takers(toy.view(), "ac") == [["e", "f"]]
+    for node in "ef":
+        toy.stop(node)
+    assert placement.takers(toy.view(), "ac") == []
+    assert placement.takers(toy.view(), "ac", is_moving=True) == [["b", "d"]]
+    assert placement.takers(toy.view(), "a") == [["c", "d"], ["b"]]  # for a quorum
+    assert placement.takers(Toy("abcd", "1122").view(), "ac") == [["b", "d"]]
+
+
+def test_nodes_without_room_come_last_and_those_that_are_leaving_not_at_all():
+    toy = Toy("abcdefg", "1123456")
+    for node, state in {"c": "full", "d": "tight", "e": "failed"}.items():
+        toy.put(f"alive/{node}", Presence(toy.holders(node)[node], **{state: True}))
+    assert toy.commit(admin.set_drain(toy.view(), "f", True, 0))
+    assert placement.takers(toy.view(), "a") == [["d", "g"], ["b"], ["c"]]
+    assert placement.takers(toy.view(), "ab") == [["g"], ["c", "d"]]
+
+
+def test_a_zone_in_which_several_nodes_have_failed_does_not_use_up_the_tries():
+    view = Toy("abcdefg", "1122222").view()
+    assert placement.takers(view, "a", tried="cd", avoided="e") == [["f", "g"], ["e"], ["b"]]
+    assert placement.takers(view, "a", tried="cde") == [["b"], ["f", "g"]]
+
+
+def test_of_two_drains_that_were_judged_on_one_view_only_one_lands():
+    toy = Toy("abcd")
+    first, second = (admin.set_drain(toy.view(), node, True, 0) for node in "ab")
+    assert toy.commit(first) and not toy.commit(second)
+
+
+def test_no_new_blob_names_a_node_that_is_draining():
+    toy = Toy("abcd")
+    before_the_drain = toy.accepting("x", "upload", nodes="ad")
+    assert toy.commit(admin.set_drain(toy.view(), "d", True, 0))
+    assert not toy.commit(before_the_drain)
+    with pytest.raises(Unavailable, match="only 1 of the 2 copies"):
+        toy.accepting("x", "upload", nodes="ad")
+    assert toy.commit(toy.accepting("x", "upload", nodes="abd"))
+    assert placement.is_drained(toy.view(), "d")
+
+
+def test_a_drain_that_cannot_go_on_says_why():
+    toy = Toy("abcd")
+    assert toy.commit(admin.set_drain(toy.view(), "a", True, 0))
+    assert status.node_problem(toy.view(), "a") is None
+    toy.stop("d")
+    assert "until 3 other nodes are up" in status.node_problem(toy.view(), "a")
 
 
 def test_matrices_follow_the_nodes_weights():

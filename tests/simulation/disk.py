@@ -47,7 +47,7 @@ class OpenFile(File):
 
     def append(self, buffers: Sequence) -> None:
         inode, data = self._inode, b"".join(buffers)
-        fail_with(self._disk.write_error)
+        self._disk.try_write(Path())
         room = self._disk.free_bytes(Path())
         inode.data += data[:room]
         if len(data) > room:
@@ -75,7 +75,7 @@ class Disk(Files):
         self.machine, self.world, self.lane = machine, machine.world, Lane()
         self.random = self.world.random_for(f"disk of {machine.name}")
         self.folders: dict[Path, dict[str, Inode]] = {}
-        self.is_full = False
+        self.is_full = self.is_hung = False
         self.read_error = self.write_error = 0  # an errno
         self._synced_names: dict[Path, dict[str, Inode]] = {}
 
@@ -185,7 +185,18 @@ class Disk(Files):
         self._synced_names[folder] = names | {name: inode for name, inode in before.items() if now.get(name) is inode}
 
     def free_bytes(self, folder: Path) -> int:
-        return 0 if self.is_full else self.machine.hardware.disk_bytes // self.world.scale
+        return 0 if self.is_full else self.total_bytes(folder)
+
+    def total_bytes(self, folder: Path) -> int:
+        return self.machine.hardware.disk_bytes // self.world.scale
+
+    def volume(self, folder: Path) -> str:
+        return self.machine.name
+
+    def try_write(self, folder: Path) -> None:
+        while self.is_hung:
+            self.world.sleep(1.0)
+        fail_with(self.write_error)
 
     def holds_lock(self, folder: Path) -> bool:
         return folder in self.folders

@@ -20,7 +20,7 @@ async def test_a_cancelled_write_leaves_no_unknown_file(tmp_path, monkeypatch, s
         threading.Event(),
         threading.Event(),
     )
-    partial = await disk.begin(BlobId("m", 1, "hash"), 4, 0)
+    partial = disk.begin(BlobId("m", 1, "hash"), 4)
 
     def hold(*_):
         reached.set()

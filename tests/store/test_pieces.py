@@ -59,7 +59,7 @@ async def test_what_is_kept_of_a_cut_copy_is_its_true_start(tmp_path, files, arr
     async def chunks():
         yield data[:arrived]
 
-    partial, source = await store.begin(BlobId("m", 1, header.name), header.total_size, 0), Source(chunks())
+    partial, source = store.begin(BlobId("m", 1, header.name), header.total_size), Source(chunks())
     with pytest.raises(Cut):
         await keeping_the_rest(partial, source, copy_in(partial, header, source))
     size, path = store.longest_start(partial.blob)
@@ -96,7 +96,7 @@ async def test_only_the_newest_blobs_stay_cached_and_all_read_back_whole(tmp_pat
         parts = [bytes([number]) * 40, b"", b"other"]
         header = Header.of(parts)
         blobs.append(BlobId("m", 1, header.name))
-        partial = await store.begin(blobs[-1], header.total_size, 0)
+        partial = store.begin(blobs[-1], header.total_size)
         await partial.append(lambda pack=(header.raw, *parts): pack)
         await partial.commit()
     store.threads.shutdown()
@@ -133,7 +133,7 @@ async def test_a_cold_blob_leaves_the_cache_as_it_is_written(tmp_path, monkeypat
         [os.urandom(950), b"", b"other"],
     )
     header = Header.of(parts)
-    partial = await store.begin(BlobId("m", 1, header.name), header.total_size, 0, is_cold=True)
+    partial = store.begin(BlobId("m", 1, header.name), header.total_size, is_cold=True)
     await partial.extend([header.raw, *parts])
     await partial.commit()
     assert let_go[-1] == header.total_size and all(b - a < 200 for a, b in pairwise([0, *let_go]))

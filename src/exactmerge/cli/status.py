@@ -95,7 +95,8 @@ def cluster_text(status: "ClusterStatus") -> str:
     else:
         copies += "none is missing."
     models = [model_text(model) for model in status.models] or ["No models yet; `exactmerge model create` makes one."]
-    return "\n".join([*lines, table(rows), copies, "", "\n\n".join(models)])
+    problems = [f"Node {node.name}: {node.problem}." for node in status.nodes if node.problem]
+    return "\n".join([*lines, table(rows), *problems, copies, "", "\n\n".join(models)])
 
 
 def site_text(model: str, latest: "Latest") -> str:

@@ -18,6 +18,7 @@ PEERS_ASKED = 4  # for their load. The last to answer is not waited for, and the
 LARGE_BYTES = 16 * MIB  # From here on, asking where a copy should go costs little beside sending it.
 
 # Faults
+ZONE_TRIES = 3  # nodes of one zone that fail to take a copy, after which any other zone's come first
 PROBE_BYTES = 256 << 10  # timed from a few peers each tick while there is work; a smaller one would show only latency
 SLOW_S = 0.2  # A node whose probes and syncs take less holds nothing up, however quick the others are.
 SLOW_TIMES = 16  # (its delay over theirs) x (their rate over its own). Half the speed makes 4, and a tenth 30 or more.
@@ -93,6 +94,10 @@ COPY_RETRY_S = 1.0  # after a copy has failed
 YIELD_S = 2.0  # without background copies, after a source has said that it is busy
 
 # Disks
+DISK_TRY_S = 2.0  # between a node's trial writes
+FAILED_TRIES = 3  # in a row, after which it says that its disk has failed
+HUNG_S = 10.0  # for which one has not returned, after which it steps aside. A site's call waits three times as long.
+HUNG_FOR_GOOD_S = 60.0  # the same, after which its disk counts as failed
 UNREADABLE_S = 5.0  # for which a copy that gives errors still counts. Network storage has hiccups of a few seconds.
 RECHECK_S = 1.0  # at least, between two reads of a copy that is in doubt
 RECHECK_SHARE = 0.02  # of the time may go into reading one such copy

@@ -30,9 +30,10 @@ class Shortfall(NamedTuple):
     quorum: int
     holder_is_down: bool = False
     holder_just_left: bool = False  # and may be back in a moment
-    is_draining: bool = False  # one of its holders
+    is_draining: bool = False  # one of its holders, or on a disk that has failed
     is_merging: bool = False  # its round, so a publish is near
     is_upload: bool = False
+    can_be_copied: bool = True  # as far as the ledger tells
 
     @property
     def holds_up_a_publish(self) -> bool:
@@ -82,13 +83,14 @@ class CopyPlan(Generic[K]):
             for blob, short in shorts.items()
             if not short.holder_just_left and self.priority(now, blob, short, has_room) is not Priority.LATER
         }
-        mine = []
-        for place, (blob, since) in enumerate(self._due_since.items()):
+        mine, place = [], 0
+        for blob in sorted(self._due_since, key=lambda blob: shorts[blob].order):
             # While much is due, a copy is late because its node is busy, and not because that has failed.
-            depth = 1 + int((now - since) / RETURN_S) if place < FEW_DUE * nodes else 1
+            depth = 1 + int((now - self._due_since[blob]) / RETURN_S) if place < FEW_DUE * nodes else 1
+            place += shorts[blob].can_be_copied
             if blob not in self._retry_at and is_among(blob, depth):
                 mine.append(blob)
-        return sorted(mine, key=lambda blob: shorts[blob].order)
+        return mine
 
     def failed(self, now: float, blob: K, source_is_busy: bool) -> None:
         self._retry_at[blob] = now + COPY_RETRY_S

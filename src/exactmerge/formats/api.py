@@ -245,6 +245,7 @@ class NodeStatus(Struct, frozen=True):
     state: Literal["up", "slow", "draining", "drained", "down"]
     blobs: int
     usage: Usage | None  # None if the node did not answer
+    problem: str | None = None  # that its state does not tell, such as a failed disk
 
 
 class ClusterStatus(Struct, frozen=True):

@@ -328,6 +328,8 @@ def set_drain(view: View, node: str, draining: bool, now: float) -> Transaction 
     if draining and others < (copies := view.copies_with(others)):
         raise Refused(f"the other nodes are too few to hold {copies} copies; add a node first", "conflict")
     transaction = _set(view, f"drain/{node}", b"1" if draining else None, f"node/{node}")
+    if transaction and draining:  # The other nodes were counted.
+        transaction = Transaction((*transaction.guards, NotWritten("drain/", view.revision)), transaction.writes)
     return logged(transaction, now, "drain" if draining else "undrain", node)
 
 

@@ -10,6 +10,7 @@ from itertools import accumulate, chain
 
 from exactmerge.errors import Refused
 from exactmerge.flow import memory
+from exactmerge.flow.constants import ZONE_TRIES
 from exactmerge.formats.layout import Layout
 from exactmerge.rounds.facts import BlobId, Copies
 from exactmerge.rounds.view import Model, View
@@ -151,16 +152,43 @@ def _zones(view: View, nodes: Iterable[str]) -> set[str]:
     return {view.members[node].zone for node in nodes if node in view.members}
 
 
-def in_other_zones(view: View, candidates: Collection[str], holders: Collection[str]) -> list[str]:
-    """The candidates that could hold a further copy.
+def is_serving(view: View, node: str) -> bool:
+    """Whether it may take copies, and those that it has count."""
+    return node in view.live and node not in view.draining and not view.presence[node].failed
 
-    Copies share a zone only if the zones are fewer than the copies, or if nothing else gives a quorum.
+
+def serving(view: View) -> list[str]:
+    return sorted(node for node in view.live if is_serving(view, node))
+
+
+def _lacks_room(view: View, node: str, copies: int) -> bool:
+    """For one more copy of a blob that has so many."""
+    return view.presence[node].full or (view.presence[node].tight and copies >= view.quorum)
+
+
+def takers(
+    view: View,
+    holders: Collection[str],
+    is_moving: bool = False,
+    tried: Collection[str] = (),
+    avoided: Collection[str] = (),
+) -> list[list[str]]:
+    """The nodes that may take a blob's next copy, in groups of equals, the best first.
+
+    Copies share a zone only if the zones are fewer than the copies, if nothing else gives a quorum, or if one
+    `is_moving` off a node that is being drained. A node that has no room comes last, whatever its zone.
     """
     used = _zones(view, holders)
-    free = [node for node in candidates if node not in holders]
-    apart = [node for node in free if view.members[node].zone not in used]
     has_few_zones = len(_zones(view, view.members.keys() - view.draining)) < view.copies
-    return apart or (free if len(holders) < (view.copies if has_few_zones else view.quorum) else [])
+    may_share = len(holders) < (view.copies if has_few_zones or is_moving else view.quorum)
+    failures = Counter(view.members[node].zone for node in tried if node in view.members)
+    groups = defaultdict(list)
+    for node in serving(view):
+        zone = view.members[node].zone
+        if node not in holders and node not in tried and (may_share or zone not in used):
+            is_unlikely = (_lacks_room(view, node, len(holders)), failures[zone] >= ZONE_TRIES)
+            groups[*is_unlikely, zone in used, node in avoided, node not in view.fit].append(node)
+    return [groups[rank] for rank in sorted(groups)]
 
 
 def partner(view: View, node: str, number: int) -> str:
@@ -185,12 +213,12 @@ def is_spread(view: View, holders: Collection[str]) -> bool:
 
 
 def lasting_holders(view: View, copies: Copies) -> list[str]:
-    return [node for node in copies.holders if node in view.live and node not in view.draining]
+    return [node for node in copies.holders if is_serving(view, node)]
 
 
 def unreachable_inputs(view: View, model: Model) -> list[BlobId]:
-    """What the round's merge reads and no live node holds: uploads, the last version, and the original weights."""
-    model_id, versions = model.round.model_id, (0, model.version)
+    """What the round's merge reads and no live node holds: uploads, and the first, last and restored versions."""
+    model_id, versions = model.round.model_id, (0, model.version, model.round.restores)
     uploads = (model.blob(receipt.upload) for receipt in model.counted)
     earlier = (
         blob
@@ -200,26 +228,40 @@ def unreachable_inputs(view: View, model: Model) -> list[BlobId]:
     return [blob for blob in (*uploads, *earlier) if not view.live_holders(blob)]
 
 
-def next_holders(view: View, blob: BlobId, holders: Sequence[str]) -> list[str]:
-    """Who should make the blob's next copy, best first."""
-    candidates = in_other_zones(view, view.live - view.draining, holders)
-    candidates = sorted(view.fit.intersection(candidates) or candidates)
-    edges = list(accumulate(view.weights.get(node, 1.0) for node in candidates))
-    start = bisect(edges, zlib.crc32(blob.hash.encode()) / 2**32 * edges[-1]) if edges else 0
-    return candidates[start:] + candidates[:start]
+def _next_takers(view: View, copies: Copies) -> list[list[str]]:
+    return takers(view, lasting_holders(view, copies), is_moving=not view.draining.isdisjoint(copies.holders))
+
+
+def next_holders(view: View, blob: BlobId) -> list[str]:
+    """Who should make the blob's next copy, best first. Among equals, each blob begins elsewhere, by their weights."""
+    ranked, point = [], zlib.crc32(blob.hash.encode()) / 2**32
+    for equals in _next_takers(view, view.blobs[blob]):
+        edges = list(accumulate(view.weights.get(node, 1.0) for node in equals))
+        start = bisect(edges, point * edges[-1])
+        ranked += equals[start:] + equals[:start]
+    return ranked
 
 
 def is_short(view: View, blob: BlobId) -> bool:
-    """Whether the blob lacks a copy that some live node could make."""
-    holders = lasting_holders(view, view.blobs[blob])
-    return len(holders) < view.quorum or (not is_spread(view, holders) and bool(next_holders(view, blob, holders)))
+    """Whether the blob lacks its quorum, or a copy that some live node may make."""
+    holders = lasting_holders(view, copies := view.blobs[blob])
+    return len(holders) < view.quorum or (not is_spread(view, holders) and bool(_next_takers(view, copies)))
+
+
+def can_be_copied(view: View, copies: Copies) -> bool:
+    """Whether there is a live copy, and a node that may take another and has room."""
+    best = next(chain.from_iterable(_next_takers(view, copies)), None)
+    has_room = best is not None and not _lacks_room(view, best, len(lasting_holders(view, copies)))
+    return has_room and not view.live.isdisjoint(copies.holders)
 
 
 def is_surplus(view: View, copies: Copies, node: str) -> bool:
-    """Whether the blob has all its copies without this node, and it is this node's turn to let go."""
+    """Whether the ledger lists enough copies without this node's, and it is this node's turn to let go."""
     lasting = lasting_holders(view, copies)
     if node in view.draining:
         return len(lasting) >= view.copies
+    if node not in copies.holders:
+        return is_spread(view, lasting)
     if len(lasting) <= view.copies:
         return False
     zones = [view.members[holder].zone for holder in lasting]
@@ -228,5 +270,5 @@ def is_surplus(view: View, copies: Copies, node: str) -> bool:
 
 
 def is_drained(view: View, node: str) -> bool:
-    held = (copies for copies in view.blobs.values() if node in copies.holders)
-    return node in view.draining and all(is_surplus(view, copies, node) for copies in held)
+    """It stays so: the node gives up a copy only once the others are read, and no new blob names it."""
+    return node in view.draining and not any(node in copies.holders for copies in view.blobs.values())

@@ -40,9 +40,9 @@ def with_expired(view: View) -> list[str]:
 
 
 def collect(view: View, name: str) -> Transaction | None:
-    """Forget old versions and uploads. While the newest version lacks a copy, all that stays a round longer.
+    """Forget old versions and uploads. While the newest version is getting a copy, all that stays a round longer.
 
-    It cannot wait for that copy: a node with a full disk can make it only once something has been deleted.
+    It cannot wait for that copy: a node may find that it can make it only once something has been deleted.
     """
     model = view.models.get(name)
     if model is None:
@@ -62,7 +62,8 @@ def collect(view: View, name: str) -> Transaction | None:
         for blob, copies in view.blobs.items()
         if (blob.model_id, blob.round, copies.kind) == (model_id, model.version, "version")
     }
-    versions, uploads = expired(lag=any(placement.is_short(view, blob) for blob in newest))
+    short = (view.blobs[blob] for blob in newest if placement.is_short(view, blob))
+    versions, uploads = expired(lag=any(placement.can_be_copied(view, copies) for copies in short))
     if not (versions or uploads) or any(holders < view.quorum for holders in newest.values()):
         return None
     guards: list[Guard] = [view.unchanged(f"model/{name}"), view.unchanged(f"policy/{name}")]
@@ -97,6 +98,11 @@ def forget_closes(view: View) -> Transaction | None:
 def is_settled(view: View, blob: BlobId) -> bool:
     """Whether the blob's round is over, so that no new write can name it. An unknown model may be about to begin."""
     return any(model.round.model_id == blob.model_id and blob.round <= model.version for model in view.models.values())
+
+
+def is_under_way(view: View, blob: BlobId) -> bool:
+    """Whether the blob is of the round that its model is in, once the model has a version."""
+    return blob.round > 0 and any(model.blob(blob.hash) == blob for model in view.models.values())
 
 
 def is_orphan(view: View, blob: BlobId) -> bool:

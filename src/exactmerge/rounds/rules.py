@@ -51,16 +51,21 @@ class Offer:
 
 
 def register(view: View, placed: Placed, kind: BlobKind) -> tuple[tuple[Guard, ...], Put]:
-    """The guards and the write that name a blob's holders. A holder that has restarted may have lost its disk."""
-    if len(placed.holders) < view.quorum:
-        raise Unavailable(f"only {len(placed.holders)} of the {view.quorum} copies needed were made", "no_quorum")
-    for node, incarnation in placed.holders.items():
+    """The guards and the write that name a blob's holders.
+
+    A holder that has restarted may have lost its disk. One that is draining may be gone in a moment, and is left out.
+    """
+    staying = {node: incarnation for node, incarnation in placed.holders.items() if node not in view.draining}
+    if len(staying) < view.quorum:
+        raise Unavailable(f"only {len(staying)} of the {view.quorum} copies needed were made", "no_quorum")
+    for node, incarnation in staying.items():
         if node not in view.members or view.incarnation(node) > incarnation:
             raise Unavailable(f"node {node} restarted after it took its copy")
     key = placed.blob.key(kind)
     known = view.blobs.get(placed.blob)
-    holders = tuple(dict.fromkeys((*placed.holders, *(known.holders if known else ()))))
-    guards = (view.unchanged(key), *(Is(f"node/{node}", revision) for node, revision in placed.holders.items()))
+    holders = tuple(dict.fromkeys((*staying, *(known.holders if known else ()))))
+    same_nodes = (Is(f"node/{node}", incarnation) for node, incarnation in staying.items())
+    guards: tuple[Guard, ...] = (view.unchanged(key), NotWritten("drain/", view.revision), *same_nodes)
     return guards, Put(key, encode(Copies(kind, placed.size, holders)))
 
 

@@ -25,6 +25,8 @@ def hindrances(view: View, model: Model) -> list[str]:
             f"There is no room on the disks of {obstacles.listed(full)}: free some space, add nodes, or lower "
             "keep_versions and keep_uploads"
         )
+    if failed := sorted(node for node in view.live if view.presence[node].failed):
+        causes.append(f"The disks of {obstacles.listed(failed)} cannot be written: mend or replace them")
     if (remaining := model.valid_tokens) < min(least, len(model.sites)):
         causes.append(obstacles.too_few_remain(model.name, remaining, least, model.policy.close_at))
     elif in_vain := waits_in_vain(model):
@@ -61,6 +63,11 @@ def _next_step(view: View, model: Model, modules: Sequence[str], lost: list[str]
     matrices = len(modules)
     if len(view.live) < view.quorum:
         return f"a storage quorum: {len(view.live)} of {len(view.members)} nodes are up and {view.quorum} are needed"
+    if (serving := len(placement.serving(view))) < view.quorum:
+        return (
+            f"a storage quorum: {view.quorum} nodes must take copies, and all but {serving} are down, draining or "
+            "without a working disk"
+        )
     if model.version < 0:
         return "the rest of the base: repeat `exactmerge model create` or `restore` if it was interrupted"
     if not view.live_holders(model.blob(model.versions[model.version].blob, model.version)):
@@ -173,7 +180,21 @@ def node_state(view: View, node: str) -> Literal["up", "slow", "draining", "drai
         return "down"
     if node in view.draining:
         return "drained" if placement.is_drained(view, node) else "draining"
+    if view.presence[node].failed:
+        return "down"
     return "up" if node in view.fit else "slow"
+
+
+def node_problem(view: View, node: str) -> str | None:
+    """What its state does not tell."""
+    if node not in view.live:
+        return None
+    if node in view.draining:
+        held = {frozenset(copies.holders): copies for copies in view.blobs.values() if node in copies.holders}
+        short = (copies for copies in held.values() if not placement.is_surplus(view, copies, node))
+        if not all(placement.can_be_copied(view, copies) for copies in short):
+            return f"its drain waits until {view.copies} other nodes are up and have room"
+    return "it is running, and its disk cannot be written" if view.presence[node].failed else None
 
 
 def cluster_status(
@@ -181,7 +202,9 @@ def cluster_status(
 ) -> ClusterStatus:
     held = Counter(node for copies in view.blobs.values() for node in copies.holders)
     nodes = [
-        NodeStatus(node, member.url, member.zone, node_state(view, node), held[node], usage.get(node))
+        NodeStatus(
+            node, member.url, member.zone, node_state(view, node), held[node], usage.get(node), node_problem(view, node)
+        )
         for node, member in sorted(view.members.items())
     ]
     return ClusterStatus(

@@ -12,6 +12,8 @@ from exactmerge import durable
 from exactmerge.errors import Refused
 from exactmerge.formats.pack import Buffer
 
+BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+
 
 class File:
     """Closed only when nothing refers to it, since a thread may outlive the cancelled task that started it."""
@@ -93,6 +95,19 @@ class Files:
 
     def free_bytes(self, folder: Path) -> int:
         return shutil.disk_usage(folder).free
+
+    def total_bytes(self, folder: Path) -> int:
+        return shutil.disk_usage(folder).total
+
+    def volume(self, folder: Path) -> str:
+        """The same for all folders on one file system of one machine."""
+        return f"{BOOT_ID.read_text().strip()}/{folder.stat().st_dev}"
+
+    def try_write(self, folder: Path) -> None:
+        """Writes over the lock's one byte, and syncs it."""
+        file = File(folder / "lock", os.O_WRONLY)
+        file.append([b"\n"])
+        file.sync()
 
     def holds_lock(self, folder: Path) -> bool:
         """No longer once the folder has been emptied, or another has been mounted in its place."""

@@ -114,12 +114,6 @@ async def put_blob(call: Call) -> int:
     return store.holdings.incarnation
 
 
-@routes.add("POST", "/peer/blobs/{blob}/check", Access.PEER)
-async def check_blob(call: Call) -> bool:
-    """Read this node's copy in full, and say whether it is whole."""
-    return await examine_blob(call) == "good"
-
-
 @routes.add("POST", "/peer/blobs/{blob}/examine", Access.PEER)
 async def examine_blob(call: Call) -> Finding:
     """Read this node's copy in full."""
@@ -139,7 +133,11 @@ async def get_start(call: Call) -> web.StreamResponse:
     size, path = disk.longest_start(blob_in_path(call))
     if path is None or size < wanted:
         raise Unavailable("the start of this upload is gone", "resume")
-    return await _send(call, await disk.run(lambda: disk.files.open(path)), [(0, wanted)])
+    async for data in disk.read_start(path, wanted):
+        if call.response is None:  # Only now, so that the caller is told of a file that cannot be read at all.
+            await call.start(wanted)
+        await call.write(data)
+    return await call.start(0) if call.response is None else call.response
 
 
 @routes.add("DELETE", "/peer/starts/{blob}", Access.PEER)

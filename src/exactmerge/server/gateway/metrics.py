@@ -72,7 +72,7 @@ def _of_node(services: Services) -> Iterator[Metric]:
     yield _gauge("ledger_bytes", "The size of the ledger's keys and values.", cluster.ledger_bytes)
     yield _gauge("memory_bytes", "This node's resident memory.", usage.memory_bytes)
     yield _gauge("disk_used_bytes", "What this node's blobs take.", usage.disk_bytes)
-    yield _gauge("disk_free_bytes", "What is left for this node's blobs.", usage.disk_free_bytes)
+    yield _gauge("disk_free_bytes", "What is left for uploads on this node.", services.store.writer.room_for_uploads())
     yield CounterMetricFamily("exactmerge_cpu_seconds", "This node's processor time.", usage.cpu_s)
     yield CounterMetricFamily("exactmerge_received_bytes", "Bodies from sites and peers.", usage.received_bytes)
     yield CounterMetricFamily("exactmerge_sent_bytes", "Bodies to sites and peers.", usage.sent_bytes)

@@ -102,7 +102,7 @@ async def trial(call: Call) -> Trial:
     """Up to 8 MiB of any bytes, which are hashed and dropped. It fails if no upload of `size` could be stored now."""
     services, size, wanted = call.services, call.length(TRIAL_BYTES), call.query(TrialQuery).size
     services.store.writer.check_quorum()
-    if services.store.disk.free_bytes < wanted:
+    if services.store.writer.room_for_uploads(call.model.round.model_id) < wanted:
         raise Unavailable(f"a node's disk is too full for an upload of {wanted} bytes", "disk_full")
     async with services.bulk.claim(2 * size, limits.QUEUE_S):
         return Trial(digest(await Source(call.body()).read(size)), call.model.policy.max_update)

@@ -84,7 +84,7 @@ async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[byte
     store = call.services.store
     size, path = store.disk.longest_start(blob)
     if offset and path and size >= offset:
-        async for chunk in store.disk.stream(await store.disk.run(lambda: store.disk.files.open(path)), [(0, offset)]):
+        async for chunk in store.disk.read_start(path, offset):
             yield chunk
     elif offset:
         starts = await _starts(store, blob, offset)

@@ -15,6 +15,7 @@ from exactmerge.formats import pack
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.limits import MIB
 from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.room import Reserve
 from exactmerge.server import host
 from exactmerge.server.files import File, Files
 from exactmerge.server.host import Threads
@@ -29,7 +30,8 @@ Span = tuple[int, int]  # offset and size
 STEP_BYTES = 2 * MIB
 SYNC_EVERY_BYTES = 32 * MIB  # so that the disk works while a large blob arrives, and the last sync is short
 USUAL_HEADER_BYTES = 16 << 10
-KEEP_FREE_BYTES = 1 * MIB
+# For the ledger and the logs, which usually share the disk. With no room for those, nothing could be deleted.
+KEEP_FREE_BYTES, KEEP_FREE_SHARE = 512 * MIB, 1 / 8  # of the file system, whichever is less
 FULL_FOR_S = 30.0  # after a blob found no room: longer than any pause before it is tried again
 # Of the newest blobs, left in the page cache for the mergers. The rest is let go, so that the next writes reuse its
 # pages: on a VM that hands free memory back to its host, fresh ones cost more than all else that a write does.
@@ -121,7 +123,9 @@ class Disk:
         self._stored_bytes = 0
         self._warm: dict[BlobId, int] = {}  # oldest first
         self._warm_bytes = 0
-        self._full_until = 0.0
+        self._full_until = self._tight_until = 0.0
+        self.added_at: dict[BlobId, float] = {}
+        self._bad_starts: set[Path] = set()
         self._to_look_for: list[BlobId] = []
         self.cut: dict[Path, tuple[BlobId, int]] = {}
         self.make_folders()
@@ -160,6 +164,17 @@ class Disk:
             self.files.make_folder(self.folder / FORMS)
         self.files.sync_folder(self.folder)
         self.files.sync_folder(self.folder.parent)
+        self.volume = self.files.volume(self.folder)
+        self._keep_free_bytes = min(KEEP_FREE_BYTES, int(KEEP_FREE_SHARE * self.files.total_bytes(self.folder)))
+
+    def takes_writes(self) -> bool:
+        """Tries one, so it blocks. A disk that is only full has not failed, nor has one whose folder was emptied."""
+        try:
+            self.files.try_write(self.folder)
+            self.files.make_folder(self.folder / FORMS)
+        except OSError as error:
+            return error.errno in (*NO_ROOM, *SHORTAGES, errno.ENOENT)
+        return True
 
     def _has_folders(self) -> bool:
         """Those that this node has locked. A disk that is mounted over them brings others."""
@@ -245,8 +260,13 @@ class Disk:
 
     @property
     def is_full(self) -> bool:
-        """Whether it has lately had to turn a blob away."""
-        return host.now() < self._full_until
+        """Whether it has no room at all, or has lately had to turn away a blob that was needed."""
+        return host.now() < self._full_until or not self.free_bytes
+
+    @property
+    def is_tight(self) -> bool:
+        """The same, for a copy beyond a quorum too."""
+        return host.now() < self._tight_until or self.is_full
 
     async def wait_for(self, work: Callable[[], T]) -> T:
         return await self.run(work, self.waiters.run)
@@ -262,22 +282,39 @@ class Disk:
 
     @property
     def free_bytes(self) -> int:
-        free = self.files.free_bytes(self.folder) - self.awaited_bytes - KEEP_FREE_BYTES
-        return max(0, free if self._limit is None else min(free, self._limit - self.used_bytes))
+        return self.room_beside(Reserve())
 
-    async def begin(self, blob: BlobId, size: int, spare_bytes: int, is_cold: bool = False) -> "Partial":
-        """Room for one blob, such that `spare_bytes` stay free."""
-        if self.free_bytes < size + spare_bytes:
-            await self.discard_cut(lambda _: True)  # They only save a site some time.
-            if self.free_bytes < size + spare_bytes:
-                raise self._full(f"a node's disk is too full for {size} more bytes")
+    def room_beside(self, reserve: Reserve) -> int:
+        """None on a disk that cannot even say."""
+        try:
+            free = self.files.free_bytes(self.folder)
+        except OSError:
+            return 0
+        free -= self.awaited_bytes + self._keep_free_bytes + reserve.volume_bytes
+        return max(0, free if self._limit is None else min(free, self._limit - self.used_bytes - reserve.own_bytes))
+
+    async def check_room(self, size: int, reserve: Reserve, is_extra: bool = False) -> None:
+        """Raises unless so many more bytes leave the reserve free."""
+        if self.room_beside(reserve) >= size:
+            return
+        cause = f"a node's disk is too full for {size} more bytes"
+        if is_extra:
+            self._tight_until = host.now() + FULL_FOR_S
+            raise Unavailable(cause, "disk_full")
+        await self.discard_cut(lambda _: True)  # They only save a site some time.
+        if self.room_beside(reserve) < size:
+            raise self._full(cause)
+
+    def begin(self, blob: BlobId, size: int, is_cold: bool = False) -> "Partial":
+        """Holds the blob's room from now on."""
         partial = Partial(self, blob, size, is_cold)
         self.arriving.add(partial)
         return partial
 
     def add(self, blob: BlobId, size: int, is_cold: bool) -> None:
         self._stored_bytes += size - self.blobs.get(blob, 0) - self.aside.pop(blob, 0)
-        self.blobs[blob] = size
+        self.blobs[blob], self.added_at[blob] = size, host.now()
+        self._bad_starts.discard(self.path(blob))
         if is_cold:
             return
         self._warm_bytes += size - self._warm.pop(blob, 0)
@@ -292,6 +329,7 @@ class Disk:
         self._warm_bytes -= self._warm.pop(blob, 0)
 
     def unlist(self, blob: BlobId) -> None:
+        self.added_at.pop(blob, None)
         self._stored_bytes -= self.blobs.pop(blob, 0) + self.aside.pop(blob, 0)
         self._warm_bytes -= self._warm.pop(blob, 0)
 
@@ -321,7 +359,8 @@ class Disk:
         for path in paths:
             del self.cut[path]
         for path in paths:
-            await self.wait_for(functools.partial(self.files.remove, path))
+            with suppress(Unavailable):  # The next start lists it again.
+                await self.wait_for(functools.partial(self.files.remove, path))
 
     def longest_start(self, blob: BlobId) -> tuple[int, Path | None]:
         """The most that this disk has of a blob, checked or not."""
@@ -329,7 +368,17 @@ class Disk:
         starts += [(partial.written, partial.path) for partial in self.arriving if partial.blob == blob]
         if blob in self.blobs:
             starts.append((self.blobs[blob], self.path(blob)))
-        return max(starts, default=(0, None))
+        return max((start for start in starts if start[1] not in self._bad_starts), default=(0, None))
+
+    async def read_start(self, path: Path, size: int) -> AsyncIterator[bytes]:
+        """Of a file that `longest_start` gave. One that fails is not offered again, or no push could get past it."""
+        try:
+            async for data in self.stream(await self.run(lambda: self.files.open(path)), [(0, size)]):
+                yield data
+        except Unavailable as error:
+            offered = {*self.cut, *(partial.path for partial in self.arriving), *map(self.path, self.blobs)}
+            self._bad_starts = (self._bad_starts & offered) | {path}
+            raise Unavailable(f"the upload must start over: {error}", "resume") from error
 
     async def stream(self, file: File, spans: Sequence[Span]) -> AsyncIterator[bytes]:
         """The spans' bytes, unchecked, in few trips to a thread."""

@@ -12,6 +12,7 @@ from exactmerge.flow.constants import DEGRADED_S, DOWNLOADS_FIRST_S, PROBE_BYTES
 from exactmerge.flow.fitness import Fitness, Retiming, SelfCheck, Standing
 from exactmerge.flow.probes import Probes
 from exactmerge.flow.rates import Rate
+from exactmerge.flow.soundness import Soundness
 from exactmerge.rounds.facts import Presence
 from exactmerge.rounds.view import View
 from exactmerge.server import host
@@ -41,7 +42,7 @@ class Health:
         self.hang_up: Callable[[], object] = bool  # on them, from any thread
         self._downloads_by, self._is_aside = 0.0, False
         self._working_as: Standing | None = None  # while it has work to be slow at
-        self._retiming = Retiming()
+        self._retiming, self._soundness = Retiming(), Soundness()
         self._capacity, self._busy, self._probes, self._check = OwnCapacity(), Rate(), Probes(), SelfCheck()
 
     @property
@@ -70,7 +71,28 @@ class Health:
         return self._check.is_degraded(host.now()) or self._probes.is_cut_off
 
     def presence(self, incarnation: int, capacity: Capacity) -> Presence:
-        return Presence(incarnation, self.is_failing(), capacity, self._disk.is_full)
+        disk, is_failed = self._disk, self._soundness.has_failed(host.now())
+        is_aside = self.is_failing() or is_failed or self._soundness.is_hung(host.now())
+        return Presence(
+            incarnation,
+            slow=is_aside,
+            capacity=capacity,
+            full=disk.is_full and not is_failed,
+            tight=disk.is_tight and not is_failed,
+            failed=is_failed,
+            volume=disk.volume,
+            cut_off=self._probes.is_cut_off,
+        )
+
+    async def try_disk(self) -> None:
+        had_failed = self._soundness.has_failed(host.now())
+        self._soundness.begin(host.now())
+        is_written = await self._disk.waiters.run(self._disk.takes_writes)
+        self._soundness.end(host.now(), is_written)
+        if self._soundness.has_failed(host.now()) and not had_failed:
+            log.error("the disk of %s cannot be written, so this node's copies no longer count", self._disk.folder)
+        elif had_failed and is_written:
+            log.warning("the disk of %s can be written again", self._disk.folder)
 
     def is_degraded(self) -> bool:
         """By its own verdict too: a slow link may carry no word to or from the ledger until it is relieved."""

@@ -1,6 +1,7 @@
 """What this node tells the ledger that it holds, and checking that it is so. No check deletes a file."""
 
 import asyncio
+import errno
 import logging
 from collections.abc import Sequence
 from contextlib import suppress
@@ -21,6 +22,7 @@ from exactmerge.server.store.waiting import spawn
 # Of one copy. "damaged": its bytes are wrong, or it is gone though the ledger lists it. "absent": the node has none,
 # and need not. "unknown": it could not be read just now, which says nothing about its bytes.
 Finding = Literal["good", "damaged", "absent", "unknown"]
+CORRUPTION = (errno.EBADMSG, errno.EUCLEAN)  # The file system has read the file's records, and found them wrong.
 
 log = logging.getLogger(__name__)
 
@@ -81,6 +83,8 @@ class Holdings:
         except Damaged:
             return "damaged"
         except OSError as error:
+            if error.errno in CORRUPTION:
+                return "damaged"
             if error.errno not in SHORTAGES and blob in self._disk.blobs and blob not in self._unreadable_since:
                 log.warning("this node's copy of blob %s cannot be read just now: %s", blob, error.strerror)
                 self._unreadable_since[blob] = host.now()

@@ -185,8 +185,11 @@ class Peers:
         self._roster.failed(node, host.now())
         self._reads.dismiss(node)
 
+    def avoided(self) -> set[str]:
+        return self._roster.avoided(self._mirror.view, host.now())
+
     def is_avoiding_any(self) -> bool:
-        return bool(self._roster.avoided(self._mirror.view, host.now()))
+        return bool(self.avoided())
 
     def is_gone(self, node: str) -> bool:
         return self._roster.is_gone(node, self._mirror.view, host.now())

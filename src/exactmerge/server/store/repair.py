@@ -7,6 +7,7 @@ from exactmerge.flow.constants import BLIP_S, PLAN_S, PLANNING_SHARE
 from exactmerge.flow.copying import CopyPlan, Priority, Shortfall, copies_at_once
 from exactmerge.rounds import placement, retention
 from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.room import Need
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
@@ -21,35 +22,38 @@ class Repair:
         self._copying: dict[BlobId, asyncio.Task[None]] = {}
         self._looked_at = -1  # a revision
 
-    def _shortfall(self, view: View, model: Model, blob: BlobId) -> Shortfall:
+    def _shortfall(self, view: View, model: Model, blob: BlobId, can_be_copied: bool) -> Shortfall:
         copies, reachable = view.blobs[blob], len(view.live_holders(blob))
-        holder_is_down = reachable < len(copies.holders)
+        holder_is_down, lasting = reachable < len(copies.holders), placement.lasting_holders(view, copies)
         return Shortfall(
             reachable,
             view.quorum,
             holder_is_down,
             holder_just_left=holder_is_down and self._mirror.just_left(copies.holders, BLIP_S),
-            is_draining=not view.draining.isdisjoint(copies.holders),
+            is_draining=not view.draining.isdisjoint(copies.holders) or len(lasting) < reachable,
             is_merging=blob.round == model.round.number and not (model.round.open or model.held),
             is_upload=copies.kind == "upload",
+            can_be_copied=can_be_copied,
         )
 
     def _shortfalls(self, view: View) -> dict[BlobId, Shortfall]:
         models, shorts = {model.round.model_id: model for model in view.models.values()}, {}
+        possible: dict[frozenset[str], bool] = {}  # by the holders, which many blobs have in common
         for blob, copies in view.blobs.items():
             model = models[blob.model_id]
             is_expired = copies.kind == "upload" and retention.uploads_expired(model, blob.round)
             if not (is_expired or placement.is_spread(view, placement.lasting_holders(view, copies))):
-                shorts[blob] = self._shortfall(view, model, blob)
+                if (holders := frozenset(copies.holders)) not in possible:
+                    possible[holders] = placement.can_be_copied(view, copies)
+                shorts[blob] = self._shortfall(view, model, blob, possible[holders])
         return shorts
 
     def _is_among(self, blob: BlobId, depth: int) -> bool:
         view = self._mirror.view
-        copies = view.blobs[blob]
         if view.live_holders(blob):
-            return self._node in placement.next_holders(view, blob, placement.lasting_holders(view, copies))[:depth]
+            return self._node in placement.next_holders(view, blob)[:depth]
         # A copy that is already here, but that the ledger does not list, is the only one to be had.
-        return blob in self._disk.blobs and self._node not in (*copies.holders, *view.draining)
+        return blob in self._disk.blobs and self._node not in view.blobs[blob].holders
 
     async def step(self) -> None:
         view, health, started = self._mirror.view, self._store.health, host.now()
@@ -88,13 +92,16 @@ class Repair:
             del self._copying[blob]
 
     async def _copy_here(self, blob: BlobId, priority: Priority) -> None:
-        store, copies = self._store, self._mirror.view.blobs[blob]
+        store, view = self._store, self._mirror.view
+        copies = view.blobs[blob]
+        need = Need.URGENT if len(placement.lasting_holders(view, copies)) < view.quorum else Need.EXTRA
         path = f"blobs/{blob}?background={priority is Priority.BACKGROUND}"
 
         async def fetch(transfer: Transfer) -> None:
             async with store.reader.get(transfer, path) as source:
-                await store.writer.take_in(await store.writer.begin(blob, copies.size, copies.kind), source)
+                await store.writer.take_in(await store.writer.begin(blob, copies.size, copies.kind, need), source)
 
         if blob not in self._disk.blobs or await asyncio.shield(store.holdings.check(blob)) != "good":
+            await store.writer.check_room(blob, copies.size, need)  # Or each holder would be asked in vain.
             await store.reader.from_a_holder(blob, fetch)
         await store.holdings.declare([blob], holds=True)

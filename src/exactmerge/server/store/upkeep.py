@@ -1,9 +1,11 @@
 """Background care of the blobs: scrubbing, and deleting what the ledger has let go."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 from functools import partial
 
+from exactmerge.flow.constants import DISK_TRY_S, RETURN_S, TICK_S
 from exactmerge.limits import MIB
 from exactmerge.rounds import placement, retention
 from exactmerge.rounds.facts import BlobId
@@ -12,15 +14,17 @@ from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.repair import Repair
+from exactmerge.server.store.shedding import SWEPT_BLOBS_PER_S, Shedding
 from exactmerge.server.store.waiting import all_of, forever
 
 ORPHAN_S = 600.0
-SWEPT_BLOBS_PER_S = 2000  # A large table is looked through less often.
 SCRUB_BYTES_PER_S = 1 * MIB
 LEAST_SCRUBBED_BYTES = (
     128 << 10
 )  # A blob is paced as at least so large, since opening it costs as much as hashing that.
 COMPACT_EVERY_S = 30.0
+
+log = logging.getLogger(__name__)
 
 
 class Upkeep:
@@ -35,6 +39,9 @@ class Upkeep:
             forever(self._repair.step, 0.25, "repair"),
             forever(self._collect, 0.25, "collection"),
             forever(self._sweep, 0.5, "the sweep of the disk"),
+            forever(Shedding(self._store, self._repair).step, 0.5, "giving up surplus copies"),
+            forever(self._store.health.try_disk, DISK_TRY_S, "the trial of the disk"),
+            forever(self._reclaim, 1, "the removal of what a round has dropped"),
             forever(self._purge, 1, "the removal of deleted models"),
             forever(self._scrub, 10, "the scrub"),
             forever(self._store.holdings.recheck, 0.5, "the reading of copies in doubt"),
@@ -76,8 +83,6 @@ class Upkeep:
                 retention.is_settled(view, blob) or retention.is_orphan(view, blob) or bool(view.live_holders(blob))
             )
         )
-        for blob in [blob for blob in self._disk.blobs if self._is_surplus(view, blob)]:
-            await self._let_go(blob)
         self._swept = revision
         await asyncio.sleep(len(view.blobs) / SWEPT_BLOBS_PER_S)
 
@@ -94,21 +99,30 @@ class Upkeep:
             if is_gone(blob):  # A restore may have begun.
                 await self._disk.delete(blob)
 
-    def _is_surplus(self, view: View, blob: BlobId) -> bool:
-        copies = view.blobs.get(blob)
-        if copies is None or self._node not in copies.holders or not placement.is_surplus(view, copies, self._node):
-            return False
-        return retention.is_settled(view, blob)
+    def _is_dropped(self, blob: BlobId) -> bool:
+        view = self._mirror.view
+        return blob not in view.blobs and retention.is_under_way(view, blob)
 
-    async def _let_go(self, blob: BlobId) -> None:
-        def decide(view: View) -> Transaction | None:
-            blobs = [blob] if self._is_surplus(view, blob) else []
-            return retention.set_holding(view, blobs, self._node, self._store.holdings.incarnation, holds=False)
+    async def _reclaim(self) -> None:
+        """On a full disk, what the round under way does not name, such as the merge from before an exclusion.
 
-        await self._mirror.transact(decide)
-        copies = self._mirror.view.blobs.get(blob)
-        if copies and self._node not in copies.holders and not self._repair.is_copying(blob):
-            await self._disk.delete(blob)
+        A paused node could yet name this one as a holder of any of it. A new incarnation rules that out.
+        """
+        disk, holdings = self._disk, self._store.holdings
+        if self._mirror.problem or not holdings.incarnation or not disk.is_full:
+            return
+        before = host.now() - RETURN_S
+        dropped = {blob: at for blob, at in disk.added_at.items() if at < before and self._is_dropped(blob)}
+        if not dropped:
+            return
+        log.warning("the disk is full, so this node joins again without %d blobs that no round needs", len(dropped))
+        holdings.incarnation = 0
+        while not holdings.incarnation:
+            await asyncio.sleep(TICK_S)
+        for blob, at in dropped.items():
+            if disk.added_at.get(blob) == at and not self._mirror.problem and self._is_dropped(blob):
+                await disk.delete(blob)
+        await asyncio.sleep(RETURN_S)
 
     async def _scrub(self) -> None:
         for blob in list(self._disk.blobs):

@@ -9,8 +9,9 @@ from exactmerge.flow import capacity
 from exactmerge.flow.constants import LARGE_BYTES
 from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import Buffer, Header
-from exactmerge.rounds import placement
+from exactmerge.rounds import placement, room
 from exactmerge.rounds.facts import BlobId, BlobKind, Placed
+from exactmerge.rounds.room import Need
 from exactmerge.server.store import intake
 from exactmerge.server.store.disk import STEP_BYTES, Disk, Partial
 from exactmerge.server.store.holdings import Holdings
@@ -31,37 +32,43 @@ class Writer:
         self._mirror, self._disk, self._peers, self._meters = mirror, disk, peers, meters
         self._turns = Counter[tuple[str, int]]()  # results copied so far, in the latest round that had any
 
-    async def begin(self, blob: BlobId, size: int, kind: BlobKind) -> Partial:
-        """Uploads leave room for this node's share of the next versions, or a full disk would stop every round."""
+    async def begin(self, blob: BlobId, size: int, kind: BlobKind, need: Need | None = None) -> Partial:
+        """By default the blob is one that is written for the first time."""
         if not self._holdings.incarnation:
             raise Unavailable("the node is still starting", "not_ready")
-        view = self._mirror.view
-        if blob.model_id in view.gone:
+        if blob.model_id in self._mirror.view.gone:
             raise Unavailable("the blob's model is deleted, as far as this node knows", "behind")
-        share = min(1.0, 1.5 * view.copies / max(1, len(view.live)))
-        # An idle model, or one whose creation was given up, must not keep the others' uploads out.
-        merging = (model for model in view.models.values() if model.accepted or model.round.model_id == blob.model_id)
-        spare = share * sum(model.round.version_bytes for model in merging) if kind == "upload" else 0
-        return await self._disk.begin(blob, size, int(spare), is_cold=kind == "version" and size > COLD_BYTES)
+        await self.check_room(blob, size, need or room.need_of(self._mirror.view, blob, kind))
+        return self._disk.begin(blob, size, is_cold=kind == "version" and size > COLD_BYTES)
+
+    async def check_room(self, blob: BlobId, size: int, need: Need) -> None:
+        reserve = room.reserve(self._mirror.view, self._node, need, None if need is Need.EXTRA else blob.model_id)
+        await self._disk.check_room(size, reserve, is_extra=need is Need.EXTRA)
+
+    def room_for_uploads(self, model_id: str | None = None) -> int:
+        """To this model, or to whichever has least."""
+        return self._disk.room_beside(room.reserve(self._mirror.view, self._node, Need.NEW, model_id))
 
     def check_quorum(self) -> None:
         view = self._mirror.view
-        if len(view.live | {self._node}) < view.quorum:
-            raise Unavailable(f"no storage quorum: fewer than {view.quorum} nodes are up", "no_quorum")
+        if len((view.live | {self._node}) - view.draining) < view.quorum:
+            raise Unavailable(f"no storage quorum: fewer than {view.quorum} nodes are up and not draining", "no_quorum")
 
     async def copy_out(
         self, blob: BlobId, size: int, kind: BlobKind, chunks: Callable[[], AsyncIterator[Buffer]], here: bool = True
     ) -> dict[str, int]:
         """Have peers hold a blob, as many as a quorum needs beside this node's copy. Returns their incarnations."""
         holders: dict[str, int] = {}
-        own = [self._node] if here else []
-
         turn = self._next_turn(blob) if kind == "version" else None
+
+        def staying() -> list[str]:
+            nodes = [self._node, *holders] if here else holders
+            return [node for node in nodes if node not in self._mirror.view.draining]
 
         async def choose(tried: Collection[str]) -> str | None:
             view = self._mirror.view
-            untried = view.live - {self._node, *tried}
-            healthy = self._peers.healthiest(placement.in_other_zones(view, untried, [*own, *holders]))
+            groups = placement.takers(view, staying(), tried=tried, avoided=self._peers.avoided())
+            healthy = next(filter(None, ([node for node in group if node != self._node] for group in groups)), [])
             partner = self._node if turn is None else placement.partner(view, self._node, turn)
             if partner in healthy and view.weights.get(partner, 1.0) >= view.weights.get(self._node, 1.0):
                 return partner
@@ -86,7 +93,7 @@ class Writer:
             async with self._peers.call(transfer.node, "PUT", f"blobs/{blob}?kind={kind}", **options) as response:
                 return decode(await response.read(), int, "a peer's answer")
 
-        while len(own) + len(holders) < self._mirror.view.quorum:
+        while len(staying()) < self._mirror.view.quorum:
             node, incarnation = await self._peers.first_of(choose, "send", send)
             holders[node] = incarnation
         return holders
@@ -107,6 +114,8 @@ class Writer:
             for buffer in buffers:
                 yield buffer
 
+        if self._node in self._mirror.view.draining:
+            return Placed(blob, size, await self.copy_out(blob, size, "version", chunks, here=False))
         copying = spawn(self.copy_out(blob, size, "version", chunks))
         try:
             try:

@@ -1,0 +1,30 @@
+# The room that must stay free
+
+Only a publish frees room, since versions and uploads expire by rounds. So each kind of write leaves room for all that a
+publish needs before it. `rounds/room.py` has the rule.
+
+| Write | Leaves free |
+|---|---|
+| Any | 512 MiB for the ledger and the logs, or an eighth of a smaller file system |
+| A result, a manifest, a copy that a quorum lacks | Nothing more |
+| An upload, a piece of a new or restored model | The node's share of the next version of each round that has begun, and of its own model's |
+| A copy beyond a quorum | That for any one more model, and those rounds' uploads as well |
+
+A round's uploads are taken to be as large as each site's last, and at least a quarter of a version.
+
+## What was weighed
+
+- **Third copies leave only the version's room.** The round under way is then published, but the copies take all that
+  expires, and no upload fits again. Hence the room for uploads.
+- **One flag for a full disk.** A node that is only too tight for third copies would be ranked last for first copies too, and
+  those would crowd into one zone. So `tight` is apart from `full`.
+- **Old versions stay a round longer while the newest lacks a copy.** With no room for that copy nothing would expire, and
+  the next round would never come. They now wait only while some node could make it.
+- **A share over the nodes that have room,** and not over all. Each node that fills up would raise the others' reserves, and
+  once all were full each would want room for a whole version. So the share is over all serving nodes, and where only two of many
+  have room, they may accept uploads whose version does not fit until room is made.
+- **Deleting a dropped merge at the exclusion.** A matrix that the excluded site did not change comes out with the same bytes,
+  and so the same name. A paused node could name a copy after it was deleted, and no age makes that safe. The ledger already
+  refuses a holder of an earlier incarnation, so a full node joins again before it deletes.
+- **Refusing a base that cannot fit.** The nodes' free room is not in the ledger. The creation fails with `disk_full`, and
+  `model delete` frees what it took.

@@ -1,0 +1,81 @@
+"""Gives up the copies that blobs can do without, each only once the copies that stay have been read."""
+
+import asyncio
+
+from exactmerge.flow.constants import RETURN_S, SILENCE_S
+from exactmerge.limits import MIB
+from exactmerge.rounds import placement, retention
+from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.view import View
+from exactmerge.server import host
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.repair import Repair
+from exactmerge.server.store.waiting import all_of
+
+SWEPT_BLOBS_PER_S = 2000  # A large table is looked through less often.
+SLOWEST_BYTES_PER_S = 1 * MIB  # at which a peer may read its copy
+STUCK_FILE_S = 600.0  # before a file that could not be removed is tried again
+
+
+class Shedding:
+    def __init__(self, store: Store, repair: Repair) -> None:
+        self._store, self._mirror, self._disk, self._node = store, store.mirror, store.disk, store.node
+        self._repair = repair
+        self._retry_at: dict[BlobId, float] = {}
+        self._looked_at = -1  # a revision
+
+    def _is_surplus(self, view: View, blob: BlobId) -> bool:
+        """A file stays until its round is over, since a write that is under way may yet name this node for it."""
+        copies = view.blobs.get(blob)
+        if copies is None or not placement.is_surplus(view, copies, self._node):
+            return False
+        return retention.is_settled(view, blob) or (self._node in view.draining and self._node in copies.holders)
+
+    async def step(self) -> None:
+        view, now = self._mirror.view, host.now()
+        is_due = view.revision != self._looked_at or any(at <= now for at in self._retry_at.values())
+        if self._mirror.problem or not (self._store.holdings.incarnation and is_due):
+            return
+        self._looked_at, self._retry_at = -1, {blob: at for blob, at in self._retry_at.items() if at > now}
+        revision, silent = view.revision, set[str]()
+        for blob in [blob for blob in (*self._disk.blobs, *self._disk.aside) if self._is_surplus(view, blob)]:
+            await self._store.health.wait_for_room(self._is_pressing)
+            if blob not in self._retry_at and self._is_surplus(self._mirror.view, blob):
+                await self._shed(blob, silent)
+        self._looked_at = revision
+        await asyncio.sleep(len(view.blobs) / SWEPT_BLOBS_PER_S)
+
+    def _is_pressing(self) -> bool:
+        return self._node in self._mirror.view.draining or self._disk.is_tight
+
+    def _staying(self, view: View, blob: BlobId) -> set[str]:
+        return set(placement.lasting_holders(view, view.blobs[blob])) - {self._node}
+
+    async def _are_good(self, blob: BlobId, nodes: set[str], silent: set[str]) -> bool:
+        """Nodes that cannot tell are added to `silent`, so that a pass waits for each only once."""
+        if nodes & silent:
+            return False
+        asked, timeout_s = sorted(nodes), SILENCE_S + self._mirror.view.blobs[blob].size / SLOWEST_BYTES_PER_S
+        findings = await all_of(*(self._store.reader.examine(node, blob, timeout_s) for node in asked))
+        silent.update(node for node, finding in zip(asked, findings, strict=True) if finding == "unknown")
+        return all(finding == "good" for finding in findings)
+
+    async def _shed(self, blob: BlobId, silent: set[str]) -> None:
+        read = self._staying(self._mirror.view, blob)
+        if not await self._are_good(blob, read, silent):
+            self._retry_at[blob] = host.now() + RETURN_S
+            return
+
+        def is_safe(view: View) -> bool:
+            return self._is_surplus(view, blob) and self._staying(view, blob) <= read
+
+        def decide(view: View) -> Transaction | None:
+            blobs = [blob] if is_safe(view) else []
+            return retention.set_holding(view, blobs, self._node, self._store.holdings.incarnation, holds=False)
+
+        await self._mirror.transact(decide)
+        if is_safe(self._mirror.view) and not (self._store.holdings.is_listed(blob) or self._repair.is_copying(blob)):
+            await self._disk.delete(blob)
+            if self._disk.has_file(blob):
+                self._retry_at[blob] = host.now() + STUCK_FILE_S

@@ -1,0 +1,46 @@
+"""What each kind of write leaves free on a disk."""
+
+from exactmerge.rounds import retention, room
+from exactmerge.rounds.facts import BlobId, Presence
+from exactmerge.rounds.room import Need, Reserve
+from tests.rounds.toy import Toy
+
+
+def tell(toy, nodes, **facts):
+    for node, incarnation in toy.holders(nodes).items():
+        toy.put(f"alive/{node}", Presence(incarnation, **facts))
+
+
+def test_only_a_rounds_results_may_take_the_room_that_is_kept_for_them():
+    view = Toy().view()
+    assert room.need_of(view, BlobId("m1", 1, "result"), "version") is Need.URGENT
+    assert room.need_of(view, BlobId("m1", 1, "upload"), "upload") is Need.NEW
+    assert room.need_of(view, BlobId("m2", 0, "chunk"), "version") is Need.NEW
+    urgent, new, extra = (room.reserve(view, "a", need).own_bytes for need in Need)
+    assert 0 == urgent < view.models["m"].round.version_bytes == new < extra
+
+
+def test_a_new_model_leaves_room_only_for_rounds_that_have_begun():
+    toy = Toy()
+    assert room.reserve(toy.view(), "a", Need.NEW, "m2") == Reserve()
+    assert toy.commit(toy.accepting("x", "upload"))
+    assert room.reserve(toy.view(), "a", Need.NEW, "m2").own_bytes == toy.model().round.version_bytes
+
+
+def test_nodes_that_share_a_disk_keep_room_for_a_quorum_of_copies():
+    toy = Toy()
+    size = toy.model().round.version_bytes
+    tell(toy, "ab", volume="shared")
+    tell(toy, "c", volume="own")
+    assert [room.reserve(toy.view(), node, Need.NEW) for node in "ac"] == [(size, 2 * size), (size, size)]
+
+
+def test_old_versions_do_not_wait_for_a_copy_that_no_node_has_room_for():
+    toy = Toy(keep_versions=1, keep_uploads=0)
+    toy.round()
+    assert toy.commit(retention.collect(toy.view(), "m"))
+    toy.round(nodes="ab")
+    assert retention.collect(toy.view(), "m") is None
+    tell(toy, "c", tight=True)
+    assert toy.commit(retention.collect(toy.view(), "m"))
+    assert set(toy.model().versions) == {0, 2}

@@ -1,0 +1,341 @@
+"""Disks that give errors, fail, hang or fill up, and nodes that are drained."""
+
+import errno
+import time
+from collections import Counter
+
+import pytest
+
+from exactmerge import Admin
+from exactmerge.rounds.facts import BlobId
+from tests.drivers.programs import wait_until
+from tests.faults.cluster import is_whole_pack
+from tests.faults.workload import Shape, Trainer
+from tests.simulation.cluster import DATA
+from tests.simulation.disk import Inode
+from tests.simulation.nemesis import BLOBS
+from tests.simulation.runner import simulate
+from tests.simulation.seeds import SimulatedWorkload
+
+
+def create(cluster, sites=1, layers=0, width=16, long_side=64, **policy):
+    shape = Shape(sites=sites, layers=layers, width=width, long_side=long_side, policy={"min_sites": 1} | policy)
+    load = SimulatedWorkload(cluster, shape)
+    trainers = [Trainer(load, *item) for item in load.create().items()]
+    time.sleep(10)  # for version 0 to have its copies
+    return load, trainers
+
+
+def push(site):
+    site.pull()
+    site.train()
+    return site.push().outcome
+
+
+def files(node):
+    return node.disk.folders[BLOBS]
+
+
+def fewest_copies(cluster, nodes, among=None):
+    """Of any blob that the ledger names, judged from these nodes' disks."""
+    whole = Counter(
+        name
+        for node in nodes
+        for name, file in files(node).items()
+        if not file.error and is_whole_pack(bytes(file.data), name)
+    )
+    return min(whole[str(blob)] for blob in cluster.ledger.view().blobs if among is None or str(blob) in among)
+
+
+def state_of(admin, node):
+    return next(found for found in admin.status().nodes if found.name == node.name)
+
+
+def read_errors_on_every_disk(cluster, seconds):
+    nodes = cluster.add_nodes(3)
+    _, (site,) = create(cluster)
+    for node in nodes:
+        node.disk.read_error = errno.EIO
+    pulling = cluster.after(0, site.pull)
+    time.sleep(seconds)
+    unreachable = cluster.admin().status().blobs_unreachable
+    for node in nodes:
+        node.disk.read_error = 0
+    pulling.join()
+    time.sleep(30)
+    return bool(unreachable), fewest_copies(cluster, nodes), cluster.admin().status().blobs_short_of_copies, site.pull()
+
+
+@pytest.mark.parametrize(("seconds", "is_noticed"), [(2, False), (60, True)])
+def test_read_errors_that_pass_cost_no_copy(seconds, is_noticed):
+    assert simulate(read_errors_on_every_disk, seconds) == (is_noticed, 3, 0, True)
+
+
+def damaged_last_copy(cluster):
+    (node,) = cluster.add_nodes(1, copies=1)
+    create(cluster)
+    name, file = max(files(node).items())
+    file.data[-1] ^= 1
+    time.sleep(60)
+    while_damaged = name in files(node), cluster.admin().status().blobs_unreachable
+    file.data[-1] ^= 1
+    time.sleep(30)
+    return while_damaged, cluster.admin().status().blobs_unreachable
+
+
+def test_a_damaged_last_copy_is_kept_and_counts_again_once_it_is_mended():
+    assert simulate(damaged_last_copy) == ((True, 1), 0)
+
+
+def damaged_inode(cluster, error, restarts):
+    nodes = cluster.add_nodes(3)
+    create(cluster)
+    first, *_, last = files(nodes[0]).values()
+    first.error = error
+    last.data[-1] ^= 1
+    if restarts:
+        nodes[0].kill()
+        nodes[0].start()
+    time.sleep(60)
+    return nodes[0].running, fewest_copies(cluster, nodes)
+
+
+@pytest.mark.parametrize(("error", "restarts"), [(errno.EIO, False), (errno.EBADMSG, False), (errno.EBADMSG, True)])
+def test_a_copy_that_stays_unreadable_is_replaced_and_stops_neither_the_scrub_nor_a_start(error, restarts):
+    assert simulate(damaged_inode, error, restarts) == (True, 3)
+
+
+def drain_onto_a_damaged_copy(cluster):
+    old, new = cluster.add_nodes(2, copies=1)
+    _, (site,) = create(cluster)
+    push(site)
+    admin = Admin(new.url, cluster.token)
+    for file in files(new).values():
+        file.data[-1] ^= 1
+    admin.drain(old.name)
+    assert wait_until(lambda: state_of(admin, old).state == "drained", 120, 0.01)
+    return fewest_copies(cluster, [new])
+
+
+def test_a_node_is_drained_only_once_the_copies_that_stay_have_been_read():
+    assert simulate(drain_onto_a_damaged_copy) == 1
+
+
+def round_through_drained_nodes(cluster, is_alone):
+    stay = cluster.add_nodes(1 if is_alone else 3, zone="x", copies=1 if is_alone else 3)
+    old = cluster.add_nodes(1, zone="x") + ([] if is_alone else cluster.add_nodes(1, zone="y"))
+    load, (site,) = create(cluster)
+    admin = Admin(stay[0].url, cluster.token)
+    for node in old:
+        admin.drain(node.name)
+    assert wait_until(lambda: all(state_of(admin, node).state == "drained" for node in old), 60, 0.1)
+    site.client = site.connect([old[0].url])
+    outcome = push(site)
+    for node in old:
+        node.kill()
+    return outcome, sum(name.endswith(load.record.pushes[0].receipt.upload) for node in stay for name in files(node))
+
+
+@pytest.mark.parametrize(("is_alone", "quorum"), [(True, 1), (False, 2)])
+def test_an_upload_through_a_drained_node_has_its_quorum_on_nodes_that_stay(is_alone, quorum):
+    outcome, copies = simulate(round_through_drained_nodes, is_alone)
+    assert outcome == "done" and copies >= quorum
+
+
+def drain_beside_a_dead_zone(cluster):
+    nodes = [cluster.add_nodes(1, zone=zone)[0] for zone in "xxyyz"]
+    create(cluster, layers=1)
+    nodes[-1].kill()
+    admin, held = Admin(nodes[1].url, cluster.token), set(files(nodes[0]))
+    admin.drain(nodes[0].name)
+    time.sleep(60)
+    return state_of(admin, nodes[0]).state, fewest_copies(cluster, nodes[1:4], held)
+
+
+def test_a_drain_ends_while_a_zone_is_down():
+    assert simulate(drain_beside_a_dead_zone) == ("drained", 3)
+
+
+def emptied_beside_a_full_node(cluster, zones):
+    kept, emptied, full = (cluster.add_nodes(1, zone=zone)[0] for zone in zones)
+    full.disk.is_full = True
+    create(cluster, layers=12)
+    emptied.kill()
+    emptied.disk.replace({})
+    emptied.start()
+    time.sleep(30)
+    return fewest_copies(cluster, [kept, emptied])
+
+
+@pytest.mark.parametrize("zones", ["xyz", "xxz"])
+def test_a_full_node_keeps_no_blob_from_its_second_copy(zones):
+    assert simulate(emptied_beside_a_full_node, zones) == 2
+
+
+def two_with_room(cluster, zones):
+    old = [cluster.add_nodes(1, zone=zone)[0] for zone in zones]
+    _, (site,) = create(cluster)
+    for node in old:
+        node.disk.is_full = True
+    site.client = site.connect([node.url for node in cluster.add_nodes(2, zone="new")])
+    outcome = push(site)
+    return outcome, cluster.admin().close_round("notes", 1, wait=True, timeout=30).published
+
+
+def test_two_nodes_with_room_find_each_other_among_many_full_ones():
+    assert simulate(two_with_room, "x" * 9) == ("done", True)
+
+
+def disk_fails(cluster, fault):
+    bad, *others = cluster.add_nodes(4)
+    load, _ = create(cluster, layers=2)
+    admin = Admin(others[0].url, cluster.token)
+    vars(bad.disk).update(fault)
+    time.sleep(90)
+    node, cause = state_of(admin, bad), admin.model_status("notes").waiting_for
+    seen = node.state, load.fetch(f"{bad.url}/ready", "")[0], fewest_copies(cluster, others), bad.name in cause
+    vars(bad.disk).update(dict.fromkeys(fault, 0))
+    time.sleep(30)
+    return seen, state_of(admin, bad).state
+
+
+@pytest.mark.parametrize(
+    "fault", [{"write_error": errno.EROFS}, {"write_error": errno.EIO, "read_error": errno.EIO}, {"is_hung": True}]
+)
+def test_a_failed_disk_is_named_and_its_copies_are_made_again(fault):
+    assert simulate(disk_fails, fault) == (("down", 503, 3, True), "up")
+
+
+def every_holder_is_read_only(cluster):
+    old = cluster.add_nodes(3)
+    _, (site,) = create(cluster)
+    for node in old:
+        node.disk.write_error = errno.EROFS
+    time.sleep(15)
+    cause = cluster.admin().model_status("notes").waiting_for
+    site.client = site.connect([node.url for node in cluster.add_nodes(2)])
+    push(site)
+    cluster.admin().close_round("notes", 1, wait=True, timeout=30)
+    time.sleep(30)
+    return "without a working disk" in cause, fewest_copies(cluster, cluster.nodes[3:])
+
+
+def test_copies_are_rescued_from_disks_that_can_only_be_read():
+    assert simulate(every_holder_is_read_only) == (True, 2)
+
+
+def push_after_a_cut(cluster, spoil):
+    """Only the first node has the upload's start."""
+    first, *others = cluster.add_nodes(3)
+    _, (site,) = create(cluster)
+    site.client = site.connect([first.url])
+    first.traps["before_accept"] = first.kill
+    push(site)
+    name = next(name for name in files(first) if BlobId.parse(name).round == 1)
+    starts = first.disk.folders[DATA / "partial"]
+    starts[f"{name}.cut"] = Inode(files(first)[name].data[:-1])
+    for node in cluster.nodes:
+        node.kill()
+        files(node).pop(name, None)
+        node.start()
+    time.sleep(20)
+    spoil(starts)
+    site.client = site.connect([other.url for other in others])
+    return [site.push().outcome for _ in range(2)][-1]
+
+
+def give_errors(starts):
+    for file in starts.values():
+        file.error = errno.EIO
+
+
+@pytest.mark.parametrize("spoil", [give_errors, dict.clear])
+def test_a_start_that_cannot_be_read_does_not_block_a_push(spoil):
+    assert simulate(push_after_a_cut, spoil) == "done"
+
+
+def disk_hangs(cluster):
+    bad, other, *_ = cluster.add_nodes(5)
+    load, _ = create(cluster)
+    bad.disk.is_hung = True
+    time.sleep(15)
+    return state_of(Admin(other.url, cluster.token), bad).state, load.fetch(f"{bad.url}/ready", "")[0]
+
+
+def test_a_node_whose_disk_hangs_steps_aside_before_a_site_gives_up():
+    """Its peers then ask it for no start of an upload."""
+    assert simulate(disk_hangs) == ("slow", 503)
+
+
+def limit(nodes, size):
+    for node in nodes:
+        node.kill()
+        node._settings = node._settings | {"disk_bytes": size}
+        node.start()
+    time.sleep(5)
+
+
+def most_used(nodes):
+    return max(sum(len(file.data) for file in files(node).values()) for node in nodes)
+
+
+def node_dies_on_tight_disks(cluster):
+    nodes = cluster.add_nodes(4)
+    _, (site,) = create(cluster, width=64, keep_versions=20, keep_uploads=1)
+    admin = Admin(nodes[0].url, cluster.token)
+
+    def publish(number):
+        push(site)
+        admin.close_round("notes", number, wait=True, timeout=60)
+
+    for number in range(1, 23):
+        publish(number)
+    time.sleep(30)
+    limit(nodes, int(most_used(nodes) / 0.85))
+    push(site)
+    nodes[-1].kill()
+    time.sleep(30)
+    admin.close_round("notes", 23, wait=True, timeout=60)
+    for number in (24, 25):
+        time.sleep(30)
+        publish(number)
+    return admin.latest("notes").version, admin.status().blobs_short_of_copies > 0
+
+
+def test_third_copies_leave_room_for_the_rounds():
+    assert simulate(node_dies_on_tight_disks) == (25, True)
+
+
+def exclusions_on_tight_disks(cluster):
+    nodes = cluster.add_nodes(3)
+    _, sites = create(cluster, sites=7, layers=2, width=96, hold=True)
+    admin = cluster.admin()
+    for site in sites:
+        push(site)
+    time.sleep(10)
+    before = most_used(nodes)
+    admin.close_round("notes", 1)
+    time.sleep(10)
+    limit(nodes, before + int(1.5 * (most_used(nodes) - before)))
+    for site in sites[:5]:
+        admin.exclude("notes", [site.site], round=1)
+        assert wait_until(lambda: admin.model_status("notes").held, 60, 1.0)
+    admin.approve("notes", 1)
+    return admin.latest("notes").version, fewest_copies(cluster, nodes) >= 2
+
+
+def test_a_full_disk_gives_up_the_merges_that_a_round_has_dropped():
+    assert simulate(exclusions_on_tight_disks) == (1, True)
+
+
+def gauge_and_push(cluster):
+    (node,) = cluster.add_nodes(1, copies=1)
+    load, (site,) = create(cluster, layers=2, width=96)
+    limit([node], most_used([node]) + cluster.ledger.view().models["notes"].round.version_bytes - 1)
+    lines = load.fetch(f"{node.url}/metrics", cluster.token)[1].decode().splitlines()
+    push(site)
+    return [line.split()[1] for line in lines if line.startswith("exactmerge_disk_free")], load.record.pushes[0].code
+
+
+def test_the_gauge_of_free_room_leaves_out_what_is_kept_for_the_next_version():
+    assert simulate(gauge_and_push) == (["0.0"], "disk_full")

@@ -1,0 +1,94 @@
+"""A node's own folder, among other programs and on disks that fill up, come and go."""
+
+import errno
+import shutil
+from contextlib import closing
+
+import pytest
+
+from exactmerge import Unavailable
+from exactmerge.limits import MIB
+from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.room import Reserve
+from exactmerge.server.files import Files
+from exactmerge.server.host import Threads
+from exactmerge.server.store.disk import Disk
+from exactmerge.server.store.meter import Meter
+
+BLOB = BlobId("m", 1, "hash")
+
+
+@pytest.fixture
+def files():
+    with closing(Files()) as opened:
+        yield opened
+
+
+def disk_in(folder, files, limit=None):
+    return Disk(folder, limit, Meter(), files, *[Threads(2, "disk")] * 2)
+
+
+def with_a_blob(folder):
+    for name in ("blobs", "partial", "forms"):
+        (folder / name).mkdir(parents=True)
+    (folder / "blobs" / str(BLOB)).write_bytes(b"data")
+    return folder
+
+
+@pytest.mark.parametrize("name", [f".{BLOB}.Qx3f9a", f"{BLOB}.bak", "m.01.hash", "notes.tar.gz", "a.b.c.d"])
+@pytest.mark.parametrize("folder", ["blobs", "partial"])
+def test_the_files_of_other_programs_are_left_alone(tmp_path, files, folder, name):
+    (stray := with_a_blob(tmp_path) / folder / name).write_bytes(b"other")
+    assert disk_in(tmp_path, files).blobs == {BLOB: 4}
+    assert stray.exists()
+
+
+@pytest.mark.parametrize("has_forms", [True, False])
+async def test_a_node_starts_on_a_disk_with_no_room_for_a_folder(tmp_path, files, monkeypatch, has_forms):
+    def make_folder(folder):
+        if not folder.exists():
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    (with_a_blob(tmp_path) / "forms/left").mkdir()
+    if not has_forms:
+        shutil.rmtree(tmp_path / "forms")
+    with monkeypatch.context() as patch:
+        patch.setattr(files, "make_folder", make_folder)
+        disk = disk_in(tmp_path, files)
+        assert disk.blobs == {BLOB: 4} and await disk.seems_whole() and disk.takes_writes()
+    assert disk.takes_writes() and not list((tmp_path / "forms").iterdir())
+
+
+async def test_a_disk_that_is_mounted_late_is_listed(tmp_path, files):
+    disk = disk_in(tmp_path / "data", files)
+    (with_a_blob(tmp_path / "late") / "lock").touch()
+    (tmp_path / "data").rename(tmp_path / "covered")
+    (tmp_path / "late").rename(tmp_path / "data")
+    assert not await disk.seems_whole() and await disk.forget_missing()
+    disk.make_folders()
+    assert not await disk.forget_missing()
+    assert (disk.blobs, disk.used_bytes) == ({BLOB: 4}, 4)
+
+
+@pytest.mark.parametrize(("total_mib", "kept_mib"), [(64, 8), (1 << 20, 512)])
+async def test_blobs_leave_room_for_the_ledger(tmp_path, files, monkeypatch, total_mib, kept_mib):
+    monkeypatch.setattr(files, "total_bytes", lambda _: total_mib * MIB)
+    monkeypatch.setattr(files, "free_bytes", lambda _: (kept_mib + 1) * MIB)
+    disk = disk_in(tmp_path, files)
+    await disk.check_room(MIB, Reserve())
+    with pytest.raises(Unavailable, match="too full"):
+        await disk.check_room(MIB + 1, Reserve())
+
+
+def test_a_limit_of_the_nodes_own_keeps_no_room_for_its_neighbours(tmp_path, files):
+    assert disk_in(tmp_path, files, limit=10).room_beside(Reserve(own_bytes=3, volume_bytes=6)) == 7
+
+
+def test_nodes_on_one_file_system_know_it(tmp_path, files):
+    assert disk_in(tmp_path / "a", files).volume == disk_in(tmp_path / "b", files).volume
+
+
+def test_a_disk_that_has_gone_has_no_room_and_raises_nothing(tmp_path, files):
+    disk = disk_in(tmp_path / "data", files)
+    shutil.rmtree(tmp_path / "data")
+    assert disk.free_bytes == 0
