@@ -21,17 +21,26 @@ def start(command: Sequence[str], log: Path, pid_file: Path) -> None:
         child = subprocess.Popen(
             command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, cwd=log.parent, start_new_session=True
         )
-    record(child.pid, pid_file)
-    # In a caller that lives on, a child that is never waited for would keep its pid after it is killed.
-    threading.Thread(target=child.wait, daemon=True).start()
+    try:
+        record(child.pid, pid_file)
+    finally:
+        # In a caller that lives on, a child that is never waited for would keep its pid after it is killed.
+        threading.Thread(target=child.wait, daemon=True).start()
 
 
 def record(pid: int, pid_file: Path) -> None:
-    pid_file.parent.mkdir(parents=True, exist_ok=True)
+    """A process that cannot be recorded is killed, since nothing could find it later."""
     unfinished = pid_file.with_suffix(".new")
     with suppress(psutil.NoSuchProcess):
-        unfinished.write_text(f"{pid}\n{_started_s(psutil.Process(pid))}\n")
-        unfinished.replace(pid_file)
+        process = psutil.Process(pid)
+        try:
+            pid_file.parent.mkdir(parents=True, exist_ok=True)
+            unfinished.write_text(f"{pid}\n{_started_s(process)}\n")
+            unfinished.replace(pid_file)
+        except OSError as error:
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
+            raise Unavailable(f"cannot write {pid_file}, so its process was not started: {error.strerror}") from error
 
 
 def find(pid_file: Path) -> psutil.Process | None:
