@@ -18,6 +18,7 @@ from exactmerge.deploy import processes
 from exactmerge.deploy.local import down, up
 from exactmerge.deploy.ports import take_ports
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
+from exactmerge.formats.names import token_hash
 from exactmerge.server.node.config import load_config
 from tests.client.federation import Federation
 from tests.ledger.members import eventually
@@ -98,6 +99,23 @@ def test_a_cluster_that_grows_rises_to_three_copies(start_cluster, tmp_path):
         with pytest.raises(Refused):
             up(small.dir, **mistake)
     assert up(small.dir) == grown
+
+
+def test_more_nodes_keep_an_operators_settings_and_changed_admin_token(start_cluster):
+    small = start_cluster(nodes=1)
+    path = Path(small.nodes[0].dir, "node.toml")
+    path.write_text('zone = "mine"\n' + path.read_text().replace(token_hash(small.admin_token), token_hash("new")))
+    grown = up(small.dir, nodes=2, settings={"threads": 1})
+    configs = [load_config(Path(node.dir, "node.toml")) for node in grown.nodes]
+    assert [(config.admin_token_hash, config.threads) for config in configs] == [(token_hash("new"), 1)] * 2
+    assert (configs[0].zone, grown.admin_token) == ("mine", "")
+
+
+def test_a_process_whose_pid_cannot_be_recorded_is_not_left_running(tmp_path):
+    (tmp_path / "node0.new").symlink_to("/dev/full")
+    with pytest.raises(Unavailable, match="No space left"):
+        processes.start(["sleep", "600"], tmp_path / "log", tmp_path / "node0.pid")
+    eventually(lambda: not [child for child in psutil.Process().children() if child.name() == "sleep"])
 
 
 def test_a_lost_ledger_is_refused_until_it_is_accepted(start_cluster, capsys):

@@ -2,7 +2,6 @@
 
 import secrets
 import shutil
-import tomllib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -14,22 +13,23 @@ from msgspec.structs import replace
 
 from exactmerge.deploy import hosts
 from exactmerge.deploy.certificates import Authority
-from exactmerge.deploy.files import TLS_FILES, toml_text
+from exactmerge.deploy.files import TLS_FILES, admin_hash_in, read_settings, update_settings
 from exactmerge.deploy.hosts import Host
 from exactmerge.deploy.member_config import Seat, url_of
-from exactmerge.durable import write_private
+from exactmerge.durable import sync, write_private
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.names import new_secret, token_hash
 
 RECORD_FILE = "hosts.json"
 TOKEN_FILE = "admin-token"
 BOTH_AUTHORITIES = "ca-old-and-new.pem"
+OLD_AUTHORITY = "ca-before-rotation.pem"  # exists only while a rotation is unfinished
 
 
 class Record(Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     id: str
-    admin_token_hash: str
+    admin_token_hash: str  # when it was founded
     peer_secret: str
     public_names: list[str]
     data: str | None
@@ -106,9 +106,8 @@ def add(dir: Path, host: str, replaces: str | None = None) -> Written:
     else:
         members.append(hosts.parse_host(host, hosts.MEMBER_PORT, before.data))
     hosts.check_apart(nodes, members)
-    if replaces:
-        shutil.rmtree(dir / "hosts" / replaces, ignore_errors=True)
-    return _write(dir, authority, before, replace(before, nodes=nodes, members=members, retired=before.retired + lost))
+    record = replace(before, nodes=nodes, members=members, retired=before.retired + lost)
+    return _write(dir, authority, before, record, replaced=replaces)
 
 
 def grow_ledger(dir: Path, members: Sequence[str] = ()) -> Written:
@@ -143,24 +142,48 @@ def rotate(dir: Path) -> Written:
     A certificate names the load balancer too, so only a new CA keeps its holder from posing as the cluster to sites.
     """
     with _reading(dir):
-        before, old = _record(dir), (dir / TLS_FILES["ca"]).read_bytes()
-    if (both := dir / BOTH_AUTHORITIES).exists():  # A repeat would drop the CA that the hosts still use from it.
+        before, both, kept = _record(dir), dir / BOTH_AUTHORITIES, dir / OLD_AUTHORITY
+        old = (kept if kept.exists() else dir / TLS_FILES["ca"]).read_bytes()
+    if both.exists() and not kept.exists():  # A repeat would drop the CA that the hosts still use from it.
         raise Refused(
             f"the secrets were rotated already, so nothing was changed. Once every host runs from its new folder, "
             f"delete {both}; then they can be rotated again",
             "conflict",
         )
-    authority = Authority.create(dir)
-    write_private(dir / BOTH_AUTHORITIES, old + (dir / TLS_FILES["ca"]).read_bytes())
-    (dir / BOTH_AUTHORITIES).chmod(0o644)
-    return _write(dir, authority, before, replace(before, peer_secret=new_secret("emp")), reissue=True)
+    write_private(kept, old)
+    written = _write(dir, Authority.create(dir), before, replace(before, peer_secret=new_secret("emp")), reissue=True)
+    write_private(both, old + (dir / TLS_FILES["ca"]).read_bytes())
+    both.chmod(0o644)
+    kept.unlink()
+    sync(dir)
+    return written
 
 
 def _record(dir: Path) -> Record:
-    return msgspec.json.decode((dir / RECORD_FILE).read_bytes(), type=Record)
+    """Also reads all that a command will need, so that a mistake in it is found before anything is changed."""
+    record = msgspec.json.decode((dir / RECORD_FILE).read_bytes(), type=Record)
+    _admin_hash(dir, record)
+    for path in dir.glob("hosts/*/ledger.toml"):
+        read_settings(path)
+    return record
+
+
+def _admin_hash(dir: Path, record: Record) -> str:
+    """Of the token that is in force. Writing an earlier one into any folder would let its holder back in."""
+    files = (dir / "hosts" / node.name / "node.toml" for node in record.nodes)
+    in_folders, token_file = admin_hash_in(filter(Path.exists, files)), dir / TOKEN_FILE
+    of_token = token_hash(token_file.read_text().strip()) if token_file.exists() else record.admin_token_hash
+    if in_folders and of_token not in (in_folders, record.admin_token_hash):
+        raise Refused(
+            f"{token_file} is not the token that the folders in {dir / 'hosts'} have. Put the admin's current token "
+            "in that file, and its SHA-256 in admin_token_hash in each node.toml there. Nothing was changed"
+        )
+    return in_folders or of_token
 
 
 def _read(dir: Path) -> tuple[Record, Authority]:
+    if (dir / OLD_AUTHORITY).exists():
+        raise Refused(f"a rotation was cut short in {dir}; run `exactmerge cluster rotate` again first", "conflict")
     with _reading(dir):
         return _record(dir), Authority.load(dir)
 
@@ -173,15 +196,25 @@ def _reading(dir: Path) -> Iterator[None]:
         raise Refused(f"{dir} is not a folder that `exactmerge cluster init` wrote: {error}") from error
 
 
-def _write(dir: Path, authority: Authority, before: Record | None, record: Record, reissue: bool = False) -> Written:
-    old, new = _settings(before) if before else {}, _settings(record)
+def _write(
+    dir: Path,
+    authority: Authority,
+    before: Record | None,
+    record: Record,
+    reissue: bool = False,
+    replaced: str | None = None,
+) -> Written:
+    admin_hash = _admin_hash(dir, before or record)
+    old, new = _settings(before, admin_hash) if before else {}, _settings(record, admin_hash)
+    if replaced:
+        shutil.rmtree(dir / "hosts" / replaced, ignore_errors=True)
     folders = []
     for name, address in {host.name: host.address for host in (*record.nodes, *record.members)}.items():
         folder, changed = dir / "hosts" / name, []
         if reissue or name not in old or not folder.exists():
             authority.issue(folder, [address, *record.public_names, "localhost", "127.0.0.1"])
         for file, settings in new[name].items():
-            if _update(folder / file, old.get(name, {}).get(file), settings) or reissue:
+            if update_settings(folder / file, old.get(name, {}).get(file), settings) or reissue:
                 changed.append(file)
         if changed:
             folders.append(Folder(name, address, str(folder), changed))
@@ -191,21 +224,7 @@ def _write(dir: Path, authority: Authority, before: Record | None, record: Recor
     return Written(urls, copies, members, str(dir / TLS_FILES["ca"]), str(dir / TOKEN_FILE), folders)
 
 
-def _update(path: Path, old: dict[str, object] | None, new: dict[str, object]) -> bool:
-    """Changes only the settings that must change, so that an operator's own stay."""
-    if old is not None and path.exists():
-        if old == new:
-            return False
-        try:
-            edited = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-        except ValueError as error:
-            raise Refused(f"cannot read {path}: {error}") from error
-        new = edited | {key: value for key, value in new.items() if value != old.get(key)}
-    write_private(path, toml_text(new))
-    return True
-
-
-def _settings(record: Record) -> dict[str, dict[str, dict[str, object]]]:
+def _settings(record: Record, admin_hash: str) -> dict[str, dict[str, dict[str, object]]]:
     """By folder and by file."""
     seats = {member.name: _seat(member) for member in record.members}
     folders: dict[str, dict[str, dict[str, object]]] = {}
@@ -218,7 +237,7 @@ def _settings(record: Record) -> dict[str, dict[str, dict[str, object]]]:
             "url": url_of(node.address, node.port, tls=True),
             "dir": f"{node.data or 'data'}/node",
             "copies": record.copies,
-            "admin_token_hash": record.admin_token_hash,
+            "admin_token_hash": admin_hash,
             "peer_secret": record.peer_secret,
             "etcd": [seat.client_url for seat in seats.values()],
             "tls": TLS_FILES,

@@ -1,11 +1,43 @@
 """The form of the settings files."""
 
 import re
-from collections.abc import Mapping
+import tomllib
+from collections.abc import Iterable, Mapping
+from pathlib import Path
 
 import msgspec
 
+from exactmerge.durable import write_private
+from exactmerge.errors import Refused
+
 TLS_FILES = {"ca": "ca.pem", "certificate": "certificate.pem", "key": "key.pem"}  # as the settings name them
+
+
+def read_settings(path: Path) -> dict[str, object]:
+    try:
+        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except (OSError, ValueError) as error:
+        raise Refused(f"cannot read {path}: {error}") from error
+
+
+def update_settings(path: Path, old: Mapping[str, object] | None, new: Mapping[str, object]) -> bool:
+    """Changes only the settings that must change, so that an operator's own stay. Returns whether any did."""
+    if old is not None and path.exists():
+        if old == new:
+            return False
+        new = read_settings(path) | {key: value for key, value in new.items() if value != old.get(key)}
+    write_private(path, toml_text(new))
+    return True
+
+
+def admin_hash_in(node_files: Iterable[Path]) -> str | None:
+    """An operator changes the admin's token in these files, so they know better than any record."""
+    found = {read_settings(path).get("admin_token_hash"): path for path in sorted(node_files)}
+    found.pop(None, None)
+    if len(found) > 1:
+        paths = " and ".join(map(str, found.values()))
+        raise Refused(f"{paths} differ in admin_token_hash; finish changing the admin's token first")
+    return next(map(str, found), None)
 
 
 def toml_text(settings: Mapping[str, object], table: str = "") -> str:

@@ -20,23 +20,23 @@ import psutil
 from msgspec import Struct
 
 from exactmerge.deploy import processes
-from exactmerge.deploy.files import TLS_FILES
+from exactmerge.deploy.files import TLS_FILES, admin_hash_in, update_settings
 from exactmerge.deploy.local_plan import (
     HOST,
     PLAN_FILE,
     LedgerKind,
     Plan,
-    member_text,
-    node_text,
+    member_settings,
+    node_settings,
     read_plan,
     revise,
     write_plan,
 )
 from exactmerge.deploy.member_config import require_etcd
 from exactmerge.deploy.ports import is_listening
-from exactmerge.durable import write_private
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Problem
+from exactmerge.formats.names import token_hash
 from exactmerge.server.ledger.etcd_wire import Failure
 from exactmerge.server.node.config import Tls
 
@@ -62,7 +62,7 @@ class LocalMember(Struct, frozen=True):
 
 class LocalCluster(Struct, frozen=True):
     url: str
-    admin_token: str
+    admin_token: str  # empty once an operator has changed it
     nodes: list[LocalNode]
     ledger: list[LocalMember]  # empty with SQLite
     ca: str | None
@@ -99,8 +99,8 @@ class _Service:
     def runs(self) -> bool:
         return any(map(processes.find, (self.pid_file, self.server_pid_file)))
 
-    def text(self, plan: Plan) -> str:
-        return node_text(plan, self.name) if self.is_node else member_text(plan, self.name)
+    def settings(self, plan: Plan) -> dict[str, object]:
+        return node_settings(plan, self.name) if self.is_node else member_settings(plan, self.name)
 
 
 def up(
@@ -125,15 +125,21 @@ def up(
 
             Authority.create(dir / "tls").issue(dir / "tls", [HOST, "localhost"])
         services = _services(dir, plan)
+        unwritten = [service for service in services if not service.config.exists()]
+        admin_hash = _admin_hash(services) if any(service.is_node for service in unwritten) else None
         if before:
             _require_own_ports(_services(dir, before))
-            stale = [old for old in _services(dir, before) if old.text(before) != old.text(plan)]
+            stale = [old for old in _services(dir, before) if old.settings(before) != old.settings(plan)]
             restarted = [service for service in services if service.is_node] if accept_ledger else stale
             processes.stop([service.pid_file for service in restarted])
             for service in stale:
-                service.config.unlink(missing_ok=True)
+                if service not in unwritten:
+                    update_settings(service.config, service.settings(before), service.settings(plan))
         if plan != before:
             write_plan(dir, plan)
+        for service in unwritten:
+            changed = {"admin_token_hash": admin_hash} if admin_hash and service.is_node else {}
+            update_settings(service.config, None, service.settings(plan) | changed)
         try:
             return _describe(dir, plan, services, _bring_up(dir, plan, services, accept_ledger))
         except BaseException:
@@ -195,6 +201,10 @@ def _services(dir: Path, plan: Plan) -> list[_Service]:
     return members + [_Service(dir, name, port, is_node=True) for name, port in plan.nodes.items()]
 
 
+def _admin_hash(services: list[_Service]) -> str | None:
+    return admin_hash_in(service.config for service in services if service.is_node and service.config.exists())
+
+
 def _stop(services: list[_Service]) -> None:
     """Nodes go first, so that they can still tell the ledger."""
     members = [service for service in services if not service.is_node]
@@ -212,7 +222,7 @@ def _bring_up(dir: Path, plan: Plan, services: list[_Service], accept_ledger: bo
     progress_s = time.monotonic()
     while waiting := [service for service in services if service.name not in pids]:
         for service in waiting:
-            _keep_running(service, plan, accept_ledger)
+            _keep_running(service, accept_ledger)
         service = waiting[0]
         trouble = _trouble(service, tls)
         if trouble is None and (server := processes.find(service.server_pid_file)):
@@ -227,7 +237,7 @@ def _bring_up(dir: Path, plan: Plan, services: list[_Service], accept_ledger: bo
     return pids
 
 
-def _keep_running(service: _Service, plan: Plan, accept_ledger: bool) -> None:
+def _keep_running(service: _Service, accept_ledger: bool) -> None:
     if processes.find(service.pid_file):
         for process in filter(None, map(processes.find, {service.pid_file, service.server_pid_file})):
             with suppress(psutil.NoSuchProcess):
@@ -236,8 +246,6 @@ def _keep_running(service: _Service, plan: Plan, accept_ledger: bool) -> None:
         return
     if service.starts:
         raise ExactMergeError(f"{service.name} stopped before it was ready. {_log_end(service)}")
-    if not service.config.exists():
-        write_private(service.config, service.text(plan))
     command = ["node", *(["--accept-ledger"] if accept_ledger else [])] if service.is_node else ["ledger-member"]
     processes.start(
         [sys.executable, "-m", "exactmerge", *command, "--config", str(service.config)], service.log, service.pid_file
@@ -279,7 +287,10 @@ def _describe(dir: Path, plan: Plan, services: list[_Service], pids: Mapping[str
     nodes = [LocalNode(*facts(service)) for service in services if service.is_node]
     members = [LocalMember(*facts(service)) for service in services if not service.is_node]
     ca = str(dir / "tls" / TLS_FILES["ca"]) if plan.tls else None
-    return LocalCluster(nodes[0].url, plan.admin_token, nodes, members, ca, str(dir), _weak_points(dir, plan))
+    token = plan.admin_token
+    if _admin_hash([next(service for service in services if service.is_node)]) != token_hash(token):
+        token = ""
+    return LocalCluster(nodes[0].url, token, nodes, members, ca, str(dir), _weak_points(dir, plan))
 
 
 def _weak_points(dir: Path, plan: Plan) -> list[str]:

@@ -85,20 +85,24 @@ def revise(
         raise Refused(f"the cluster in {dir} is founded, and from now on its copies rise with its nodes")
     plan = msgspec.structs.replace(plan, nodes=plan.nodes | added, settings=settings)
     try:
-        msgspec.convert(_node_settings(plan, "node0"), NodeConfig, dec_hook=lambda _, value: Path(value))
+        msgspec.convert(node_settings(plan, "node0"), NodeConfig, dec_hook=lambda _, value: Path(value))
     except msgspec.ValidationError as error:
         raise Refused(f"cannot use these node settings: {error}") from error
     return plan
 
 
 def node_text(plan: Plan, name: str) -> str:
-    return toml_text(_node_settings(plan, name))
+    return toml_text(node_settings(plan, name))
 
 
 def member_text(plan: Plan, name: str) -> str:
+    return toml_text(member_settings(plan, name))
+
+
+def member_settings(plan: Plan, name: str) -> dict[str, object]:
     settings = {"name": name, "cluster": plan.id, "dir": "data", "pid_file": f"../run/{name}.etcd.pid"}
     seats = {member: msgspec.to_builtins(Seat(*map(plan.url, ports))) for member, ports in plan.members.items()}
-    return toml_text(settings | {"tls": _tls_files(plan), "members": seats})
+    return {**settings, "tls": _tls_files(plan), "members": seats}
 
 
 def _first_plan(ledger: LedgerKind, tls: bool) -> Plan:
@@ -115,7 +119,7 @@ def _first_plan(ledger: LedgerKind, tls: bool) -> Plan:
     )
 
 
-def _node_settings(plan: Plan, name: str) -> dict[str, object]:
+def node_settings(plan: Plan, name: str) -> dict[str, object]:
     etcd = [plan.url(client) for client, *_ in plan.members.values()]
     cores = len(os.sched_getaffinity(0))
     return {
