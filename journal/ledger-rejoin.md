@@ -1,5 +1,7 @@
 # Starting an etcd member that may have forgotten
 
+The rules without a quorum have since lost their timeouts; [ledger-starts.md](ledger-starts.md) has today's, and settles the cases left open here.
+
 Raft assumes that a disk keeps what it acknowledged. A machine restored from a disk snapshot breaks that, and nothing on
 the disk can show it: any marker is rolled back with the rest.
 

@@ -22,12 +22,12 @@ from exactmerge.deploy import bundle
 from exactmerge.deploy.member_config import load_member_config
 from exactmerge.deploy.ports import take_ports
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.formats.names import token_matches
+from exactmerge.formats.names import token_hash, token_matches
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.node.config import load_config
 from tests.client.federation import make_base
-from tests.ledger.members import eventually
+from tests.ledger.members import eventually, ports_in_a_row
 from tests.ops.tools import request
 
 
@@ -128,10 +128,49 @@ def test_a_cluster_founded_on_one_host_is_told_to_grow_its_ledger_and_spreads_it
         bundle.grow_ledger(tmp_path, ["x", "y"])
 
 
+def test_a_changed_admin_token_is_the_one_that_new_hosts_get(tmp_path):
+    bundle.init(tmp_path, ["a", "b"])
+    old = token_hash((tmp_path / "admin-token").read_text().strip())
+    (tmp_path / "admin-token").write_text("new\n")
+    for host, cause in (("a", "is not the token"), ("b", "differ in admin_token_hash")):
+        with pytest.raises(Refused, match=cause):
+            bundle.add(tmp_path, "c")
+        path = tmp_path / "hosts" / host / "node.toml"
+        path.write_text(path.read_text().replace(old, token_hash("new")))
+    bundle.add(tmp_path, "c")
+    bundle.add(tmp_path, "d", replaces="b")
+    bundle.rotate(tmp_path)
+    hashes = [load_config(path).admin_token_hash for path in tmp_path.glob("hosts/*/node.toml")]
+    assert hashes == [token_hash("new")] * 3
+
+
+def test_a_rotation_changes_nothing_for_a_mistyped_file_and_is_finished_by_its_repeat(tmp_path):
+    bundle.init(tmp_path, ["a", "b", "c"])
+    path, in_use = tmp_path / "hosts/b/node.toml", (tmp_path / "ca.pem").read_text()
+    sound, secret = path.read_text(), load_config(path).peer_secret
+    path.write_text("memory_bytes = 8GB\n" + sound)
+    before = contents(tmp_path)
+    with pytest.raises(Refused, match="cannot read"):
+        bundle.rotate(tmp_path)
+    assert contents(tmp_path) == before
+    path.write_text(sound)
+
+    (obstacle := tmp_path / "hosts/b/.node.toml.new").mkdir()
+    with pytest.raises(OSError):
+        bundle.rotate(tmp_path)
+    obstacle.rmdir()
+    with pytest.raises(Refused, match="cut short"):
+        bundle.add(tmp_path, "d")
+    bundle.rotate(tmp_path)
+    new = (tmp_path / "ca.pem").read_text()
+    assert (tmp_path / bundle.BOTH_AUTHORITIES).read_text() == in_use + new
+    assert {path.read_text() for path in tmp_path.glob("hosts/*/ca.pem")} == {new}
+    [rotated] = {load_config(path).peer_secret for path in tmp_path.glob("hosts/*/node.toml")}
+    assert rotated != secret
+
+
 def member_host(name):
-    while (ports := take_ports(3))[2] != ports[0] + 2:
-        pass
-    return f"localhost:{ports[0]},name={name}"
+    return f"localhost:{ports_in_a_row()[0]},name={name}"
 
 
 def test_the_ledger_runs_from_its_folders_demands_certificates_and_survives_a_replaced_host(tmp_path):

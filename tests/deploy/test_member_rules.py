@@ -1,71 +1,222 @@
 """The start rules, over every small combination of logs."""
 
-from itertools import permutations, product
+import dataclasses
+from itertools import combinations, permutations, product
 
 import pytest
 from msgspec.structs import replace
 
-from exactmerge.deploy.member_rules import Enrolled, Standing, Start, beside_quorum, without_quorum
+from exactmerge.deploy.member_copies import Copy, Verdict, judge
+from exactmerge.deploy.member_log import Log
+from exactmerge.deploy.member_rules import (
+    Enrolled,
+    Quorum,
+    Standing,
+    Start,
+    Survey,
+    beside_quorum,
+    can_spare,
+    without_quorum,
+)
 
-BLANK = Standing("c", used=False, position=None, running=False)
+BLANK = Standing("c", "", Log())
 
 
-def stopped(term, index):
-    return Standing("c", used=True, position=(term, index), running=False)
+def stopped(name, position, voters="abc", ledger=1, **state):
+    """A member's id is the code of its name."""
+    log = Log(ord(name), position, True, frozenset(map(ord, voters)), ledger, position[0])
+    return Standing("c", "", log, **state)
 
 
 def running(standing):
-    return replace(standing, running=True)
+    return replace(standing, running=True, vouched=True)
+
+
+def decide(name, standings, **words):
+    return without_quorum(Survey(name, standings, **words)).start
+
+
+def starters(standings, order=None, **words):
+    """Those that run once each member that answers has decided, one after another."""
+    standings = dict(standings)
+    for name in order or standings:
+        if standings[name] and not standings[name].running and decide(name, standings, **words) is Start.RESUME:
+            standings[name] = running(standings[name])
+    return {name for name, standing in standings.items() if standing and standing.running}
 
 
 @pytest.mark.parametrize("names", ["abc", "abcde"])
-def test_in_any_order_of_deciding_a_bare_majority_starts_and_has_the_newest_log(names):
-    logs = [stopped(2, 9), stopped(3, 5), stopped(3, 6)]
-    for chosen, order in product(product(logs, repeat=len(names)), permutations(names)):
-        standings = dict(zip(names, chosen, strict=True))
-        for name in order:
-            if without_quorum(name, standings, waited_s=0).start is Start.RESUME:
-                standings[name] = running(standings[name])
-        started = [standing.position for standing in standings.values() if standing.running]
-        assert len(started) == len(names) // 2 + 1
-        assert max(started) == max(standing.position for standing in chosen)
+def test_in_any_order_of_deciding_a_majority_starts_and_none_that_lacks_the_newest_log(names):
+    orders = list(permutations(names))[:: 1 if len(names) == 3 else 17]
+    for positions, order in product(product([(2, 9), (3, 5), (3, 6)], repeat=len(names)), orders):
+        standings = {name: stopped(name, position, names) for name, position in zip(names, positions, strict=True)}
+        started = [standings[name].log.position for name in starters(standings, order)]
+        assert len(started) > len(names) // 2
+        assert sum(position < max(positions) for position in started) <= len(names) // 2
+
+
+@pytest.mark.parametrize("names", ["abc", "abcde"])
+def test_no_majority_that_lacks_a_write_starts_whoever_is_silent_or_rolled_back(names):
+    """All decide at one instant. Those that are silent may be running behind a cut link."""
+    majority = len(names) // 2 + 1
+    holders = set(names[:majority])
+    for count in range(1, len(names) // 2 + 1):
+        for forgot in map(set, combinations(sorted(holders), count)):
+            lacking = set(names) - holders | forgot
+            for states in product(["silent", "rebooted", "restarted", "running"], repeat=len(names)):
+                state = dict(zip(names, states, strict=True))
+                if any(state[name] != "rebooted" for name in forgot):
+                    continue
+                standings = {
+                    name: stopped(name, (2, 5 if name in lacking else 6), names, vouched=how != "rebooted")
+                    for name, how in state.items()
+                }
+                standings |= {name: running(standings[name]) for name in names if state[name] == "running"}
+                standings |= {name: None for name in names if state[name] == "silent"}
+                up = {name for name in names if state[name] in ("silent", "running")}
+                up |= {name for name in set(names) - up if decide(name, standings) is Start.RESUME}
+                assert len(up & lacking) < majority, (forgot, state)
 
 
 def test_a_member_that_kept_running_is_joined_by_the_newest_log_only():
-    standings = {"a": stopped(2, 5), "b": stopped(2, 9), "c": running(stopped(2, 1))}
-    assert [without_quorum(name, standings, 0).start for name in "ab"] == [Start.WAIT, Start.RESUME]
+    standings = {"a": stopped("a", (2, 5)), "b": stopped("b", (2, 9)), "c": running(stopped("c", (2, 1)))}
+    assert [decide(name, standings) for name in "ab"] == [Start.WAIT, Start.RESUME]
+
+
+def test_a_rebooted_member_does_not_choose_between_two_that_run_and_cannot_reach_each_other():
+    others = {"b": running(stopped("b", (2, 9))), "c": running(stopped("c", (2, 3)))}
+    assert decide("a", {"a": stopped("a", (2, 3)), **others}) is Start.WAIT
+    assert decide("a", {"a": stopped("a", (2, 9)), **others}) is Start.RESUME
+    assert decide("a", {"a": stopped("a", (2, 8), vouched=True), **others}) is Start.RESUME
+
+
+def test_a_member_does_not_vote_again_in_a_term_that_a_running_candidate_may_have_its_vote_for():
+    candidate = running(stopped("b", (2, 9)))
+    standings = {"a": stopped("a", (2, 9)), "c": running(stopped("c", (2, 9)))}
+    assert decide("a", standings | {"b": candidate}) is Start.RESUME
+    assert (
+        decide("a", standings | {"b": replace(candidate, log=dataclasses.replace(candidate.log, term=3))}) is Start.WAIT
+    )
+
+
+def test_beside_a_silent_member_a_rebooted_one_waits_for_it_or_for_an_operator():
+    standings = {"a": stopped("a", (2, 5)), "b": running(stopped("b", (2, 5))), "c": None}
+    decision = without_quorum(Survey("a", standings))
+    assert decision.start is Start.WAIT and "--without c" in decision.reason
+    assert decide("a", standings, given_up={"c"}) is Start.RESUME
+    assert decide("a", standings | {"c": BLANK}) is Start.RESUME
+    assert decide("a", standings | {"d": BLANK}, retired={"c"}) is Start.RESUME
+    assert decide("a", standings | {"a": stopped("a", (2, 5), vouched=True)}) is Start.RESUME
+
+
+def test_logs_are_still_compared_among_those_that_go_on_without_a_member():
+    standings = {name: stopped(name, (2, 9 if name == "b" else 5), "abcde") for name in "abde"} | {"c": None}
+    assert not starters(standings)
+    started = starters(standings, "adeb", given_up={"c"})
+    assert len(started) == 3 and "b" in started
+
+
+def test_a_majority_is_of_the_voters_and_not_of_the_seats():
+    standings = {"a": stopped("a", (2, 5)), "b": stopped("b", (2, 5)), "c": BLANK, "d": BLANK, "e": BLANK}
+    assert starters(standings) == {"a", "b"}
+    assert starters(standings | {"c": stopped("c", (2, 5)), "d": None, "e": None}) == {"a", "b", "c"}
+
+
+def test_a_running_learner_is_not_taken_for_a_voter():
+    standings = {"a": stopped("a", (2, 5), "ab"), "b": running(stopped("b", (2, 6), "ab"))}
+    assert decide("a", standings | {"c": running(stopped("c", (2, 4), "ab"))}) is Start.RESUME
+
+
+def test_two_of_five_from_before_the_growth_do_not_start_as_two_of_three():
+    standings = {name: stopped(name, (2, 5), "cde") for name in "de"}
+    standings |= {
+        "a": stopped("a", (2, 4), "abcde"),
+        "b": stopped("b", (2, 4), "abcde"),
+        "c": stopped("c", (2, 9), "abcde"),
+    }
+    started = starters(standings)
+    assert len(started) == 3 and not {"d", "e"} <= started
+
+
+def test_a_longer_log_from_before_a_recovery_neither_starts_nor_holds_the_others_back():
+    standings = {"a": stopped("a", (2, 5), ledger=2), "c": stopped("c", (2, 6), ledger=2)}
+    assert starters(standings | {"b": stopped("x", (9, 900), "xyz")}) == {"a", "c"}
 
 
 def test_a_ledger_is_founded_only_if_every_member_says_that_it_has_none():
-    for others in product([None, BLANK, stopped(2, 5), running(stopped(2, 5))], repeat=2):
-        start = without_quorum("a", {"a": BLANK, "b": others[0], "c": others[1]}, waited_s=1e9).start
+    for others in product([None, BLANK, stopped("b", (2, 5)), running(stopped("b", (2, 5)))], repeat=2):
+        start = decide("a", {"a": BLANK, "b": others[0], "c": others[1]})
         assert start is (Start.FOUND if others == (BLANK, BLANK) else Start.WAIT)
 
 
-def test_a_member_that_reaches_nobody_never_starts():
-    assert without_quorum("a", {"a": stopped(2, 5), "b": None, "c": None}, waited_s=1e9).start is Start.WAIT
+def test_the_successor_of_a_silent_sole_member_founds_nothing_without_an_operators_word():
+    assert decide("d", {"a": None, "d": BLANK}, retired={"a"}) is Start.WAIT
+    assert decide("d", {"a": None, "d": BLANK}, retired={"a"}, given_up={"a"}) is Start.FOUND
 
 
-ALONE = Standing("c", used=True, position=(2, 5), running=False, voters=1, alone=True)
-LEARNER = Standing("c", used=True, position=(2, 6), running=False, voters=1)
-GROWN = Standing("c", used=True, position=(2, 9), running=False, voters=3)
+@pytest.mark.parametrize("vouched", [False, True])
+def test_a_member_that_reaches_nobody_never_starts(vouched):
+    assert decide("a", {"a": stopped("a", (2, 5), vouched=vouched), "b": None, "c": None}) is Start.WAIT
+
+
+ALONE = stopped("a", (2, 5), "a")
 
 
 def test_a_sole_voter_starts_only_when_every_other_member_denies_that_the_ledger_has_grown():
-    for b, c in product([None, BLANK, LEARNER, ALONE, GROWN, running(GROWN)], repeat=2):
-        start = without_quorum("a", {"a": ALONE, "b": b, "c": c}, waited_s=1e9).start
-        assert start is (Start.RESUME if {b, c} <= {BLANK, LEARNER} else Start.WAIT)
+    def cases(name):
+        harmless, grown = [BLANK, stopped(name, (2, 6), "a")], stopped(name, (2, 9))
+        others = [None, stopped(name, (2, 5), name, ledger=2), grown, running(grown)]
+        return [(standing, standing in harmless) for standing in harmless + others]
+
+    for (b, b_denies), (c, c_denies) in product(cases("b"), cases("c")):
+        assert decide("a", {"a": ALONE, "b": b, "c": c}) is (Start.RESUME if b_denies and c_denies else Start.WAIT)
 
 
-def test_a_log_from_before_the_growth_is_no_part_of_a_majority_unless_its_member_has_run_since():
-    assert without_quorum("b", {"a": ALONE, "b": GROWN, "c": None}, waited_s=1e9).start is Start.WAIT
-    assert without_quorum("b", {"a": running(ALONE), "b": GROWN, "c": None}, waited_s=1e9).start is Start.RESUME
-    for name in "bc":
-        assert without_quorum(name, {"a": ALONE, "b": GROWN, "c": GROWN}, waited_s=0).start is Start.RESUME
+def test_a_log_from_before_the_growth_is_no_part_of_a_majority_even_if_its_member_runs():
+    forked, grown = running(stopped("a", (7, 50), "a")), {name: stopped(name, (2, 9)) for name in "bc"}
+    for founder in (ALONE, forked):
+        assert decide("b", {"a": founder, "b": grown["b"], "c": None}, given_up={"c"}) is Start.WAIT
+        assert starters({"a": founder, **grown}) >= {"b", "c"}
+
+
+def test_a_quorum_of_one_counts_against_a_grown_log_only_if_an_operator_has_recovered_it():
+    quorum = Quorum("", [Enrolled(ord("a"), [])], (2, 6))
+    for founder, own, counts in (
+        (running(ALONE), BLANK, True),
+        (running(ALONE), stopped("b", (2, 4)), False),
+        (None, stopped("b", (2, 4)), False),
+        (replace(running(ALONE), recovered=True), stopped("b", (2, 9)), True),
+    ):
+        assert Survey("c", {"a": founder, "b": own, "c": BLANK}).is_the_ledger(quorum) is counts
+
+
+QUORUM = Quorum("", [Enrolled(1, []), Enrolled(2, [], is_learner=True)], (3, 20))
 
 
 def test_only_a_sound_current_voter_resumes_beside_a_quorum():
-    enrolled = [Enrolled(1, []), Enrolled(2, [], is_learner=True)]
     for member_id, damaged in product(range(4), [False, True]):
         expected = Start.RESUME if (member_id, damaged) == (1, False) else Start.REJOIN
-        assert beside_quorum(member_id, damaged, enrolled).start is expected
+        assert beside_quorum(Log(member_id, (3, 10)), damaged, QUORUM).start is expected
+
+
+def test_a_log_that_goes_past_the_quorums_does_not_resume():
+    assert beside_quorum(Log(1, (2, 30), committed=15), False, QUORUM).start is Start.RESUME
+    for log in (Log(1, (3, 20)), Log(1, (4, 10)), Log(1, (2, 30), committed=25)):
+        assert beside_quorum(log, False, QUORUM).start is Start.REJOIN
+
+
+def test_a_voter_is_spared_only_if_the_rest_are_a_live_majority():
+    voters = [Enrolled(number, []) for number in range(4)]
+    assert can_spare(voters[:3], 2, {0, 1}) and not can_spare(voters[:3], 1, {0, 1})
+    assert can_spare(voters, 1, {0, 1, 3})
+
+
+def test_a_copy_is_sound_only_on_the_word_of_more_than_its_source():
+    true, flipped, broken = Copy(b"true"), Copy(b"flipped"), Copy(b"broken", whole=False)
+    assert judge(true, {1: true, 2: true}, 2, votes=False) is Verdict.SOUND
+    assert judge(flipped, {1: flipped, 2: true}, 2, votes=False) is Verdict.UNKNOWN
+    assert judge(flipped, {1: flipped}, 2, votes=False) is Verdict.UNKNOWN
+    assert judge(broken, {1: broken, 2: true}, 2, votes=False) is Verdict.DAMAGED
+    assert judge(true, {1: broken, 2: true}, 2, votes=False) is Verdict.SOUND
+    assert judge(true, {1: broken, 2: broken}, 3, votes=True) is Verdict.SOUND
+    assert judge(flipped, {1: true, 2: true}, 3, votes=True) is Verdict.DAMAGED

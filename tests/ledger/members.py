@@ -16,6 +16,7 @@ from exactmerge.deploy import processes
 from exactmerge.deploy.certificates import Authority
 from exactmerge.deploy.local_plan import member_text, revise
 from exactmerge.deploy.member_config import load_member_config
+from exactmerge.deploy.member_memory import note_path
 from exactmerge.deploy.ports import take_ports
 from exactmerge.durable import write_private
 from exactmerge.errors import Unavailable
@@ -31,10 +32,17 @@ def eventually(condition, timeout_s=60):
     return result
 
 
+def ports_in_a_row():
+    """As `cluster init` gives a member."""
+    while (ports := take_ports(3))[2] != ports[0] + 2:
+        pass
+    return tuple(ports)
+
+
 class Members:
     def __init__(self, folder, tls=False, count=3, settings=""):
         self.folder = folder
-        seats = {f"ledger{i}": tuple(take_ports(3)) for i in range(count)}
+        seats = {f"ledger{i}": ports_in_a_row() for i in range(count)}
         self.plan = replace(revise(folder, None, 1, "etcd", tls, {}), members=seats)
         self.names = list(self.plan.members)
         self.urls = [self.plan.url(client) for client, *_ in self.plan.members.values()]
@@ -48,7 +56,7 @@ class Members:
         return self
 
     def __exit__(self, *_):
-        self.kill(*range(len(self.names)))
+        self.cut_power(*range(len(self.names)))
         for log in sorted(self.folder.glob("logs/*")):
             print(log, processes.last_lines(log, 30), sep="\n")
 
@@ -80,6 +88,16 @@ class Members:
             with suppress(ProcessLookupError):
                 os.killpg(os.getpgid(process.pid), signal.SIGKILL)
         processes.stop([file for i in which for file in self._pid_files(i)])
+
+    def cut_power(self, *which):
+        """The machine's memory goes too, and with it all evidence that its disk is the same."""
+        self.kill(*which)
+        for i in which:
+            note_path(self.config(i)).unlink(missing_ok=True)
+
+    def go_on_without(self, i, *names):
+        command = [sys.executable, "-m", "exactmerge", "ledger-member", "--config", self.config_path(i)]
+        return subprocess.run([*command, "--without", *names], capture_output=True, text=True)
 
     def etcdctl(self, i, *arguments):
         """The output of etcd's own client, or None if it fails."""

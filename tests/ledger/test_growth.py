@@ -5,10 +5,12 @@ import time
 import urllib.request
 from contextlib import suppress
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from exactmerge.deploy.local_plan import member_text
+from exactmerge.deploy.member_calls import Caller
 from exactmerge.deploy.member_log import read_log
 from tests.ledger.members import Scene, eventually
 
@@ -101,13 +103,40 @@ def test_a_founder_rolled_back_to_before_the_growth_does_not_fork_the_ledger(sce
     assert scene.said(0, "rejoin: its log is from before the ledger grew")
 
 
+@pytest.mark.parametrize("rebooted", [False, True])
+def test_a_founder_whose_settings_are_rolled_back_too_gets_nobody_to_give_up_a_log(scene, rebooted):
+    scene.copy_disk(0)
+    scene.start(1, 2)
+    scene.check_whole()
+    scene.write()
+    scene.check_whole()
+    scene.cut_power(*((0, 1, 2) if rebooted else (1, 2)))
+    scene.roll_back(0)
+    give_settings(scene, 1, 0)
+    scene.start(0)
+    if rebooted:  # Nothing on its machine knows of the growth.
+        scene.wait(0)
+    else:
+        eventually(lambda: scene.said(0, "cannot tell whether the ledger has grown") or scene.serves(0))
+        assert scene.etcd(0) is None
+    scene.start(1, 2)
+    assert scene.held_by(1) == scene.held_by(2) == sorted(scene.written.values())
+    eventually(lambda: scene.said(0, "that this ledger.toml does not list; copy the current file here, unless"))
+    assert scene.etcd(0) is None
+    scene.kill(0)
+    give_settings(scene, 3, 0)
+    scene.start(0)
+    scene.check_whole()
+
+
 def test_a_member_that_was_asked_while_it_joined_tells_of_the_growth_afterwards(scene):
     """Otherwise a founder that is rolled back, and starts during an election, would hear that it is still alone."""
 
     def voters_told():
-        with suppress(OSError), opener.open(f"{scene.config(1).seat.supervisor_url}/v3/standing", b"{}", 5) as reply:
-            return json.load(reply)["voters"]
+        with suppress(OSError), opener.open(f"{scene.config(1).seat.supervisor_url}/v3/standing", caller, 5) as reply:
+            return len(json.load(reply)["log"]["voters"])
 
+    caller = msgspec.json.encode(Caller(scene.plan.id, "ledger0", scene.config(0).seat))
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     scene.start(1, program=("-c", HELD, str(scene.folder / "go")))
     eventually(lambda: voters_told() == 1)

@@ -32,8 +32,15 @@ def register(commands: Commands) -> None:
 
     member = add_command(commands, "ledger-member", "run one etcd member of the ledger", _member)
     member.add_argument("--config", type=Path, required=True, help="its ledger.toml")
-    member.add_argument(
+    word = member.add_mutually_exclusive_group()
+    word.add_argument(
         "--recover", action="store_true", help="once, after most members are lost: make this one's data the ledger"
+    )
+    word.add_argument(
+        "--without",
+        nargs="+",
+        metavar="NAME",
+        help="tell the running members to wait no longer for these, which are lost with whatever only they hold",
     )
 
     group = add_group(commands, "cluster", "write the certificates and settings of a cluster on several machines")
@@ -92,6 +99,11 @@ def _add(args: argparse.Namespace) -> None:
 
     written = add(args.dir, args.host, args.replaces)
     lines = ["Copy each folder to its host, and run these in it:", *_steps(written)]
+    if written.members == 1 and any("ledger.toml" in folder.files for folder in written.folders):
+        lines.append(
+            "The old host has the ledger's only member. Keep it running until the new one has logged its removal. "
+            "If it is lost, see docs/ledger.md: the new member waits, and founds no empty ledger."
+        )
     if len(written.folders) > 1:
         lines.append("Start the new host first. Then restart the others with their new files, one at a time.")
     if args.replaces:
@@ -176,6 +188,10 @@ def _node(args: argparse.Namespace) -> None:
 
 
 def _member(args: argparse.Namespace) -> None:
-    from exactmerge.deploy.member import run
+    from exactmerge.deploy.member import go_on_without, run
 
-    run(args.config, args.recover)
+    if args.without:
+        told = go_on_without(args.config, args.without)
+        show(args, {"told": told}, f"Told {', '.join(told)} to go on without {', '.join(args.without)}.")
+    else:
+        run(args.config, args.recover)

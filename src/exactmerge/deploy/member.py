@@ -2,30 +2,34 @@
 
 import asyncio
 import logging
+import secrets
 import signal
 import time
+from collections.abc import Sequence
 from contextlib import aclosing, suppress
 from pathlib import Path
 
 from exactmerge import failpoints
 from exactmerge.deploy import member_recovery, processes
 from exactmerge.deploy import member_rules as rules
-from exactmerge.deploy.member_calls import Calls, Quorum, Roll, answering
+from exactmerge.deploy.member_calls import Caller, Calls, Roll, answering
 from exactmerge.deploy.member_config import MemberConfig, etcd_settings, load_member_config, require_etcd
 from exactmerge.deploy.member_data import Data
-from exactmerge.deploy.member_log import Log, read_log
-from exactmerge.deploy.member_rules import Decision, Standing, Start
-from exactmerge.deploy.member_upkeep import Upkeep
+from exactmerge.deploy.member_memory import Memory
+from exactmerge.deploy.member_rules import Decision, Quorum, Standing, Start, Survey
+from exactmerge.deploy.member_seats import Seats
+from exactmerge.deploy.member_upkeep import UPKEEP_S, Upkeep
 from exactmerge.deploy.owners import require_access, require_same_user
 from exactmerge.deploy.ports import require_free
-from exactmerge.errors import ExactMergeError, Refused
+from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.server.ledger.etcd_gateway import CallFailed
-from exactmerge.server.ledger.etcd_wire import Reply
 
 POLL_S = 0.05
+SLOWEST_POLL_S = 1.0
+NOTE_S = 0.1
 STOP_S = 3.0
 STEADY_S = 60.0  # After running this long, earlier failures are forgotten.
-FAILURES_OF_DAMAGE = 2  # etcd stops at once on a log that is corrupt, or shorter than the leader knows it was.
+STOPS_OF_DAMAGE = 2  # etcd stops at once on a log that is corrupt, or shorter than the leader knows it was.
 MOST_FAILURES = 8
 
 log = logging.getLogger(__name__)
@@ -42,6 +46,30 @@ def run(config_path: Path, recover: bool = False) -> None:
         asyncio.run(_serve(config, version, recover))
 
 
+def go_on_without(config_path: Path, names: Sequence[str]) -> list[str]:
+    """Give the running supervisors an operator's word that these members are lost. Returns those that took it."""
+    return asyncio.run(_go_on_without(load_member_config(config_path), names))
+
+
+async def _go_on_without(config: MemberConfig, names: Sequence[str]) -> list[str]:
+    async with aclosing(Calls(config)) as calls:
+        if await calls.quorum(config.members.values()):
+            raise Refused("the ledger has a quorum, so it waits for nobody. Nothing was changed")
+        for name, seat in (config.members | config.retired_seats).items():
+            if name in names and await calls.standing(seat):
+                raise Refused(f"{name} answers, so its log counts; to go on without it, stop it. Nothing was changed")
+        told, refusals = [], []
+        for name in sorted(config.members.keys() - set(names)):
+            try:
+                await calls.tell(config.members[name], "without", bool, names)
+                told.append(name)
+            except CallFailed as failure:
+                refusals.append(f"{name}: {failure.reason}")
+    if not told:
+        raise Refused(f"no running `ledger-member` took the word. {'; '.join(refusals)}")
+    return told
+
+
 async def _serve(config: MemberConfig, version: tuple[int, ...], recover: bool) -> None:
     main = asyncio.current_task()
     assert main
@@ -51,7 +79,8 @@ async def _serve(config: MemberConfig, version: tuple[int, ...], recover: bool) 
     processes.stop([config.pid_file], STOP_S)
     async with aclosing(Calls(config)) as calls:
         supervisor = _Supervisor(config, version, calls, recover)
-        async with answering(config, supervisor.standing):
+        answers = {"standing": supervisor.answer, "greeting": supervisor.greeted, "without": supervisor.give_up}
+        async with answering(config, answers):
             await supervisor.supervise()
 
 
@@ -64,125 +93,201 @@ class _Supervisor:
         self._data = Data(config.dir)
         self._data.settle()
         require_access(self._data.live)
-        self._log = read_log(self._data.live)
+        self._memory = Memory(config, self._data.live)
+        self._rolled_back = self._memory.look().rolled_back
+        self._seats = Seats(config, self._memory.note.seats)
+        self._memory.learn(self._seats.all)
+        self._id = secrets.token_hex(8)
         self._running = False
         self._failures = 0
+        self._stops = 0  # the failures that only its data can explain
         self._last_said = ""
 
-    def standing(self) -> Standing:
-        joining = len(self._log.voters) == 1 and not self._log.alone
-        if self._running and (joining or not self._log.used):
-            self._log = read_log(self._data.live)
-        position = self._log.position if self._log.member_id else None
-        voters, alone = len(self._log.voters), self._log.alone
-        return Standing(self._config.cluster, self._log.used, position, self._running, voters, alone)
+    async def greeted(self, caller: Caller) -> bool:
+        if self._seats.meet(caller.name, caller.seat):
+            log.warning("%s is a member that this ledger.toml does not list; copy the current file here", caller.name)
+            await asyncio.to_thread(self._memory.learn, self._seats.all)
+        return True
+
+    async def answer(self, caller: Caller) -> Standing:
+        await self.greeted(caller)
+        standing = await self._standing()
+        if standing.running and standing.log.used and not standing.log.member_id:
+            raise Unavailable("its log cannot be read just now")  # It must not pass for one that has lost its log.
+        return standing
+
+    async def give_up(self, caller: Caller) -> bool:
+        for name in caller.without:
+            if name not in self._seats.others:
+                raise Refused(f"it knows no other member named {quote(name)}, only {', '.join(self._seats.others)}")
+        log.warning("an operator has said to go on without %s", ", ".join(caller.without))
+        self._seats.given_up.update(caller.without)
+        return True
+
+    async def _standing(self) -> Standing:
+        look = await asyncio.to_thread(self._memory.look)
+        vouched = look.vouched or self._running
+        recovered = vouched and self._memory.note.recovered and look.log.alone
+        return Standing(self._config.cluster, self._id, look.log, self._running, vouched, recovered)
+
+    async def _survey(self) -> Survey:
+        others = self._seats.others
+        standings = dict(zip(others, await asyncio.gather(*map(self._calls.standing, others.values())), strict=True))
+        standings[self._config.name] = await self._standing()
+        # A replaced machine's address may lead to a current member, which must not count twice.
+        current = {each.supervisor for name in self._config.members if (each := standings[name])}
+        for name in self._config.retired_seats:
+            if (each := standings[name]) and each.supervisor in current:
+                standings[name] = None
+        return Survey(self._config.name, standings, self._config.retired_seats, set(self._seats.given_up))
 
     async def supervise(self) -> None:
-        if len(self._log.voters) > len(self._config.members):
-            log.warning("the ledger has more members than this ledger.toml lists; copy the current file here")
         while self._failures < MOST_FAILURES:
             require_free(self._config.host, self._config.seat.client_url, self._config.seat.peer_url)
             start, peers = await self._await_turn()
             if start is Start.RECOVER:
                 await member_recovery.recover(self._config, self._data)
-                self._log = read_log(self._data.live)
             await self._run_etcd(start, peers)
-            self._log = await asyncio.to_thread(read_log, self._data.live)
             await asyncio.sleep(0.1 * self._failures)
         raise ExactMergeError(f"etcd failed {MOST_FAILURES} times in a row; its own messages above say why")
 
     async def _await_turn(self) -> tuple[Start, dict[str, str]]:
         """How to start, and the peer URL of each member that etcd is to expect."""
-        config = self._config
-        peers = {name: seat.peer_url for name, seat in config.members.items()}
-        unable_s = time.monotonic()
+        began_s = time.monotonic()
         while True:
-            standings = dict(zip(peers, await asyncio.gather(*map(self._standing_of, peers)), strict=True))
-            if not rules.could_elect(standings):
-                unable_s = time.monotonic()
+            survey, at_own_seat = await asyncio.gather(self._survey(), self._calls.standing(self._config.seat))
+            self._seats.given_up -= survey.heard.keys()
             # An etcd that has yet to join an election leaves calls hanging, so founders must not wait on one.
-            founding = all(standing and not standing.used for standing in standings.values())
-            quorum = None if founding else await self._calls.quorum(config.others)
-            if self._recover:
-                decision = self._recovery(quorum)
-            elif quorum:
-                damaged = self._failures >= FAILURES_OF_DAMAGE
-                decision = rules.beside_quorum(self._log.member_id, damaged, quorum.members, self._log.alone)
-            else:
-                decision = rules.without_quorum(config.name, standings, time.monotonic() - unable_s)
+            founding = not survey.silent and not any(each.log.used for each in survey.heard.values())
+            quorum = None if founding else await self._calls.quorum(self._seats.others.values(), survey.is_the_ledger)
+            decision = self._decide(survey, quorum, at_own_seat)
             self._say(f"{decision.start.name.lower()}: {decision.reason}")
             if quorum and decision.start is Start.REJOIN:
                 with suppress(CallFailed):
-                    return decision.start, await self._enrol_as_learner(quorum, standings)
+                    return decision.start, await self._enrol_as_learner(quorum, survey)
             elif decision.start is not Start.WAIT:
-                return decision.start, peers
-            await asyncio.sleep(POLL_S)
+                return decision.start, {name: seat.peer_url for name, seat in self._config.members.items()}
+            await asyncio.sleep(min(SLOWEST_POLL_S, POLL_S + (time.monotonic() - began_s) / 100))
 
-    async def _standing_of(self, name: str) -> Standing | None:
-        return self.standing() if name == self._config.name else await self._calls.standing(self._config.members[name])
+    def _decide(self, survey: Survey, quorum: Quorum | None, at_own_seat: Standing | None) -> Decision:
+        config, damaged = self._config, self._stops >= STOPS_OF_DAMAGE
+        if at_own_seat and at_own_seat.supervisor != self._id:
+            return Decision(
+                Start.WAIT, f"another machine answers at {config.seat.supervisor_url}, so this was replaced"
+            )
+        if self._recover:
+            return self._recovery(survey, quorum)
+        if not quorum:
+            return rules.without_quorum(survey, damaged)
+        decision = rules.beside_quorum(survey.own.log, damaged, quorum)
+        if decision.start is not Start.REJOIN:
+            return decision
+        listed = {*(seat.peer_url for seat in config.members.values()), *config.retired}
+        if strangers := {member.peer_urls[0] for member in quorum.members} - listed:
+            return Decision(
+                Start.WAIT,
+                f"the ledger has a member at {min(strangers)} that this ledger.toml does not list; "
+                "copy the current file here, unless this machine was replaced",
+            )
+        if not at_own_seat:
+            return Decision(Start.WAIT, f"it cannot reach itself at {config.seat.supervisor_url}; was it replaced?")
+        return decision
 
-    def _recovery(self, quorum: Quorum | None) -> Decision:
+    def _recovery(self, survey: Survey, quorum: Quorum | None) -> Decision:
         if quorum:
             raise Refused("the ledger has a quorum, so there is nothing to recover; start without --recover")
-        if not self._log.used or not self._log.member_id:
+        if not survey.own.log.used or not survey.own.log.member_id:
             raise Refused(f"{self._data.live} holds no ledger to recover; use --recover on the member that has one")
         self._recover = False
         return Decision(Start.RECOVER, "its data becomes the ledger, and the others rejoin")
 
-    async def _enrol_as_learner(self, quorum: Quorum, standings: dict[str, Standing | None]) -> dict[str, str]:
+    async def _enrol_as_learner(self, quorum: Quorum, survey: Survey) -> dict[str, str]:
         """Each step leaves a state from which the next start decides on a rejoin again."""
-        names = {seat.peer_url: name for name, seat in self._config.members.items()}
-        if strangers := {member.peer_urls[0] for member in quorum.members} - {*names, *self._config.retired}:
-            raise Refused(
-                f"the ledger has a member at {min(strangers)} that this ledger.toml does not list; "
-                "copy the current file here, unless this machine was replaced"
-            )
+        names, voters = {seat.peer_url: name for name, seat in self._seats.all.items()}, quorum.voters
         for member in quorum.members:
             name = names.get(member.peer_urls[0])
-            # etcd allows one learner at a time, so one whose machine died must not keep the place.
-            if name is None or name == self._config.name or (member.is_learner and standings[name] is None):
-                await self._calls.call(quorum.url, "cluster/member/remove", {"ID": str(member.id)}, Reply)
+            if name == self._config.name:
+                leaves = True
+            elif member.is_learner:  # etcd allows one at a time, so one whose machine died must not keep the place.
+                leaves = name not in survey.heard
+            else:  # A replaced voter that is alive stays until its successor votes.
+                is_gone = name in survey.retired and name not in survey.heard
+                leaves = is_gone and rules.can_spare(voters, member.id, await self._calls.live(voters))
+            if leaves:
+                await self._calls.remove(quorum.url, member)
+                voters = [voter for voter in voters if voter != member]
         failpoints.reach("after_member_removed")
-        self._forget(quorum)
+        own_id = survey.own.log.member_id
+        self._data.clear_for_rejoin(any(member.id == own_id and member.is_learner for member in quorum.members))
+        self._stops, self._rolled_back = 0, False
         failpoints.reach("after_member_wiped")
         learner = {"peerURLs": [self._config.seat.peer_url], "isLearner": True}
         roll = await self._calls.call(quorum.url, "cluster/member/add", learner, Roll)
         failpoints.reach("after_member_added")
-        return {names.get(member.peer_urls[0], f"{member.id:x}"): member.peer_urls[0] for member in roll.members}
-
-    def _forget(self, quorum: Quorum) -> None:
-        # A learner has only what the leader sent it, and a rejoin that keeps failing must not push out older data.
-        if any(member.id == self._log.member_id and member.is_learner for member in quorum.members):
-            self._data.discard()
-        else:
-            self._data.set_aside()
-        self._log = Log()
+        named = {seat.peer_url: name for name, seat in self._config.members.items()}
+        return {named.get(member.peer_urls[0], f"{member.id:x}"): member.peer_urls[0] for member in roll.members}
 
     async def _run_etcd(self, start: Start, peers: dict[str, str]) -> None:
         self._config.dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+        before = await self._standing()
+        await asyncio.to_thread(self._memory.vouch, start is Start.RECOVER or before.recovered)
         settings = etcd_settings(self._config, self._data.live, peers, start, self._version)
         etcd = await asyncio.create_subprocess_exec(self._config.program, env=settings)
         processes.record(etcd.pid, self._config.pid_file)
         self._running, self._last_said, started_s = True, "", time.monotonic()
         ended = asyncio.create_task(etcd.wait())
-        damaged = asyncio.create_task(Upkeep(self._config, self._calls).until_damaged())
+        damaged = asyncio.create_task(Upkeep(self._config, self._calls, self._seats, self._data.joined).until_damaged())
+        outside = asyncio.create_task(self._until_outside(before.log.alone))
+        tasks = [ended, damaged, outside, asyncio.create_task(self._keep_note())]
         try:
-            done, _ = await asyncio.wait([ended, damaged], return_when=asyncio.FIRST_COMPLETED)
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         finally:
-            damaged.cancel()
+            for task in tasks[1:]:
+                task.cancel()
             await _stop(etcd)
+            await asyncio.to_thread(self._memory.follow)
             self._running = False
+        for task in done:
+            task.result()
         if time.monotonic() > started_s + STEADY_S:
-            self._failures = 0
+            self._failures, self._stops, self._rolled_back = 0, 0, False
+        self._failures += 1
         if damaged in done:
-            damaged.result()
             log.error("its data differs from the other members'")
-            self._failures += FAILURES_OF_DAMAGE
+            self._stops = STOPS_OF_DAMAGE
+        elif outside in done:
+            log.error("it stops, since %s", outside.result())
         elif ended.result() < 0:
             raise ExactMergeError(f"etcd was ended by {signal.Signals(-ended.result()).name}")
-        else:
+        elif self._rolled_back or await asyncio.to_thread(self._data.has_room):
             log.error("etcd stopped by itself, with status %d", ended.result())
-            self._failures += 1
+            self._stops += 1
+        else:
+            log.error("etcd stopped by itself, and its disk is full or cannot be written; it stays a member")
+
+    async def _keep_note(self) -> None:
+        while True:
+            await asyncio.to_thread(self._memory.follow)
+            await asyncio.sleep(NOTE_S)
+
+    async def _until_outside(self, began_alone: bool) -> str:
+        """Returns, with the reason, if the ledger is found to go on elsewhere. The next start decides what follows."""
+        while True:
+            greeted = await asyncio.gather(*map(self._calls.greet, self._seats.others.values()))
+            has_leader = False
+            with suppress(CallFailed):
+                has_leader = bool((await self._calls.status(self._config.seat.client_url)).leader)
+            if any(greeted) and (began_alone or not has_leader):
+                survey = await self._survey()
+                own = survey.own.log
+                if survey.is_fork(own):
+                    return f"{survey.rivals(own.member_id, own.position)[0]} has a log that knows of other voters"
+                began_alone = began_alone and (own.alone or not own.member_id)
+                if own.member_id and not has_leader:
+                    quorum = await self._calls.quorum(self._seats.others.values(), survey.is_the_ledger)
+                    if quorum and all(member.id != own.member_id for member in quorum.members):
+                        return "the others have a quorum that does not list it"
+            await asyncio.sleep(UPKEEP_S)
 
     def _say(self, text: str) -> None:
         if text != self._last_said:

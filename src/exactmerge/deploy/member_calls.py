@@ -2,9 +2,9 @@
 
 import asyncio
 import ssl
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager, suppress
-from typing import TypeVar
+from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
@@ -12,7 +12,8 @@ from aiohttp import web
 from msgspec import Struct, field
 
 from exactmerge.deploy.member_config import MemberConfig, Seat
-from exactmerge.deploy.member_rules import Enrolled, Standing
+from exactmerge.deploy.member_rules import Enrolled, Quorum, Standing
+from exactmerge.errors import ExactMergeError
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger.etcd_gateway import CallFailed, Gateway
@@ -27,9 +28,22 @@ class Roll(Struct):
     members: list[Enrolled] = field(default_factory=list)
 
 
-class Quorum(Struct):
-    url: str  # of a member that is part of it
-    members: list[Enrolled]
+class Status(wire.Reply):
+    db_bytes: int = field(default=0, name="dbSize")
+    is_learner: bool = field(default=False, name="isLearner")
+    errors: list[str] = field(default_factory=list)
+    leader: int = 0
+    term: int = field(default=0, name="raftTerm")
+    index: int = field(default=0, name="raftIndex")
+
+
+class Caller(Struct, frozen=True):
+    """Each call to a supervisor says who makes it, so one whose settings were rolled back hears of the others."""
+
+    cluster: str
+    name: str
+    seat: Seat
+    without: list[str] = []  # an operator's word: the seats not to wait for
 
 
 class Calls:
@@ -46,18 +60,52 @@ class Calls:
         except TimeoutError:
             raise CallFailed(url, "it does not answer") from None
 
+    async def tell(self, seat: Seat, path: str, reply: type[T], without: Iterable[str] = ()) -> T:
+        caller = Caller(self._config.cluster, self._config.name, self._config.seat, list(without))
+        return await self.call(seat.supervisor_url, path, msgspec.to_builtins(caller), reply)
+
     async def standing(self, seat: Seat) -> Standing | None:
         with suppress(CallFailed):
-            standing = await self.call(seat.supervisor_url, "standing", {}, Standing)
+            standing = await self.tell(seat, "standing", Standing)
             return standing if standing.cluster == self._config.cluster else None
         return None
 
-    async def quorum(self, seats: Iterable[Seat]) -> Quorum | None:
+    async def greet(self, seat: Seat) -> bool:
+        with suppress(CallFailed):
+            return await self.tell(seat, "greeting", bool)
+        return False
+
+    async def status(self, url: str) -> Status:
+        return await self.call(url, "maintenance/status", {}, Status)
+
+    async def roll(self, url: str) -> list[Enrolled]:
+        return (await self.call(url, "cluster/member/list", {}, Roll)).members
+
+    async def remove(self, url: str, member: Enrolled) -> None:
+        await self.call(url, "cluster/member/remove", {"ID": str(member.id)}, wire.Reply)
+
+    async def ask_each(self, members: Iterable[Enrolled], ask: Callable[[str], Awaitable[T]]) -> dict[int, T]:
+        """By id, the answers of those that give one."""
+        answers = {}
+
+        async def ask_one(member: Enrolled) -> None:
+            with suppress(CallFailed):
+                answers[member.id] = await ask(member.client_urls[0])
+
+        await asyncio.gather(*(ask_one(member) for member in members if member.client_urls))
+        return answers
+
+    async def live(self, members: Iterable[Enrolled]) -> set[int]:
+        """Those that follow a leader. Another member may have taken the address of one that is listed."""
+        statuses = await self.ask_each(members, self.status)
+        return {member for member, status in statuses.items() if status.leader and status.header.member_id == member}
+
+    async def quorum(self, seats: Iterable[Seat], counts: Callable[[Quorum], bool] = bool) -> Quorum | None:
         """Found by committing an empty write, since a read can be served by a member that has lost its quorum."""
         tries = [asyncio.create_task(self._quorum_at(seat.client_url)) for seat in seats]
         try:
             for finished in asyncio.as_completed(tries):
-                if quorum := await finished:
+                if (quorum := await finished) and counts(quorum):
                     return quorum
             return None
         finally:
@@ -67,16 +115,27 @@ class Calls:
     async def _quorum_at(self, url: str) -> Quorum | None:
         with suppress(CallFailed):
             await self.call(url, "kv/txn", wire.transaction_request(Transaction((), ())), wire.Outcome)
-            return Quorum(url, (await self.call(url, "cluster/member/list", {}, Roll)).members)
+            members, status = await self.roll(url), await self.status(url)
+            return Quorum(url, members, (status.term, status.index), status.header.revision)
         return None
 
 
-@asynccontextmanager
-async def answering(config: MemberConfig, standing: Callable[[], Standing]) -> AsyncIterator[None]:
-    """Tell the other supervisors this member's standing. The call has the form of etcd's, so one client makes both."""
+Answer = Callable[[Caller], Awaitable[Any]]
 
-    async def answer(_: web.Request) -> web.Response:
-        return web.Response(body=msgspec.json.encode(standing()), content_type="application/json")
+
+@asynccontextmanager
+async def answering(config: MemberConfig, answers: Mapping[str, Answer]) -> AsyncIterator[None]:
+    """Answer the other supervisors. The calls have the form of etcd's, so one client makes both."""
+
+    async def answer(request: web.Request) -> web.Response:
+        try:
+            caller = msgspec.json.decode(await request.read(), type=Caller)
+            if caller.cluster != config.cluster:
+                raise ExactMergeError("it is a member of another cluster")
+            status, reply = 200, await answers[request.path.removeprefix("/v3/")](caller)
+        except (ExactMergeError, OSError, msgspec.DecodeError) as error:
+            status, reply = 400, wire.Failure(str(error))
+        return web.Response(status=status, body=msgspec.json.encode(reply), content_type="application/json")
 
     tls = None
     if config.tls:
@@ -84,7 +143,7 @@ async def answering(config: MemberConfig, standing: Callable[[], Standing]) -> A
         tls.load_verify_locations(config.tls.ca)
         tls.verify_mode = ssl.CERT_REQUIRED
     application = web.Application()
-    application.router.add_post("/v3/standing", answer)
+    application.add_routes(web.post(f"/v3/{path}", answer) for path in answers)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     try:

@@ -52,6 +52,16 @@ class MemberConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
         return self.members[self.name]
 
     @property
+    def retired_seats(self) -> dict[str, Seat]:
+        """Named by address. `cluster init` gives a member three ports in a row, with the peers' in the middle."""
+        peers = [urlsplit(url) for url in self.retired]
+        return {
+            peer.netloc: Seat(*(url_of(peer.hostname, peer.port + i, peer.scheme == "https") for i in (-1, 0, 1)))
+            for peer in peers
+            if peer.hostname and peer.port
+        }
+
+    @property
     def others(self) -> list[Seat]:
         return [seat for name, seat in self.members.items() if name != self.name]
 
@@ -107,7 +117,7 @@ def etcd_settings(
         "initial-advertise-peer-urls": config.seat.peer_url,
         "initial-cluster": ",".join(f"{name}={url}" for name, url in peers.items()),
         "initial-cluster-state": "new" if start is Start.FOUND else "existing",
-        # A member only removes itself while it is stopped, and only adds a learner. Neither can cost the quorum.
+        # etcd would refuse to add a learner while any voter is down. The supervisors check each removal themselves.
         "strict-reconfig-check": "false",
         "initial-cluster-token": config.cluster,
         "heartbeat-interval": 100,

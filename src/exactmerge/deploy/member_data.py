@@ -1,13 +1,17 @@
 """A member's data folder. What is replaced may be the last copy of a write, so it is set aside and not deleted."""
 
 import logging
+import os
 import shutil
+import tempfile
 from pathlib import Path
 
 from exactmerge import failpoints
 from exactmerge.durable import sync
+from exactmerge.limits import MIB
 
 KEPT_ASIDE = 3
+LOG_ROOM_BYTES = 128 * MIB  # etcd reserves its log file, and the next one.
 
 log = logging.getLogger(__name__)
 
@@ -18,6 +22,33 @@ class Data:
         self.scratch = folder / "recovering"
         self._successor = folder / "etcd.next"
         self._aside = folder / "set-aside"
+        self._joining = self.live / "joining"
+
+    def has_room(self) -> bool:
+        """For a new log, and for a database like its own."""
+        try:
+            database_bytes = sum(path.stat().st_size for path in self.live.glob("member/snap/db"))
+            with tempfile.TemporaryFile(dir=self.live.parent) as trial:
+                os.posix_fallocate(trial.fileno(), 0, LOG_ROOM_BYTES + database_bytes)
+        except OSError:
+            return False
+        return True
+
+    def clear_for_rejoin(self, is_learner: bool) -> None:
+        """A learner has only what the leader sent it, and a rejoin that keeps failing must not push out older data."""
+        if self.live.exists() and (is_learner or self._joining.exists() or not any(self.live.glob("member/*/*"))):
+            shutil.rmtree(self.live)
+        self.set_aside()
+        self.live.mkdir(mode=0o700, parents=True)
+        self._joining.touch()
+        sync(self.live)
+        sync(self.live.parent)
+
+    def joined(self) -> None:
+        """Before it may vote, since its data then counts."""
+        if self._joining.exists():
+            self._joining.unlink()
+            sync(self.live)
 
     def settle(self) -> None:
         """Finish or undo a recovery that was cut short. Left without data, the member might found an empty ledger."""
@@ -52,7 +83,3 @@ class Data:
         log.warning("its earlier data is kept in %s", place)
         for number in earlier[: 1 - KEPT_ASIDE]:
             shutil.rmtree(self._aside / str(number))
-
-    def discard(self) -> None:
-        shutil.rmtree(self.live)
-        sync(self.live.parent)

@@ -1,13 +1,16 @@
-"""Reads from a stopped etcd member's write-ahead log who it is, how far its Raft log goes, and who votes in it.
+"""Reads from an etcd member's write-ahead log who it is, how far its Raft log goes, and who votes in it.
 For a recovery, it also marks the whole of a log as committed.
 
 etcd cannot be asked, since it answers nothing until it has joined in an election. A log file is a series of frames:
 8 bytes of length and padding, then a protobuf record {1: kind, 2: checksum, 3: body}.
 """
 
+import os
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 METADATA, ENTRY, STATE, SNAPSHOT = 1, 2, 3, 5  # kinds of record
 MEMBERSHIP = 1  # a kind of entry
@@ -21,6 +24,13 @@ class Log:
     position: tuple[int, int] = (0, 0)  # the last entry's term and index, the order in which Raft ranks logs
     used: bool = False  # whether it may hold anything that a leader wrote
     voters: frozenset[int] = frozenset()  # as of its last entry; empty if that cannot be told
+    ledger_id: int = 0  # changes at each recovery
+    term: int = 0  # the last that it has heard of, or voted in
+    committed: int = 0  # an index
+
+    @property
+    def votes(self) -> bool:
+        return self.member_id in self.voters
 
     @property
     def alone(self) -> bool:
@@ -28,8 +38,44 @@ class Log:
         return self.voters == {self.member_id}
 
 
+class End(NamedTuple):
+    """Where a log ends. It moves on with every entry and every vote."""
+
+    file: str
+    offset: int
+    last_frame: int
+    inode: int
+
+    @property
+    def place(self) -> tuple[str, int]:
+        return self.file, self.offset
+
+
+def end_of_log(data: Path, earlier: End | None = None) -> End | None:
+    """Reads only what was added since `earlier`."""
+    with suppress(OSError, ValueError), max(data.glob("member/wal/*.wal")).open("rb") as file:
+        name, found = Path(file.name).name, os.fstat(file.fileno())
+        offset = start = last = (
+            earlier.last_frame if earlier and (earlier.file, earlier.inode) == (name, found.st_ino) else 0
+        )
+        file.seek(offset)
+        while (size := _frame_bytes(file.read(8))) and offset + size <= found.st_size:
+            last, offset = offset, file.seek(offset + size)
+        return end_of_log(data) if offset == start > 0 else End(name, offset, last, found.st_ino)
+    return None
+
+
+def first_index_after(data: Path, end: End) -> int | None:
+    """Of the entries that were appended since. Entries from that index on were void from then."""
+    for file in sorted(data.glob("member/wal/*.wal")):
+        for record, offset in _records(file.read_bytes()) if file.name >= end.file else ():
+            if record[1] == ENTRY and (file.name, offset) > end.place:
+                return _number(_part(record, 3), 3)
+    return None
+
+
 def read_log(data: Path) -> Log:
-    member_id, entry, snapshots = 0, None, [(0, 0)]
+    member_id, ledger_id, entry, state, snapshots = 0, 0, None, b"", [(0, 0)]
     changes: list[bytes] = []  # newest first
     first_index, (snapshot_index, voters) = 1 << 64, _newest_snapshot(data)
     try:
@@ -37,7 +83,9 @@ def read_log(data: Path) -> Log:
             for record, _ in reversed(list(_records(file.read_bytes()))):
                 kind, body = record[1], _part(record, 3)
                 if kind == METADATA:
-                    member_id = _number(body, 1)
+                    member_id, ledger_id = _number(body, 1), _number(body, 2)
+                elif kind == STATE:
+                    state = state or body
                 elif kind == SNAPSHOT:
                     snapshots.append((_number(body, 2), _number(body, 1)))
                 # An entry is void if a later one has taken its index.
@@ -48,12 +96,13 @@ def read_log(data: Path) -> Log:
             if first_index <= snapshot_index + 1:
                 break
         voters = _after(voters, changes) if first_index <= snapshot_index + 1 or not entry else set()
+        term, committed = _number(state, 1), _number(state, 3)
     except (IndexError, OSError):
         return Log(used=True)
     position = max(entry or (0, 0), *snapshots)
     # Founders write the list of members in term 1, before any election.
     used = position[0] > 1 or any(data.glob("member/snap/*.snap"))
-    return Log(member_id, position, used, frozenset(voters))
+    return Log(member_id, position, used, frozenset(voters), ledger_id, max(term, position[0]), committed)
 
 
 def commit_all(data: Path) -> None:
@@ -132,12 +181,18 @@ def _newest_snapshot(data: Path) -> tuple[int, set[int]]:
     return 0, set()
 
 
+def _frame_bytes(header: bytes) -> int:
+    """With the header and the padding. 0 at the unwritten end."""
+    frame = int.from_bytes(header, "little")
+    return frame and 8 + (frame & (1 << 56) - 1) + (frame >> 56 & 7)
+
+
 def _records(content: bytes) -> Iterator[tuple[bytes, int]]:
     """The start of each, which has all the numbers, and where it ends. Stops at the unwritten or torn end."""
     offset = 0
-    while frame := int.from_bytes(content[offset : offset + 8], "little"):
-        size, padding = frame & (1 << 56) - 1, frame >> 56 & 7
-        start, offset = offset + 8, offset + 8 + size + padding
+    while frame := _frame_bytes(header := content[offset : offset + 8]):
+        size = int.from_bytes(header[:7], "little")
+        start, offset = offset + 8, offset + frame
         if offset > len(content) or content[start] != 8:
             return
         yield content[start : start + min(size, 96)], offset

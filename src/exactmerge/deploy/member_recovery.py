@@ -16,7 +16,7 @@ from exactmerge import failpoints
 from exactmerge.deploy import processes
 from exactmerge.deploy.member_config import MemberConfig, environment, require_etcd
 from exactmerge.deploy.member_data import Data
-from exactmerge.deploy.member_log import commit_all
+from exactmerge.deploy.member_log import commit_all, end_of_log, first_index_after, read_log
 from exactmerge.errors import ExactMergeError, Refused
 
 REPLAY_S = 120.0
@@ -40,9 +40,13 @@ async def recover(config: MemberConfig, data: Data) -> None:
     restorer, peer_url = require_tools(config), config.seat.peer_url
     try:
         data.scratch.mkdir(mode=0o700)
-        await asyncio.to_thread(shutil.copytree, data.live, data.scratch / "copy")
-        await asyncio.to_thread(commit_all, data.scratch / "copy")
+        await asyncio.to_thread(shutil.copytree, data.live, copy := data.scratch / "copy")
+        await asyncio.to_thread(commit_all, copy)
+        (_, last), end = read_log(copy).position, end_of_log(copy)
         await _save_snapshot(config, data.scratch)
+        # The forced start writes its own entries where it has cut the log.
+        if not end or (first_index_after(copy, end) or 0) <= last:
+            raise ExactMergeError("this release of etcd did not keep the log's last write; recover with 3.4 or 3.5")
         failure = await _failure_of(
             data.scratch,
             *(restorer, "snapshot", "restore", "snapshot", "--data-dir=rebuilt", f"--name={config.name}"),
@@ -83,6 +87,9 @@ async def _save_snapshot(config: MemberConfig, scratch: Path) -> None:
             if time.monotonic() > deadline_s:
                 raise ExactMergeError(failure)
             await asyncio.sleep(0.1)
+        # A database that takes the log for applied already would have skipped it, and skips this write as well.
+        if failure := await _failure_of(scratch, *client, "del", "any"):
+            raise ExactMergeError(f"its database does not follow its log, so use another member's: {failure}")
         if failure := await _failure_of(scratch, *client, "snapshot", "save", "snapshot"):
             raise ExactMergeError(failure)
     finally:

@@ -1,38 +1,38 @@
-"""When a ledger member may start, and as what.
+"""When a ledger member may start, and as what. No rule takes a time: silence proves nothing, however long it lasts.
 
-A disk that was rolled back looks like any other, so no start trusts its own disk to hold all that the member has
-acknowledged. Each start is instead made safe whatever was forgotten:
+A disk that was rolled back looks like any other, so a member is trusted to hold all that it acknowledged only if the
+machine's memory vouches for its log. Any other start is made safe whatever was forgotten:
 
 - If the others commit a write without this member, a majority holds every earlier write and is past every term in
   which it voted. What it forgot no longer matters.
-- Otherwise the members compare their logs, and only a bare majority starts, newest logs first. Its leader needs
-  every vote in it, so the newest log wins. The others then come in by the first rule.
-- A new ledger is founded only when every member says that it has never held one.
-- A log that names its member as the only voter needs nobody's vote, so it would fork a ledger that has grown since.
-  It counts only when every other member answers and none has a log with more voters.
+- Otherwise the voters compare their logs. The newest has every write if all of them answer, or if fewer than a
+  majority are silent or unvouched. A member that is behind starts only if those behind can form no majority.
+- A new ledger is founded only when every seat, past or present, says that it has never held one.
+- A sole voter needs nobody's vote, so it would fork a ledger that has grown since. It counts only while no other
+  member has a log that says otherwise, or if an operator has just recovered the ledger from it.
+
+Majorities are those of the voters that the logs name. The settings only say whom to ask.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
 from enum import Enum, auto
 from typing import NamedTuple
 
 from msgspec import Struct, field
-from msgspec.structs import replace
 
-# Waiting for ever would turn one dead machine and one restart into the end of the ledger.
-WAIT_FOR_ABSENT_S = 10.0
-WAIT_FOR_ELECTION_S = 30.0
+from exactmerge.deploy.member_log import Log
 
 
 class Standing(Struct, frozen=True):
     """What a member's supervisor tells the others."""
 
     cluster: str
-    used: bool
-    position: tuple[int, int] | None  # of its log when it was last stopped; None without a log
-    running: bool
-    voters: int = 0  # how many that log names; 0 if unknown
-    alone: bool = False  # whether it names only this member
+    supervisor: str  # drawn by each process, to tell two machines that claim one seat apart
+    log: Log
+    running: bool = False
+    vouched: bool = False  # whether it has kept all that it wrote since these rules last let it start
+    recovered: bool = False  # whether it is vouched for ever since an operator made its data the ledger
 
 
 class Enrolled(Struct, frozen=True):
@@ -41,6 +41,20 @@ class Enrolled(Struct, frozen=True):
     id: int = field(name="ID")
     peer_urls: list[str] = field(name="peerURLs")
     is_learner: bool = field(default=False, name="isLearner")
+    client_urls: list[str] = field(default_factory=list, name="clientURLs")
+
+
+class Quorum(Struct, frozen=True):
+    """Members that have just committed a write."""
+
+    url: str  # of one of them
+    members: list[Enrolled]
+    position: tuple[int, int]  # their term and index, just after that write
+    revision: int = 0
+
+    @property
+    def voters(self) -> list[Enrolled]:
+        return [member for member in self.members if not member.is_learner]
 
 
 class Start(Enum):
@@ -56,59 +70,175 @@ class Decision(NamedTuple):
     reason: str
 
 
-def beside_quorum(member_id: int, damaged: bool, enrolled: Sequence[Enrolled], alone: bool = False) -> Decision:
+@dataclass(frozen=True)
+class Survey:
+    name: str
+    standings: Mapping[str, Standing | None]  # by seat, its own included; None if it does not answer
+    retired: Collection[str] = ()  # seats whose machines an operator has replaced
+    given_up: Collection[str] = ()  # seats that an operator has said to go on without
+
+    @property
+    def heard(self) -> dict[str, Standing]:
+        return {name: standing for name, standing in self.standings.items() if standing}
+
+    @property
+    def own(self) -> Standing:
+        return self.heard[self.name]
+
+    @property
+    def seats(self) -> int:
+        return len(self.standings.keys() - set(self.retired))
+
+    @property
+    def silent(self) -> list[str]:
+        """Those that are still expected back."""
+        return sorted(self.standings.keys() - {*self.heard, *self.retired, *self.given_up})
+
+    def rivals(self, sole: int, position: tuple[int, int]) -> list[str]:
+        """Whose logs deny that the member with this id, whose log ends here, is the ledger's only voter."""
+        logs = {name: each.log for name, each in self.heard.items() if name not in self.retired}
+        if any(each.recovered and each.log.member_id == sole for each in self.heard.values()):
+            return []
+        return [
+            name
+            for name, log in sorted(logs.items())
+            if log.used and log.member_id != sole and (log.votes or (len(log.voters) > 1 and log.position > position))
+        ]
+
+    def is_the_ledger(self, quorum: Quorum) -> bool:
+        return len(quorum.voters) > 1 or not self.rivals(quorum.voters[0].id, quorum.position)
+
+    def is_fork(self, log: Log) -> bool:
+        return log.alone and bool(self.rivals(log.member_id, log.position))
+
+
+def can_spare(voters: Sequence[Enrolled], leaving: int, live: Collection[int]) -> bool:
+    """Whether those that answer would be a majority once this member is removed."""
+    staying = {voter.id for voter in voters} - {leaving}
+    return len(staying.intersection(live)) > len(staying) // 2
+
+
+def beside_quorum(log: Log, damaged: bool, quorum: Quorum) -> Decision:
     """The others have just committed a write while this member was stopped."""
-    if not member_id:
+    if not log.member_id:
         return Decision(Start.REJOIN, "it has no log")
-    if not any(member.id == member_id and not member.is_learner for member in enrolled):
+    if not any(voter.id == log.member_id for voter in quorum.voters):
         return Decision(Start.REJOIN, "its log is not that of a current voter")
-    if alone:
+    if log.alone:
         return Decision(Start.REJOIN, "its log is from before the ledger grew")
+    if log.position >= quorum.position or log.committed >= quorum.position[1]:
+        return Decision(Start.REJOIN, "its log has writes that the ledger has lost, which --recover can bring back")
     if damaged:
         return Decision(Start.REJOIN, "its data is damaged or was rolled back")
     return Decision(Start.RESUME, "the others hold every write without it")
 
 
-def could_elect(standings: Mapping[str, Standing | None]) -> bool:
-    with_logs = sum(1 for standing in standings.values() if standing and standing.position is not None)
-    return with_logs > len(standings) // 2
-
-
-def without_quorum(name: str, standings: Mapping[str, Standing | None], waited_s: float) -> Decision:
-    """`standings` has every member, None if it does not answer. `waited_s` is how long `could_elect` has held."""
-    present = {member: standing for member, standing in standings.items() if standing}
-    absent = ", ".join(sorted(standings.keys() - present.keys()))
-    if not any(standing.used for standing in present.values()):
-        if absent:
-            return Decision(Start.WAIT, f"no word from {absent}, so it cannot tell whether there is a ledger yet")
+def without_quorum(survey: Survey, damaged: bool = False) -> Decision:
+    own = survey.own
+    if not any(standing.log.used for standing in survey.heard.values()):
+        if unheard := sorted(survey.standings.keys() - {*survey.heard, *survey.given_up}):
+            return _wait_for(unheard, "so it cannot tell whether there is a ledger yet")
         return Decision(Start.FOUND, "no member has ever held a ledger")
-    if any(standing.used and standing.voters != 1 for standing in present.values()):
-        present = {member: _without_a_lone_log(standing) for member, standing in present.items()}
-    elif present[name].alone:
-        if absent:
-            return Decision(Start.WAIT, f"no word from {absent}, so it cannot tell whether the ledger has grown")
-        if rivals := [member for member, standing in present.items() if standing.alone and member != name]:
-            return Decision(Start.WAIT, f"{rivals[0]} also holds a ledger of its own; move one's data folder away")
+    if own.log.alone and not survey.is_fork(own.log):
+        if survey.silent and not own.recovered:
+            return _wait_for(survey.silent, "so it cannot tell whether the ledger has grown")
         return Decision(Start.RESUME, "it is the only voter")
-    if not could_elect({**standings, **present}):
-        if absent:
-            return Decision(Start.WAIT, f"there is no quorum without {absent}")
-        return Decision(Start.WAIT, "most members have lost their data; start the newest one once with --recover")
-    if present[name].position is None:
-        return Decision(Start.WAIT, "it has no log, and the others have no quorum yet")
-    if absent:
-        if waited_s < WAIT_FOR_ABSENT_S:
-            return Decision(Start.WAIT, f"no word from {absent}, whose log may be the newest")
-        return Decision(Start.RESUME, f"a majority is here, and there is still no word from {absent}")
-    running = sum(standing.running for standing in present.values())
-    stopped = [(each.position, member) for member, each in present.items() if each.position and not each.running]
-    if sorted(stopped, reverse=True).index((present[name].position or (0, 0), name)) + running <= len(standings) // 2:
+
+    ledgers = _ledgers(survey)
+    ledger = next((each for each in ledgers if survey.name in each.logs), None)
+    able = [each for each in ledgers if each.could_elect]
+    if not ledger or not ledger.could_elect:
+        if able:
+            return Decision(Start.WAIT, "it has no log that counts, and the others have no quorum yet")
+        return _no_majority(survey, ledger or next(iter(ledgers), None))
+    if damaged and sum(each.running for each in ledger.voting.values()) > ledger.size // 2:
+        return Decision(Start.WAIT, "its data is damaged, so the others elect a leader first")
+    if own.vouched and (own.log.votes or survey.name in ledger.voting):
+        return Decision(Start.RESUME, "this machine has not restarted, and its log is as it was left")
+    if rivals := [each for each in able if each is not ledger and len(each.voting) >= len(ledger.voting)]:
+        names = ", ".join(sorted(rivals[0].voting))
+        return Decision(Start.WAIT, f"{names} hold another ledger; move the data folders of the older one away")
+    if survey.name not in ledger.voting:
+        return Decision(Start.WAIT, "it is no voter, and the others have no quorum yet")
+    if ledger.absent and ledger.size - sum(each.vouched for each in ledger.voting.values()) > ledger.size // 2:
+        if not survey.silent:
+            return Decision(
+                Start.WAIT, "the ledger has members that this ledger.toml lacks; copy the current file here"
+            )
+        return _wait_for(survey.silent, "whose log may be the newest")
+    if survey.name in ledger.starters():
         return Decision(Start.RESUME, "its log is among the newest")
-    if waited_s < WAIT_FOR_ELECTION_S:
-        return Decision(Start.WAIT, "the members with newer logs elect a leader first")
-    return Decision(Start.RESUME, "the members with newer logs have found no leader")
+    ahead = ", ".join(sorted(ledger.ahead_of(own)))
+    return Decision(Start.WAIT, f"it may have forgotten what {ahead} holds, so the others elect a leader first")
 
 
-def _without_a_lone_log(standing: Standing) -> Standing:
-    """The standing of a member that runs is as old as its start, and it may have grown the ledger since."""
-    return replace(standing, position=None) if standing.alone and not standing.running else standing
+def _wait_for(names: Sequence[str], why: str) -> Decision:
+    advice = f"if that member is lost, run `ledger-member --without {' '.join(names)}`"
+    return Decision(Start.WAIT, f"no word from {', '.join(names)}, {why}; {advice}")
+
+
+def _no_majority(survey: Survey, ledger: "_Ledger | None") -> Decision:
+    if survey.silent:
+        return Decision(Start.WAIT, f"there is no quorum without {', '.join(survey.silent)}")
+    if survey.own.log.alone and not ledger:
+        rival = survey.rivals(survey.own.log.member_id, survey.own.log.position)[0]
+        return Decision(Start.WAIT, f"{rival} also holds a ledger of its own; move one's data folder away")
+    ledger_ids = {each.log.ledger_id for each in survey.heard.values() if each.log.member_id}
+    newest = f", {ledger.newest}," if ledger and len(ledger_ids) == 1 else ""
+    return Decision(Start.WAIT, f"most members have lost their data; start the newest one{newest} once with --recover")
+
+
+def _ledgers(survey: Survey) -> list["_Ledger"]:
+    """Logs from before and after a recovery are of different ledgers, and their positions cannot be compared."""
+    by_id: dict[int, dict[str, Standing]] = {}
+    for name, standing in survey.heard.items():
+        if standing.log.member_id and not survey.is_fork(standing.log):
+            by_id.setdefault(standing.log.ledger_id, {})[name] = standing
+    return [_Ledger(logs, survey) for logs in by_id.values()]
+
+
+class _Ledger:
+    """The members that have answered with a log of one ledger."""
+
+    def __init__(self, logs: Mapping[str, Standing], survey: Survey) -> None:
+        self.logs = logs
+        self.newest = max(logs, key=lambda name: (logs[name].log.position, name))
+        self._position, named = logs[self.newest].log.position, logs[self.newest].log.voters
+        self.voting = {name: each for name, each in logs.items() if each.log.member_id in named or not named}
+        self.size = len(named) or survey.seats
+        self.could_elect = len(self.voting) > self.size // 2
+        unheard = len(survey.silent) + max(0, self.size - survey.seats)
+        # So few voters may all have been rolled back to the middle of a growth, and would not know of the rest.
+        self.absent = unheard if self.size <= survey.seats // 2 else min(unheard, self.size - len(self.voting))
+        # A candidate that still runs may hold a vote which its giver has forgotten.
+        self._term = max((each.log.term for each in self.voting.values() if each.running), default=0)
+
+    def ahead_of(self, standing: Standing) -> set[str]:
+        if standing.log.position < self._position:
+            return {self.newest}
+        return {name for name, each in self.voting.items() if each.running and each.log.term > standing.log.term}
+
+    def starters(self) -> set[str]:
+        """Every member works out the same order, so those that decide at one instant allow for each other."""
+
+        def rank(name: str) -> tuple[bool, bool, tuple[int, int], str]:
+            log = self.logs[name].log
+            return log.position == self._position, log.votes, log.position, name
+
+        started = {name for name, each in self.logs.items() if each.vouched}
+        for name in sorted(self.voting.keys() - started, key=rank, reverse=True):
+            logs = [self.logs[each].log for each in (*started, name)]
+            short = [log for log in logs if log.position < self._position]
+            late = [log for log in logs if log.term < self._term]
+            if not any(self._could_elect_with(logs[-1], behind) for behind in (short, late)):
+                started.add(name)
+        return started
+
+    def _could_elect_with(self, newcomer: Log, behind: Sequence[Log]) -> bool:
+        """Each would count votes among the voters of its own log. Those that are silent may run, and be behind too."""
+        if newcomer not in behind:
+            return False
+        ids = {log.member_id for log in behind}
+        counts = [(len(ids & log.voters), len(log.voters)) for log in behind if newcomer.member_id in log.voters]
+        counts.append((len(ids & {each.log.member_id for each in self.voting.values()}), self.size))
+        return any(here + self.absent > voters // 2 for here, voters in counts)

@@ -1,32 +1,29 @@
-"""The care of a running ledger member: its promotion, its space, and a check of its data against the others'."""
+"""The care of a running ledger member: its promotion, its space, the removal of others, and a check of its data."""
 
 import asyncio
 import logging
 import time
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from msgspec import Struct, field
 
 from exactmerge import failpoints
-from exactmerge.deploy.member_calls import SLOW_CALL_S, Calls
+from exactmerge.deploy.member_calls import SLOW_CALL_S, Calls, Status
 from exactmerge.deploy.member_config import MemberConfig
+from exactmerge.deploy.member_copies import Verdict, better_than, judge, read_copy
+from exactmerge.deploy.member_rules import Enrolled, can_spare
+from exactmerge.deploy.member_seats import Seats
 from exactmerge.errors import Unavailable
-from exactmerge.rounds.ledger import Snapshot
 from exactmerge.server.ledger import etcd_wire as wire
-from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.ledger.etcd_gateway import CallFailed
 
 UPKEEP_S = 2.0
 COMPARE_S = 300.0
+COMPARE_AGAIN_S = 10.0  # after a comparison that settled nothing
 CROWDED = 0.75  # of the quota
 
 log = logging.getLogger(__name__)
-
-
-class Status(wire.Reply):
-    db_bytes: int = field(default=0, name="dbSize")
-    is_learner: bool = field(default=False, name="isLearner")
-    errors: list[str] = field(default_factory=list)
 
 
 class Alarm(Struct):
@@ -39,42 +36,111 @@ class Alarms(Struct):
 
 
 class Upkeep:
-    def __init__(self, config: MemberConfig, calls: Calls) -> None:
+    def __init__(self, config: MemberConfig, calls: Calls, seats: Seats, before_voting: Callable[[], None]) -> None:
         self._config = config
         self._calls = calls
+        self._seats = seats
+        self._before_voting = before_voting
         self._url = config.seat.client_url
+        self._compare_at_s = 0.0
+        self._was_out_of_step = False
 
     async def until_damaged(self) -> None:
-        """Returns only if this member's data differs from what the others agree on."""
-        await self._become_voter()
-        compare_at_s = 0.0
+        """Returns only if this member's data is wrong, and the others can go on while it rejoins."""
+        if not await self._become_voter():
+            return
         while True:
             with suppress(Unavailable):
                 status = await self._status()
                 if status.db_bytes > CROWDED * self._config.quota_bytes or "NOSPACE" in "".join(status.errors):
                     await self._make_room(status.header.revision)
-                if time.monotonic() > compare_at_s:
-                    if await self._outvoted():
+                voters = [member for member in await self._calls.roll(self._url) if not member.is_learner]
+                others = [voter for voter in voters if voter.id != status.header.member_id]
+                await self._remove_leavers(voters, others)
+                if others and (await self._is_out_of_step(others) or await self._is_outvoted(others)):
+                    if len(await self._calls.live(others)) > len(voters) // 2:
                         return
-                    compare_at_s = time.monotonic() + COMPARE_S
+                    log.error("its data is damaged, but the others have no quorum without it")
             await asyncio.sleep(UPKEEP_S)
 
     async def _status(self) -> Status:
-        return await self._calls.call(self._url, "maintenance/status", {}, Status)
+        return await self._calls.status(self._url)
 
-    async def _become_voter(self) -> None:
+    async def _become_voter(self) -> bool:
+        """False if it was sent a damaged copy."""
+        quorum = None
         while True:
             with suppress(CallFailed):
                 status = await self._status()
                 if not status.is_learner:
+                    self._before_voting()
                     log.info("serving as voter %x", status.header.member_id)
-                    return
-                if quorum := await self._calls.quorum(self._config.others):
-                    failpoints.reach("before_member_promoted")
-                    # etcd refuses until the learner has caught up.
-                    learner = {"ID": str(status.header.member_id)}
-                    await self._calls.call(quorum.url, "cluster/member/promote", learner, wire.Reply)
+                    return True
+                quorum = quorum or await self._calls.quorum(self._seats.others.values())
+                if quorum and status.header.revision >= quorum.revision:
+                    caught_up, quorum = quorum, None
+                    verdict = await self._compare(caught_up.voters, status.header.revision, votes=False)
+                    if verdict is Verdict.DAMAGED:
+                        return False
+                    if verdict is Verdict.SOUND:
+                        failpoints.reach("before_member_promoted")
+                        self._before_voting()
+                        # etcd refuses until the learner has caught up.
+                        learner = {"ID": str(status.header.member_id)}
+                        await self._calls.call(caught_up.url, "cluster/member/promote", learner, wire.Reply)
             await asyncio.sleep(0.1)
+
+    async def _remove_leavers(self, voters: Sequence[Enrolled], others: Sequence[Enrolled]) -> None:
+        """A replaced member leaves once its successor votes. One that was given up must not return with its log."""
+        leaving = self._seats.given_up_urls() | {
+            *(self._config.retired if len(voters) > len(self._config.members) else ())
+        }
+        if not (leavers := [voter for voter in others if voter.peer_urls[0] in leaving]):
+            self._seats.given_up.clear()
+            return
+        live = await self._calls.live(voters)
+        leaver = min(leavers, key=lambda voter: (voter.id in live, voter.id))
+        if can_spare(voters, leaver.id, live):
+            await self._calls.remove(self._url, leaver)
+            log.warning("the member at %s is removed from the ledger", leaver.peer_urls[0])
+
+    async def _is_out_of_step(self, others: Sequence[Enrolled]) -> bool:
+        """A sound member's revision lies between the others' of just before and just after.
+
+        It must be found twice running, since a member that was paused can give one stale answer.
+        """
+        before = await self._calls.ask_each(others, self._revision)
+        mine = await self._revision(self._url)
+        after = await self._calls.ask_each([voter for voter in others if voter.id in before], self._revision)
+        against = sum(not before[voter] <= mine <= after[voter] for voter in after)
+        was, self._was_out_of_step = self._was_out_of_step, against > (len(others) + 1) // 2
+        return was and self._was_out_of_step
+
+    async def _revision(self, url: str) -> int:
+        return (await self._calls.call(url, "kv/range", {"key": wire.ROOT}, wire.Page)).header.revision
+
+    async def _is_outvoted(self, others: Sequence[Enrolled]) -> bool:
+        if time.monotonic() < self._compare_at_s:
+            return False
+        verdict = await self._compare(others, await self._revision(self._url), votes=True)
+        self._compare_at_s = time.monotonic() + (COMPARE_S if verdict is Verdict.SOUND else COMPARE_AGAIN_S)
+        return verdict is Verdict.DAMAGED
+
+    async def _compare(self, others: Sequence[Enrolled], revision: int, votes: bool) -> Verdict:
+        statuses, voters = await self._calls.ask_each(others, self._calls.status), len(others) + votes
+        answering = [voter for voter in others if voter.id in statuses]
+        mine = await read_copy(self._calls, self._url, revision, learner=not votes)
+        copies = await self._calls.ask_each(answering, lambda url: read_copy(self._calls, url, revision))
+        verdict = judge(mine, copies, voters, votes)
+        if verdict is Verdict.UNKNOWN and set(copies.values()) - {mine}:
+            log.error("the members' data differs, and nothing tells which is right; see docs/recovery.md")
+            await asyncio.sleep(UPKEEP_S)
+        if not votes and (better := better_than(mine, copies, voters)):
+            # Its next copy will come from the leader too.
+            for leader in (each for each in answering if statuses[each.id].leader == each.id not in better):
+                successor = {"targetID": str(better[0])}
+                await self._calls.call(leader.client_urls[0], "maintenance/transfer-leadership", successor, wire.Reply)
+        return verdict
 
     async def _make_room(self, revision: int) -> None:
         """Compaction frees pages for reuse, so this is needed only after a burst that nears the quota."""
@@ -92,21 +158,3 @@ class Upkeep:
             if raised.alarm == "NOSPACE":
                 disarm = {"action": "DEACTIVATE", "memberID": str(raised.member_id), "alarm": raised.alarm}
                 await self._calls.call(self._url, "maintenance/alarm", disarm, wire.Reply)
-
-    async def _outvoted(self) -> bool:
-        """Compares the keys themselves, since the gateway of older releases cannot reach etcd's hash of them."""
-        mine = await self._keys(self._url, 0)
-        others: list[Snapshot] = []
-        for seat in self._config.others:
-            with suppress(Unavailable):
-                others.append(await self._keys(seat.client_url, mine.revision))
-            if mine in others:
-                return False
-        return any(others.count(other) > len(self._config.members) // 2 for other in others)
-
-    async def _keys(self, url: str, revision: int) -> Snapshot:
-        member = EtcdLedger([url], self._config.tls.client_context() if self._config.tls else None)
-        try:
-            return await member.snapshot(revision)
-        finally:
-            await member.close()

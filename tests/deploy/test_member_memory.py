@@ -1,0 +1,64 @@
+"""The evidence that a member's disk was not rolled back."""
+
+import shutil
+
+import pytest
+
+from exactmerge.deploy import member_memory
+from exactmerge.deploy.member_config import MemberConfig
+from exactmerge.deploy.member_memory import Memory, note_path
+
+
+@pytest.fixture
+def config(tmp_path, monkeypatch):
+    monkeypatch.setattr(member_memory, "IN_MEMORY", tmp_path)
+    return MemberConfig(name="a", cluster="c", members={}, dir=tmp_path / "ledger", pid_file=tmp_path / "pid")
+
+
+def write_log(config, records):
+    """In place, as etcd does."""
+    file = config.dir / "member/wal/0.wal"
+    file.parent.mkdir(parents=True, exist_ok=True)
+    file.write_bytes((((8).to_bytes(8, "little") + b"\x08\x04\x10\x00\x1a\x02\x00\x00") * records).ljust(4096, b"\0"))
+
+
+def looks_vouched(config):
+    return Memory(config, config.dir).look().vouched
+
+
+@pytest.fixture
+def memory(config):
+    write_log(config, 2)
+    assert not looks_vouched(config)
+    memory = Memory(config, config.dir)
+    memory.vouch(recovered=False)
+    write_log(config, 5)
+    memory.follow()
+    return memory
+
+
+def test_a_log_that_has_only_grown_is_vouched_for_until_the_machine_restarts(config, memory):
+    write_log(config, 6)
+    assert looks_vouched(config)
+    note_path(config).unlink()
+    assert not looks_vouched(config)
+
+
+def test_a_log_that_was_rolled_back_in_place_is_not(config, memory):
+    write_log(config, 4)
+    assert not looks_vouched(config) and not memory.look().vouched and memory.look().rolled_back
+
+
+@pytest.mark.parametrize("part", ["", "member"])
+def test_nor_is_a_copy_of_it_however_new(config, memory, tmp_path, part):
+    shutil.copytree(config.dir / part, tmp_path / "copy")
+    shutil.rmtree(config.dir / part)
+    (tmp_path / "copy").rename(config.dir / part)
+    assert not looks_vouched(config)
+
+
+def test_a_member_runs_on_a_machine_that_can_keep_no_note(config, monkeypatch, tmp_path, caplog):
+    monkeypatch.setattr(member_memory, "IN_MEMORY", tmp_path / "missing")
+    write_log(config, 2)
+    Memory(config, config.dir).vouch(recovered=False)
+    assert not looks_vouched(config) and "as after a reboot" in caplog.text
