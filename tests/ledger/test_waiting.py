@@ -10,6 +10,8 @@ from msgspec.structs import replace
 
 from exactmerge.deploy.local_plan import member_text
 from exactmerge.deploy.member_log import read_log
+from exactmerge.deploy.member_rules import Enrolled
+from exactmerge.deploy.member_seats import Seats
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.seals import sealed
 from tests.ledger.members import Scene, eventually, ports_in_a_row
@@ -57,7 +59,15 @@ def test_a_member_that_an_operator_gave_up_comes_back_without_its_log(scene):
     assert "has a quorum" in scene.go_on_without(0, "ledger2").stderr
     scene.start(2)
     scene.check_whole()
-    assert read_log(scene.data(2) / "set-aside" / "1") == lost
+    assert [read_log(folder) for folder in (scene.data(2) / "set-aside").iterdir()] == [lost]
+
+
+def test_an_operators_word_does_not_cover_the_member_that_takes_the_seat_next(tmp_path):
+    config = Scene(tmp_path).config(0)
+    seats, urls = Seats(config, {}), [[seat.peer_url] for seat in config.others]
+    seats.give_up(["ledger2"], frozenset({10, 11, 12}))
+    members = [Enrolled(11, urls[0]), Enrolled(12, urls[1]), Enrolled(13, urls[1])]
+    assert list(map(seats.is_given_up, members)) == [False, True, False]
 
 
 def test_a_member_of_a_ledger_that_was_recovered_again_rejoins_while_it_runs(scene):

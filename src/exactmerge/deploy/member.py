@@ -121,7 +121,7 @@ class _Supervisor:
             if name not in self._seats.others:
                 raise Refused(f"it knows no other member named {quote(name)}, only {', '.join(self._seats.others)}")
         log.warning("an operator has said to go on without %s", ", ".join(caller.without))
-        self._seats.given_up.update(caller.without)
+        self._seats.give_up(caller.without, (await self._standing()).log.voters)
         return True
 
     async def _standing(self) -> Standing:

@@ -1,9 +1,10 @@
 """Whom a ledger member asks. Its settings may be old, so it also asks any member that has ever called it."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from urllib.parse import urlsplit
 
 from exactmerge.deploy.member_config import MemberConfig, Seat
+from exactmerge.deploy.member_rules import Enrolled
 
 
 class Seats:
@@ -11,6 +12,7 @@ class Seats:
         self._name = config.name
         self.all = config.members | config.retired_seats
         self.given_up: set[str] = set()  # by an operator, until they answer or are removed
+        self._voters_then: frozenset[int] = frozenset()
         for name, seat in remembered.items():
             self.meet(name, seat)
 
@@ -25,5 +27,11 @@ class Seats:
         self.all[urlsplit(seat.peer_url).netloc if name in self.all else name] = seat
         return True
 
-    def given_up_urls(self) -> set[str]:
-        return {self.all[name].peer_url for name in self.given_up}
+    def give_up(self, names: Iterable[str], voters: frozenset[int]) -> None:
+        self.given_up.update(names)
+        self._voters_then = voters
+
+    def is_given_up(self, member: Enrolled) -> bool:
+        """The word was about the voter that had the seat then, and not about one that has joined in it since."""
+        urls = {self.all[name].peer_url for name in self.given_up}
+        return member.id in self._voters_then and member.peer_urls[0] in urls

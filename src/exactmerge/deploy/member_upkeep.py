@@ -92,10 +92,9 @@ class Upkeep:
 
     async def _remove_leavers(self, voters: Sequence[Enrolled], others: Sequence[Enrolled]) -> None:
         """A replaced member leaves once its successor votes. One that was given up must not return with its log."""
-        leaving = self._seats.given_up_urls() | {
-            *(self._config.retired if len(voters) > len(self._config.members) else ())
-        }
-        if not (leavers := [voter for voter in others if voter.peer_urls[0] in leaving]):
+        retired = self._config.retired if len(voters) > len(self._config.members) else ()
+        leavers = [voter for voter in others if voter.peer_urls[0] in retired or self._seats.is_given_up(voter)]
+        if not leavers:
             self._seats.given_up.clear()
             return
         live = await self._calls.live(voters)
