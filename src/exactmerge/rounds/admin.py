@@ -15,6 +15,7 @@ from exactmerge.rounds.facts import MOST_TAGS, Cluster, Enrolment, Placed, Recor
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
 
+MOST_ENDED = 16  # of a site's tokens in the ledger. A running node notes each within a second, and keeps it.
 CHUNKS_AT_ONCE = 24  # in one transaction, to stay within etcd's limit
 
 
@@ -154,6 +155,8 @@ def set_token(
     """`was_used` tells of a use of the old token that the ledger has lost."""
     enrolment = _enrolment(view, name, site)
     changed = replace(enrolment, token_hash=token_hash, unused=enrolment.unused and not was_used)
+    if enrolment.token_hash and enrolment.token_hash != token_hash:
+        changed = replace(changed, ended=(*enrolment.ended, enrolment.token_hash)[-MOST_ENDED:])
     action = "rotate_token" if token_hash else "revoke_token"
     if transaction := _set(view, f"site/{name}/{site}", encode(changed)):
         last = tokens.note(view.model(name).round.model_id, site, token_hash)

@@ -1,4 +1,4 @@
-"""The facts in the ledger, and their keys.
+"""The facts in the ledger, and their keys. Each value ends with a checksum; see seals.py.
 
 cluster                         Cluster
 node/NAME                       Member; the revision of this key is the node's incarnation
@@ -18,6 +18,7 @@ pin/MODEL/NUMBER                empty
 blob/MODELID.ROUND/KIND/HASH    Copies
 history/MODEL                   figures of the last rounds; see history.py
 deleted/MODELID                 how often it was deleted, since a restore can bring it back
+token/MODELID/SITE              the hash of a site's last token, after one has ended; see tokens.py
 log/ID                          Action
 outcome/MODEL/SUBJECT/REQUEST   Outcome
 """
@@ -143,7 +144,7 @@ class Enrolment(Struct, frozen=True):
     # No use of a token of its is on record. Releases before 0.5.0 kept no record, so their sites count as used.
     unused: bool = False
     first_round: int = 0  # that it could take part in; 0 if a release before 0.5.0 enrolled it
-    ended: tuple[str, ...] = ()  # the starts of the hashes of its last tokens that were revoked or rotated, from 0.6.0
+    ended: tuple[str, ...] = ()  # the hashes of its last tokens that were revoked or rotated, from 0.6.0
 
 
 class Entry(Struct, frozen=True):

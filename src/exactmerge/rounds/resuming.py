@@ -167,7 +167,7 @@ class _Mending:
         Never the reverse: a node that was away remembers tokens that have ended since.
         """
         model, name = self._model(view), self.seen.name
-        newest = self.seen.revision
+        newest = min(self.seen.revision, view.revision_of("cluster"))  # That key is written as the format is raised.
         if not model or site not in model.sites or view.revision_of(f"site/{name}/{site}") > newest:
             return None
         if model.sites[site].token_hash in (None, self.seen.sites[site].token_hash):

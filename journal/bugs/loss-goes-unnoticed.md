@@ -1,0 +1,14 @@
+# A lost upload went unnoticed once its round was published
+
+**Found by** model-run tests of the ledger and of the core under load.
+
+**How it showed.** A node had acknowledged an upload and noted it. The ledger lost it, and the other nodes published that round. The node came
+back and served, so the site kept a receipt for an upload that never counted, and nobody was told.
+
+**Cause.** The witness compared uploads only while their round was under way. Likewise it compared a version only while its number was kept.
+
+**Fix.** It looks for the upload in its site's entry, and past that for [a write of the node's own](../proving-descent.md) that came after it.
+
+**Test.** `tests/rounds/test_witness.py`.
+
+**Cost.** Up to 4 small writes a second from each node while uploads arrive.

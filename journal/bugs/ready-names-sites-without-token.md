@@ -1,0 +1,13 @@
+# A refusal of the ledger named sites to anyone
+
+**Found by** a model-run test of the admin's tools.
+
+**How it showed.** While nodes refused an old ledger, `/ready` and any route with a made-up token quoted the admin's last action, with its model and up to 100 sites.
+
+**Cause.** One sentence served the log, the admin and everyone else.
+
+**Fix.** A loss has two parts: what kind of fact is missing, and whose. The second goes only to the log and `/v1/status`. The key of a damaged fact is treated alike.
+
+**Test.** The first in `tests/ops/test_remembering.py`.
+
+**Cost.** None.

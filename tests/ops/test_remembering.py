@@ -1,0 +1,143 @@
+"""What a node remembers of the ledger, what it tells of that, and how it ends."""
+
+import resource
+import shutil
+import signal
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing, contextmanager, suppress
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from exactmerge import Refused, Site
+from exactmerge.deploy.local import down, up
+from exactmerge.durable import write_reserved
+from exactmerge.server.files import Files
+from exactmerge.server.node.folder import load_witness
+from tests.client.federation import Federation
+from tests.ops.test_backup import push
+from tests.ops.test_going_back import copy_ledger, put_ledger_back
+from tests.ops.tools import request, until
+
+LIST_THREADS_AT_EXIT = """
+import atexit, runpy, threading
+atexit.register(lambda: print([thread.name for thread in threading.enumerate()]))
+runpy.run_module("exactmerge", run_name="__main__")
+"""
+
+
+@pytest.fixture
+def federation(start_cluster, tmp_path):
+    return Federation(start_cluster(nodes=1), tmp_path, min_sites=1, keep_versions=2, keep_uploads=0)
+
+
+def ready(cluster):
+    with suppress(OSError):
+        return request(cluster.url, "GET", "/ready")
+
+
+@contextmanager
+def only_node(cluster, *program):
+    command = [sys.executable, *program, "node", "--config", Path(cluster.nodes[0].dir, "node.toml")]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as node:
+        try:
+            yield node
+        finally:
+            node.kill()
+
+
+def test_a_node_that_refuses_the_ledger_names_models_and_sites_only_to_the_admin(federation):
+    cluster = federation.cluster
+    federation.site("Lakeside")
+    copy_ledger(federation)
+    federation.admin.revoke_token(federation.model, "Lakeside")
+    put_ledger_back(federation)
+    with only_node(cluster, "-m", "exactmerge"):
+        until(lambda: (answer := ready(cluster)) and b"lacks" in answer.body, "the refusal")
+        for answer in (ready(cluster), request(cluster.url, "GET", "/v1/me", "ems.eC95.made-up")):
+            assert answer.status == 503 and b"Lakeside" not in answer.body
+            assert federation.model not in answer.json["message"]
+        assert "Lakeside" in request(cluster.url, "GET", "/v1/status", cluster.admin_token).json["problem"]
+
+
+def test_a_second_copy_is_mended_from_what_the_node_knew_before_it_accepted_the_first(federation):
+    cluster, admin, folder = federation.cluster, federation.admin, federation.folder
+    site = federation.site("other")
+    admin.add_site(federation.model, "leaver")
+    copy_ledger(federation)
+    shutil.move(folder / "copy.db", folder / "older.db")
+    admin.rotate_token(federation.model, "leaver")
+    leaver = Site(cluster.url, admin.rotate_token(federation.model, "leaver"), folder / "leaked")
+    copy_ledger(federation)
+    shutil.move(folder / "copy.db", folder / "newer.db")
+    federation.advance(3)
+    until(lambda: 1 not in admin.latest(federation.model).kept, "version 1 to expire")
+    admin.revoke_token(federation.model, "leaver")
+    newest = site.latest().manifest
+    for name in ("older.db", "newer.db"):
+        shutil.move(folder / name, folder / "copy.db")
+        put_ledger_back(federation)
+        up(cluster.dir, accept_ledger=True)
+    assert site.latest().manifest == newest
+    with pytest.raises(Refused):
+        leaver.whoami()
+
+
+def test_a_node_follows_what_it_has_seen_with_a_write_of_its_own(federation):
+    def is_marked():
+        witness = load_witness(SimpleNamespace(folder=Path(federation.cluster.nodes[0].dir, "data"), files=Files()))
+        seen = witness.models.get(federation.model)
+        return seen and seen.accepted and witness.mark.revision > seen.last_revision
+
+    push(federation, "a")
+    until(is_marked, "the witness")
+
+
+def test_the_overview_is_never_out_of_date_unless_that_is_asked_for(federation):
+    cluster, path = federation.cluster, f"/v1/models/{federation.model}/overview"
+    with closing(sqlite3.connect(Path(cluster.dir, "ledger/ledger.db"), timeout=60)) as ledger:
+        ledger.execute("BEGIN IMMEDIATE")  # No node can write, so none can tell whether its view is current.
+        assert request(cluster.url, "GET", path, cluster.admin_token).status == 503
+        assert request(cluster.url, "GET", f"{path}?stale=true", cluster.admin_token).json["model"]["version"] == 0
+
+
+def test_a_node_that_cannot_save_what_it_has_seen_is_not_ready(federation):
+    cluster, data = federation.cluster, Path(federation.cluster.nodes[0].dir, "data")
+    until((data / ".witness.json.spare").exists, "the first note")
+    (obstacle := data / ".witness.json.old").mkdir()
+    federation.site("new")
+    until(lambda: b"cannot save witness.json" in ready(cluster).body, "the node to say so")
+    obstacle.rmdir()
+    until(lambda: ready(cluster).status == 200, "the node to be ready again")
+
+
+def test_a_note_needs_no_new_room_on_the_disk(tmp_path):
+    def room():
+        return sorted((file.stat().st_ino, file.stat().st_size) for file in tmp_path.iterdir())
+
+    path = tmp_path / "note"
+    write_reserved(path, b"first")
+    before = room()
+    for size in (10_000, 3, 16_000):
+        limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (before[0][1], limits[1]))  # As on a full disk, no file can grow.
+        try:
+            write_reserved(path, b"x" * size)
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        assert path.read_bytes().rstrip() == b"x" * size and room() == before
+
+
+def test_no_event_loop_outlives_a_node_that_is_stopped(start_cluster):
+    cluster = start_cluster(nodes=1)
+    down(cluster.dir)
+    # The loops would end by themselves at their next tick, so that is put off.
+    slow_ticks = "from exactmerge.server.node import membership; membership.BEAT_S = 2\n"
+    with only_node(cluster, "-c", slow_ticks + LIST_THREADS_AT_EXIT) as node:
+        until(lambda: (answer := ready(cluster)) and answer.status == 200, "the node to be ready")
+        node.send_signal(signal.SIGTERM)
+        threads = node.communicate(timeout=60)[0]
+    assert node.returncode == 0 and "MainThread" in threads and "aside" not in threads
