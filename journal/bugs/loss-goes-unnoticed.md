@@ -9,6 +9,7 @@ back and served, so the site kept a receipt for an upload that never counted, an
 
 **Fix.** It looks for the upload in its site's entry, and past that for [a write of the node's own](../proving-descent.md) that came after it.
 
-**Test.** `tests/rounds/test_witness.py`.
+**Tests.** `tests/rounds/test_witness.py`, and the write of its own in `tests/ops/test_remembering.py`. The case that showed it relied on members that
+start on a timeout. It was rerun both as it was and, now that they wait, with the operator's word to go on without the third.
 
 **Cost.** Up to 4 small writes a second from each node while uploads arrive.
