@@ -2,12 +2,16 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncGenerator, Callable, Collection
+from collections.abc import AsyncGenerator, Callable, Collection, Sequence
 from dataclasses import dataclass
 
+import numpy as np
+
+from exactmerge.arithmetic.types import Array
 from exactmerge.flow.constants import GATHER_BYTES, GATHER_S, WAVE_LOOK_S, WAVES
 from exactmerge.formats.manifest import Receipt
 from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.slices import read_slices
@@ -22,13 +26,32 @@ class Slice:
     records: dict[int, memoryview]  # by matrix
 
 
+class Shares:
+    """About how many of an upload's bytes some matrices take. `sides` has each matrix's rows plus its columns."""
+
+    def __init__(self, sides: Sequence[int], matrices: Collection[int]) -> None:
+        self._sides, self._matrices = np.array(sides), list(matrices)
+        self._by_changes: dict[bytes | None, float] = {None: self._share(self._sides)}
+
+    def _share(self, sides: Array) -> float:
+        return float(sides[self._matrices].sum() / max(1, sides.sum()))
+
+    def bytes_of(self, view: View, model: Model, receipt: Receipt) -> float:
+        """Its bytes lie in the matrices that it changes, or in all if it has sent the others too."""
+        changes = model.entries[receipt.site].measures.changes
+        if changes is not None and changes not in self._by_changes:
+            changed = np.unpackbits(np.frombuffer(changes, np.uint8), count=len(self._sides))
+            self._by_changes[changes] = max(self._by_changes[None], self._share(self._sides * changed))
+        return self._by_changes[changes] * view.upload_copies(model.blob(receipt.upload)).size
+
+
 async def follow(
-    store: Store, name: str, number: int, matrices: Collection[int], share: float, window_bytes: Callable[[], int]
+    store: Store, name: str, number: int, matrices: Collection[int], shares: Shares, window_bytes: Callable[[], int]
 ) -> AsyncGenerator[list[Slice], None]:
     """Yields whatever has come, and ends once the round is closed and all its uploads have been yielded.
 
-    `matrices` may shrink meanwhile. They make up about `share` of an upload's bytes. Reads run ahead, but
-    together with the wave that the caller is working on they stay within about `window_bytes`.
+    `matrices` may shrink meanwhile. Reads run ahead, but together with the wave that the caller is working on they
+    stay within about `window_bytes`.
     """
     mirror, signals = store.mirror, store.mirror.signals(name)
     waves: deque[asyncio.Task[list[Slice]]] = deque()
@@ -52,7 +75,7 @@ async def follow(
             sizes, room = dict[BlobId, float](), window_bytes() / (WAVES + 1)
             for receipt in counted[started : started + WAVE_UPLOADS]:
                 blob = model.blob(receipt.upload)
-                sizes[blob] = share * mirror.view.upload_copies(blob).size
+                sizes[blob] = shares.bytes_of(mirror.view, model, receipt)
                 if (room := room - sizes[blob]) <= 0:
                     break
             is_worth_it = room <= 0 or len(sizes) == WAVE_UPLOADS or sum(sizes.values()) >= GATHER_BYTES

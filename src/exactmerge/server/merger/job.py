@@ -25,7 +25,7 @@ from exactmerge.rounds.view import Model
 from exactmerge.server import host
 from exactmerge.server.host import Pool, Threads
 from exactmerge.server.merger import results
-from exactmerge.server.merger.following import Slice, follow
+from exactmerge.server.merger.following import Shares, Slice, follow
 from exactmerge.server.merger.reserving import SumMemory
 from exactmerge.server.merger.results import PackedResult, SiteState, Weights
 from exactmerge.server.store.blobs import Store
@@ -62,6 +62,7 @@ class Tools:
     memory: MemoryPlan
     sums: SumMemory
     workers: Workers
+    _urgency: dict[str, tuple[int, bool]] = field(default_factory=dict)  # by model, as of a revision
     summing: dict["Job", None] = field(default_factory=dict)
     reading: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(LANES))  # the previous version
     heads: asyncio.Semaphore = field(
@@ -92,6 +93,19 @@ class Tools:
     def backlog_bytes(self) -> float:
         return sum(job.backlog_bytes() for job in self.summing)
 
+    def is_urgent(self, name: str) -> bool:
+        """A round that is open, or that waits for lost data, must not keep the others out of the memory.
+
+        Every waiting job asks it of every job that holds room, and it takes a walk over all blobs.
+        """
+        view = self.store.mirror.view
+        if (model := view.models.get(name)) is None or model.round.open:
+            self._urgency.pop(name, None)
+            return False
+        if name not in self._urgency or self._urgency[name][0] != view.revision:
+            self._urgency[name] = view.revision, not placement.unreachable_inputs(view, model)
+        return self._urgency[name][1]
+
     def jobs_of(self, name: str, number: int) -> list["Job"]:
         return [job for job in self.summing if (job.name, job.round.number) == (name, number)]
 
@@ -116,6 +130,12 @@ class Job:
         return self._mirror.view.model(self.name)
 
     async def run(self) -> None:
+        try:
+            await self._run()
+        except asyncio.CancelledError as cancelled:  # The task keeps it, and its traceback would keep every sum.
+            raise cancelled.with_traceback(None) from None
+
+    async def _run(self) -> None:
         if (start := self.round.restores) is not None:
             restore = partial(results.same_weights, start, self.round.number)
             async with self._room():
@@ -135,13 +155,7 @@ class Job:
 
     def _room(self) -> AbstractAsyncContextManager[None]:
         size = self._tools.memory.need(self._layout, self.matrices)
-        return self._tools.sums.reserve(size, self._is_urgent)
-
-    def _is_urgent(self) -> bool:
-        """A round that is open, or that waits for lost data, must not keep the others out of the memory."""
-        view = self._mirror.view
-        model = view.models.get(self.name)
-        return not (model is None or model.round.open or placement.unreachable_inputs(view, model))
+        return self._tools.sums.reserve(size, partial(self._tools.is_urgent, self.name))
 
     def backlog_bytes(self) -> float:
         """About how much of the accepted uploads this job has still to add."""
@@ -150,12 +164,9 @@ class Job:
         if model is None or model.round.number != self.round.number:
             return 0
         waiting = model.counted[len(self.summed) :]
-        sizes = [view.upload_copies(model.blob(receipt.upload)).size for receipt in waiting[:SAMPLES]]
-        return self._share(self.matrices) * len(waiting) * statistics.fmean(sizes) if sizes else 0
-
-    def _share(self, matrices: Collection[int]) -> float:
-        """Of an upload's bytes."""
-        return sum(self._sides[matrix] for matrix in matrices) / sum(self._sides)
+        shares = Shares(self._sides, self.matrices)
+        sizes = [shares.bytes_of(view, model, receipt) for receipt in waiting[:SAMPLES]]
+        return len(waiting) * statistics.fmean(sizes) if sizes else 0
 
     def _is_idle(self) -> bool:
         return self._model.round.open and not self._model.accepted
@@ -209,9 +220,9 @@ class Job:
 
         sums = dict(await all_of(*map(start, sorted(matrices))))
         uploads = self.summed = []
-        share = self._share(matrices)
+        shares = Shares(self._sides, matrices)
         async with aclosing(
-            follow(self._store, self.name, number, matrices, share, self._tools.window_bytes)
+            follow(self._store, self.name, number, matrices, shares, self._tools.window_bytes)
         ) as groups:
             async for group in groups:
                 sums = {matrix: sums[matrix] for matrix in sums if matrix in matrices}

@@ -18,6 +18,7 @@ from exactmerge.server.merger.job import Job, Tools
 from exactmerge.server.store.waiting import all_of, forever, spawn
 
 SLICE_BYTES = 16 * MIB  # the most of one upload that a job reads at once, unless one matrix takes more
+MOST_MATRICES = 256  # of one job, whose requests list them in a URL
 RESTART_S = 10.0  # for a job that gave up its memory while the round is open
 
 log = logging.getLogger(__name__)
@@ -38,7 +39,8 @@ def _groups(layout: Layout, matrices: set[int], memory: MemoryPlan) -> Iterator[
     for matrix in sorted(matrix for matrix in matrices if memory.fits(layout, matrix)):
         spec = layout.matrices[matrix]
         record = 4 * layout.largest_rank(matrix) * (spec.rows + spec.columns)
-        if group and (size + record > SLICE_BYTES or need + memory.need(layout, [matrix]) > memory.sums):
+        is_full = len(group) == MOST_MATRICES or size + record > SLICE_BYTES
+        if group and (is_full or need + memory.need(layout, [matrix]) > memory.sums):
             yield group
             group, size, need = [], 0, 0
         group.append(matrix)
