@@ -1,6 +1,8 @@
 """The admin log and the outcomes of requests stay bounded."""
 
-from exactmerge.rounds import admin, intents, retention
+from functools import partial
+
+from exactmerge.rounds import admin, intents, retention, rules
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.retention import AT_ONCE, CLOSING, LOG_LINES
 from tests.rounds.toy import Toy
@@ -42,3 +44,17 @@ def test_the_outcome_of_a_close_goes_once_its_round_is_published():
     ask(f"{CLOSING}second")
     assert toy.commit(retention.forget_closes(toy.view()))
     assert set(toy.view().outcomes) == {"m/round/exclusion", f"m/round/{CLOSING}second"}
+
+
+def test_the_close_of_a_round_to_come_stays_refused():
+    toy = Toy()
+    early, close = (
+        intents.Intent("m", "round/", toy.revision, f"{CLOSING}early"),
+        partial(rules.close, name="m", number=2, now=0),
+    )
+    assert toy.commit(intents.once(toy.view(), early, close))
+    toy.round()
+    assert toy.commit(toy.accepting("y", "upload"))
+    if forgetting := retention.forget_closes(toy.view()):
+        assert toy.commit(forgetting)
+    assert intents.once(toy.view(), early, close) is None

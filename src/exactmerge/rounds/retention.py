@@ -84,12 +84,15 @@ def trim_log(view: View) -> Transaction | None:
 
 
 def forget_closes(view: View) -> Transaction | None:
-    """Every round may be closed by command. Once it is published, a repeat is answered without the outcome."""
+    """Every round may be closed by command. Once it is published, a repeat is answered without the outcome.
+
+    A close that named a round still to come keeps its refusal, or a late twin of it could close that round.
+    """
 
     def is_spent(name: str) -> bool:
         model = view.models.get(name.partition("/")[0])
         newest = view.revision_of(f"version/{model.name}/{model.version}") if model else 0
-        return view.revision_of(f"outcome/{name}") < newest
+        return view.revision_of(f"outcome/{name}") < newest and view.outcomes[name].code != "not_found"
 
     spent = [f"outcome/{name}" for name in view.outcomes if f"/{CLOSING}" in name and is_spent(name)]
     return Transaction((), tuple(map(Delete, spent[:AT_ONCE]))) if spent else None
