@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 import aiohttp
 
+from exactmerge.wire.pumps import REPLY_S
 from tests.simulation.weights import Weigher
 from tests.simulation.world import Machine, Process, World
 
@@ -109,7 +110,8 @@ class Socket(asyncio.Transport):
         self._unread: deque[tuple[bytes | str, int]] = deque()  # with the modelled size
         self._unsent_bytes = self._window_used = 0
         self._is_sending = self._is_held = self._is_paused = self._is_closed = self._is_ending = False
-        self._last_arrival = 0.0
+        self._last_arrival = self._sent_at = 0.0
+        self._is_timed = False
         network.sockets.setdefault(process, {})[self] = None
 
     def attach(self, protocol: asyncio.Protocol) -> None:
@@ -132,6 +134,11 @@ class Socket(asyncio.Transport):
             self.machine.requests += 1
             for socket in (self, self.peer):
                 _charge(socket.process, socket.machine.hardware.request_s)
+        if not self._unsent:
+            self._sent_at = self.world.now
+        if not (self.is_caller or self._is_timed):
+            self._is_timed = True
+            self.world.after(REPLY_S, self._time_out)
         for run, weight in self._weigher.runs(bytes(data)):
             self._unsent.append((run, weight))
             self._unsent_bytes += len(run) * weight
@@ -139,6 +146,14 @@ class Socket(asyncio.Transport):
             self._is_held = True
             self._protocol.pause_writing()
         self._wake()
+
+    def _time_out(self) -> None:
+        """As TCP_USER_TIMEOUT does, which a node sets on the connections that it accepts."""
+        self._is_timed = bool(self._unsent) and self.world.now < self._sent_at + REPLY_S
+        if self._is_timed:
+            self.world.at(self._sent_at + REPLY_S, self._time_out)
+        elif self._unsent:
+            self.abort(error=ConnectionError(errno.ETIMEDOUT, "Connection timed out"))
 
     def after_sending(self, action: Callable[[], None]) -> None:
         self.process.call_later(self._unsent_bytes / self.machine.hardware.up, action)
@@ -207,7 +222,7 @@ class Socket(asyncio.Transport):
             sent_at = max(here.up.take(now, size, here.hardware.up), there.down.take(now, size, there.hardware.down))
             if size <= SMALL_BYTES and not self._unsent:
                 sent_at = min(sent_at, now + size / share)
-            self._window_used += size
+            self._window_used, self._sent_at = self._window_used + size, now
             self._carry(sent_at, data, size)
             # Without acknowledgements, nothing more follows.
             self.world.at(sent_at, network.when_passing, there, here, self._send)

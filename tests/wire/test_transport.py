@@ -16,6 +16,7 @@ import pytest
 
 from exactmerge.limits import MIB
 from exactmerge.loops import new_loop
+from exactmerge.wire import pumps as pumping
 from exactmerge.wire import transport
 from exactmerge.wire.pumps import Pumps
 from tests.wire.ends import PATIENCE_S, Recorder, read_all, reset, socket_pair, their_context, until
@@ -212,7 +213,7 @@ async def test_their_reply_survives_our_write_after_their_reset(connect):
 
 @EITHER_SIDE
 async def test_close_gives_up_on_a_peer_that_reads_nothing(connect, host, monkeypatch):
-    monkeypatch.setattr(transport, "REQUEST_S" if host else "REPLY_S", 0.05)
+    monkeypatch.setattr(*((transport, "REQUEST_S") if host else (pumping, "REPLY_S")), 0.05)
     ours, _ = await connect(host)
     ours.transport.write(BULK)
     ours.transport.close()
@@ -335,3 +336,21 @@ async def test_thousands_of_connections_leave_nothing_behind(tls, start_pumps):
     later_counts, later_memory = await after(50)
     assert later_counts == counts
     assert later_memory - memory < 16 * MIB
+
+
+async def test_a_caller_that_reads_nothing_is_dropped_and_a_slow_one_is_not(connect, monkeypatch):
+    monkeypatch.setattr(pumping, "REPLY_S", 3.0)
+    (stalled, _), (slow, reader) = await connect(), await connect()
+    for ours in (stalled, slow):
+        ours.transport.write(BULK)
+    slow.transport.close()
+
+    def read_slowly():
+        size = 0
+        while data := reader.recv(1 << 16):
+            size += len(data)
+            time.sleep(6 * len(data) / len(BULK))
+        return size
+
+    assert await asyncio.to_thread(read_slowly) == len(BULK)
+    assert isinstance(await stalled.outcome(), ConnectionError)

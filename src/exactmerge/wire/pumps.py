@@ -8,6 +8,7 @@ import threading
 from itertools import cycle
 from pathlib import Path
 
+from exactmerge import limits
 from exactmerge.errors import Refused
 from exactmerge.wire import _pump
 from exactmerge.wire.transport import Transport
@@ -16,6 +17,7 @@ MOST_THREADS = 4
 TCP_NOTSENT_LOWAT = 25  # Linux's number for it. Pythons that are built against old headers lack the name.
 # In the kernel, for each socket. With its default of megabytes, a thousand downloads use up all that TCP may have.
 UNSENT_BYTES = 256 << 10
+REPLY_S = 2 * limits.IDLE_S  # for which a caller may take none of the bytes that wait for it
 
 
 def _context(ca: Path, certificate: Path, key: Path) -> "_pump.Context":
@@ -61,6 +63,8 @@ class Pumps:
             connection.setblocking(False)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+            if host is None:  # Only the kernel sees how little a slow reader takes, so it tells slow from stalled.
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * REPLY_S))
             link = _pump.open(pump, connection.fileno(), self._context, host)
         except OSError:
             connection.close()

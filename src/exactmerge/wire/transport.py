@@ -8,14 +8,12 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
-from exactmerge import limits
 from exactmerge.formats.pack import Buffer
 from exactmerge.wire import _pump
 
 # Of bytes not yet sent. One large write may wait behind another, so that the socket never runs dry.
 PAUSE_BYTES, RESUME_BYTES = 768 << 10, 512 << 10
-# For what was written before a close. A client closes only when it wants no answer, so it hardly waits.
-REPLY_S, REQUEST_S = 2 * limits.IDLE_S, 1.0
+REQUEST_S = 1.0  # for what a client wrote before its close. It wants no answer, so it hardly waits.
 LINGER_S, LINGER_STEP_S, LINGER_READ_BYTES = 5.0, 0.02, 1 << 20
 
 
@@ -39,10 +37,10 @@ class Transport(asyncio.Transport):
         self._protocol: asyncio.Protocol = protocol
         self._loop, self._is_accepted = asyncio.get_running_loop(), is_accepted
         self._unsent_bytes = 0
-        self._is_full = self._is_paused = self._is_asking = False
+        self._is_full = self._is_paused = self._is_asking = self._is_closing = False
         self._held: bytes | None = None  # what a read gave just after reading was paused
         self._error: Exception | None = None
-        self._giving_up: asyncio.TimerHandle | None = None  # from the close on
+        self._giving_up: asyncio.TimerHandle | None = None
 
     def start(self) -> None:
         try:
@@ -56,7 +54,7 @@ class Transport(asyncio.Transport):
         return self._socket if name == "socket" else default
 
     def is_closing(self) -> bool:
-        return self._giving_up is not None
+        return self._is_closing
 
     def pause_reading(self) -> None:
         self._is_paused = True
@@ -122,7 +120,9 @@ class Transport(asyncio.Transport):
     def close(self) -> None:
         """What was written is still sent, unless the other side takes too long over it."""
         if not self.is_closing():
-            self._give_up_after(REPLY_S if self._is_accepted else REQUEST_S)
+            self._is_closing = True
+            if not self._is_accepted:
+                self._give_up_after(REQUEST_S)
             _pump.close(self._pump, self._link, self._closed)
 
     def abort(self) -> None:
