@@ -61,7 +61,7 @@ async def stage_piece(call: Call) -> None:
         raise Refused(f"the body has over {most} bytes, which is the limit here", "too_large")
     async with services.bulk.claim(size, limits.QUEUE_S):
         data = await Source(call.body()).read(size)
-        await services.staging.add(_key(call), offset, data, replaces=call.site is not None)
+        await services.staging.add(_key(call), offset, data, call.generation and call.generation.model_id)
 
 
 @routes.add("GET", STAGED, Access.ANY_TOKEN, answer=list[Range], current=False)

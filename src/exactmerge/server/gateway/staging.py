@@ -6,35 +6,52 @@ Pieces are not durable and promise nothing. If some are lost, the caller is told
 import asyncio
 import os
 import tempfile
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
+from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
 
 from exactmerge import limits
 from exactmerge.errors import Unavailable
 from exactmerge.formats.staging import Range, gaps, joined
+from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.disk import FORMS
 from exactmerge.server.store.intake import Source, body_chunks
+from exactmerge.server.store.waiting import spawn
+
+T = TypeVar("T")
 
 KEPT_S = 3600.0  # since the last piece
+LOOK_S = 3.0
 READ_BYTES = limits.MIB
 MOST_RANGES = 1 << 16  # of one body on one node
 
 
 class _Pieces:
-    """One body's, each at its offset in a sparse file without a name, so that a crash leaves nothing behind."""
+    """One body's, each at its offset in a sparse file. That is open only while in use: thousands may be waiting."""
 
-    def __init__(self, folder: Path) -> None:
-        self.file = tempfile.TemporaryFile(dir=folder, buffering=0)  # noqa: SIM115
+    def __init__(self, folder: Path, model_id: str | None) -> None:
+        descriptor, self._path = tempfile.mkstemp(dir=folder)
+        os.close(descriptor)
+        self.model_id = model_id  # of the site that sent it
         self.ranges: list[Range] = []
         self.size = 0
-        self.expiry: asyncio.TimerHandle | None = None
+        self.added_at = host.now()
 
     def write(self, data: bytes, offset: int) -> None:
-        if os.pwrite(self.file.fileno(), data, offset) != len(data):
-            raise Unavailable("a node's disk is full", "disk_full")
+        with open(self._path, "r+b") as file:
+            file.seek(offset)
+            file.write(data)
 
-    def __del__(self) -> None:
-        self.file.close()  # Only now, since a thread may outlive the request that started it.
+    def read(self, start: int, end: int) -> bytes:
+        with open(self._path, "rb") as file:
+            file.seek(start)
+            return file.read(end - start)
+
+    def delete(self) -> None:
+        with suppress(OSError):  # The next start empties the folder.
+            os.unlink(self._path)
 
 
 class Staging:
@@ -44,21 +61,25 @@ class Staging:
         self._store = store
         self._bodies: dict[str, _Pieces] = {}
 
-    async def add(self, key: str, offset: int, data: bytes, replaces: bool) -> None:
-        """With `replaces`, the owner's other bodies are dropped."""
+    async def add(self, key: str, offset: int, data: bytes, model_id: str | None) -> None:
+        """A site, which names its model, has one body at a time. The admin may have several."""
         disk, owner = self._store.disk, key.partition(".")[0]
-        for other in [other for other in self._bodies if replaces and other.startswith(owner) and other != key]:
+        for other in [other for other in self._bodies if model_id and other.startswith(owner) and other != key]:
             self.discard(other)
         # The request that uses the pieces needs as much again, and versions need their room.
         if 2 * (len(data) + sum(pieces.size for pieces in self._bodies.values())) > disk.free_bytes:
             raise Unavailable(f"a node's disk is too full for {len(data)} more bytes", "disk_full")
-        pieces = self._bodies.get(key) or self._bodies.setdefault(key, await disk.run(lambda: _Pieces(disk.folder)))
-        if pieces.expiry:
-            pieces.expiry.cancel()
-        pieces.expiry = asyncio.get_running_loop().call_later(KEPT_S, self.discard, key)
+        if key not in self._bodies:
+            made = await disk.run(lambda: _Pieces(disk.folder / FORMS, model_id))
+            if self._bodies.setdefault(key, made) is made:
+                spawn(self._expire(key, made))
+            else:
+                self._delete(made)
+        pieces = self._bodies[key]
+        pieces.added_at = host.now()
         if len(pieces.ranges) >= MOST_RANGES:
             raise Unavailable("this node has too many pieces of that body", "busy")
-        await disk.run(lambda: pieces.write(data, offset))
+        await self._use(key, lambda: pieces.write(data, offset))
         pieces.ranges = joined([*pieces.ranges, (offset, offset + len(data))])
         pieces.size = sum(end - start for start, end in pieces.ranges)
 
@@ -66,14 +87,31 @@ class Staging:
         return self._bodies[key].ranges if key in self._bodies else []
 
     def discard(self, key: str) -> None:
-        if (pieces := self._bodies.pop(key, None)) and pieces.expiry:
-            pieces.expiry.cancel()
+        if pieces := self._bodies.pop(key, None):
+            self._delete(pieces)
+
+    def _delete(self, pieces: _Pieces) -> None:
+        spawn(self._store.disk.threads.run(pieces.delete))
+
+    async def _expire(self, key: str, pieces: _Pieces) -> None:
+        while self._bodies.get(key) is pieces:
+            if host.now() - pieces.added_at > KEPT_S or pieces.model_id in self._store.mirror.view.gone:
+                self.discard(key)
+            await asyncio.sleep(LOOK_S)
+
+    async def _use(self, key: str, work: Callable[[], T]) -> T:
+        """Pieces whose file fails are no longer offered, so that their sender starts over."""
+        try:
+            return await self._store.disk.run(work)
+        except Unavailable:
+            self.discard(key)
+            raise
 
     async def read(self, key: str, start: int, end: int) -> bytes:
         if end - start > READ_BYTES or key not in self._bodies or gaps(self.held(key), start, end):
             raise _lost()
         pieces = self._bodies[key]
-        return await self._store.disk.run(lambda: os.pread(pieces.file.fileno(), end - start, start))
+        return await self._use(key, lambda: pieces.read(start, end))
 
     async def locate(self, key: str) -> dict[str, list[Range]]:
         """What each node has."""
