@@ -16,3 +16,4 @@ closes name their round, so a late twin of those is harmless. A token, cap, poli
 | **A key for each call, stored with its outcome in the same write** | Shipped. The ledger keeps the last 10,000. |
 
 A caller that sends no key and keeps its connection open can still be replayed. That was tried, and its token was revoked.
+[A later rule](bugs/late-change-by-plain-http.md) closed that.

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import time
+from functools import partial
 
 from exactmerge import Admin
 from exactmerge.formats.api import REQUEST_HEADER
@@ -15,9 +16,11 @@ from tests.ops.tools import connect, layout_of, request
 def asker(federation):
     cluster = federation.cluster
 
-    def ask(method, path, key=None, body=None, token=cluster.admin_token):
+    def ask(method, path, key=None, body=None, token=cluster.admin_token, now=True):
         headers = {REQUEST_HEADER: key} if key else {}
         path = f"/v1/models/{federation.model}/{path}"
+        if now and method != "GET" and "?" not in path:
+            path += f"?revision={request(cluster.url, 'GET', '/v1/me', token).json['revision']}"
         return request(cluster.url, method, path, token, body and json.dumps(body), headers, cluster.ca)
 
     return ask
@@ -82,3 +85,22 @@ def test_a_request_from_before_a_model_was_made_again_changes_nothing(federation
         request(cluster.url, "POST", f"/v1/models?revision={revision}", cluster.admin_token, creation).json["code"]
         == "stale"
     )
+
+
+def test_a_change_of_unknown_age_is_made_only_if_it_can_undo_nothing(federation):
+    admin, model, ask = federation.admin, federation.model, partial(asker(federation), now=False)
+    admin.add_site(model, "a")
+    for method, path, body in (("DELETE", "sites/a/token", None), ("PATCH", "policy", {"keep_versions": 9})):
+        assert [ask(method, path, None, body).status < 300 for _ in range(2)] == [True, True]
+    token = admin.rotate_token(model, "a")
+    admin.set_policy(model, keep_versions=7)
+    late = [("DELETE", "sites/a/token", None), ("PATCH", "policy", {"keep_versions": 9})]
+    for method, path, body in late:
+        answer = ask(method, path, None, body)
+        assert (answer.status, answer.json["code"]) == (428, "revision_required")
+    assert ask("GET", "latest", token=token).status == 200
+    assert admin.model_status(model).policy.keep_versions == 7
+
+    admin.delete_model(model, admin.model_status(model).id)
+    admin.create_model(model, federation.base)
+    assert ask("POST", "sites", None, {"sites": [{"name": "old"}]}).status == 428

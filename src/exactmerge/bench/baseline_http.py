@@ -144,6 +144,8 @@ class Server:
 
     def _administer(self, request: Request, body: Buffer) -> object:
         match request.path:
+            case ["me"]:
+                return api.Identity("admin", None, None, time.time())
             case ["status"]:
                 return self._cluster_status()
             case ["models"] if request.method == "POST":

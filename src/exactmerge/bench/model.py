@@ -9,6 +9,7 @@ from exactmerge import limits
 from exactmerge.bench.plan import Access, Plan
 from exactmerge.bench.records import VersionId
 from exactmerge.bench.workload import Workload, site_name
+from exactmerge.client.admin.changing import change
 from exactmerge.client.http.transport import Transport, route
 from exactmerge.client.http.versions import get_latest, get_origin, get_version, wait_for_version
 from exactmerge.errors import Refused, Unavailable, quote
@@ -43,7 +44,7 @@ class Model:
             request = api.NewModel(
                 name=self.name, layout=workload.layout, policy=plan.policy(workload), id=secrets.token_hex(8)
             )
-            return (await self._admin.ask("POST", route("models"), api.Draft, request)).id
+            return (await change(self._admin, "POST", route("models"), api.Draft, request)).id
         latest = await self.latest()
         version = await get_version(self._admin, self.name, latest.number, latest.manifest)
         if (await get_origin(self._admin, version.manifest)).layout != workload.layout:
@@ -62,7 +63,7 @@ class Model:
         if status.accepted or not status.open:
             await self.close(status.round)
             await wait_for_version(self._admin, self.name, status.round - 1, timeout_s=plan.timeout_s)
-        await self._admin.ask("PATCH", self._path("policy"), api.Policy, plan.policy(workload))
+        await change(self._admin, "PATCH", self._path("policy"), api.Policy, plan.policy(workload))
 
     async def enrol(self, access: Access, count: int) -> None:
         sites = [
@@ -71,12 +72,12 @@ class Model:
         ]
         for first in range(0, count, limits.SITES_PER_REQUEST):
             request = api.NewSites(sites=sites[first : first + limits.SITES_PER_REQUEST])
-            await self._admin.ask("POST", self._path("sites"), list[api.Enrolled], request)
+            await change(self._admin, "POST", self._path("sites"), list[api.Enrolled], request)
 
     async def close(self, round: int) -> None:
         while True:
             with suppress(Unavailable):
-                await self._admin.ask("POST", self._path("rounds", round, "close"), api.Closed)
+                await change(self._admin, "POST", self._path("rounds", round, "close"), api.Closed)
                 return
 
     async def version(self, number: int) -> api.VersionStatus:

@@ -2,6 +2,8 @@
 
 A request states the ledger's revision as its sender knew it. It can change only a model that existed then, and only if
 no other request about the same subject has been decided since, even one that had nothing to do or was refused.
+
+A request that states none may be of any age. It is made only where there is nothing that it could undo.
 """
 
 from collections.abc import Callable
@@ -32,6 +34,20 @@ class Intent:
     def name(self) -> str:
         """Of its outcome."""
         return self.prefix + self.request
+
+
+def revision_required() -> Refused:
+    return Refused(
+        "this change could undo a later one if it came late, so it must say when it was decided on: read `revision` "
+        "from GET /v1/me, and send it as ?revision=",
+        "revision_required",
+    )
+
+
+def check_undoes_nothing(view: View, prefixes: tuple[str, ...]) -> None:
+    """For a request of unknown age: no other that has an outcome under these prefixes may ever have been decided."""
+    if len(view.outcomes) >= LOG_LINES or any(name.startswith(prefixes) for name in view.outcomes):
+        raise revision_required()
 
 
 def _same_model(view: View, intent: Intent) -> tuple[Guard, ...]:

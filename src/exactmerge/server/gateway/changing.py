@@ -16,15 +16,23 @@ from exactmerge.server.gateway.call import Call, Number
 
 ROUND, POLICY, SITES = "round/", "policy/", "site/"
 NAMES = "name/"  # of models, which a creation or a restore takes
+DELETING = "delete-"
 
 
 class ChangeQuery(Struct):
-    revision: Number | None = None  # from /v1/me, before the first attempt; by default that at which the request came
+    revision: Number | None = None  # from /v1/me, before the first attempt; needed if the change could undo another
 
 
 def about(kind: str, name: object) -> str:
     """The subject for one site, pin, node or name. It is kept after they are gone, so it does not name them."""
     return f"{kind}{digest(ascii(name).encode())[:16]}/"
+
+
+def _would_write(view: View, decide: Decide) -> bool:
+    try:
+        return decide(view) is not None
+    except Refused:
+        return False
 
 
 async def change(
@@ -33,13 +41,20 @@ async def change(
     """Requests with the same key, route and content are one request, whichever nodes they reach."""
     request, stated = call.request, call.query(ChangeQuery).revision
     key = request.headers.get(REQUEST_HEADER) or secrets.token_hex(16)
+    is_of_name = subject.startswith(NAMES)
+    mark = DELETING if is_of_name and request.method == "DELETE" else mark
     name = mark + digest(encode([ascii(key), request.method, ascii(request.path), content]))[:32]
-    model = None if subject.startswith(NAMES) else request.match_info.get("model")  # A name outlives its models.
+    model = None if is_of_name else request.match_info.get("model")  # A name outlives its models.
     intent = Intent(model, subject, call.revision if stated is None else stated, name)
+    # Any late change could reach a later model of the name. One to a round, or of new sites, can undo nothing else.
+    deletions = f"/{about(NAMES, model) if model else subject}{DELETING}"
+    at_stake = (deletions,) if is_of_name or subject in (ROUND, SITES) else (deletions, intent.prefix)
 
     def while_wanted(view: View) -> Transaction | None:
         if request.transport is None:
             raise Unavailable("the caller has gone")
+        if stated is None and intent.name not in view.outcomes and _would_write(view, decide):
+            intents.check_undoes_nothing(view, at_stake)
         return (intents.once if once else intents.in_time)(view, intent, decide)
 
     try:

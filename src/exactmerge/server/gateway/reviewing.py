@@ -10,7 +10,7 @@ from exactmerge.formats import api
 from exactmerge.formats.manifest import Receipts
 from exactmerge.formats.names import check_site_name
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, metrics_csv
-from exactmerge.rounds import admin, refusals, report, rules
+from exactmerge.rounds import admin, intents, refusals, report, rules
 from exactmerge.rounds.expecting import Expected, as_expected
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.retention import CLOSING
@@ -155,6 +155,8 @@ async def rollback(call: Call) -> api.Closed:
     asked = await call.json(api.Rollback)
 
     def decide(view: View) -> Transaction | None:
+        if query.revision is None and view.model(name).round.restores not in (None, asked.version):
+            raise intents.revision_required()
         return admin.rollback(view, name, number, asked.version, asked.discard_uploads, host.wall())
 
     await change(call, ROUND, as_expected(name, number, query.expected, decide), asked)
