@@ -24,16 +24,10 @@ from exactmerge.server.gateway.app import ROUTES
 from exactmerge.server.gateway.call import Access
 from exactmerge.server.store import intake
 from tests.client.federation import Federation
-from tests.ops.tools import connect, fresh_factors, layout_of, logs_of, packed_upload, request
+from tests.ops.tools import connect, fresh_factors, head, layout_of, logs_of, packed_upload, request
 
 SEED = int(os.environ.get("FUZZ_SEED", 0))
 EFFORT = int(os.environ.get("FUZZ_EFFORT", 1))
-
-
-def head(method, path, token, *lines):
-    return "\r\n".join(
-        [f"{method} {path} HTTP/1.1", "Host: x", f"Authorization: Bearer {token}", *lines, "", ""]
-    ).encode()
 
 
 def status_of(url, data):

@@ -82,3 +82,9 @@ def packed_upload(federation, site, records):
 
 def logs_of(cluster):
     return "".join(Path(node.log).read_text() for node in cluster.nodes)
+
+
+def head(method, path, token, *lines):
+    return "\r\n".join(
+        [f"{method} {path} HTTP/1.1", "Host: x", f"Authorization: Bearer {token}", *lines, "", ""]
+    ).encode()

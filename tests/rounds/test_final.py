@@ -9,9 +9,10 @@ from exactmerge.rounds.intents import Intent
 from tests.rounds.toy import Toy
 
 
-def refusing(toy, upload, number=1):
+def refusing(toy, upload, number=1, adapter=""):
     view = toy.view()
-    return refusals.refuse(view, view.models["m"], "x", number, upload, Refused("over the cap"), 0)
+    named = upload and refusals.Named(number, upload, adapter)
+    return refusals.refuse(view, view.models["m"], "x", named, Refused("over the cap"), 0)
 
 
 def test_of_a_refusal_and_an_accept_of_one_upload_only_one_lands():
@@ -47,6 +48,21 @@ def test_a_refusal_stays_final_after_later_ones_have_pushed_it_out():
     assert toy.commit(toy.closing())
     toy.finish()
     assert toy.accepting("x", "next")
+
+
+def test_a_refusal_is_final_for_every_coding_of_the_adapter():
+    toy = Toy()
+    accept = toy.accepting("x", "rounded", factors="f")
+    assert toy.commit(refusing(toy, "exact", adapter="f.1"))
+    assert not toy.commit(accept)
+    for _ in range(2 * refusals.KEPT):
+        with pytest.raises(Refused, match="refused before"):
+            toy.accepting("x", "rounded", factors="f")
+        assert toy.commit(refusing(toy, None, None))
+    assert toy.accepting("x", "fewer examples", factors="f", examples=2)
+    assert toy.commit(toy.accepting("x", "rounded", factors="f", again=1))
+    with pytest.raises(Unavailable):
+        refusing(toy, "exact", adapter="f.1")
 
 
 def capping(examples):

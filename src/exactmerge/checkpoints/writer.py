@@ -137,12 +137,12 @@ def config_in(text: bytes, dtype: str) -> bytes:
     return json.dumps(config, indent=2).encode() + b"\n"
 
 
-def converted(data: Buffer, stored: str, dtype: str, key: str) -> Buffer:
+def converted(data: Buffer, stored: str, dtype: str, key: str, advice: str = WIDER) -> Buffer:
     """Part of a tensor that no round changes. It is rounded to nearest, as a trainer's own cast of it would be."""
     if stored == dtype:
         return data
     values = np.frombuffer(data, FLOATS[stored])
-    with in_range(key, FLOATS[dtype], WIDER), np.errstate(over="ignore"):
+    with in_range(key, FLOATS[dtype], advice), np.errstate(over="ignore"):
         cast = values.astype(FLOATS[dtype])
         if (np.isinf(cast) != np.isinf(values)).any():
             raise OverflowError

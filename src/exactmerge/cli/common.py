@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
 
 from exactmerge.errors import Refused, Unavailable
+from exactmerge.formats.text import printable
 
 if TYPE_CHECKING:
     from exactmerge.client.admin.admin import Admin
@@ -163,7 +164,7 @@ def show(args: argparse.Namespace, value: object, text: str) -> None:
 
 
 def table(rows: Sequence[Sequence[object]], indent: str = "") -> str:
-    cells = [[str(cell) for cell in row] for row in rows]
+    cells = [[printable(str(cell)) for cell in row] for row in rows]
     widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
     lines = ("  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)) for row in cells)
     return "\n".join(indent + line.rstrip() for line in lines)

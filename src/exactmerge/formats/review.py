@@ -88,6 +88,7 @@ class Refusal(Struct, frozen=True):
     code: str
     message: str
     number: int  # among the site's refusals, from 1
+    adapter: str = ""  # the upload's `adapter_name`, if that was known
 
 
 def mean_text(of: RoundMetrics, name: str) -> str:

@@ -3,18 +3,46 @@
 So a site is told of a refusal only once the ledger has it, under a number. An attempt says the highest number that its
 sender knew of, and cannot be accepted if its upload has been refused since. A new push of the same bytes can, as after
 the admin has raised a cap.
+
+An upload is the adapter and its weight. Its bytes vary with the tolerance and the route, so a refusal has both names.
 """
+
+from typing import NamedTuple
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import encode
+from exactmerge.formats.pack import digest
 from exactmerge.formats.review import Refusal
-from exactmerge.rounds.facts import Refusals
+from exactmerge.formats.text import printable
+from exactmerge.formats.upload import adapter_name
+from exactmerge.rounds.facts import Entry, Refusals
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
 
 KEPT = 5  # for each site
-NAMES_KEPT, NAME_CHARACTERS = 64, 12  # of those before them. Past that, a site must show that it knows of them all.
+NAMES_KEPT, NAME_CHARACTERS = 128, 12  # of those before them. Past that, a site must show that it knows of them all.
 MESSAGE_CHARACTERS = 500
+
+
+class Named(NamedTuple):
+    """An upload to a round."""
+
+    round: int
+    pack: str
+    adapter: str = ""  # its `adapter_name`, if that is known
+
+    def is_entry(self, entry: Entry) -> bool:
+        is_alike = self.adapter == adapter_name(entry.recent[0], entry.examples)
+        return self.pack == entry.upload or (is_alike and self.round == entry.round)
+
+    def is_refused_by(self, refusal: Refusal) -> bool:
+        is_alike = bool(self.adapter) and self.adapter == refusal.adapter
+        return self.pack == refusal.upload or (is_alike and self.round == refusal.round)
+
+    @property
+    def short_names(self) -> list[str]:
+        names = [self.pack, digest(self.adapter.encode())] if self.adapter else [self.pack]
+        return [name[:NAME_CHARACTERS] for name in names]
 
 
 def key(model: Model, site: str) -> str:
@@ -29,33 +57,35 @@ def newest(model: Model) -> list[Refusal]:
     return sorted((item for known in model.refusals.values() for item in known.recent), key=lambda item: -item.time)
 
 
-def check_not_refused(model: Model, site: str, number: int, upload: str, again: int) -> None:
+def check_not_refused(model: Model, site: str, upload: Named, again: int) -> None:
     """`again` is the number of the last refusal that the sender knew of."""
     known = of(model, site)
-    if earlier := next((item for item in known.recent if item.upload == upload), None):
+    if earlier := next(filter(upload.is_refused_by, known.recent), None):
         if earlier.number > again:
             raise Refused(f"this upload was refused before: {earlier.message}", "refused_before")
-    elif number <= known.forgotten_round and max(known.forgotten, known.named.get(upload[:NAME_CHARACTERS], 0)) > again:
+        return
+    last = max(known.forgotten, *(known.named.get(name, 0) for name in upload.short_names))
+    if upload.round <= known.forgotten_round and last > again:
         raise Refused("this upload may be one of those that were refused before", "refused_before")
 
 
-def refuse(
-    view: View, model: Model, site: str, number: int | None, upload: str | None, error: Refused, now: float
-) -> Transaction:
+def refuse(view: View, model: Model, site: str, upload: Named | None, error: Refused, now: float) -> Transaction:
     known, entry = of(model, site), model.entries.get(site)
-    if entry and entry.upload == upload and not model.is_set_aside(site):
+    if upload and entry and upload.is_entry(entry) and not model.is_set_aside(site):
         raise Unavailable(f"{error}. But another attempt at this upload is accepted; ask again")
-    cause = (error.code, str(error)[:MESSAGE_CHARACTERS])
-    same = [item for item in known.recent if upload and item.upload == upload]
+    cause = (error.code, printable(str(error))[:MESSAGE_CHARACTERS])
+    same = [item for item in known.recent if upload and upload.is_refused_by(item)]
     if same and error.code == "refused_before":
         cause = (same[0].code, same[0].message)
-    fresh = Refusal(now, site, number, upload, *cause, known.count + 1)
-    recent = [fresh, *(item for item in known.recent if item not in same)]
+    number, pack, adapter = upload or (None, None, "")
+    adapter = adapter or next((item.adapter for item in same), "")
+    fresh = Refusal(now, site, number, pack, *cause, known.count + 1, adapter)
+    recent = [fresh, *(item for item in known.recent if not (pack and item.upload == pack))]
     forgotten, forgotten_round, named = known.forgotten, known.forgotten_round, dict(known.named)
     if forgotten_round < model.round.number:  # No attempt at an earlier round can be accepted any more.
         forgotten, named = 0, {}
     if len(recent) > KEPT and (oldest := recent.pop()).round is not None:
-        named[(oldest.upload or "")[:NAME_CHARACTERS]] = oldest.number
+        named |= dict.fromkeys(Named(oldest.round, oldest.upload or "", oldest.adapter).short_names, oldest.number)
         forgotten_round = max(forgotten_round, oldest.round)
     if len(named) > NAMES_KEPT:
         forgotten, named = max(named.values()), {}

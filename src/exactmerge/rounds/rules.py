@@ -13,7 +13,7 @@ from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.review import Measures
-from exactmerge.formats.upload import Cover
+from exactmerge.formats.upload import Cover, adapter_name
 from exactmerge.rounds import exposure, obstacles, outliers, refusals, report
 from exactmerge.rounds.facts import (
     BlobId,
@@ -136,7 +136,8 @@ def check_offer(model: Model, offer: Offer) -> None:
             "rollback; train a new one from the version that you pulled, with an empty output_dir",
             "wrong_start",
         )
-    refusals.check_not_refused(model, cover.site, model.round.number, offer.name, offer.again)
+    named = refusals.Named(model.round.number, offer.name, adapter_name(offer.factors, cover.examples))
+    refusals.check_not_refused(model, cover.site, named, offer.again)
 
 
 def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction | None:

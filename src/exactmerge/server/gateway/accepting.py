@@ -16,6 +16,7 @@ from exactmerge.formats.review import METRICS_HEADER, Measures, Metrics
 from exactmerge.rounds import rules
 from exactmerge.rounds.facts import Placed
 from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.refusals import Named
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
 from exactmerge.server.gateway.call import Call
@@ -24,6 +25,8 @@ from exactmerge.server.store import intake
 from exactmerge.server.store.disk import Partial
 from exactmerge.server.store.intake import Source
 from exactmerge.server.store.waiting import spawn
+
+ADAPTER_CHARACTERS = 100  # More than any `adapter_name` has. A refusal keeps it in the ledger.
 
 
 def metrics_in(call: Call) -> Metrics:
@@ -45,7 +48,7 @@ class Incoming:
     from_form: bool = False  # so no workspace has compared it with the starts that the site had
 
     def __post_init__(self) -> None:
-        self.call.upload = (self.round, self.name)
+        self.call.upload = Named(self.round, self.name, self.adapter[:ADAPTER_CHARACTERS])
 
     @property
     def model(self) -> Model:
@@ -57,10 +60,19 @@ class Incoming:
         latest = self.model.receipt(self.site)
         if latest is None or latest.round <= self.round:
             await services.mirror.check(lambda _: self._latest_receipt())
+            if self._latest_receipt():
+                await services.mirror.sync()  # It may have been set aside since.
             receipt = self._latest_receipt()
-            if receipt and receipt.upload == self.name and rules.wanted_again(services.view, self.model, self.site):
+            if not (receipt and rules.wanted_again(services.view, self.model, self.site)):
+                return receipt
+            if receipt.upload == self.name:
                 return None
-            return receipt
+            raise Unavailable(
+                f"this adapter is accepted as upload {receipt.upload}, of which no copy can be reached, and these "
+                "other bytes cannot stand in for it. Send it as it was first sent, as `exactmerge wait` does in the "
+                "folder that pushed it, or ask the admin to drop it",
+                "lost",
+            )
         if self.round not in self.model.versions:
             raise ExactMergeError(
                 f"round {self.round} is too long ago to tell whether this upload counted", "forgotten"
@@ -72,6 +84,11 @@ class Incoming:
                 if receipt in receipts.dropped:
                     raise rules.set_aside(self.site, self.round)
                 return receipt
+            if receipt.site == self.site and not factors:  # Releases before 0.4.0 did not note them.
+                raise ExactMergeError(
+                    f"round {self.round} had an upload of this site, and nothing tells whether it was this one",
+                    "forgotten",
+                )
         raise Refused(f"round {self.round} is over, and this upload was not part of it", "round_closed")
 
     def _repeats(self, factors: str, examples: int) -> bool:
@@ -106,6 +123,7 @@ class Incoming:
             raise Refused(f"an upload that starts from version {cover.version} belongs to round {cover.version + 1}")
         model = self.model
         factors, hashed = upload.factors_digest(header, cover), token_hash(self.call.token)
+        self.call.upload = Named(self.round, self.name, upload.adapter_name(factors, cover.examples))
         return rules.Offer(
             model.name,
             self.name,

@@ -64,5 +64,11 @@ async def admit(call: Call, route: Route) -> None:
     if route.access is not Access.ANY_TOKEN and claimed.model != call.path("model"):
         raise Refused(f"the token is for model {claimed.model} only", "forbidden")
     await _note_use(call, claimed)
-    call.site = claimed.site
+
+    def check_again() -> None:
+        if not services.stopping:  # Answers under way get a moment to end.
+            services.check_serving()
+        check_site_token(services.view, claimed, call.token)
+
+    call.site, call.check_access = claimed.site, check_again
     call.generation = services.view.generation(services.view.models[claimed.model])

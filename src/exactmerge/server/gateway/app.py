@@ -1,5 +1,6 @@
 """Puts the routes together, and turns values and errors into responses."""
 
+import asyncio
 import logging
 import re
 from collections.abc import Awaitable, Callable, Iterator
@@ -12,6 +13,7 @@ from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import NODES_HEADER, Problem
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.staging import STAGED_HEADER
 from exactmerge.rounds import placement
 from exactmerge.server import host
 from exactmerge.server.gateway import (
@@ -52,21 +54,28 @@ STATUS = {
     **dict.fromkeys(("conflict", "round_closed", "duplicate", "wrong_start", "too_few_sites"), 409),
     **dict.fromkeys(("stale", "set_aside", "refused_before", "exposed_update", "over_cap", "dominant_site"), 409),
     **{"unauthorized": 401, "forbidden": 403, "not_found": 404, "no_method": 405, "forgotten": 410},
-    **{"length_required": 411, "changed": 412, "too_large": 413, "bad_range": 416},
+    **{"length_required": 411, "changed": 412, "too_large": 413, "bad_range": 416, "revision_required": 428},
 }
 
 log = logging.getLogger(__name__)
 
 
 def _json(value: object, status: int = 200) -> web.Response:
-    headers = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
-    return web.Response(body=encode(value), status=status, content_type="application/json", headers=headers)
+    return web.Response(body=encode(value), status=status, content_type="application/json")
+
+
+async def _add_safe_headers(_: web.Request, response: web.StreamResponse) -> None:
+    """To every answer. A cache that kept one would give it to callers with no token."""
+    response.headers.setdefault("Cache-Control", "no-store")
+    response.headers.setdefault("X-Content-Type-Options", "nosniff")
 
 
 def _problem(error: ExactMergeError, down: tuple[str, ...] = (), pause_s: int = 1) -> web.Response:
     if isinstance(error, Unavailable):
         response = _json(Problem("unavailable", error.code, str(error), down), 503)
         response.headers["Retry-After"] = str(pause_s)
+        if error.code != "resume":  # Behind a load balancer, only a new connection can reach another node.
+            response.force_close()
         return response
     refused = isinstance(error, Refused)
     problem = Problem("refused" if refused else "error", error.code, str(error))
@@ -101,6 +110,8 @@ def _using_up_staged(call: Call, route: Route) -> Iterator[None]:
     staged, keep = call.staged, False
     if staged and route.access is Access.ANYONE:
         raise Refused("this route takes no staged body")
+    if staged and call.request.body_exists:
+        raise Refused(f"a request with the header {STAGED_HEADER} takes no body of its own")
     try:
         yield
     except Unavailable as error:
@@ -145,12 +156,19 @@ async def _answer(call: Call, route: Route) -> web.StreamResponse:
     return response
 
 
+def _drop_tracebacks(error: BaseException | None) -> None:
+    """aiohttp keeps a cut connection's error in a cycle, which would keep the handler's frames and their buffers."""
+    while error and error.__traceback__:
+        error.__traceback__, error = None, error.__cause__ or error.__context__
+
+
 def _failure(call: Call, route: Route, error: Exception) -> web.StreamResponse:
-    if isinstance(error, HeadersSent) and call.response is not None:
-        return call.response
+    if not isinstance(error, ExactMergeError | HeadersSent | ConnectionError | TimeoutError):
+        log.error("%s %s failed", route.method, route.path, exc_info=error)
+    _drop_tracebacks(error)
     if not isinstance(error, ExactMergeError):
-        if not isinstance(error, ConnectionError | TimeoutError):
-            log.error("%s %s failed", route.method, route.path, exc_info=error)
+        if isinstance(error, HeadersSent) and call.response is not None:
+            return call.response
         error = Unavailable("the node met an error of its own; its log has the details", "internal")
     if call.response is not None:
         if call.request.transport:
@@ -162,6 +180,14 @@ def _failure(call: Call, route: Route, error: Exception) -> web.StreamResponse:
     return _problem(error)
 
 
+async def _earlier_answers(transport: asyncio.Transport | None) -> None:
+    """A caller that asks again without reading would have the node hold one answer after another."""
+    if isinstance(transport, Transport) and transport.get_write_buffer_size() and not transport.is_closing():
+        sent = asyncio.Event()
+        transport.after_sending(sent.set)
+        await sent.wait()
+
+
 def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
     async def answer(call: Call) -> web.StreamResponse:
         try:
@@ -170,6 +196,7 @@ def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitabl
             return _failure(call, route, error)
 
     async def handle(request: web.Request) -> web.StreamResponse:
+        await _earlier_answers(request.transport)
         call, began = Call(request, services), host.now()
         try:
             await access.admit(call, route)
@@ -205,6 +232,7 @@ async def _no_route(request: web.Request) -> web.Response:
 def build_app(services: Services, crowd: Crowd) -> web.Application:
     app = web.Application()
     app[CROWD] = crowd
+    app.on_response_prepare.append(_add_safe_headers)
     for route in ROUTES:
         path = route.path.replace("{site}", "{site:[^/]+}")  # By default a segment cannot hold braces.
         for method in (route.method, "HEAD") if route.method == "GET" else (route.method,):

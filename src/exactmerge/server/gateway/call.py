@@ -1,7 +1,8 @@
 """One request, as a handler sees it, and the description of a route."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from enum import Enum
 from typing import Annotated, Any, TypeVar
@@ -11,12 +12,13 @@ from aiohttp import web
 from msgspec import Meta
 
 from exactmerge import limits
-from exactmerge.errors import Refused
+from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.documents import decode
 from exactmerge.formats.names import named_in, token_hash
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.staging import STAGED_HEADER, Staged
 from exactmerge.rounds.facts import Generation
+from exactmerge.rounds.refusals import Named
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway.services import Services
@@ -29,6 +31,7 @@ Number = Annotated[int, Meta(ge=0, le=1 << 53)]
 Wait = Annotated[float, Meta(ge=0)]
 
 WRITE_BYTES = limits.MIB // 2
+RECHECK_S = 1.0
 
 
 class Access(Enum):
@@ -58,8 +61,9 @@ class Call:
         self.site: str | None = None  # once its token is checked; None for the admin
         self.generation: Generation | None = None  # of the model that the token is for, or that the call first saw
         self.revision = 0  # of the ledger, once the caller is admitted
-        self.upload: tuple[int, str] | None = None  # the round and name of the upload that it is about, once known
+        self.upload: Named | None = None  # that it is about, once known
         self.response: web.StreamResponse | None = None  # once its headers have gone out
+        self.check_access: Callable[[], None] | None = None  # Raises once a site's token can no longer be vouched for.
         self._invited = request.headers.get("Expect", "").lower() != "100-continue" or request.version < (1, 1)
 
     @property
@@ -137,12 +141,33 @@ class Call:
         return response
 
     async def write(self, data: Buffer) -> None:
-        """In steps, so that a slow reader holds little memory and a stalled one is dropped."""
+        """In steps, so that a slow reader holds little memory. The connection itself drops one that stalls."""
         view = memoryview(data)
         for offset in range(0, len(view) if self.response else 0, WRITE_BYTES):
-            async with asyncio.timeout(2 * limits.IDLE_S):
+            with self._while_admitted():
                 await self.response.write(view[offset : offset + WRITE_BYTES])  # type: ignore[union-attr]
         self.services.store.meters.sent.bytes += len(view)
+
+    @contextmanager
+    def _while_admitted(self) -> Iterator[None]:
+        """One step can take a slow reader minutes, so its token is looked at during the step too."""
+        timer: asyncio.TimerHandle | None = None
+
+        def look() -> None:
+            nonlocal timer
+            if self.check_access and (transport := self.request.transport):
+                try:
+                    self.check_access()
+                except ExactMergeError:
+                    return transport.abort()
+                timer = asyncio.get_running_loop().call_later(RECHECK_S, look)
+
+        look()
+        try:
+            yield
+        finally:
+            if timer:
+                timer.cancel()
 
 
 def _convert(value: object, kind: type[T], what: str) -> T:

@@ -11,10 +11,11 @@ from exactmerge import limits
 from exactmerge.arithmetic.bounds import norm
 from exactmerge.arithmetic.types import FLOATS
 from exactmerge.checkpoints.tensorfile import transpose
+from exactmerge.checkpoints.writer import converted
 from exactmerge.errors import Damaged, Refused, Unavailable
 from exactmerge.formats.api import Draft, ModelStatus, NewModel
 from exactmerge.formats.documents import encode
-from exactmerge.formats.layout import CHUNK_BYTES, Layout
+from exactmerge.formats.layout import CHUNK_BYTES, Chunk, Layout
 from exactmerge.formats.manifest import Fixed, Piece
 from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import Buffer, Header, digest
@@ -75,6 +76,13 @@ def _draft(call: Call) -> Model:
     return model
 
 
+def _check_pullable(layout: Layout, chunk: Chunk, data: Buffer) -> None:
+    """No site could ever pull a model that has a value beyond the dtype that sites get."""
+    stored = next((tensor.dtype for tensor in layout.tensors if (chunk.kind, chunk.name) == ("tensor", tensor.key)), "")
+    if layout.site_dtype and stored in FLOATS:
+        converted(data, stored, layout.site_dtype, chunk.name, "create the model with a wider site_dtype")
+
+
 def _prepare(layout: Layout, number: int, data: Buffer, inputs: str, node: str) -> Prepared:
     if number >= len(layout.matrices):
         header = Header.of([data])
@@ -109,7 +117,8 @@ async def put_chunk(call: Call) -> None:
     await services.mirror.check(lambda _: _draft(call))
     model = _draft(call)
     layout, numbers = await services.catalog.layout(model), range(first, first + asked.count)
-    sizes = [chunk.size for chunk in layout.chunks()]
+    chunks = layout.chunks()
+    sizes = [chunk.size for chunk in chunks]
     if numbers.stop > len(sizes):
         raise Refused(f"the model has only {len(sizes)} chunks", "not_found")
     offsets = list(accumulate(sizes[first : numbers.stop], initial=0))
@@ -133,7 +142,10 @@ async def put_chunk(call: Call) -> None:
         received.clear()
         if asked.hash and digest(data) != asked.hash:
             raise Damaged(f"chunk {first} does not match its hash")
-        return [_prepare(layout, n, data[offsets[at] : offsets[at + 1]], inputs, node) for at, n in enumerate(numbers)]
+        parts = {number: data[offsets[at] : offsets[at + 1]] for at, number in enumerate(numbers)}
+        for number, part in parts.items():
+            _check_pullable(layout, chunks[number], part)
+        return [_prepare(layout, number, part, inputs, node) for number, part in parts.items()]
 
     async with services.bulk.claim(2 * offsets[-1], limits.QUEUE_S):
         prepared = await services.threads.run(prepare, await Source(call.body()).take(offsets[-1]))

@@ -40,6 +40,7 @@ class LatestQuery(Struct):
 
 class FileQuery(Struct):
     id: str | None = None  # the digest of the version's manifest
+    model: str | None = None  # the model's id. A cache keeps files by these two, and the node vouches for them.
 
 
 @routes.add("GET", MODEL + "/latest", Access.MODEL, query=LatestQuery, answer=Latest, current=False)
@@ -198,7 +199,7 @@ async def kept_version(call: Call) -> tuple[Model, int]:
 async def origin(call: Call) -> web.StreamResponse:
     """The model's layout, and all else about it that never changes."""
     data, _ = await call.services.catalog.document(version_blob(call.model, 0), ORIGIN, Origin)
-    return web.Response(body=bytes(data), content_type="application/json", headers={"Cache-Control": "no-store"})
+    return web.Response(body=bytes(data), content_type="application/json")
 
 
 @routes.add("GET", MODEL + "/versions/{version}/{file}", Access.MODEL, query=FileQuery, answer=BYTES, current=False)
@@ -208,15 +209,20 @@ async def version_file(call: Call) -> web.StreamResponse:
     The admin may also read residual and receipts, and the files of a held version. One Range and the ETag are honoured.
     """
     number, file, catalog = call.number("version"), call.path("file"), call.services.catalog
+    asked = call.query(FileQuery)
 
     def find_manifest(_: object = None) -> str:
         found = (call.model.kept if call.site else call.model.stored)(number).manifest
-        if call.query(FileQuery).id not in (None, found):
+        if asked.model not in (None, call.model.round.model_id):
+            raise Refused(f"this cluster's model {call.model.name} has another id", "not_found")
+        if asked.id not in (None, found):
             raise Refused(f"this cluster's version {number} has another manifest", "not_found")
         return found
 
     call.services.check_serving()
     await call.services.mirror.check(find_manifest)
+    if number not in call.model.versions:  # A held merge may have been withdrawn, and another published in its place.
+        await call.services.mirror.sync()
     model, manifest = call.model, find_manifest()
     if call.site and file in ("residual", "receipts"):
         raise Refused(f"only the admin may read a version's {file}", "forbidden")

@@ -2,17 +2,12 @@
 
 import asyncio
 import math
-import shutil
-import tempfile
 from collections.abc import AsyncIterator, Coroutine
-from contextlib import asynccontextmanager
 from functools import partial
 from pathlib import Path
-from typing import Annotated, Any, TypeVar, cast
+from typing import Annotated, Any, TypeVar
 
 import numpy as np
-from aiohttp import BodyPartReader
-from aiohttp.http import HttpProcessingError
 from msgspec import Meta, Struct
 
 from exactmerge import limits
@@ -22,8 +17,7 @@ from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.adapter import read_adapter, stamp_of
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.starting import ADAPTER_CONFIG, ADAPTER_WEIGHTS
-from exactmerge.errors import Refused, quote
+from exactmerge.errors import ExactMergeError, Refused, quote
 from exactmerge.formats import upload
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
@@ -31,14 +25,14 @@ from exactmerge.formats.pack import Header
 from exactmerge.server.gateway import refusing
 from exactmerge.server.gateway.accepting import Incoming, metrics_in
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
+from exactmerge.server.gateway.spooling import spooled
 from exactmerge.server.gateway.uploads import buffer_bytes
-from exactmerge.server.store.disk import STEP_BYTES, Disk, Partial
-from exactmerge.server.store.intake import Cut, Source
+from exactmerge.server.store.disk import STEP_BYTES, Disk
+from exactmerge.server.store.intake import Source
 
 T = TypeVar("T")
 
-FILES = {"config": ADAPTER_CONFIG, "weights": ADAPTER_WEIGHTS}
-UPLOAD = "upload"  # the file that is made of them
+UPLOAD = "upload"  # the file that is made of the form
 
 routes = Routes()
 
@@ -87,14 +81,6 @@ async def _fixed_tensor(call: Call, layout: Layout, key: str) -> Array:
     return np.frombuffer(b"".join(parts), FLOATS[dtype])
 
 
-def _file_for(part: object, folder: Path) -> Path:
-    if not isinstance(part, BodyPartReader) or part.name not in FILES or (folder / FILES[part.name]).exists():
-        raise Refused("the form must have the two fields `config` and `weights`, once each")
-    if (part.filename or "").endswith(".bin"):
-        raise Refused("adapter_model.bin is a pickle, which can run code; save the adapter as safetensors")
-    return folder / FILES[part.name]
-
-
 def largest_form(layout: Layout) -> int:
     """Factors at the largest rank and a copy of every tensor, all in float64, with the longest config and header."""
     copies = 8 * sum(math.prod(tensor.shape) for tensor in layout.tensors)
@@ -102,49 +88,20 @@ def largest_form(layout: Layout) -> int:
     return min(limits.UPLOAD_BYTES, 2 * upload.largest_upload(layout) + copies + texts)
 
 
-@asynccontextmanager
-async def _scratch(call: Call, size: int) -> AsyncIterator[tuple[Path, Partial]]:
-    """A folder, and room for the form and the upload made of it. The room is that of a blob which never comes."""
-    store = call.services.store
-    room = await store.writer.begin(call.model.blob("form"), 2 * size, "upload")
-    try:
-        folder = Path(await store.disk.run(lambda: tempfile.mkdtemp(dir=store.disk.folder / "forms")))
-        try:
-            yield folder, room
-        finally:
-            await store.disk.threads.run(shutil.rmtree, folder, ignore_errors=True)
-    finally:
-        room.abandon(keep=False)
-
-
-async def _spool(call: Call, folder: Path, room: Partial) -> None:
-    if call.request.content_type != "multipart/form-data":
-        raise Refused(
-            "send the two files as a form: -F config=@adapter_config.json -F weights=@adapter_model.safetensors"
-        )
-    store, clock, gained = call.services.store, asyncio.get_running_loop().time, 0
-    call.invite()
-    try:
-        async with asyncio.timeout(limits.IDLE_S) as stall:
-            form = await call.request.multipart()
-            while part := await form.next():
-                with _file_for(part, folder).open("wb") as file:
-                    while data := await cast(BodyPartReader, part).read_chunk(STEP_BYTES // 2):
-                        for meter in (store.meters.received, store.meters.for_sites, store.meters.uploads):
-                            meter.bytes += len(data)
-                        await store.disk.run(lambda: file.write(data))
-                        room.written += len(data)
-                        if (gained := gained + len(data)) >= limits.PROGRESS_BYTES:
-                            gained = 0
-                            stall.reschedule(clock() + limits.IDLE_S)
-    except (TimeoutError, ConnectionError) as error:
-        raise Cut("the form stalled or was cut") from error
-    except (ValueError, AssertionError, RuntimeError, HttpProcessingError) as error:
-        raise Refused(f"the form is malformed: {quote(str(error))}") from error
+def _check_kept(call: Call, version: int) -> None:
+    """A form cannot be read without its start. Once that has expired, a repeat of it can no longer be recognised."""
+    model, entry = call.model, call.model.entries.get(call.site or "")
+    if version < model.version and version not in model.versions:
+        past = f"version {version}, where this adapter started, is long past"
+        if entry and entry.round > version:
+            raise ExactMergeError(f"{past}, so nothing tells whether it counted; pull and train again", "forgotten")
+        raise Refused(f"{past}, and its round is closed; pull and train again", "round_closed")
+    model.kept(version)
 
 
 def _start(call: Call, asked: PushQuery, layout: Layout, found: Stamp | None) -> Stamp:
     if asked.version is not None and asked.rank is not None:
+        _check_kept(call, asked.version)
         return stamp_for(call, layout, asked.version, asked.rank, asked.targets)
     if found is None or asked.version is not None or asked.rank is not None:
         raise Refused(
@@ -154,6 +111,7 @@ def _start(call: Call, asked: PushQuery, layout: Layout, found: Stamp | None) ->
         )
     if found.model_id != call.model.round.model_id:
         raise Refused("the adapter started from another model; push it there, or pull and train again", "wrong_start")
+    _check_kept(call, found.version)
     return found
 
 
@@ -176,13 +134,13 @@ async def push_adapter(call: Call) -> Receipt:
         return asyncio.run_coroutine_threadsafe(work, loop).result(limits.IDLE_S)
 
     def convert(start: Stamp) -> tuple[str, Header]:
-        """Puts the upload in place of the form, so that it holds no memory while it is checked and copied."""
+        """Puts the upload on the disk, so that it holds no memory while it is checked and copied."""
 
         def head(matrix: int) -> Head:
             return fetch(services.heads.get(services.catalog, call.model, start.version, matrix))
 
         adapter = read_adapter(
-            folder,
+            spool.folder,
             layout,
             start,
             lambda matrix: fetch(starting_matrix(call, start, matrix)),
@@ -197,21 +155,23 @@ async def push_adapter(call: Call) -> Receipt:
         # Never coded: that would save nothing on the site's link, and the whole code would have to be in memory.
         upload.check_shapes(adapter.records, layout)
         header, buffers = upload.upload_buffers(cover, adapter.records)
-        with (folder / UPLOAD).open("wb") as file:
+        with (spool.folder / UPLOAD).open("wb") as file:
             file.writelines(buffers)
-        (folder / ADAPTER_WEIGHTS).unlink()
         return upload.adapter_name(upload.factors_digest(header, cover), cover.examples), header
 
     async with (
         services.admission.slot(size, buffer_bytes(layout, size)),
-        _scratch(call, size) as (folder, room),
+        spooled(call, size) as spool,
     ):
-        await _spool(call, folder, room)
-        # Not on the disk's threads, which the conversion itself waits for.
-        start = _start(call, asked, layout, await asyncio.to_thread(stamp_of, folder, layout))
+        start = _start(call, asked, layout, await spool.read(lambda: stamp_of(spool.folder, layout)))
         # The file is mapped, and some factors are copied from it. The queue is no longer than the slots allow.
         async with services.forms.claim(2 * size, None):
-            adapter, header = await asyncio.to_thread(convert, start)
+            try:
+                adapter, header = await spool.read(lambda: convert(start))
+            except Refused:
+                _check_kept(call, start.version)  # It may have expired meanwhile.
+                raise
+            await spool.use_up()
         incoming = Incoming(
             call,
             call.site or "",
@@ -224,5 +184,4 @@ async def push_adapter(call: Call) -> Receipt:
         )
         if receipt := await incoming.receipt():
             return receipt
-        room.size = room.written  # The upload now claims the rest for itself.
-        return await incoming.accept(Source(_steps(services.store.disk, folder / UPLOAD)), header.total_size)
+        return await incoming.accept(Source(_steps(services.store.disk, spool.folder / UPLOAD)), header.total_size)

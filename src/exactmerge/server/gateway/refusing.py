@@ -25,10 +25,9 @@ def final(handler: Handler) -> Handler:
 
 
 async def _record(call: Call, site: str, error: Refused) -> Refused:
-    number, upload = call.upload or (None, None)
     error = Refused(str(error).replace(call.token, "TOKEN"), error.code)  # It may quote a URL that holds the token.
     await call.services.mirror.transact(
-        lambda view: refusals.refuse(view, call.model, site, number, upload, error, host.wall()), "refuse"
+        lambda view: refusals.refuse(view, call.model, site, call.upload, error, host.wall()), "refuse"
     )
     log.info("refused an upload of site %r: %s", site, error)
     if error.code != "refused_before":
