@@ -91,7 +91,7 @@ class Staging:
             self._delete(pieces)
 
     def _delete(self, pieces: _Pieces) -> None:
-        spawn(self._store.disk.threads.run(pieces.delete))
+        self._store.disk.threads.submit(pieces.delete)
 
     async def _expire(self, key: str, pieces: _Pieces) -> None:
         while self._bodies.get(key) is pieces:
