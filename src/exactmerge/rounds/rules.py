@@ -308,7 +308,7 @@ def publish(
     ready = results_to_publish(view, model, len(results))
     if ready is None and model.held:
         return None
-    if ready != list(results) or any(recorded.inputs != model.inputs for recorded in results):
+    if ready != list(results) or any(not model.is_made_of_its_inputs(recorded) for recorded in results):
         raise Unavailable("the round changed while its manifest was being stored")
     guards, copies = register(view, placed, "version")
     version = Version(

@@ -10,7 +10,7 @@ import msgspec
 from exactmerge.errors import Refused, quote
 from exactmerge.flow import capacity
 from exactmerge.formats.api import Action, Policy
-from exactmerge.formats.documents import decode
+from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import Obstacle, RoundMetrics
@@ -156,7 +156,7 @@ class Model:
         """Names what a result is made from: the parent version and these uploads, in this order, and their weights."""
         parent = self.versions[self.version].manifest if self.round.number else self.round.model_id
         named = digest(f"{parent} {self.round.restores} {' '.join(item.upload for item in uploads)}".encode())
-        return named
+        return f"{named} {digest(encode([item.examples for item in uploads]))[:WEIGHTS_DIGITS]}"
 
     @property
     def inputs(self) -> str:
