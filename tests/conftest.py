@@ -1,5 +1,6 @@
 """Real clusters on loopback, for any test."""
 
+import os
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
@@ -8,6 +9,11 @@ import pytest
 
 from exactmerge.deploy.local import down, up
 from exactmerge.deploy.local_plan import read_plan
+
+
+def pytest_terminal_summary(terminalreporter):
+    if os.geteuid():
+        terminalreporter.write_sep("!", "not root: the fault tests that need it were skipped", yellow=True, bold=True)
 
 
 def _stop(folder):
