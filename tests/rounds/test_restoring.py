@@ -160,17 +160,48 @@ def test_an_upload_leaves_a_backup_only_if_its_round_went_on_with_it(restored, i
     assert missing.startswith("an upload") if restored == "early" else missing is None
 
 
+def valid_tokens(toy):
+    return "".join(sorted(site for site, enrolment in toy.model().sites.items() if enrolment.token_hash))
+
+
+def with_tokens(sites):
+    toy = Toy(sites=sites)
+    for site in sites:
+        toy.put(f"site/m/{site}", Enrolment(site))
+    return toy
+
+
 def test_a_token_that_this_cluster_has_ended_stays_dead_through_any_restore():
-    toy = Toy(sites="uvwxyz")
+    toy = with_tokens("xyz")
     early = snapshot(toy)
     assert toy.commit(admin.set_token(toy.view(), "m", "x", None, 0))
-    assert toy.commit(admin.set_token(toy.view(), "m", "y", "new", 0))
-    toy.put("site/m/v", Enrolment(None))  # These two as earlier releases did it.
-    toy.commit(admin.logged(Transaction((), (Put("site/m/w", encode(Enrolment("new"))),)), 0, "rotate_token", "m: 'w'"))
+    for number in range(40):
+        assert toy.commit(admin.set_token(toy.view(), "m", "y", f"new{number}", 0))
     late = snapshot(toy)
-    for taken, valid in ((early, "uz"), (late, "uwyz"), (early, "uz")):
+    for taken, valid in ((early, "z"), (late, "yz"), (early, "z")):
         restore_in_place(toy, taken)
-        assert {site for site, enrolment in toy.model().sites.items() if enrolment.token_hash} == set(valid)
+        assert valid_tokens(toy) == valid
+
+
+def test_so_does_one_that_an_earlier_release_has_ended():
+    toy = with_tokens("xyz")
+    early = snapshot(toy)
+    toy.put("site/m/x", Enrolment(None))
+    toy.commit(admin.logged(Transaction((), (Put("site/m/y", encode(Enrolment("new"))),)), 0, "rotate_token", "m: 'y'"))
+    late = snapshot(toy)
+    for taken, valid in ((early, "z"), (late, "yz")):
+        restore_in_place(toy, replace(taken, models=[replace(taken.models[0], life="")]))
+        assert valid_tokens(toy) == valid
+
+
+def test_a_standby_takes_the_tokens_of_each_newer_backup_and_revives_none_with_an_older():
+    toy, standby, taken = with_tokens("xy"), Toy(), []
+    for token_hash in ("second", None, "third"):
+        assert toy.commit(admin.set_token(toy.view(), "m", "x", token_hash, 0))
+        taken.append(snapshot(toy))
+    for each, valid in zip([*taken, taken[0]], ("xy", "y", "xy", "y"), strict=True):
+        restore_in_place(standby, each)
+        assert valid_tokens(standby) == valid
 
 
 def test_a_site_that_was_added_anew_keeps_its_token_through_a_restore():

@@ -155,12 +155,13 @@ def set_token(
     """`was_used` tells of a use of the old token that the ledger has lost."""
     enrolment = _enrolment(view, name, site)
     changed = replace(enrolment, token_hash=token_hash, unused=enrolment.unused and not was_used)
+    marks: tuple[Put, ...] = ()
     if enrolment.token_hash and enrolment.token_hash != token_hash:
         changed = replace(changed, ended=(*enrolment.ended, enrolment.token_hash)[-MOST_ENDED:])
+        marks = (tokens.ended(view.model(name).round.model_id, enrolment.token_hash),)
     action = "rotate_token" if token_hash else "revoke_token"
     if transaction := _set(view, f"site/{name}/{site}", encode(changed)):
-        last = tokens.note(view.model(name).round.model_id, site, token_hash)
-        transaction = Transaction(transaction.guards, (*transaction.writes, last))
+        transaction = Transaction(transaction.guards, (*transaction.writes, *marks))
     return logged(transaction, now, action, f"{name}: {quote(site)}")
 
 

@@ -18,7 +18,7 @@ pin/MODEL/NUMBER                empty
 blob/MODELID.ROUND/KIND/HASH    Copies
 history/MODEL                   figures of the last rounds; see history.py
 deleted/MODELID                 how often it was deleted, since a restore can bring it back
-token/MODELID/SITE              the hash of a site's last token, after one has ended; see tokens.py
+token/MODELID/KIND/DIGEST       which tokens no restore may revive; see tokens.py
 log/ID                          Action
 outcome/MODEL/SUBJECT/REQUEST   Outcome
 """

@@ -1,8 +1,12 @@
-"""Keeps a restore from reviving a token that this cluster has ended.
+"""Keeps a restore from reviving a token that this cluster knows to have ended.
 
-For each site whose token was ever revoked or replaced, `token/MODELID/SITE` says which token came last. It outlives the
-model, so it holds only digests.
+`token/MODELID/ended/HASH` marks each such token. Releases before 0.6.0 did not keep the hashes of those that they
+ended, so for their backups `token/MODELID/last/SITE` says which token a site had instead. Both outlive the model, and
+so hold only digests.
 """
+
+from collections.abc import Iterator
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -11,39 +15,42 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.ledger import Put, Transaction
-from exactmerge.rounds.view import View
+from exactmerge.rounds.view import Model, View
 
 ENDINGS = ("revoke_token", "rotate_token")  # in the log
 AT_ONCE = 100  # in one transaction, to stay within etcd's limit
 
 
-def note(model_id: str, site: str, token_hash: str | None) -> Put:
-    return Put(f"token/{model_id}/{digest(encode(site))[:32]}", encode(token_hash))
+def ended(model_id: str, token_hash: str) -> Put:
+    return Put(f"token/{model_id}/ended/{token_hash[:32]}", b"1")
 
 
-def _differs(view: View, last: Put) -> bool:
-    return last.key in view.raw and view.raw[last.key].value != last.value
+def _last(model_id: str, site: str, token_hash: str | None) -> Put:
+    return Put(f"token/{model_id}/last/{digest(encode(site))[:32]}", encode(token_hash))
 
 
-def after_restore(view: View, model_id: str, site: str, saved: Enrolment) -> Enrolment:
-    """The last token is not put in an ended one's place: the backup may come from a cluster that has ended that."""
-    return replace(saved, token_hash=None) if _differs(view, note(model_id, site, saved.token_hash)) else saved
+def after_restore(view: View, model_id: str, site: str, saved: Enrolment, by_earlier_release: bool) -> Enrolment:
+    """No later token is put in an ended one's place: the backup may come from a cluster that has ended that too."""
+    last = _last(model_id, site, saved.token_hash)
+    is_replaced = by_earlier_release and last.key in view.raw and view.raw[last.key].value != last.value
+    is_ended = saved.token_hash is not None and ended(model_id, saved.token_hash).key in view.raw
+    return replace(saved, token_hash=None) if is_ended or is_replaced else saved
+
+
+def _notes(view: View, model: Model) -> Iterator[Put]:
+    model_id, logged = model.round.model_id, {line.detail for line in view.log.values() if line.action in ENDINGS}
+    for site, enrolment in model.sites.items():
+        yield from (ended(model_id, token_hash) for token_hash in enrolment.ended)
+        if enrolment.token_hash is None or f"{model.name}: {quote(site)}" in logged:
+            yield _last(model_id, site, enrolment.token_hash)
 
 
 def before_deletion(view: View, name: str, model_id: str) -> Transaction | None:
-    """Some of the notes that are due: of endings under an earlier release or in a backup, and of sites added anew."""
+    """Some of the notes that are still due: of endings under an earlier release, or that came in a backup."""
     model = view.models.get(name)
     if model is None or model.round.model_id != model_id or model.version < 0:
         return None
-    ended, due = {line.detail for line in view.log.values() if line.action in ENDINGS}, dict[str, Put]()
-    for site, enrolment in model.sites.items():
-        last, is_revoked = note(model_id, site, enrolment.token_hash), enrolment.token_hash is None
-        if last.key in view.raw:
-            is_due = _differs(view, last) and not is_revoked  # A restore may have revoked it, which ends no later one.
-        else:
-            is_due = is_revoked or f"{name}: {quote(site)}" in ended
-        if is_due:
-            due[f"site/{name}/{site}"] = last
-        if len(due) == AT_ONCE:
-            break
-    return Transaction(tuple(map(view.unchanged, due)), tuple(due.values())) if due else None
+    due = {
+        note.key: note for note in islice((note for note in _notes(view, model) if note.key not in view.raw), AT_ONCE)
+    }
+    return Transaction((view.not_deleted(model_id), *map(view.unchanged, due)), tuple(due.values())) if due else None
