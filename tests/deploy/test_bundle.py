@@ -128,6 +128,16 @@ def test_a_cluster_founded_on_one_host_is_told_to_grow_its_ledger_and_spreads_it
         bundle.grow_ledger(tmp_path, ["x", "y"])
 
 
+@pytest.mark.parametrize("successor", ["d", "d,name=b"])
+def test_replacing_a_host_that_ran_from_its_folder_deletes_none_of_its_data(tmp_path, successor):
+    bundle.init(tmp_path, ["a", "b", "c"])
+    (data := tmp_path / "hosts/b/data").mkdir()
+    (data / "only-copy").write_text("kept")
+    new = Path(bundle.add(tmp_path, successor, replaces="b").folders[-1].dir)
+    assert (data / "only-copy").read_text() == "kept"
+    assert load_config(new / "node.toml").url == "https://d:7420" and (new / "certificate.pem").exists()
+
+
 def test_a_changed_admin_token_is_the_one_that_new_hosts_get(tmp_path):
     bundle.init(tmp_path, ["a", "b"])
     old = token_hash((tmp_path / "admin-token").read_text().strip())

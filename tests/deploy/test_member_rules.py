@@ -149,6 +149,12 @@ def test_a_ledger_is_founded_only_if_every_member_says_that_it_has_none():
         assert start is (Start.FOUND if others == (BLANK, BLANK) else Start.WAIT)
 
 
+def test_founders_wait_for_the_first_to_draw_the_token_that_they_share():
+    assert decide("b", dict.fromkeys("abc", BLANK)) is Start.WAIT
+    survey = Survey("b", {"a": BLANK, "b": BLANK, "c": replace(BLANK, founding="token")})
+    assert (without_quorum(survey).start, survey.founding) == (Start.FOUND, "token")
+
+
 def test_the_successor_of_a_silent_sole_member_founds_nothing_without_an_operators_word():
     assert decide("d", {"a": None, "d": BLANK}, retired={"a"}) is Start.WAIT
     assert decide("d", {"a": None, "d": BLANK}, retired={"a"}, given_up={"a"}) is Start.FOUND

@@ -85,6 +85,23 @@ def test_a_member_of_a_ledger_that_was_recovered_again_rejoins_while_it_runs(sce
     scene.check_whole()
 
 
+def test_a_disk_from_an_earlier_founding_does_not_pass_for_a_member(scene):
+    scene.write(count=60)
+    scene.check_whole()
+    scene.copy_disk(2)
+    earlier = set(scene.voters(0).values())
+    scene.wipe(0, 1, 2)
+    scene.written.clear()
+    scene.start(0, 1, 2)
+    scene.write()
+    scene.check_whole()
+    assert not earlier & set(scene.voters(0).values())
+    scene.cut_power(0, 1, 2)
+    scene.roll_back(2)
+    scene.start(0, 1, 2)
+    scene.check_whole()
+
+
 def test_a_newcomer_does_not_vote_with_the_damaged_copy_that_the_leader_sent_it(scene):
     async def write_fact():
         ledger = scene.ledger(0)

@@ -1,7 +1,6 @@
 """The files of a real cluster: its authority and admin token, and a folder to copy to each host."""
 
 import secrets
-import shutil
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -207,11 +206,11 @@ def _write(
     admin_hash = _admin_hash(dir, before or record)
     old, new = _settings(before, admin_hash) if before else {}, _settings(record, admin_hash)
     if replaced:
-        shutil.rmtree(dir / "hosts" / replaced, ignore_errors=True)
+        _clear(dir / "hosts" / replaced, replaced in new, len(record.members) == 1 and "ledger.toml" in old[replaced])
     folders = []
     for name, address in {host.name: host.address for host in (*record.nodes, *record.members)}.items():
         folder, changed = dir / "hosts" / name, []
-        if reissue or name not in old or not folder.exists():
+        if reissue or name not in old or not (folder / TLS_FILES["certificate"]).exists():
             authority.issue(folder, [address, *record.public_names, "localhost", "127.0.0.1"])
         for file, settings in new[name].items():
             if update_settings(folder / file, old.get(name, {}).get(file), settings) or reissue:
@@ -222,6 +221,17 @@ def _write(
     urls = [url_of(node.address, node.port, tls=True) for node in record.nodes]
     copies, members = min(3, len(record.nodes)), len(record.members)
     return Written(urls, copies, members, str(dir / TLS_FILES["ca"]), str(dir / TOKEN_FILE), folders)
+
+
+def _clear(folder: Path, is_reused: bool, has_the_ledger: bool) -> None:
+    """A replaced host may run from this very folder. Its data is never deleted, and nor is what it still needs."""
+    written = {folder / name for name in ("node.toml", "ledger.toml", *TLS_FILES.values())}
+    is_bare = folder.is_dir() and not folder.is_symlink() and set(folder.iterdir()) <= written
+    if is_reused or (is_bare and not has_the_ledger):
+        for path in written:
+            path.unlink(missing_ok=True)
+        if is_bare:
+            folder.rmdir()
 
 
 def _settings(record: Record, admin_hash: str) -> dict[str, dict[str, dict[str, object]]]:

@@ -128,7 +128,8 @@ class _Supervisor:
         look = await asyncio.to_thread(self._memory.look)
         vouched = look.vouched or self._running
         recovered = vouched and self._memory.note.recovered and look.log.alone
-        return Standing(self._config.cluster, self._id, look.log, self._running, vouched, recovered)
+        founding = "" if look.log.used else await asyncio.to_thread(self._data.founding)
+        return Standing(self._config.cluster, self._id, look.log, self._running, vouched, recovered, founding)
 
     async def _survey(self) -> Survey:
         others = self._seats.others
@@ -166,6 +167,8 @@ class _Supervisor:
                 with suppress(CallFailed):
                     return decision.start, await self._enrol_as_learner(quorum, survey)
             elif decision.start is not Start.WAIT:
+                if decision.start is Start.FOUND:
+                    self._data.begin_founding(survey.founding or secrets.token_hex(8))
                 return decision.start, {name: seat.peer_url for name, seat in self._config.members.items()}
             await asyncio.sleep(min(SLOWEST_POLL_S, POLL_S + (time.monotonic() - began_s) / 100))
 
@@ -231,7 +234,8 @@ class _Supervisor:
         self._config.dir.mkdir(mode=0o700, parents=True, exist_ok=True)
         before = await self._standing()
         await asyncio.to_thread(self._memory.vouch, start is Start.RECOVER or before.recovered)
-        settings = etcd_settings(self._config, self._data.live, peers, start, self._version)
+        founding = self._data.founding() if start is Start.FOUND else None
+        settings = etcd_settings(self._config, self._data.live, peers, founding, self._version)
         etcd = await asyncio.create_subprocess_exec(self._config.program, env=settings)
         processes.record(etcd.pid, self._config.pid_file)
         self._running, self._last_said, started_s = True, "", time.monotonic()

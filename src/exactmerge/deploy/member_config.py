@@ -13,7 +13,6 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec import Meta, Struct
 
-from exactmerge.deploy.member_rules import Start
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.names import check_name
 from exactmerge.limits import MIB
@@ -106,8 +105,9 @@ def require_etcd(program: str = "etcd", alone: bool = False) -> tuple[int, ...]:
 
 
 def etcd_settings(
-    config: MemberConfig, data: Path, peers: Mapping[str, str], start: Start, version: tuple[int, ...]
+    config: MemberConfig, data: Path, peers: Mapping[str, str], founding: str | None, version: tuple[int, ...]
 ) -> dict[str, str]:
+    """`founding` is the token of a new ledger."""
     settings: dict[str, object] = {
         "name": config.name,
         "data-dir": data,
@@ -116,10 +116,10 @@ def etcd_settings(
         "listen-peer-urls": _listening(config.seat.peer_url, config.host),
         "initial-advertise-peer-urls": config.seat.peer_url,
         "initial-cluster": ",".join(f"{name}={url}" for name, url in peers.items()),
-        "initial-cluster-state": "new" if start is Start.FOUND else "existing",
+        "initial-cluster-state": "new" if founding else "existing",
         # etcd would refuse to add a learner while any voter is down. The supervisors check each removal themselves.
         "strict-reconfig-check": "false",
-        "initial-cluster-token": config.cluster,
+        "initial-cluster-token": founding or config.cluster,
         "heartbeat-interval": 100,
         "election-timeout": 1000,
         "pre-vote": "true",  # A member that was cut off does not unseat the leader when it returns.

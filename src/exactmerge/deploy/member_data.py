@@ -7,7 +7,7 @@ import tempfile
 from pathlib import Path
 
 from exactmerge import failpoints
-from exactmerge.durable import sync
+from exactmerge.durable import sync, write_private
 from exactmerge.limits import MIB
 
 KEPT_ASIDE = 3
@@ -23,6 +23,18 @@ class Data:
         self._successor = folder / "etcd.next"
         self._aside = folder / "set-aside"
         self._joining = self.live / "joining"
+        self._founding = self.live / "founding"
+
+    def founding(self) -> str:
+        try:
+            return self._founding.read_text(errors="replace")
+        except FileNotFoundError:
+            return ""
+
+    def begin_founding(self, token: str) -> None:
+        """On disk before anyone is told, so that founders who restart still agree."""
+        self.live.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_private(self._founding, token)
 
     def has_room(self) -> bool:
         """For a new log, and for a database like its own."""

@@ -7,7 +7,8 @@ machine's memory vouches for its log. Any other start is made safe whatever was 
   which it voted. What it forgot no longer matters.
 - Otherwise the voters compare their logs. The newest has every write if all of them answer, or if fewer than a
   majority are silent or unvouched. A member that is behind starts only if those behind can form no majority.
-- A new ledger is founded only when every seat, past or present, says that it has never held one.
+- A new ledger is founded only when every seat, past or present, says that it has never held one. It gets new
+  ids, so that no disk from an earlier founding passes for one of its members.
 - A sole voter needs nobody's vote, so it would fork a ledger that has grown since. It counts only while no other
   member has a log that says otherwise, or if an operator has just recovered the ledger from it.
 
@@ -33,6 +34,7 @@ class Standing(Struct, frozen=True):
     running: bool = False
     vouched: bool = False  # whether it has kept all that it wrote since these rules last let it start
     recovered: bool = False  # whether it is vouched for ever since an operator made its data the ledger
+    founding: str = ""  # the token with which it has begun to found a ledger
 
 
 class Enrolled(Struct, frozen=True):
@@ -94,6 +96,11 @@ class Survey:
         """Those that are still expected back."""
         return sorted(self.standings.keys() - {*self.heard, *self.retired, *self.given_up})
 
+    @property
+    def founding(self) -> str:
+        """The founders share one token, from which etcd derives the ids of the ledger and of its members."""
+        return next((each.founding for _, each in sorted(self.heard.items()) if each.founding), "")
+
     def rivals(self, sole: int, position: tuple[int, int]) -> list[str]:
         """Whose logs deny that the member with this id, whose log ends here, is the ledger's only voter."""
         logs = {name: each.log for name, each in self.heard.items() if name not in self.retired}
@@ -138,6 +145,9 @@ def without_quorum(survey: Survey, damaged: bool = False) -> Decision:
     if not any(standing.log.used for standing in survey.heard.values()):
         if unheard := sorted(survey.standings.keys() - {*survey.heard, *survey.given_up}):
             return _wait_for(unheard, "so it cannot tell whether there is a ledger yet")
+        first = min(survey.heard.keys() - set(survey.retired))
+        if not survey.founding and first != survey.name:
+            return Decision(Start.WAIT, f"no member has ever held a ledger, and {first} begins one")
         return Decision(Start.FOUND, "no member has ever held a ledger")
     if own.log.alone and not survey.is_fork(own.log):
         if survey.silent and not own.recovered:
