@@ -23,7 +23,7 @@ The earlier entry feared for programs that build their start from the head. That
 trainer that takes its own SVD gets random signs. So the pattern must fit one earlier version. With the rows' cosines as weights, the fit of
 random signs has a deviation of 1, and Hoeffding's bound gives each age its threshold: 3.3 for the version before, and 6.1 for one 1,000 versions
 back. An upload with no row on the wrong side is never refused, and costs nothing, since the norms that the gateway has anyway show that.
-Below 6 deviations `--assume-start` overrides.
+Below 6 deviations `--assume-start` overrides. The next 64 versions are tried too, since a cluster that was restored has lost some that sites had.
 
 The signs also acquit. Where the claimed and an older head have opposite rows and the upload is on the claimed side of them all, the older
 comparison has no say. That ends the wrong refusals after a rollback.

@@ -50,7 +50,7 @@ def test_signs_change_no_weight_and_follow_from_the_version_alone():
 
 
 @pytest.mark.parametrize("step", [1e-5, 0.1])
-@pytest.mark.parametrize("began, claimed", [(0, 1), (6, 7), (2, 70), (3, 5000)])
+@pytest.mark.parametrize("began, claimed", [(0, 1), (6, 7), (2, 70), (3, 5000), (9, 7)])
 def test_an_adapter_shows_the_version_that_it_began_at(began, claimed, step):
     assert refusal([trained(at, claimed, step=step) for at in range(MATRICES)], claimed) == ""
     resumed = [trained(at, began, step=step) for at in range(MATRICES)]
@@ -90,6 +90,19 @@ def test_one_fresh_matrix_that_has_learnt_its_start_again_is_refused_and_a_reord
     mix = np.linalg.qr(RANDOM.normal(size=(8, 8))).Q
     pairs[3] = [head.b.astype("f8") @ mix.T, mix @ head.a.astype("f8") + RANDOM.normal(0, 0.15, (8, COLUMNS))]
     assert "layer 3: the factors did not start from" in refusal(pairs, 5)
+
+
+@pytest.mark.xfail(strict=True, reason="eight signs fit an earlier version by chance too often")
+def test_a_checkpoint_of_very_few_components_shows_its_version_where_the_weights_are_the_same():
+    assert refusal([trained(at, 4, rank=2) for at in range(4)], 5)
+
+
+@pytest.mark.xfail(strict=True, reason="a lone row that has learnt its start's direction may also point the same way")
+def test_at_rank_1_one_fresh_matrix_that_has_learnt_its_start_again_is_refused():
+    pairs, head = [trained(at, 5, rank=1) for at in range(MATRICES)], signed(HEADS[3], 3, 0, 5)
+    drawn = RANDOM.uniform(-0.07, 0.07, (1, COLUMNS))
+    pairs[3] = [head.b[:, :1].astype("f8"), drawn + 0.8 * head.a[:1].astype("f8")]
+    assert refusal(pairs, 5)
 
 
 def is_taken_for_resumed(onward, sideways):

@@ -119,3 +119,13 @@ def test_a_push_that_is_repeated_from_a_new_folder_gets_its_receipt(federation):
     receipt = site.push(trained := federation.train(site.pull(rank=0), fresh_rank=4), examples=1)
     anew.pull(rank=0)
     assert anew.push(trained, examples=1) == receipt
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the site's last upload is sketched")
+def test_at_rank_0_a_checkpoint_from_before_the_last_upload_is_refused(federation):
+    site, first = federation.site(), fresh_factors(1)[0]
+    for seed in (1, 2):
+        site.push_factors(fresh_factors(seed), 1, site.fetch().stamp(0))
+        federation.close()
+    with pytest.raises(Refused):
+        site.push_factors([Factors(1.5 * first.b, first.a, 1.0, 0), None, None, None], 1, site.fetch().stamp(0))

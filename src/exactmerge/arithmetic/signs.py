@@ -13,12 +13,13 @@ import numpy as np
 from exactmerge.arithmetic.types import Array, Head
 
 ENOUGH_ROWS = 256
-# Bounds the share of adapters that are taken for resumed ones because their components were given random signs on
-# purpose. The true share is some ten times less, and no other adapter with the right start can be mistaken.
+# Bounds the share of adapters that are taken for resumed ones because their components were negated or mixed anew.
+# The true share is some ten times less. An adapter whose rows are all on their side is never mistaken.
 CHANCE = 1e-2
 LEAST_AGREEMENT = 1 / 3  # Rounds turn a head, so some rows of an old start have come round to the other side.
 SURE_DEVIATIONS = 6.0
-AGES = 4096  # versions that are tried at once
+LOST = 64  # later versions are tried too, which a site may have had before the cluster was restored
+AT_ONCE = 4096  # versions
 
 
 def _are_negated(versions: Array, matrices: Array, components: Array) -> Array:
@@ -52,17 +53,18 @@ Row = tuple[int, int, float]  # the matrix, the component, and its row's cosine 
 
 
 def _best_fit(rows: list[Row], version: int) -> tuple[float, int] | None:
-    """The earlier version whose signs the rows have, if any, and by how many deviations that is beyond chance."""
+    """The other version whose signs the rows have, if any, and by how many deviations that is beyond chance."""
     matrices, components, cosines = map(np.array, zip(*rows, strict=True))
     weights = cosines / np.linalg.norm(cosines)  # So their sum under random signs has a deviation of 1.
     least = max(weights.sum(), LEAST_AGREEMENT * np.abs(weights).sum())
     found: list[tuple[float, int]] = []
-    for first in range(1, version + 1, AGES):
-        ages = np.arange(first, min(first + AGES, version + 1))
-        fits = np.where(_differ(version - ages[:, None], version, matrices, components), -1, 1) @ weights
+    candidates = np.delete(np.arange(version + LOST + 1), version)
+    for others in np.split(candidates, range(AT_ONCE, len(candidates), AT_ONCE)):
+        ages = np.where(others < version, version - others, others - version + LOST)
+        fits = np.where(_differ(others[:, None], version, matrices, components), -1, 1) @ weights
         # Hoeffding's bound, with the chance shared out over all ages, and most of it given to the nearest.
         fitting = (fits > least + 1e-9) & (fits**2 >= 2 * np.log(ages * (ages + 1.0) / CHANCE))
-        found += zip(fits[fitting].tolist(), (version - ages[fitting]).tolist(), strict=True)
+        found += zip(fits[fitting].tolist(), others[fitting].tolist(), strict=True)
     return max(found, default=None)
 
 
@@ -80,7 +82,7 @@ class Signs:
             rows += [(matrix, component, cosine) for component, cosine in enumerate(cosines)]
 
     def earlier_start(self) -> tuple[int, bool] | None:
-        """The earlier version whose signs the rows have, and whether that is beyond all doubt."""
+        """The other version whose signs the rows have, and whether that is beyond all doubt."""
         if not self._crossed:
             return None
         # A checkpoint may cover only some of the matrices.
