@@ -25,7 +25,8 @@ None was timed. They differ in what they refuse.
 | Discard, roll back | The number of uploads | The round's close |
 | Approve | The manifest, as before | |
 
-The price: while uploads pour in, a discard from the page keeps being refused. Closing under a hold first, or the command, gets through.
+The price was that while uploads poured in, a discard from the page kept being refused. So in an open round of 20 uploads or more, its
+dialog [says that later ones go too](bugs/dashboard-discard-in-a-rush.md), and states no number.
 
 ## An approval needs a quorum
 

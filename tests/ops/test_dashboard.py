@@ -404,3 +404,131 @@ def test_all_that_a_leaver_causes_is_shown_where_the_lead_decides(cluster, tmp_p
     expect(page.get_by_role("dialog")).to_contain_text("gives away the earlier update of d")
     expect(page.locator("#obstacles")).to_contain_text("2 sites can still take part")
     assert "first 12 characters" in command(cluster, "round", "approve", model, "--manifest", "0d3090c", code=3)
+
+
+def upload_with(federation, name, **metrics):
+    path, body = packed_upload(federation, name, fresh_factors(layout_of(federation), list(name.encode())))
+    headers = {METRICS_HEADER: encode(metrics)}
+    assert request(federation.cluster.url, "PUT", path, federation.tokens[name], body, headers).status == 200
+
+
+def test_a_dialog_takes_no_double_tap_and_offers_no_way_back_once_it_has_sent(cluster, tmp_path, page):
+    federation, held = with_sites(cluster, tmp_path, "abc"), []
+    upload_all(federation, "abc", 1, {})
+    open_at(page, federation)
+    expect(page.get_by_role("button", name="Exclude a", exact=True)).to_be_enabled()
+    tap = """() => {
+        document.querySelector('[aria-label="Exclude a"]').click();
+        return document.getElementById("confirm-yes").disabled;
+    }"""
+    assert page.evaluate(tap)
+
+    page.route("**/exclude?*", lambda route: held.append(route))
+    page.locator("#confirm-yes").click()
+    expect(page.locator("#confirm-no")).to_be_disabled(timeout=10_000)
+    for _ in range(3):
+        page.keyboard.press("Escape")
+    expect(page.get_by_role("dialog")).to_contain_text("can no longer be called back")
+    until(lambda: page.wait_for_timeout(10) or held, "the request")
+    held[0].abort()
+    expect(page.get_by_role("dialog")).to_contain_text("may or may not take effect")
+    expect(page.locator("#confirm-no")).to_have_text("Dismiss")
+
+
+def test_dialogs_keep_up_with_the_uploads(cluster, tmp_path, page):
+    names = [f"site {number}" for number in range(30)]
+    federation = with_sites(cluster, tmp_path, [*names, "odd"])
+    upload_all(federation, names[:20], 1, {})
+    open_at(page, federation)
+    ask_for(page, "Close the round", f"Close round 1 of {federation.model}?")
+    upload_with(federation, "odd", loss=50)
+    expect(page.get_by_role("dialog")).to_contain_text("1 flagged site: odd", timeout=20_000)
+    page.get_by_role("button", name="Cancel").click()
+
+    ask_for(page, "Exclude odd", f"Exclude 1 site from round 1 of {federation.model}?")
+    expect(page.get_by_role("dialog")).to_contain_text("the round waits for you", timeout=1000)
+    page.get_by_role("button", name="Cancel").click()
+
+    ask_for(page, "Discard the round", f"Discard round 1 of {federation.model}?")
+    expect(page.get_by_role("dialog")).to_contain_text("and all that still come", timeout=1000)
+    upload_with(federation, names[-1])
+    page.locator("#confirm-yes").click()
+    expect(page.locator("#round")).to_have_text("Round 2 is open")
+
+
+def test_a_held_version_is_on_the_card_of_rounding(cluster, tmp_path, page):
+    federation = Federation(cluster, tmp_path, upload_tolerance=0.1, hold=True)
+    federation.advance()
+    open_at(page, federation)
+    expect(page.locator("#plot-rounding circle.pending")).to_have_count(1, timeout=20_000)
+
+
+def test_odd_names_and_figures_are_shown_and_found(cluster, tmp_path, page):
+    names = ["clinic 1", "clinic  1", "Ísafjörður", "Hawai\u02bbi"]
+    federation = with_sites(cluster, tmp_path, names)
+    for name, metrics in zip(names, ({"loss": -1}, {"loss": -2}, {"loss": 0}, {}), strict=True):
+        upload_with(federation, name, **metrics)
+    federation.admin.revoke_token(federation.model, names[2])
+    open_at(page, federation)
+    shown = page.locator("#sites bdi")
+    expect(shown).to_have_count(4)
+    assert sorted(shown.all_inner_texts()) == sorted(names)
+    expect(page.locator("#plot-sites circle")).to_have_count(3)
+    expect(page.locator("#unplotted")).to_contain_text("1 site")
+    for typed, found in {"isafjordur": names[2:3], "hawaii": names[3:], "!!": [], "CLINIC 1": names[:2]}.items():
+        page.get_by_label("Find a site").fill(typed)
+        assert shown.all_inner_texts() == found
+    page.get_by_label("Find a site").fill("")
+    page.get_by_label("Which sites").select_option("revoked")
+    assert shown.all_inner_texts() == names[2:3]
+
+    federation.admin.exclude(federation.model, names)
+    expect(page.locator("#figures dd").nth(2)).to_have_text("4")
+    decide(page, "Discard the round", "Discard")
+    expect(page.locator("#round")).to_have_text("Round 2 is open")
+
+
+def test_the_page_says_what_it_leaves_out(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, map(str, range(41)))
+    for token in [*federation.tokens.values()] * 5:
+        assert request(cluster.url, "POST", f"/v1/models/{federation.model}/adapters", token, b"").status == 400
+    open_at(page, federation)
+    expect(page.locator("#refusal-count")).to_have_text("the newest 200 of 205", timeout=20_000)
+    draw = """async () => {
+        const points = [1, 2, 5, 6].map((round) => ({ round, value: 1 }));
+        (await import("./static/plot.js")).lines("plot-error", [{ label: "error", points }], String);
+        return document.querySelectorAll("#plot-error polyline").length;
+    }"""
+    assert page.evaluate(draw) == 2
+
+
+def test_each_model_is_shown_as_itself_or_not_at_all(start_cluster, tmp_path, page):
+    cluster = start_cluster(nodes=1)
+    plain, rich = (with_sites(cluster, tmp_path, "a") for _ in range(2))
+    upload_with(plain, "a", loss=1)
+    upload_with(rich, "a", loss=1, eval_loss=2)
+    page.route("**/overview", lambda route: route.fulfill(status=503, json={"message": "its layout is out of reach"}))
+    page.goto(cluster.url)
+    sign_in(page, cluster.admin_token)
+    expect(page.locator("#nodes .up")).to_have_count(1, timeout=20_000)
+    expect(page.get_by_role("alert")).to_contain_text("its layout is out of reach")
+    page.unroute("**/overview")
+
+    page.get_by_label("Model").select_option(plain.model)
+    expect(page.locator("#means dt")).to_have_count(1)
+    page.get_by_label("Model").select_option(rich.model)
+    expect(page.locator("#means dt")).to_have_count(2, timeout=20_000)
+
+    rich.admin.delete_model(rich.model, rich.admin.model_status(rich.model).id)
+    expect(page.locator("#no-figures")).to_have_text(f"Model {rich.model} has been deleted.")
+    assert page.locator(".of-model:visible").count() == 0
+
+
+def test_a_site_is_told_what_its_round_really_waits_for(start_cluster, tmp_path, page):
+    cluster = start_cluster(nodes=3)
+    federation = with_sites(cluster, tmp_path, "abc", min_sites=3)
+    page.goto(cluster.nodes[0].url)
+    sign_in(page, federation.tokens["a"])
+    expect(page.locator("#own-round")).to_contain_text("more uploads, since it needs at least 3", timeout=20_000)
+    with frozen(cluster.nodes[1]), frozen(cluster.nodes[2]):
+        expect(page.locator("#own-round .bad")).to_contain_text("fewer than 2 are up")

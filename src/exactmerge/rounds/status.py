@@ -107,7 +107,11 @@ def _triggers(model: Model, now: float) -> str:
 def told_to_sites(model: Model, now: float) -> tuple[str, bool]:
     """What the round waits for, with no site's name or claim, and whether it is stalled."""
     if model.round.open and not rules.is_time(model, now - model.round.opened_at):
-        return _triggers(model, now) or "the admin to close it", False
+        least = obstacles.min_sites(model)
+        by_hand = (
+            f"more uploads, since it needs at least {least}" if len(model.counted) < least else "the admin to close it"
+        )
+        return _triggers(model, now) or by_hand, False
     if found := obstacles.of(model):
         if model.round.open and found[0].code == "too_few_sites":
             return f"more uploads, since it needs at least {obstacles.min_sites(model)}", True

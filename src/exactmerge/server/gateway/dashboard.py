@@ -69,6 +69,7 @@ class Overview(Struct, frozen=True):
     matrices: list[MatrixProgress]
     refusals: list[Refusal]  # newest first
     history: list[RoundFigures]
+    refusals_kept: int  # of which `refusals` has the newest
 
 
 @cache
@@ -130,6 +131,7 @@ async def overview(call: Call) -> Overview:
     layout = await services.catalog.layout(call.model)
     described = await status_of(services, call.model.name)
     view, model = services.view, call.model
+    refused = refusals.newest(model)
     return Overview(
         time=host.wall(),
         revision=view.revision,
@@ -138,7 +140,8 @@ async def overview(call: Call) -> Overview:
         current=report.under_way(model),
         sites=status.site_statuses(model),
         matrices=[_progress(view, model, number, spec.module) for number, spec in enumerate(layout.matrices)],
-        refusals=refusals.newest(model)[:REFUSALS],
+        refusals=refused[:REFUSALS],
+        refusals_kept=len(refused),
         history=round_figures(view, model.name),
     )
 

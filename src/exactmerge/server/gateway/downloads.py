@@ -87,6 +87,8 @@ async def latest(call: Call) -> Latest:
             "behind",
         )
     waiting_for, stalled = status.told_to_sites(model, host.wall())
+    if len(services.view.live) < services.view.quorum:
+        waiting_for, stalled = f"the cluster's own nodes, of which fewer than {services.view.quorum} are up", True
     return Latest(
         version=model.version,
         manifest=model.versions[model.version].manifest,

@@ -5,6 +5,8 @@ import { $, count, counted, element, fill, named, sentence } from "./dom.js";
 import { exposedByAbsence } from "./sites.js";
 
 const MOST_NAMED = 8;
+const MANY_UPLOADS = 20; // In a rush, a change that names their number might never land.
+const ARMING_MS = 700; // The second half of a double tap must not confirm what the first half asked.
 
 function listed(sites) {
   const names = sites.slice(0, MOST_NAMED).flatMap((site, index) => [index ? ", " : "", element("strong", {}, named(site))]);
@@ -25,26 +27,27 @@ function stillFlagged(state) {
 const ending = ({ policy }) => (policy.hold ? "held for your approval" : "published to all sites");
 
 function restoring(state, version) {
-  const uploads = uploadsOf(state).length;
+  const uploads = uploadsOf(state).length, moreMayCome = state.model.open && uploads >= MANY_UPLOADS;
   const text = [[`The weights of version ${version} are published as version ${state.model.round}.`]];
-  if (uploads) text.push([`The round's ${counted(uploads, "upload")} will be set aside for good, and the sites told.`]);
-  return { route: "rollback", body: { version, discard_uploads: uploads > 0 }, shown: { if_uploads: uploads }, text, grave: true };
+  if (uploads) text.push([`The round's ${counted(uploads, "upload")}${moreMayCome ? ", and all that still come," : ""} will be set aside for good, and the sites told.`]);
+  const body = { version, discard_uploads: state.model.accepted > 0 };
+  return { route: "rollback", body, shown: moreMayCome ? {} : { if_uploads: uploads }, text, grave: true };
 }
 
 // Each gives the question, the paragraphs under it, the word on the button, the request, and the conditions that were shown.
 const PLANS = {
   close(state) {
     const { model } = state, uploads = counted(uploadsOf(state).length, "upload");
-    const text = [[`It has ${uploads} so far. All that come before the close are merged and ${ending(model)}.`], ...stillFlagged(state)];
+    const text = [[`It has ${uploads} so far. All that come before the close are merged and ${ending(model)}.`]];
     const shown = { if_hold: model.policy.hold };
-    return { title: `Close round ${model.round} of ${model.name}?`, text, verb: "Close", route: "close", body: {}, shown };
+    return { title: `Close round ${model.round} of ${model.name}?`, text, verb: "Close", route: "close", body: {}, shown, warnings: stillFlagged };
   },
   exclude(state, data) {
     const sites = JSON.parse(data.sites), { model } = state, left = uploadsOf(state).length - sites.length;
     const text = [["The round is merged without ", ...listed(sites), ". This cannot be undone, and each such site is told."]];
     const shown = { if_enough: left >= model.min_sites, if_hold: model.policy.hold };
     if (!shown.if_enough) text.push([`That leaves ${counted(left, "upload")}, and a version needs ${model.min_sites}.`]);
-    text.push([`Once the round is merged, its version is ${ending(model)}.`]);
+    text.push([`If what is left needs a decision, as when one site then has most of the weight, the round waits for you. Otherwise its version is ${ending(model)} once it is merged.`]);
     const title = `Exclude ${counted(sites.length, "site")} from round ${model.round} of ${model.name}?`;
     return { title, text, verb: "Exclude", route: "exclude", body: { sites }, shown, grave: true };
   },
@@ -64,41 +67,70 @@ const PLANS = {
   },
 };
 
-let doubted = false, answered = false;
+// The question on the screen. Its `phase` is "arming", "asking", "sending" or "refused".
+let question = null, doubted = false;
 
-const showYes = () => ($("confirm-yes").disabled = doubted || answered);
+const paragraphs = (text) => text.map((paragraph) => element("p", {}, ...paragraph));
+
+function enter(phase, problem = "") {
+  clearTimeout(question.arming);
+  question.phase = phase;
+  if (phase === "arming") question.arming = setTimeout(() => enter("asking", problem), ARMING_MS);
+  fill("confirm-problem", problem);
+  showButtons();
+}
+
+// A request that has left cannot be called back, so nothing may look as if it could.
+function showButtons() {
+  $("confirm-yes").disabled = doubted || question?.phase !== "asking";
+  Object.assign($("confirm-no"), { disabled: question?.phase === "sending", textContent: question?.mayHaveLanded ? "Dismiss" : "Cancel" });
+}
+
+// Whether they have changed.
+function showWarnings(state) {
+  const before = $("confirm-warnings").textContent;
+  fill("confirm-warnings", ...paragraphs(question.plan.warnings?.(state) ?? []));
+  return $("confirm-warnings").textContent !== before;
+}
 
 // After each drawing of the page, which makes its buttons afresh.
-export function allowActions(doubt) {
+export function allowActions(state, doubt) {
   doubted = Boolean(doubt);
   if (doubted) for (const action of document.querySelectorAll("[data-action]")) action.disabled = true;
   fill("confirm-doubt", doubt ?? "");
-  showYes();
+  const isUndecided = ["arming", "asking"].includes(question?.phase) && !question.mayHaveLanded;
+  if (isUndecided && state.model?.id === question.model.id && state.model.round === question.model.round && showWarnings(state)) enter("arming");
+  showButtons();
+}
+
+async function send(path, key, afterwards) {
+  question.mayHaveLanded = true;
+  enter("sending", "The request has been sent, and can no longer be called back.");
+  const error = await ask(path, { body: question.plan.body, key }).then(() => null, (failure) => failure);
+  if (!error) {
+    await afterwards();
+    question = null;
+    return $("confirm").close();
+  }
+  question.mayHaveLanded = !error.refused;
+  const outcome = error.refused ? "Nothing was changed." : "It may or may not take effect; trying again is safe.";
+  enter(error.refused ? "refused" : "asking", `${sentence(error.message)} ${outcome}`);
+  afterwards();
 }
 
 export function confirm(state, data, afterwards) {
-  const plan = PLANS[data.action](state, data), yes = $("confirm-yes");
+  const { model } = state, plan = PLANS[data.action](state, data);
   const conditions = new URLSearchParams({ revision: state.overview.revision, ...plan.shown });
-  const path = ofModel(state.model.name, `rounds/${state.model.round}/${plan.route}?${conditions}`);
+  const path = ofModel(model.name, `rounds/${model.round}/${plan.route}?${conditions}`);
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  clearTimeout(question?.arming);
+  question = { plan, model };
   fill("confirm-title", plan.title);
-  fill("confirm-text", ...plan.text.map((paragraph) => element("p", {}, ...paragraph)));
-  fill("confirm-problem");
-  Object.assign(yes, { textContent: plan.verb, className: plan.grave ? "danger" : "primary" });
-  answered = false;
-  showYes();
-  yes.onclick = async () => {
-    const shown = yes.onclick;
-    answered = true;
-    showYes();
-    const error = await ask(path, { body: plan.body, key }).then(() => null, (failure) => failure);
-    await afterwards();
-    if (yes.onclick !== shown) return; // The admin has gone on to another question.
-    if (!error) return $("confirm").close();
-    const outcome = error.refused ? "Nothing was changed." : "It may or may not have taken effect; trying again is safe.";
-    fill("confirm-problem", `${sentence(error.message)} ${outcome}`);
-    answered = Boolean(error.refused);
-    showYes();
-  };
+  fill("confirm-text", ...paragraphs(plan.text));
+  showWarnings(state);
+  Object.assign($("confirm-yes"), { textContent: plan.verb, className: plan.grave ? "danger" : "primary", onclick: () => send(path, key, afterwards) });
+  enter("arming");
   $("confirm").showModal();
 }
+
+$("confirm").addEventListener("close", () => question?.phase === "sending" && $("confirm").showModal()); // as after Escape

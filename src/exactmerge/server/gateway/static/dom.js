@@ -38,8 +38,8 @@ export function element(tag, { dataset, ...properties }, ...children) {
 
 export const span = (className, ...children) => element("span", { className }, ...children);
 export const badge = (state) => span(state, state);
-// Isolated, so that a name in a right-to-left script cannot reorder the text around it.
-export const named = (site) => element("bdi", {}, site);
+// Isolated, so that a name in a right-to-left script cannot reorder the text around it. A browser would show several spaces as one.
+export const named = (site) => element("bdi", {}, ...site.split(/( {2,})/).map((part, index) => (index % 2 ? span("spaces", part) : part)));
 export const figure = (label, ...value) => element("div", {}, element("dt", {}, label), element("dd", {}, ...value));
 export const button = (label, dataset, more = {}) => element("button", { type: "button", dataset, ...more }, label);
 

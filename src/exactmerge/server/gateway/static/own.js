@@ -18,7 +18,8 @@ function upload({ receipt, set_aside, resend, version }) {
 
 export function showOwn({ me, latest, refusals }) {
   fill("own-title", named(me.site), span("quiet", ` in ${me.model}`));
-  fill("own-round", `The newest version is ${latest.version}. Round ${latest.version + 1} is ${latest.open ? "open" : "closed"}, and waits for ${latest.waiting_for}.`);
+  fill("own-round", `The newest version is ${latest.version}. Round ${latest.version + 1} is ${latest.open ? "open" : "closed"}, and waits for `,
+    span(latest.stalled ? "bad" : "", latest.waiting_for), ".");
   fill("own-upload", upload(latest), latest.exposed ? span("bad", ` ${sentence(latest.exposed)}`) : "");
   table("own-refusals", ["Time", "Round", "Cause"], refusals.map((item) => [clock(item.time), item.round ?? "-", span("prose", item.message)]));
   table("own-settings", ["Name", "Value"], Object.entries(latest.settings).map((pair) => pair.map((text) => span("prose", String(text)))));

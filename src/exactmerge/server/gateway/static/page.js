@@ -16,21 +16,28 @@ let state = null, doubt = null, turn = 0, timer;
 
 async function loadAdmin(me) {
   const cluster = await ask("status"), models = cluster.models.filter((model) => model.version !== null);
-  const chosen = models.find(({ name }) => name === sessionStorage.model) ?? models[0];
-  const overview = chosen && (await ask(ofModel(chosen.name, cluster.problem ? "overview?stale=true" : "overview")));
-  return { me, cluster, models, overview, model: overview?.model, current: overview?.current };
+  if (models.length) sessionStorage.model ??= models[0].name; // No other may take its place unasked.
+  const name = sessionStorage.model, loaded = { me, cluster, models };
+  if (!models.some((model) => model.name === name)) return { ...loaded, isGone: name !== undefined };
+  try {
+    const overview = await ask(ofModel(name, cluster.problem ? "overview?stale=true" : "overview"));
+    return { ...loaded, overview, model: overview.model, current: overview.current };
+  } catch (error) {
+    if (state?.model) throw error; // Its last figures stay, and are marked as old.
+    return { ...loaded, lack: error.message };
+  }
 }
 
-function showAdmin({ cluster, models, model }) {
+function showAdmin({ cluster, models, model, isGone }) {
   choices("model", models.map(({ name }) => [name, name]), sessionStorage.model);
   $("no-model").hidden = models.length > 0;
-  $("no-figures").hidden = Boolean(model) || !models.length;
-  fill("no-figures", `No figures of ${sessionStorage.model} have come yet.`);
+  $("no-figures").hidden = Boolean(model) || sessionStorage.model === undefined;
+  fill("no-figures", isGone ? `Model ${sessionStorage.model} has been deleted.` : `No figures of ${sessionStorage.model} have come yet.`);
   for (const part of document.querySelectorAll(".of-model")) part.hidden = !model;
   showNodes(cluster);
   const rounds = model && roundsShown(state, show);
   if (model) for (const part of [showMeans, showFlagged, showRound, showSites, showVersions]) part({ ...state, ...rounds });
-  allowActions(doubt);
+  allowActions(state, doubt);
 }
 
 function show() {
@@ -69,9 +76,8 @@ async function refresh() {
     const fresh = await (me.role === "admin" ? loadAdmin(me) : loadOwn(me));
     if (mine !== turn) return;
     state = { ...fresh, time: Date.now() / 1000 };
-    if (state.model) sessionStorage.model = state.model.name; // A model that is created later must not take its place.
     fill("updated", `Updated at ${clock(state.time)}${state.cluster ? ` by ${state.cluster.answered_by}` : ""}`);
-    showWith(state.cluster?.problem && `This may be out of date: ${state.cluster.problem}`);
+    showWith(state.lack ? `No fresh figures of ${sessionStorage.model}: ${state.lack}` : state.cluster?.problem && `This may be out of date: ${state.cluster.problem}`);
   } catch (error) {
     if (mine !== turn) return;
     if (["unauthorized", "forbidden"].includes(error.code)) return signOut("That token is wrong, or has been revoked.");
@@ -105,7 +111,8 @@ $("sign-out").addEventListener("click", () => signOut());
 $("confirm-no").addEventListener("click", () => $("confirm").close());
 $("model").addEventListener("change", () => {
   sessionStorage.model = $("model").value;
-  state = { ...state, model: null }; // The last model's figures and buttons go at once, whether or not others come.
+  $("metric").value = "";
+  state = { ...state, model: null, isGone: false }; // The last model's figures and buttons go at once, whether or not others come.
   show();
   refresh();
 });

@@ -67,6 +67,17 @@ function grid({ width, height, svg }, across, up, formats, bottom = BOTTOM) {
   return { x, y };
 }
 
+// A line across a mark, or across a round that has no point, would show what nobody measured.
+function unbroken(points, marks) {
+  const runs = [];
+  for (const point of points) {
+    const goesOn = runs.at(-1)?.at(-1).round === point.round - 1 && !marks.some(({ round }) => round === point.round);
+    if (goesOn) runs.at(-1).push(point);
+    else runs.push([point]);
+  }
+  return runs;
+}
+
 // Each series has a label and points. A point has a round and a value, and may have a title. It is `pending` until its
 // round is published, and `few` if not all sites sent it. Each of the `marks` has a round and a label, and breaks the lines.
 export function lines(id, series, format, { fromZero = true, empty = "Nothing measured yet", marks = [] } = {}) {
@@ -86,11 +97,12 @@ export function lines(id, series, format, { fromZero = true, empty = "Nothing me
   }
   for (const [index, { label, points }] of [...series.entries()].reverse()) {
     const group = shape("g", { class: `series-${index}` });
-    for (const run of Map.groupBy(points, ({ round }) => marks.findLastIndex((mark) => mark.round <= round)).values()) {
+    const runs = unbroken(points, marks);
+    for (const run of runs) {
       group.append(shape("polyline", { points: path(run.filter(({ pending }) => !pending)) }));
       if (run.at(-1).pending) group.append(shape("polyline", { class: "pending", points: path(run.slice(-2)) }));
     }
-    for (const { round, value, pending, few, title } of points.slice(points.length > MOST_DOTS ? -2 : 0)) {
+    for (const { round, value, pending, few, title } of new Set([...runs.filter((run) => run.length === 1).flat(), ...points.slice(points.length > MOST_DOTS ? -2 : 0)])) {
       const words = shape("title", {}, `${title ?? `${label}, round ${round}`}: ${format(value)}`);
       group.append(shape("circle", { cx: x(round), cy: y(value), r: pending ? 4 : 2.5, class: pending ? "pending" : few ? "few" : "" }, words));
     }
@@ -99,12 +111,11 @@ export function lines(id, series, format, { fromZero = true, empty = "Nothing me
   fill(id, frame.svg);
 }
 
-// One dot for each site, on logarithmic axes. Later dots lie on top.
-export function scatter(id, dots, labels) {
-  const shown = dots.filter(({ x, y }) => x > 0 && y > 0);
-  if (!shown.length) return blank(id, "No uploads yet");
+// One dot for each site, on logarithmic axes where the values allow. Later dots lie on top.
+export function scatter(id, shown, labels, empty) {
+  if (!shown.length) return blank(id, empty);
   const frame = canvas(id, `${labels.y} against ${labels.x} for each site`);
-  const [across, up] = [logarithmic(shown.map(({ x }) => x), 6), logarithmic(shown.map(({ y }) => y), 6)];
+  const [across, up] = [shown.map(({ x }) => x), shown.map(({ y }) => y)].map((values) => (extent(values)[0] > 0 ? logarithmic : linear)(values, 6));
   const { x, y } = grid(frame, across, up, { x: short, y: short }, BOTTOM + 16);
   frame.svg.append(text((LEFT + frame.width - RIGHT) / 2, frame.height - 4, "middle", labels.x));
   for (const dot of shown) {

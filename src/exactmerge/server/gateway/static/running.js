@@ -16,9 +16,9 @@ export function showRound({ model, overview, current }) {
   fill("obstacles", ...[...obstacles, ...overview.hindrances.map((message) => ({ message, sites: [] }))].map(({ message, sites }) =>
     element("li", {}, sentence(message), sites.length ? excluding(sites.length > 1 ? "Exclude them" : "Exclude it", sites) : "")));
 
-  const uploads = model.accepted - model.excluded.length, stuck = model.obstacles.length > 0;
+  const stuck = model.obstacles.length > 0;
   const main = (label, action) => button(label, { action }, { className: "primary", disabled: stuck });
-  fill("round-actions", uploads || !model.open ? button("Discard the round", { action: "discard" }) : "",
+  fill("round-actions", model.accepted || !model.open ? button("Discard the round", { action: "discard" }) : "",
     model.open ? main("Close the round", "close") : model.held ? main(`Approve version ${model.round}`, "approve") : "");
 
   const missing = overview.sites.filter((site) => !site.revoked && site.first_round <= model.round && site.receipt?.round !== model.round).length;
@@ -33,6 +33,8 @@ export function showRound({ model, overview, current }) {
   fill("merge-count", `${merged} of ${overview.matrices.length} merged.${model.open ? " Results come once the round closes." : ""}`);
   fill("matrices", ...overview.matrices.map(({ module, state, by }) =>
     element("span", { className: state, title: `${module}: ${state}${by ? ` by ${by}` : ""}` })));
+  const some = overview.refusals.length;
+  fill("refusal-count", some < overview.refusals_kept ? `the newest ${count(some)} of ${count(overview.refusals_kept)}` : "");
   table("refusals", ["Time", "Site", "Cause"], overview.refusals.map((item) => [clock(item.time), named(item.site), span("prose", item.message)]));
 }
 
@@ -59,9 +61,11 @@ export function showVersions({ model, overview }) {
   });
   lines("plot-turnaround", [series("p99", "turnaround_p99_s"), series("p50", "turnaround_p50_s")], duration);
   lines("plot-download", [series("head and patch", "download_bytes")], size);
-  const rounded = overview.history.some((round) => round.rounding_error);
-  const empty = "Every upload was exact";
-  lines("plot-rounding", rounded ? [series("error, relative to the mean update", "rounding_error")] : [], percent, { empty });
+  // The history follows the versions by some seconds, and never has a held one.
+  const rounding = new Map([...overview.history, ...versions.toReversed()].filter(({ version }) => version).map((item) => [item.version, item]));
+  const points = [...rounding].map(([round, item]) => ({ round, value: item.rounding_error, pending: item === model.held })).sort((a, b) => a.round - b.round);
+  const rounded = points.some(({ value }) => value) ? [{ label: "error, relative to the mean update", points }] : [];
+  lines("plot-rounding", rounded, percent, { empty: "No version has a rounded upload" });
   lines("plot-error", [series("error, relative to the mean update", "error")], short);
 }
 

@@ -6,7 +6,7 @@ import { scatter } from "./plot.js";
 
 const FIRST_ROWS = 200, MOST_FLAGGED = 50;
 const STATES = ["flagged", "lost", "excluded", "missing", "uploaded", "revoked"];
-const STROKED = { Ø: "O", Ł: "L", Đ: "D", Ħ: "H", Æ: "AE", Œ: "OE" }; // Unicode does not take these apart.
+const STROKED = { Ø: "O", Ł: "L", Đ: "D", Ð: "D", Þ: "TH", Ħ: "H", Ŧ: "T", Æ: "AE", Œ: "OE", ẞ: "SS" }; // Unicode does not take these apart.
 
 const byName = new Intl.Collator("en", { numeric: true }).compare;
 
@@ -20,15 +20,16 @@ export function toggleAllRows() {
   mostRows = mostRows === FIRST_ROWS ? Infinity : FIRST_ROWS;
 }
 
-// Without case, accents, spaces, punctuation, or the invisible marks that come along with a pasted name
-const plain = (text) => text.normalize("NFKD").toUpperCase().replace(/[\p{Mn}\p{Cf}\p{P}\s]/gu, "").replace(/./gu, (letter) => STROKED[letter] ?? letter);
+// Without case, accents, spaces, punctuation, letters that look like an apostrophe, or the invisible marks that come along with a pasted name
+const plain = (text) => text.normalize("NFKD").toUpperCase().replace(/[\p{Mn}\p{Cf}\p{P}\s\u02b9-\u02bf]/gu, "").replace(/./gu, (letter) => STROKED[letter] ?? letter);
 
 // How well a name matches, best first, or -1.
 function matching(typed) {
   const exact = typed.trim().normalize(), wanted = plain(typed);
   return (site) => {
-    const name = wanted && plain(site);
-    return [site === exact, name === wanted, name.startsWith(wanted), name.includes(wanted)].indexOf(true);
+    if (!wanted) return [site === exact, site.includes(exact)].indexOf(true);
+    const name = plain(site);
+    return [site === exact, site.toUpperCase() === exact.toUpperCase(), name === wanted, name.startsWith(wanted), name.includes(wanted)].indexOf(true);
   };
 }
 
@@ -77,7 +78,7 @@ function siteRows({ model, overview }, report) {
   return enrolled.map(({ name, revoked }) => {
     const upload = uploads.get(name);
     if (!upload) return { site: name, state: revoked ? "revoked" : "missing" };
-    return { ...upload, state: upload.excluded ? "excluded" : lost.has(name) ? "lost" : upload.flagged ? "flagged" : "uploaded" };
+    return { ...upload, revoked, state: upload.excluded ? "excluded" : lost.has(name) ? "lost" : upload.flagged ? "flagged" : "uploaded" };
   });
 }
 
@@ -91,7 +92,7 @@ export function showSites(state) {
   const rounds = [model.round, ...model.versions.map(({ version }) => version).filter(Boolean).reverse()];
   choices("report-round", rounds.map((number) => [number, `Round ${number}`]), round);
   if (!report) {
-    for (const id of ["sites", "site-more", "scatter-title", "plot-sites"]) fill(id);
+    for (const id of ["sites", "site-more", "scatter-title", "plot-sites", "unplotted"]) fill(id);
     return fill("site-count", note);
   }
 
@@ -107,7 +108,7 @@ export function showSites(state) {
     ...metrics.map((name) => [name, (row) => own(row.metrics ?? {}, name), (value) => short(value)]),
   ];
   const wantedState = $("site-state").value, match = matching($("site-search").value);
-  const hasState = (row) => row.state === wantedState || (wantedState === "uploaded" && row.upload) || (wantedState === "flagged" && row.flagged);
+  const hasState = (row) => row.state === wantedState || (wantedState === "uploaded" && row.upload) || (["flagged", "revoked"].includes(wantedState) && row[wantedState]);
   const found = rows.filter((row) => !wantedState || hasState(row)).map((row) => ({ ...row, match: match(row.site) })).filter((row) => row.match >= 0);
   const [, key] = columns.find(([heading]) => heading === order.column) ?? columns[1];
   const shown = found.sort((a, b) => a.match - b.match || compare(key(a), key(b)) || byName(a.site, b.site)).slice(0, mostRows);
@@ -124,5 +125,8 @@ export function showSites(state) {
   const loss = metrics.find(isLoss), labels = { x: "update norm", y: titled(loss ?? "rank", round) };
   const uploads = rows.filter((row) => row.upload).sort((a, b) => STATES.indexOf(b.state) - STATES.indexOf(a.state));
   fill("scatter-title", `Each site's ${labels.y} in round ${report.round}`);
-  scatter("plot-sites", uploads.map((row) => ({ site: row.site, state: row.state, x: row.update_norm, y: loss ? own(row.metrics, loss) : row.rank })), labels);
+  const dots = uploads.map((row) => ({ site: row.site, state: row.state, x: row.update_norm, y: loss ? own(row.metrics, loss) : row.rank }));
+  const placed = dots.filter(({ x, y }) => x !== null && y !== null), left = dots.length - placed.length;
+  scatter("plot-sites", placed, labels, dots.length ? "Nothing to plot" : "No uploads yet");
+  fill("unplotted", left ? `Not shown: ${counted(left, "site")} without this figure.` : "");
 }
