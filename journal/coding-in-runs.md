@@ -86,7 +86,7 @@ In the first machine's quiet moments ranks 16 and 64 reached 1.5 and 1.2 Gbit/s.
 
 We had blamed the coding, but the sync of ninety outboxes on one disk took longer. It now runs beside the upload. The outbox has the bytes before
 the first one leaves, so a kill loses nothing. Its name is durable by then, so a push after a power cut knows that an earlier one may have counted, and codes
-the same bytes again. A push returns only once the bytes are durable too.
+the same bytes again. A push returns only once the bytes are durable too. That was [undone later](bugs/outbox-synced-late.md), for safety.
 
 **The goal of 1.2 is still missed, by 0.6 s or more.** We suspected the node's syncs, since it syncs an upload after 32 MiB and reads no more of it
 meanwhile. Timing each step at the node showed that this was wrong. On those 32 vCPUs, in two runs of each, with the median client's seconds:

@@ -1,6 +1,7 @@
 """Retries and downloads, against servers that misbehave in ways that a real node cannot be made to."""
 
 import asyncio
+import os
 import random
 import socket
 
@@ -8,12 +9,14 @@ import aiohttp
 import pytest
 from aiohttp import web
 
+from exactmerge import limits
 from exactmerge.client.http import download as downloading
 from exactmerge.client.http import transport as transporting
 from exactmerge.client.http.body import blocks
 from exactmerge.client.http.download import Span, coalesce, download
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.uploading import send_upload
+from exactmerge.client.http.versions import get_document
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import NODES_HEADER, Latest, UploadState
 from exactmerge.formats.documents import encode
@@ -21,6 +24,7 @@ from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import digest
 
 FILE = random.Random(0).randbytes(24 << 20)
+TCP_REPAIR = 19  # A socket in this mode closes without a packet.
 RECEIPT = Receipt("m", "a", 1, "0", 1)
 
 
@@ -77,6 +81,8 @@ def in_turn(*answers):
         ([413], ExactMergeError),
         ([301], ExactMergeError),
         ([504], Unavailable),
+        ([521], Unavailable),
+        ([202], Unavailable),
         ([(503, "no_quorum")], Unavailable),
     ],
 )
@@ -279,6 +285,35 @@ async def test_damage_and_cuts_everywhere_end_in_an_error(serve):
 async def test_damage_everywhere_ends_in_an_error(serve):
     with pytest.raises(Unavailable, match="does not match its hash"):
         await fetched(await serve(FileServer(flips=True)), spans_of([1000]), patience_s=0.3)
+
+
+async def test_what_a_cache_holds_damaged_is_fetched_past_it(serve):
+    async def cache(request):
+        is_cached = request.query_string == "id=1"
+        if request.path == "/manifest":
+            return web.Response(body=b"bad" if is_cached else b"good")
+        return await FileServer(flips=is_cached)(request)
+
+    url, spans = await serve(cache), [span._replace(path="/file?id=1") for span in spans_of([1000])]
+    assert await fetched(url, spans, patience_s=5) == FILE[:1000]
+    async with Transport(url, "token", patience_s=5) as transport:
+        assert await get_document(transport, "/manifest?id=1", digest(b"good")) == b"good"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="ending a connection without a word takes root")
+async def test_a_request_is_repeated_if_its_node_has_lost_power_and_is_back(serve):
+    forgotten = []
+
+    async def handler(request):
+        if request.path != "/live" and not forgotten:
+            forgotten.append(request)
+            await asyncio.sleep(0.5)  # By now the request is acknowledged, so the client has nothing to send again.
+            request.transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+            request.transport.abort()
+        return web.Response(text="1")
+
+    async with Transport(await serve(handler), "token") as transport, asyncio.timeout(limits.IDLE_S - 1):
+        assert await transport.get("/v1/x", int) == 1
 
 
 async def test_a_cut_download_goes_on_from_its_last_byte(serve):

@@ -11,7 +11,6 @@ from safetensors.numpy import load_file, save_file
 
 from exactmerge import Admin, ExactMergeError, Refused, Unavailable
 from exactmerge.arithmetic.types import Factors
-from exactmerge.client.site import outbox
 from tests.client.federation import CONFIG, WEIGHTS, Federation, weights, with_adapter
 from tests.drivers.programs import wait_until
 
@@ -82,16 +81,6 @@ def test_a_stragglers_adapter_is_refused(federation, rank):
         assert wrong_start(site, trained, start=start)
     assert counted(federation) == 0
     assert site.push(federation.train(newer, fresh_rank=None if rank else 4), examples=1).round == 3
-
-
-@pytest.mark.parametrize("rank", [0, 4])
-def test_an_accepted_adapter_is_refused_a_round_later(federation, rank):
-    site = federation.site()
-    trained = federation.train(site.pull(rank=rank), fresh_rank=None if rank else 4)
-    site.push(trained, examples=1)
-    federation.close()
-    site.pull(rank=rank)
-    assert wrong_start(site, trained)
 
 
 def test_assume_start_lets_a_rebuilt_config_through(federation):
@@ -176,20 +165,6 @@ def test_an_upload_that_may_have_counted_is_never_called_refused(federation, lin
         except ExactMergeError as error:
             assert error.code == "unknown"
     assert counted(federation) == 1
-
-
-def test_an_upload_is_sent_while_the_disk_syncs_it_and_the_push_waits_for_both(federation, monkeypatch):
-    site, synced = federation.site(), []
-    trained = federation.train(site.pull(rank=4))
-
-    def slow_sync(path):
-        if path.is_file():
-            wait_until(lambda: counted(federation) == 1, 30)
-        synced.append(path)
-
-    monkeypatch.setattr(outbox, "sync", slow_sync)
-    site.push(trained, examples=1)
-    assert synced == [site.workspace.outbox.folder, *kept(site)]
 
 
 def test_a_push_after_a_power_cut_mends_the_kept_upload_and_counts_once(federation):

@@ -19,6 +19,7 @@ from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.counts import Counts
 from exactmerge.client import blas, files
 from exactmerge.client.http import blocking, download, transport
+from exactmerge.client.threads import Threads
 from exactmerge.formats.upload import Coded
 from exactmerge.server.gateway import app, inspecting
 from exactmerge.server.gateway.services import Services
@@ -60,7 +61,7 @@ def substitute(world: World, network: Network) -> None:
     blocking.run = world.wait_for
     blocking.Client.run = staticmethod(world.wait_for)
     files.syncing = lambda _: contextlib.nullcontext()  # A site's own disk is real, and never loses power.
-    ThreadPoolExecutor.map = staticmethod(map)
+    ThreadPoolExecutor.map = Threads.map = staticmethod(map)
     blas.threadpool_limits = lambda *_: contextlib.nullcontext()  # It has one thread already.
     os.fsync = lambda _: None
 

@@ -138,11 +138,10 @@ def test_each_process_loads_the_model_onto_its_own_gpu(monkeypatch):
         loading.language_loader("cuda:0", None, None)
 
 
-def test_a_push_warns_while_the_settings_name_an_epsilon(federation, caplog):
+def test_a_push_must_state_an_epsilon_while_the_settings_name_one(federation):
     federation.admin.set_policy(federation.model, settings={"epsilon": 2})
-    for name, metrics, warned in (("plain", {}, True), ("private", {"epsilon": 1.5}, False)):
-        learner = federation.learner(name, exact=True)
-        train(learner, round := next(learner.rounds()))
-        caplog.clear()
-        assert round.push(5, metrics)
-        assert ("adds no noise" in caplog.text) == warned
+    learner = federation.learner("a", exact=True)
+    train(learner, round := next(learner.rounds()))
+    with pytest.raises(Refused, match="adds no noise"):
+        round.push(5)
+    assert round.push(5, {"epsilon": 1.5})

@@ -56,14 +56,14 @@ def _pull(args: argparse.Namespace) -> None:
         "base": start.base,
         "adapter": start.adapter,
         "downloaded_bytes": start.downloaded_bytes,
-        "settings": (settings := site.settings()),
+        "settings": start.settings,
     }
     lines = [
         f"Pulled version {start.version} of {site.model} at rank {args.rank} ({size_text(start.downloaded_bytes)}).",
         f"  base     {start.base}",
         f"  adapter  {start.adapter or 'none: start a fresh one'}",
     ]
-    lines += [f"  The admin's settings: {settings}"] if settings else []
+    lines += [f"  The admin's settings: {start.settings}"] if start.settings else []
     show(args, result, "\n".join(lines))
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import io
 import os
 import secrets
 import shutil
@@ -10,18 +11,26 @@ import subprocess
 import sys
 import threading
 from collections.abc import Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import TypeVar
 
+import numpy as np
+
+from exactmerge.client.threads import Threads
 from exactmerge.client.units import size_text
 from exactmerge.durable import sync as sync
-from exactmerge.errors import ExactMergeError
+from exactmerge.errors import ExactMergeError, Refused
+from exactmerge.formats.documents import Document, decode
 from exactmerge.formats.pack import Buffer
 
+D = TypeVar("D", bound=Document)
 # Each file below a folder, with its size and the time of its last change.
 Listing = dict[str, tuple[int, int]]
 DRAFT = ".draft"
 SYNC_EVERY_S = 0.2
+
+_locks: set[io.FileIO] = set()
+_forking = threading.Lock()  # No fork comes between opening a lock and noting it.
 
 
 def listing(folder: Path) -> Listing:
@@ -78,7 +87,7 @@ def syncing(folder: Path) -> Iterator[None]:
         while not filled.wait(SYNC_EVERY_S):
             sync_tree(folder)
 
-    with ThreadPoolExecutor(1, "sync") as thread:
+    with Threads(1, "sync") as thread:
         behind = thread.submit(keep_up)
         try:
             yield
@@ -88,14 +97,30 @@ def syncing(folder: Path) -> Iterator[None]:
     sync_tree(folder)
 
 
+def read_whole(path: str | Path) -> memoryview:
+    """A copy. Through a map, a bad sector would kill the process where this raises OSError."""
+    with open(path, "rb") as file:
+        room = np.empty(os.fstat(file.fileno()).st_size, np.uint8).data
+        return room[: file.readinto(room)].toreadonly()
+
+
+def read_document(path: Path, kind: type[D]) -> D | None:
+    """None if it is missing or damaged."""
+    try:
+        return decode(path.read_bytes(), kind, str(path))
+    except (FileNotFoundError, NotADirectoryError, Refused):
+        return None
+
+
 def write_whole(path: Path, buffers: Iterable[Buffer], durable: bool = True, mode: int = 0o666) -> None:
     """A reader sees the old file or the new one, also after a kill. With `durable`, also after a power cut."""
     draft = path.with_name(secrets.token_hex(8) + DRAFT)
     try:
         with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
             file.writelines(buffers)
-        if durable:
-            sync(draft)
+            if durable:  # A descriptor that is opened later may not be told of a failed write.
+                file.flush()
+                os.fsync(file.fileno())
         os.replace(draft, path)
     except BaseException:
         draft.unlink(missing_ok=True)
@@ -107,12 +132,26 @@ def write_whole(path: Path, buffers: Iterable[Buffer], durable: bool = True, mod
 @contextlib.contextmanager
 def locked(path: Path, wait: bool = True) -> Iterator[None]:
     """Keeps out other threads and processes. Without `wait`, raises BlockingIOError if one of them has the lock."""
-    with open(path, "ab") as file:
+    with _forking:
+        _locks.add(file := open(path, "ab", buffering=0))  # noqa: SIM115
+    try:
         fcntl.flock(file, fcntl.LOCK_EX | (0 if wait else fcntl.LOCK_NB))
-        try:
-            yield
-        finally:
-            fcntl.flock(file, fcntl.LOCK_UN)  # A child forked meanwhile would otherwise keep it.
+        yield
+    finally:
+        if not file.closed:  # As it is in a forked child. One that has yet to run must not keep the lock either.
+            fcntl.flock(file, fcntl.LOCK_UN)
+        _locks.discard(file)
+        file.close()
+
+
+def _leave_locks() -> None:
+    """A forked child shares its parent's locks, and would keep them after the parent was killed."""
+    while _locks:
+        _locks.pop().close()
+    _forking.release()
+
+
+os.register_at_fork(before=_forking.acquire, after_in_parent=_forking.release, after_in_child=_leave_locks)
 
 
 def need_space(folder: Path, size: int, job: str) -> None:

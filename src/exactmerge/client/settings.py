@@ -55,7 +55,8 @@ def remarks(settings: Mapping[str, Any]) -> list[str]:
         if name.lower() == EPSILON:
             found.append(
                 "a setting cannot make sites train privately, since each keeps its own budget. While epsilon is set, "
-                "`train` refuses to run without --epsilon, and `push` and a Learner warn"
+                "`train` refuses to run without --epsilon, and so do `push` and a Learner, unless they send the "
+                "metric epsilon"
             )
         elif name.lower() in PRIVACY:
             found.append(f"`train` does not follow the setting {name}; each site gives its own --{name.lower()}")

@@ -6,12 +6,12 @@ import math
 import os
 import threading
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 import numpy as np
 
 from exactmerge.arithmetic.types import Array
+from exactmerge.client.threads import Threads
 from exactmerge.formats.layout import Layout
 from exactmerge.limits import MIB
 
@@ -61,14 +61,14 @@ def in_runs(most: int = MOST_THREADS) -> Iterator[Callable[..., Iterable[Any]]]:
         runs = (listed[first : first + length] for first in range(0, len(listed), length))
         return [result for results in pool.map(lambda run: list(map(function, run)), runs) for result in results]
 
-    with ThreadPoolExecutor(threads, "code") as pool:
+    with Threads(threads, "code") as pool:
         yield spread
 
 
 @contextlib.asynccontextmanager
-async def workers(bytes_per_job: int, most: int = MOST_THREADS, per_core: int = 1) -> AsyncIterator[ThreadPoolExecutor]:
+async def workers(bytes_per_job: int, most: int = MOST_THREADS, per_core: int = 1) -> AsyncIterator[Threads]:
     """On leaving, no job is running any more, so their files can be removed."""
-    pool = ThreadPoolExecutor(min(most, jobs_at_once(bytes_per_job, per_core)), "matrix")
+    pool = Threads(min(most, jobs_at_once(bytes_per_job, per_core)), "matrix")
     try:
         yield pool
     finally:

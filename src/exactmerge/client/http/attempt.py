@@ -18,8 +18,10 @@ from exactmerge.formats.documents import decode
 T = TypeVar("T")
 
 PROBLEM_BYTES = 1 << 16
-# What a proxy answers while it has no node to talk to, or is itself overloaded.
-PASSING_STATUSES = frozenset({408, 425, 429, 500, 502, 503, 504})
+UNCONNECTED = (aiohttp.ClientConnectorError, aiohttp.ClientHttpProxyError)
+PENDING = "/v1/pending/"
+# What a proxy answers while it has no node to talk to, is itself overloaded, or puts a challenge to a browser.
+PASSING_STATUSES = frozenset({202, 408, 425, 429, *range(500, 600)})
 # The longest that a slow request leaves its connection idle: usually, and once a proxy has given up on one.
 PENDING_S, SHORT_PENDING_S = 10, 1
 LONGEST_PAUSE_S = 8.0  # between probes
@@ -144,9 +146,10 @@ class Attempt:
                     self.touch()
             if response.status != 202:
                 return b"".join(chunks)
-            # A proxy may have made the address absolute.
-            where = "/v1/pending/" + response.headers.get("Location", "").rpartition("/v1/pending/")[2]
-            path = f"{where}?wait={SHORT_PENDING_S if self.link.is_impatient else PENDING_S}"
+            _, is_pending, job = response.headers.get("Location", "").rpartition(PENDING)  # It may be absolute.
+            if not (self._is_slow and is_pending):
+                raise _not_from_a_node(response)
+            path = f"{PENDING}{job}?wait={SHORT_PENDING_S if self.link.is_impatient else PENDING_S}"
             method, headers, options = "GET", None, {}
 
     def _start_watch(self) -> None:
@@ -202,6 +205,16 @@ class Attempt:
             pause_s *= 2
 
 
+def _not_from_a_node(response: aiohttp.ClientResponse) -> ExactMergeError:
+    """A proxy's own page says nothing of what the cluster did."""
+    text = f"HTTP {response.status} {quote(response.reason or '', 60)} from something other than an exactmerge node"
+    if response.status in PASSING_STATUSES:
+        return Unavailable(text)
+    refusal = TurnedAway(f"{text}; check the URL, and the limits and access rules of any proxy on the way")
+    refusal.status = response.status
+    return refusal
+
+
 async def _error_in(response: aiohttp.ClientResponse) -> ExactMergeError:
     body = b""
     while len(body) < PROBLEM_BYTES and (chunk := await response.content.readany()):
@@ -209,13 +222,7 @@ async def _error_in(response: aiohttp.ClientResponse) -> ExactMergeError:
     try:
         problem = decode(body, Problem, "the error")
     except Refused:
-        # A proxy's own page says nothing of what the cluster did.
-        text = f"HTTP {response.status} {quote(response.reason or '', 60)} from something other than an exactmerge node"
-        if response.status in PASSING_STATUSES:
-            return Unavailable(text)
-        refusal = TurnedAway(f"{text}; check the URL, and the limits and access rules of any proxy on the way")
-        refusal.status = response.status
-        return refusal
+        return _not_from_a_node(response)
     if problem.outcome == "refused":
         return Refused(problem.message, problem.code)
     if problem.outcome == "error":

@@ -14,6 +14,7 @@ from typing import Any, Self, TypeVar
 from exactmerge.client.http.addresses import Urls
 from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import PATIENCE_S, Transport, route
+from exactmerge.client.threads import Threads
 from exactmerge.formats.api import Identity
 from exactmerge.loops import new_loop
 
@@ -21,12 +22,14 @@ T = TypeVar("T")
 
 THREAD_NAME = "exactmerge"
 CLOSE_S = 2.0
+HELPERS = 32  # threads, for the loop's work on files
 _starting = threading.Lock()
 
 
 @functools.cache
 def _start_loop(_process: int) -> asyncio.AbstractEventLoop:
     loop = new_loop()
+    loop.set_default_executor(Threads(HELPERS, f"{THREAD_NAME}-helper"))
     threading.Thread(target=loop.run_forever, name=THREAD_NAME, daemon=True).start()
     return loop
 
@@ -87,7 +90,9 @@ class Client:
     def transport(self) -> Transport:
         """For coroutines that are given to `run`."""
         if os.getpid() not in self._transports:
-            self._transports[os.getpid()] = self._connect()
+            forked, parents = self._connect(), next(reversed(self._transports.values()))
+            forked.nodes.learn([*parents.nodes.urls, *parents.nodes.spares])
+            self._transports[os.getpid()] = forked
         return self._transports[os.getpid()]
 
     run = staticmethod(run)

@@ -1,10 +1,16 @@
 """The bytes of a request. Where a proxy limits bodies, they are staged in pieces, and the request names them."""
 
+import math
 import secrets
+from collections import Counter
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from contextlib import suppress
 
-from exactmerge.client.http.attempt import Attempt, TurnedAway, parse
+import aiohttp
+
+from exactmerge.client.http.attempt import UNCONNECTED, Attempt, TurnedAway, parse
 from exactmerge.client.http.tasks import Progress, together
+from exactmerge.errors import ExactMergeError
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.staging import STAGED_HEADER, Range, Staged, gaps
 from exactmerge.limits import MIB
@@ -14,6 +20,7 @@ PIECE_BYTES, SMALLEST_PIECE_BYTES = MIB, 8 << 10  # nginx's default limit, and t
 LANES = 3  # so that the link is not idle while a piece is answered
 # How proxies and firewalls say that a body is too large.
 LIMIT_STATUSES = frozenset({400, 403, 413})
+CUTS = 3  # of the very same bytes, after which their size is taken for the cause
 BYTES = {"Content-Type": "application/octet-stream"}
 
 
@@ -42,6 +49,8 @@ class Body:
         self.size = sum(map(len, buffers))
         self.furthest, self._least_missing = 0, self.size
         self._buffers, self._progress, self._name = buffers, progress, name or secrets.token_hex(16)
+        self._cuts: Counter[Range] = Counter()
+        self._cut_bytes = math.inf  # A guess, unlike a proxy's answer, so it holds for this body alone.
 
     async def put(self, attempt: Attempt, path: str, offset: int = 0) -> bytes:
         """Waits to be invited, so that a refusal or a queue costs no bytes."""
@@ -59,7 +68,7 @@ class Body:
         """Makes the request with the bytes from `offset` on, and returns the answer."""
         while True:
             try:
-                if self.size - offset < attempt.link.refused_bytes:
+                if self.size - offset < self._too_large(attempt):
                     return await self._request(attempt, method, path, headers, (offset, self.size), expects)
                 await self._stage(attempt, offset)
                 self.furthest, staged = self.size, Staged(self._name, offset, self.size)
@@ -86,10 +95,26 @@ class Body:
             else:
                 raise
             raise _TryAgain from None
+        except (aiohttp.ClientError, ConnectionError) as error:
+            if size > SMALLEST_PIECE_BYTES and not isinstance(error, UNCONNECTED):
+                await self._note_cut(attempt, part)
+            raise
+
+    def _too_large(self, attempt: Attempt) -> float:
+        return min(attempt.link.refused_bytes, self._cut_bytes)
+
+    async def _note_cut(self, attempt: Attempt, part: Range) -> None:
+        """Some proxies reset the connection of a body that is too large, and say nothing."""
+        self._cuts[part] += 1
+        if self._cuts[part] >= CUTS and part[1] - part[0] < self._cut_bytes:
+            with suppress(ExactMergeError, aiohttp.ClientError, OSError):
+                await attempt.read("GET", "/live")  # If this is cut too, it is an outage.
+                self._cut_bytes = min(self._cut_bytes, part[1] - part[0])
+                attempt.touch(advanced=True)
 
     async def _stage(self, attempt: Attempt, offset: int) -> None:
         path, step = f"/v1/staged/{self._name}", PIECE_BYTES
-        while step >= attempt.link.refused_bytes:
+        while step >= self._too_large(attempt):
             step //= 2
         missing = gaps(parse(await attempt.read("GET", path), list[Range]), offset, self.size)
         missing_bytes = sum(end - start for start, end in missing)

@@ -12,7 +12,7 @@ from blake3 import blake3
 from exactmerge.client.http.attempt import Attempt, Unusable
 from exactmerge.client.http.tasks import Progress as Progress
 from exactmerge.client.http.tasks import together as together
-from exactmerge.client.http.transport import Transport
+from exactmerge.client.http.transport import Transport, past_caches
 from exactmerge.errors import Damaged, Unavailable
 from exactmerge.formats.pack import Buffer
 from exactmerge.limits import MIB
@@ -79,7 +79,7 @@ class _Run:
     """One range request. Whatever has arrived stays when it moves to another node."""
 
     def __init__(self, spans: list[Span], keep: bool, progress: Progress | None, whole: bool = False) -> None:
-        self.spans = spans
+        self.spans, self._path = spans, spans[0].path
         self.end = spans[-1].offset + spans[-1].size
         self.position = self._shown = self._furthest = spans[0].offset
         self.size = self.end - self.position
@@ -99,13 +99,14 @@ class _Run:
             try:
                 await self._request(attempt)
             except Damaged:
+                self._path = past_caches(self.spans[0].path)
                 # If the piece was begun elsewhere, this node may be the only good one. So it gets to send all of it.
                 if self.position >= began_at:
                     raise
 
     async def _request(self, attempt: Attempt) -> None:
         wanted = f"{self.position}-{self.end - 1}"
-        async with attempt.request("GET", self.spans[0].path, {"Range": f"bytes={wanted}"}) as response:
+        async with attempt.request("GET", self._path, {"Range": f"bytes={wanted}"}) as response:
             whole_file = response.status == 200 and self.position == 0
             if not whole_file and not response.headers.get("Content-Range", "").startswith(f"bytes {wanted}/"):
                 raise Unusable("the answer is not the range that was asked for; a proxy must pass on Range headers")

@@ -5,7 +5,9 @@ import functools
 import ipaddress
 import math
 import os
+import socket
 import ssl
+import sys
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,6 +21,7 @@ from yarl import URL
 from exactmerge import limits
 from exactmerge.errors import Refused
 
+KEEP_ALIVE_S = 4  # of silence, after which the kernel asks whether the other end still knows the connection
 EXPECT_AGAIN_S = 3600.0  # A paused node looks like a proxy that never invites a body, so that verdict must lapse.
 
 
@@ -114,11 +117,25 @@ class Links(dict[str, Link]):
         return url not in failing and len(failing) < 2
 
 
+def _kept_alive(address: tuple[Any, ...]) -> socket.socket:
+    """A machine that lost power and is back answers probes, and says nothing on its old connections until asked."""
+    made = socket.socket(*address[:3])
+    made.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    if sys.platform == "darwin":
+        idle = socket.TCP_KEEPALIVE
+    else:
+        idle = socket.TCP_KEEPIDLE
+    for option, value in ((idle, KEEP_ALIVE_S), (socket.TCP_KEEPINTVL, KEEP_ALIVE_S), (socket.TCP_KEEPCNT, 60)):
+        made.setsockopt(socket.IPPROTO_TCP, option, value)
+    return made
+
+
 class Connector(aiohttp.TCPConnector):
     """With a `ca`, a node is trusted by that alone. An https proxy is trusted by that or by the system's CAs."""
 
     def __init__(self, links: Links, ca: str | Path | None) -> None:
-        super().__init__(limit=0, ssl=tls_context(ca) if ca else True, keepalive_timeout=limits.IDLE_S / 2)
+        trust = tls_context(ca) if ca else True
+        super().__init__(limit=0, ssl=trust, keepalive_timeout=limits.IDLE_S / 2, socket_factory=_kept_alive)
         self._links, self._ca = links, ca
 
     def _get_ssl_context(self, req: aiohttp.ClientRequest) -> ssl.SSLContext | None:

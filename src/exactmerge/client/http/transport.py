@@ -15,7 +15,7 @@ import aiohttp
 
 from exactmerge import limits
 from exactmerge.client.http.addresses import Urls, parse_urls
-from exactmerge.client.http.attempt import DOUBT_S, Attempt, Postponed, Unusable
+from exactmerge.client.http.attempt import DOUBT_S, UNCONNECTED, Attempt, Postponed, Unusable
 from exactmerge.client.http.attempt import parse as parse
 from exactmerge.client.http.body import Body
 from exactmerge.client.http.links import Connector, Links, tls_context
@@ -34,10 +34,9 @@ FIRST_BACKOFF_S, LONGEST_BACKOFF_S = 0.05, 2.0
 MENTION_AFTER_S = 5.0
 MOST_ASKED = 6  # other nodes at once, when one is silent
 # Refusals that speak only of the present. They cannot tell whether an earlier attempt took effect, or still will.
-INCONCLUSIVE = frozenset({"unauthorized", "forbidden", "not_found", "too_few_sites"})
+INCONCLUSIVE = frozenset({"unauthorized", "forbidden", "not_found", "too_few_sites", "proxy"})
 # A node gives these answers before it does anything.
 WITHOUT_EFFECT = frozenset({"busy", "not_ready", "behind"})
-UNCONNECTED = (aiohttp.ClientConnectorError, aiohttp.ClientHttpProxyError)
 JSON = {"Content-Type": "application/json"}
 
 
@@ -46,6 +45,11 @@ def route(*segments: object, **query: object) -> str:
     path = "/v1/" + "/".join(quote(str(segment), safe="") for segment in segments)
     options = {name: value for name, value in query.items() if value is not None}
     return f"{path}?{urlencode(options)}" if options else path
+
+
+def past_caches(path: str) -> str:
+    """The same file under a URL that no cache has, for when one may hold a damaged copy."""
+    return f"{path}{'&' if '?' in path else '?'}fresh={secrets.token_hex(8)}"
 
 
 def jittered(pause_s: float) -> float:
@@ -137,7 +141,10 @@ class Transport:
         while True:
             began_at = clock()
             url, answering = answering or self.nodes.pick(lane, tried, began_at, wary=not probes), None
-            attempt, was_silent = self._attempt(url, quiet_s, hold_s, probes), False
+            try:
+                attempt, was_silent = self._attempt(url, quiet_s, hold_s, probes), False
+            except Refused as refusal:  # The proxy that is set for this URL cannot be used.
+                raise (in_doubt(refusal) if tried else refusal) from None
             if self.nodes.asking and url in self.nodes.urls:
                 attempt.headers[NODES_HEADER] = ""
             try:
@@ -198,12 +205,16 @@ class Transport:
         """
         clock, asked = asyncio.get_running_loop().time, [silent]
         waiting: dict[asyncio.Task[bytes], str] = {}
+
+        async def ask(url: str) -> bytes:
+            return await self._attempt(url, QUIET_S).read("GET", path)
+
         try:
             while (has_more := len(asked) <= min(MOST_ASKED, len(self.nodes) - 1)) or waiting:
                 if has_more:
                     self.nodes.avoid(asked[-1], clock())
                     asked.append(url := self.nodes.pick(lane, asked, clock()))
-                    waiting[asyncio.create_task(self._attempt(url, QUIET_S).read("GET", path))] = url
+                    waiting[asyncio.create_task(ask(url))] = url
                 await asyncio.wait(waiting, timeout=DOUBT_S, return_when=asyncio.FIRST_COMPLETED)
                 for task in [task for task in waiting if task.done()]:
                     url = waiting.pop(task)

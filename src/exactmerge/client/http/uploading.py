@@ -1,23 +1,31 @@
 """Sends bytes to the cluster. A cut upload goes on from where it stopped, through any node."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
+from typing import TypeVar
 
-from exactmerge.client.http.attempt import Attempt
+from exactmerge.client.http.attempt import Attempt, Postponed
 from exactmerge.client.http.body import BYTES
 from exactmerge.client.http.body import Body as Body
 from exactmerge.client.http.tasks import Progress
 from exactmerge.client.http.transport import Transport, in_doubt, parse, route
 from exactmerge.client.http.versions import is_called_down
-from exactmerge.errors import Refused, Unavailable
+from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import UploadState
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
-from exactmerge.formats.pack import Buffer
+from exactmerge.formats.pack import Buffer, digest
 from exactmerge.formats.review import METRICS_HEADER, Metrics
 
+T = TypeVar("T")
 HOLD_S = 20.0  # for which a node may keep an upload waiting until it has room
+
+
+class Lost(ExactMergeError):
+    """The adapter is accepted in another coding, of which the cluster has no copy. Only those bytes will do."""
+
+    code = "lost"
 
 
 async def send_upload(
@@ -71,4 +79,26 @@ async def send_upload(
                 raise Unavailable(str(refusal), "resume") from None
             raise (in_doubt(refusal) if unsure else refusal) from None
 
-    return await transport.call(judged, hold_s=HOLD_S)
+    return await transport.call(_unless_lost(judged), hold_s=HOLD_S)
+
+
+async def find_receipt(transport: Transport, model: str, round: int, adapter: str) -> Receipt | None:
+    """Of the upload with this `adapter_name`, in any coding. None if the round is open and does not have it yet."""
+    path = route("models", model, "rounds", round, "uploads", digest(adapter.encode()), adapter=adapter)
+
+    async def action(attempt: Attempt) -> Receipt | None:
+        return parse(await attempt.read("GET", path), UploadState).receipt
+
+    return await transport.call(_unless_lost(action))
+
+
+def _unless_lost(action: Callable[[Attempt], Awaitable[T]]) -> Callable[[Attempt], Awaitable[T]]:
+    async def ended_if_lost(attempt: Attempt) -> T:
+        try:
+            return await action(attempt)
+        except Postponed as error:
+            if error.code == Lost.code:
+                raise Lost(str(error)) from None
+            raise
+
+    return ended_if_lost

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.download import Span
-from exactmerge.client.http.transport import Transport, parse, route
+from exactmerge.client.http.transport import Transport, parse, past_caches, route
 from exactmerge.errors import Damaged, ExactMergeError
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Kind, Manifest, Origin, Piece
@@ -99,9 +99,13 @@ async def wait_for_version(
 
 
 async def get_document(transport: Transport, path: str, expected: str | None) -> bytes:
+    asked = path
+
     async def action(attempt: Attempt) -> bytes:
-        data = await attempt.read("GET", path)
+        nonlocal asked
+        data = await attempt.read("GET", asked)
         if expected is not None and digest(data) != expected:
+            asked = past_caches(path)
             raise Damaged(f"{path} does not match its hash")
         return data
 

@@ -30,14 +30,14 @@ def checked_metrics(metrics: Mapping[str, Any] | None) -> Metrics:
     return checked
 
 
-def warn_unless_private(latest: Latest, metrics: Metrics) -> None:
+def objection_to_plain(latest: Latest, metrics: Metrics) -> str | None:
     """Whether an adapter was trained with noise does not show in it, so the site is taken at its word."""
-    if (asked := asked_epsilon(latest.settings)) is not None and EPSILON not in metrics:
-        log.warning(
-            "the admin's settings ask for an epsilon of %s, and a push adds no noise. Use `train --epsilon`, "
-            "or, if this adapter was trained privately, send what was spent as the metric epsilon",
-            quote(asked),
-        )
+    if (asked := asked_epsilon(latest.settings)) is None or EPSILON in metrics:
+        return None
+    return (
+        f"the admin's settings ask for an epsilon of {quote(asked)}, and a push adds no noise. Use `train --epsilon`, "
+        "or, if this adapter was trained privately, send what was spent as the metric epsilon"
+    )
 
 
 def warn_of_new_code(layout: Layout, base: Path) -> None:

@@ -1,15 +1,16 @@
-"""The uploads that a site keeps until their round is published, in case the cluster loses every copy."""
+"""The uploads that a site keeps until their round is published, in case the cluster loses every copy.
 
-import mmap
+A file is called MODEL_ID-ROUND.NAME, or ROUND.NAME if a release before 0.6.0 wrote it.
+"""
+
 import time
-from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from exactmerge.client.files import DRAFT, sync, write_whole
+from exactmerge.client.files import DRAFT, read_whole, sync, write_whole
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import Buffer, Header
@@ -22,14 +23,15 @@ class Outbox:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
 
-    def _path(self, round: int, name: str) -> Path:
-        return self.folder / f"{round}.{name}"
+    def _paths(self, round: int, name: str = "?" * 64) -> list[Path]:
+        """Of any model, since a name is a hash."""
+        return [*sorted(self.folder.glob(f"*-{round}.{name}")), *self.folder.glob(f"{round}.{name}")]
 
     def names(self, round: int) -> list[str]:
-        return sorted(path.name.partition(".")[2] for path in self.folder.glob(f"{round}.{'?' * 64}"))
+        return [path.name.partition(".")[2] for path in self._paths(round)]
 
     def find(self, wanted: Cover, exact: bool) -> str | None:
-        """The name of a whole upload of the same adapter with the same cover, however it was coded."""
+        """The name of a whole and durable upload of the same adapter with the same cover, however it was coded."""
         round = wanted.version + 1
         for name in self.names(round):
             with suppress(Damaged, Refused):
@@ -40,46 +42,45 @@ class Outbox:
                 if replace(plain, factors=factors_digest(header, cover)) == wanted and not (
                     exact and cover.rounding_error
                 ):
+                    sync(self.folder)  # The push that wrote it may have been killed just before this.
                     return name
         return None
 
-    def keep(self, round: int, name: str, buffers: Sequence[Buffer]) -> None:
-        """It outlasts a kill. Until `syncing` has ended, a power cut may leave it damaged."""
-        write_whole(self._path(round, name), buffers, durable=False, mode=0o600)
-        sync(self.folder)
-
-    @contextmanager
-    def syncing(self, round: int, name: str) -> Iterator[None]:
-        """If the block succeeds, the upload is then durable. The disk writes it meanwhile, so no link waits for it."""
-        with ThreadPoolExecutor(1, "sync") as thread:
-            synced = thread.submit(sync, self._path(round, name))
-            yield
-        with suppress(FileNotFoundError):  # Another process of this site has discarded it.
-            synced.result()
+    def keep(self, model_id: str, round: int, name: str, buffers: Sequence[Buffer]) -> None:
+        write_whole(self.folder / f"{model_id}-{round}.{name}", buffers, mode=0o600)
 
     def read(self, round: int, name: str) -> memoryview:
         """The whole pack, checked."""
+        if not (paths := self._paths(round, name)):
+            raise Damaged(f"{self.folder} has no copy of it")
         try:
-            with open(self._path(round, name), "rb") as file:
-                data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-        except (FileNotFoundError, ValueError) as error:
-            raise Damaged(f"{self.folder} has no copy of it") from error
+            data = read_whole(paths[0])
+        except OSError as error:
+            raise Damaged(f"the copy in {self.folder} cannot be read: {error}") from error
         header = Header.parse(data, name)
         for part, size in enumerate(header.sizes):
             header.check(part, data[header.offsets[part] :][:size])
         return data[: header.total_size]
 
     def discard(self, round: int, name: str) -> None:
-        self._path(round, name).unlink(missing_ok=True)
+        for path in self._paths(round, name):
+            path.unlink(missing_ok=True)
 
-    def discard_published(self, version: int) -> None:
+    def adopt(self, model_id: str) -> None:
+        """Give this model the uploads that name none."""
         for path in self.folder.iterdir():
-            round = path.name.partition(".")[0]
+            if path.suffix != DRAFT and path.stem.isdecimal():
+                with suppress(FileNotFoundError):
+                    path.rename(path.with_name(f"{model_id}-{path.name}"))
+
+    def discard_published(self, model_id: str, version: int) -> None:
+        for path in self.folder.iterdir():
+            owner, _, round = path.stem.rpartition("-")
             try:
                 if path.suffix == DRAFT:
                     if time.time() - path.stat().st_mtime > ABANDONED_S:
                         path.unlink()
-                elif round.isdecimal() and int(round) <= version:
+                elif owner == model_id and round.isdecimal() and int(round) <= version:
                     path.unlink()
             except FileNotFoundError:
                 continue  # Another process of this site was quicker.

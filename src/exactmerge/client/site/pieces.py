@@ -6,14 +6,11 @@ stay in memory, since a file costs more than applying them does.
 """
 
 import contextlib
-import mmap
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from pathlib import Path
 
-import numpy as np
-
-from exactmerge.client.files import write_whole
+from exactmerge.client.files import read_whole, write_whole
 from exactmerge.client.http.download import Span
 from exactmerge.client.http.versions import Version
 from exactmerge.errors import Damaged
@@ -25,7 +22,6 @@ TRACE = "trace"
 PATCHES = ("patch", "head_patch")
 SHORT_BYTES = MIB // 8  # of a patch
 MOST_HELD = 512  # short patches
-MAP_BYTES = MIB  # A shorter file is quicker to copy than to map.
 
 
 def name_of(span: Span) -> str:
@@ -50,15 +46,6 @@ def origin_name(origin_digest: str) -> str:
     return f"origin.{origin_digest}"
 
 
-def _copied(descriptor: int) -> memoryview:
-    with open(descriptor, "rb", closefd=False) as file:
-        return np.fromfile(file, np.uint8).data
-
-
-def _mapped(descriptor: int) -> memoryview:
-    return memoryview(mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ))
-
-
 class Pieces:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
@@ -77,22 +64,10 @@ class Pieces:
 
     def read(self, name: str, check: bool = True) -> memoryview:
         """A copy in memory, to be read only. A damaged file is deleted."""
-        return self._load(name, check, _copied)
-
-    def map(self, name: str, check: bool = True) -> memoryview:
-        """Like `read`, for brief use: it copies no large file."""
-        return self._load(name, check, _mapped)
-
-    def _load(self, name: str, check: bool, load_large: Callable[[int], memoryview]) -> memoryview:
         if (held := self._held.get(name)) is not None:
             return memoryview(held)
         try:
-            descriptor = os.open(f"{self.folder}/{name}", os.O_RDONLY)
-            try:
-                size = os.fstat(descriptor).st_size
-                data = memoryview(os.read(descriptor, size)) if size < MAP_BYTES else load_large(descriptor)
-            finally:
-                os.close(descriptor)
+            data = read_whole(f"{self.folder}/{name}")
         except OSError as error:
             self.discard([name])
             raise Damaged(f"cannot read {self.folder / name}: {error}") from error
@@ -106,7 +81,7 @@ class Pieces:
         for path in self.folder.glob(f"*.{item}.*"):
             if not path.name.startswith(TRACE):
                 with contextlib.suppress(Damaged):
-                    self.map(path.name)
+                    self.read(path.name)
 
     def hold(self, span: Span, buffers: Iterable[Buffer]) -> bool:
         """Keep a piece that has been checked in memory, if it is a short patch and there is room."""

@@ -163,7 +163,7 @@ class Pull:
 
     def _finish_chunk(self, span: Span) -> None:
         if self._output:
-            self._output.fixed(span.item, partial(self._pieces.map, name_of(span)))
+            self._output.fixed(span.item, partial(self._pieces.read, name_of(span)))
         self._chunks_left.remove(span.item)
 
     def _finish_matrix(self, matrix: int, ways: Ways) -> None:

@@ -63,7 +63,8 @@ class Rebuilder:
         return Rebuilt(Shared(self.base(matrix), grid), head, moved)
 
     def base(self, matrix: int) -> Array:
-        return as_matrix(self._pieces.map(name_of(self._version.spans("base")[matrix])), self._layout.matrices[matrix])
+        data = self._pieces.read(name_of(self._version.spans("base")[matrix]))
+        return as_matrix(data, self._layout.matrices[matrix])
 
     def head(self, matrix: int, way: Way) -> Head:
         wanted, (source, *patches) = self._version.spans("head")[matrix], way.names
@@ -86,7 +87,7 @@ class Rebuilder:
         traces: dict[Span, bytes] = {}
         writes = self._writes(matrix, way)
         with self._using(way):
-            data = self._pieces.map(way.names[0], check=False)
+            data = self._pieces.read(way.names[0], check=False)
             grid = decode_grid(data, *shape, matrix) if whole else parse_plain_grid(data, *shape)
             for spans in _in_passes(way.patches):
                 datas = [self._pieces.read(name_of(span), check=False) for span in spans]

@@ -1,28 +1,35 @@
 """Codes a site's update and sends it. The outbox keeps it from before its first byte until its round is over."""
 
 import contextlib
+import logging
 import math
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
 
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import in_doubt
-from exactmerge.client.http.uploading import send_upload
+from exactmerge.client.http.uploading import Lost, find_receipt, send_upload
 from exactmerge.client.http.versions import get_latest
 from exactmerge.client.site.history import Sent
-from exactmerge.client.site.notes import warn_unless_private
+from exactmerge.client.site.notes import objection_to_plain
+from exactmerge.client.site.pushes import Pushed
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.workers import in_runs, useful_threads
 from exactmerge.codec.upload import Draft
-from exactmerge.errors import ExactMergeError, Refused
+from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.review import Metrics
 from exactmerge.formats.upload import Cover, adapter_name
+
+log = logging.getLogger(__name__)
+
+RECODED = ("tolerance", "upgrade")  # Refusals of the bytes, and not of the adapter.
 
 
 def _long_past(version: int) -> ExactMergeError:
@@ -55,6 +62,31 @@ def send_pack(
                 adapter=adapter,
             )
         )
+
+
+@dataclass(frozen=True)
+class _Offer:
+    draft: Draft
+    start: Unfolded
+    stamp: Stamp
+    metrics: Metrics
+    saved_as: str | None
+
+    @property
+    def round(self) -> int:
+        return self.stamp.version + 1
+
+    @property
+    def origin(self) -> str:
+        return self.start.published.manifest.origin
+
+    @property
+    def sent(self) -> Sent:
+        return Sent(self.draft.cover.factors, self.draft.cover.site)
+
+    @property
+    def adapter(self) -> str:
+        return adapter_name(self.draft.cover.factors, self.draft.cover.examples)
 
 
 class Sender:
@@ -99,63 +131,133 @@ class Sender:
         stamp: Stamp,
         metrics: Metrics,
         exact: bool,
+        saved_as: str | None = None,
     ) -> Receipt:
-        round, outbox = cover.version + 1, self._workspace.outbox
-
-        def was_sent() -> bool:
-            """The history is durable before an upload's first byte leaves. The outbox is not."""
-            return Sent(draft.cover.factors, cover.site) in self._workspace.history().sent
-
-        def attempt(name: str, buffers: Sequence[Buffer], tried_before: bool) -> Receipt:
-            sent = Sent(draft.cover.factors, cover.site)
-            adapter = adapter_name(sent.factors, cover.examples)
-            is_new = not was_sent()
+        """`saved_as` is the digest of the adapter's files, if it came from a folder."""
+        with self._pushing(stamp), in_runs(useful_threads(start.layout)) as spread:
+            draft = Draft(cover, records, start.layout, spread)
+            offer = _Offer(draft, start, stamp, metrics, saved_as)
             try:
-                self._workspace.remember(lambda history: history.sending(sent, cover.vouched))
-                with outbox.syncing(round, name):
-                    receipt = send_pack(self._client, self._model, round, name, buffers, tried_before, metrics, adapter)
+                return self._offer(offer, cover, records, exact)
             except Refused as refusal:
-                outbox.discard(round, name)
-                if is_new:
-                    self._workspace.remember(lambda history: history.without(sent))
                 if refusal.code == "duplicate":  # The round may be waiting for the upload that did count.
                     with contextlib.suppress(ExactMergeError):
                         self._latest()
-                raise
-            if receipt.upload != name:  # The same adapter is accepted already, in another coding.
-                outbox.discard(round, name)
-            self._workspace.remember(lambda history: history.saw(cover.version))
-            return receipt
+                raise in_doubt(refusal) if self._may_have_left(offer) else refusal from None
+
+    def receipt_despite(self, refusal: Refused, earlier: Sequence[Pushed]) -> Receipt:
+        """An adapter that an earlier push may have brought in is called refused only if none did, and none can."""
+        for pushed in earlier:
+            with disk_errors(self._workspace.folder, "this push"):
+                receipt = self._outcome(pushed.round, pushed.adapter, refusal)
+            if receipt:
+                log.warning("this adapter was accepted into round %d before, and counts only there", receipt.round)
+                return receipt
+        raise refusal
+
+    def _outcome(self, round: int, adapter: str, refusal: Refused, was_sent: bool = True) -> Receipt | None:
+        """Of an earlier push, now that `refusal` stops this one. None if it did not count, and never will."""
+        try:
+            receipt = self._client.run(find_receipt(self._client.transport, self._model, round, adapter))
+        except Lost:
+            return self._resend(round)
+        except Refused as answer:
+            if was_sent and (outcome := in_doubt(answer)) is not answer:
+                raise outcome from None
+            return None
+        if receipt is None and was_sent:
+            message = f"{refusal}. An earlier push of this adapter has no receipt, and may yet count in round {round}"
+            raise ExactMergeError(message, "unknown")
+        return receipt
+
+    def _offer(self, offer: _Offer, cover: Cover, records: Sequence[Factors | None], exact: bool) -> Receipt:
+        start, outbox = offer.start, self._workspace.outbox
 
         def head_of(matrix: int) -> Head:
             return start.start_of(matrix, factors.start_rank if (factors := records[matrix]) else 0)
 
-        with self._pushing(stamp), in_runs(useful_threads(start.layout)) as spread:
-            draft = Draft(cover, records, start.layout, spread)
-            # An earlier attempt may have counted, so it goes first even if the tolerance has changed since.
-            if outbox.names(round) and (kept := outbox.find(draft.cover, exact)):
-                try:
-                    return attempt(kept, [outbox.read(round, kept)], tried_before=True)
-                except Refused as refusal:
-                    if refusal.code not in ("tolerance", "upgrade"):
-                        raise
+        now = self._client.run(get_latest(self._client.transport, self._model))
+        if objection := objection_to_plain(now, offer.metrics):
+            return self._withhold(offer, now, Refused(objection, "not_private"))
+        # An earlier attempt may have counted, so it goes first even if the tolerance has changed since.
+        if outbox.names(offer.round) and (kept := outbox.find(offer.draft.cover, exact)):
             try:
-                now = self._client.run(get_latest(self._client.transport, self._model))
+                return self._attempt(offer, kept, [outbox.read(offer.round, kept)], is_repeat=True)
             except Refused as refusal:
-                raise in_doubt(refusal) if was_sent() else refusal from None
-            warn_unless_private(now, metrics)
-            tolerance, largest_updates = 0.0, []
-            if not exact:
-                tolerance, largest = now.upload_tolerance, now.max_update or math.inf
-                largest_updates = [largest * start.origin.update_scale(matrix) for matrix in range(len(records))]
-            try:
-                header, buffers = draft.code(head_of, tolerance, largest_updates)
-                self._workspace.earlier.note(start, stamp)
-                self._workspace.earlier.check(records, start, stamp, cover.vouched)
-            except Refused as refusal:
-                raise _long_past(cover.version) if refusal.code == "not_found" else refusal from None
-            outbox.keep(round, header.name, buffers)
-            return attempt(header.name, buffers, was_sent())
+                if refusal.code not in RECODED:
+                    raise
+        tolerance, largest = (0.0, None) if exact else (now.upload_tolerance, now.max_update or math.inf)
+        largest_updates = [largest * start.origin.update_scale(at) for at in range(len(records))] if largest else []
+        try:
+            header, buffers = offer.draft.code(head_of, tolerance, largest_updates)
+            self._workspace.earlier.note(start, offer.stamp)
+            self._workspace.earlier.check(records, start, offer.stamp, cover.vouched)
+        except Refused as refusal:
+            raise _long_past(cover.version) if refusal.code == "not_found" else refusal from None
+        outbox.keep(start.origin.model_id, offer.round, header.name, buffers)
+        try:
+            return self._attempt(offer, header.name, buffers, self._was_sent(offer))
+        except Refused as refusal:
+            if refusal.code != "tolerance" or self._latest().upload_tolerance >= tolerance:
+                raise
+        del buffers
+        return self._offer(offer, cover, records, exact)  # The admin lowered the tolerance while it was on its way.
+
+    def _withhold(self, offer: _Offer, now: Latest, refusal: Refused) -> Receipt:
+        """Nothing is sent, and a repeat still learns what became of the earlier push."""
+        was_sent = self._may_have_left(offer)
+        may_have_counted = was_sent or (now.receipt and now.receipt.round >= offer.round)
+        if may_have_counted and (receipt := self._outcome(offer.round, offer.adapter, refusal, was_sent)):
+            return receipt
+        raise refusal
+
+    def _was_sent(self, offer: _Offer) -> bool:
+        return offer.sent in self._workspace.history(offer.origin).sent
+
+    def _may_have_left(self, offer: _Offer) -> bool:
+        """Early releases noted an upload only by keeping it."""
+        return self._was_sent(offer) or self._workspace.outbox.find(offer.draft.cover, exact=False) is not None
+
+    def _attempt(self, offer: _Offer, name: str, buffers: Sequence[Buffer], is_repeat: bool) -> Receipt:
+        workspace, cover, round = self._workspace, offer.draft.cover, offer.round
+        pushed = Pushed(offer.saved_as or "", offer.start.origin.model_id, cover.site, round, offer.adapter)
+        try:
+            workspace.remember(lambda history: history.sending(offer.sent, cover.vouched), offer.origin)
+            if offer.saved_as:
+                workspace.pushes.add(pushed)
+            receipt = send_pack(
+                self._client, self._model, round, name, buffers, is_repeat, offer.metrics, offer.adapter
+            )
+        except Lost:
+            workspace.outbox.discard(round, name)
+            receipt = self._resend(round)
+        except Refused as refusal:
+            # The refusal of a repeat may be another cluster's, or be about this call, while the upload counts.
+            if not is_repeat or refusal.code in RECODED:
+                workspace.outbox.discard(round, name)
+            if not is_repeat:
+                workspace.remember(lambda history: history.without(offer.sent), offer.origin)
+                workspace.pushes.remove(pushed)
+            raise
+        if receipt.upload != name:  # The same adapter is accepted already, in another coding.
+            workspace.outbox.discard(round, name)
+        workspace.remember(lambda history: history.saw(cover.version), offer.origin)
+        return receipt
+
+    def _resend(self, round: int) -> Receipt:
+        """The site's accepted upload, which the cluster has lost."""
+        receipt = self._client.run(get_latest(self._client.transport, self._model)).receipt
+        if receipt is None or receipt.round != round:
+            raise Unavailable(f"this site's upload for round {round} changed during the push; try again", Lost.code)
+        try:
+            kept = self._workspace.outbox.read(round, receipt.upload)
+        except Damaged as error:
+            raise Unavailable(
+                f"this adapter is accepted into round {round}, but the cluster can reach no copy of that upload, and "
+                f"{error}. Run `exactmerge wait` in the folder that first pushed it, or ask the admin to drop it",
+                Lost.code,
+            ) from None
+        return send_pack(self._client, self._model, round, receipt.upload, [kept], tried_before=True)
 
     def _published(self, number: int, manifest: str) -> Unfolded:
         return Unfolded.load(self._client, self._workspace.pieces, self._model, number, manifest)

@@ -3,12 +3,12 @@
 import contextlib
 import functools
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
 
 from exactmerge.arithmetic.types import Factors
-from exactmerge.checkpoints.adapter import read_adapter, weights_path
+from exactmerge.checkpoints.adapter import Adapter, read_adapter, weights_path
 from exactmerge.checkpoints.config import check_saved_config
 from exactmerge.checkpoints.model_card import check_loaded_base
 from exactmerge.checkpoints.stamp import Stamp
@@ -21,6 +21,7 @@ from exactmerge.client.site.changes import Changes, Each
 from exactmerge.client.site.folding import Folding, Scaling
 from exactmerge.client.site.notes import checked_metrics, warn_of_new_code
 from exactmerge.client.site.pulling import Output, Pull
+from exactmerge.client.site.pushes import saved_digest
 from exactmerge.client.site.sending import Sender
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.watching import Heard, Watcher
@@ -28,7 +29,7 @@ from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.units import whole_number
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Latest
-from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.names import named_in
 from exactmerge.formats.review import Refusal, Setting
 from exactmerge.formats.upload import Cover
@@ -45,6 +46,7 @@ class Start:
     adapter: Path | None  # None at rank 0, where the site makes a fresh adapter
     stamp: Stamp
     downloaded_bytes: int = 0
+    settings: dict[str, Setting] = field(default_factory=dict, compare=False)  # the admin's, as the pull began
 
 
 class Site(Client):
@@ -114,16 +116,16 @@ class Site(Client):
         scaling = Scaling(alpha, bool(rslora))
         scaling.check(rank)
 
-        def fold(version: Unfolded, kept: Sequence[int]) -> Start:
+        def fold(version: Unfolded, latest: Latest) -> Start:
             stamp = version.stamp(rank, targets)
             warn_of_new_code(version.layout, self.workspace.base)
             with self.workspace.new_start(stamp) as folder:
                 folding = Folding(folder, self.workspace.base, version.layout, stamp, scaling)
-                downloaded_bytes = self._update(version, kept, folding)
+                downloaded_bytes = self._update(version, latest.kept, folding)
                 folding.finish()
                 self.workspace.earlier.note(version, stamp)
             adapter = self.workspace.adapter if rank else None
-            return Start(version.version, self.workspace.base, adapter, stamp, downloaded_bytes)
+            return Start(version.version, self.workspace.base, adapter, stamp, downloaded_bytes, latest.settings)
 
         return self._take(fold, rank, wait, timeout)
 
@@ -141,10 +143,10 @@ class Site(Client):
         """
         held = [since]
 
-        def update(version: Unfolded, kept: Sequence[int]) -> Unfolded:
+        def update(version: Unfolded, latest: Latest) -> Unfolded:
             # A second try follows one that handed on some matrices of another version.
             earlier = held.pop() if held else None
-            self._update(version, kept, Changes(version, earlier, each) if each else None)
+            self._update(version, latest.kept, Changes(version, earlier, each) if each else None)
             return version
 
         return self._take(update, None, wait, timeout)
@@ -173,17 +175,17 @@ class Site(Client):
                 "name the folder that the pull used",
                 "wrong_start",
             )
-        version = self._sender().started_from(stamp)
-        learnt, folded = version.published.manifest.learnt, functools.partial(version.folded, stamp=stamp)
-        read = read_adapter(folder, version.layout, stamp, folded, version.tensor, assume_start, learnt, version.head)
-        check_tokenizer(folder, self.workspace.base)
-        check_saved_config(folder, self.workspace.base)
-        if not assume_start:
-            check_loaded_base(folder, self.workspace.base, version.layout, learnt, folded)
-        if not (read.stamped or assume_start):
-            self._check_saved_at(folder, stamp.version, bool(learnt))
-        cover = Cover(self.name, stamp.version, stamp.manifest, examples, read.stamped, assume_start)
-        return self._sender().send(cover, read.records, version, stamp, metrics, exact)
+        sender = self._sender()
+        version, saved_as = sender.started_from(stamp), saved_digest(folder)
+        with disk_errors(self.workspace.folder, "this push"):
+            earlier = self.workspace.pushes.of(saved_as, stamp.model_id, self.name, examples)
+        try:
+            read = self._read_checked(folder, version, stamp, assume_start)
+            earlier = [pushed for pushed in earlier if pushed.round != stamp.version + 1]  # The cluster judges that.
+            cover = Cover(self.name, stamp.version, stamp.manifest, examples, read.stamped, assume_start)
+            return sender.send(cover, read.records, version, stamp, metrics, exact, saved_as)
+        except Refused as refusal:
+            return sender.receipt_despite(refusal, earlier)
 
     def push_factors(
         self,
@@ -210,17 +212,29 @@ class Site(Client):
     def _sender(self) -> Sender:
         return Sender(self, self.workspace, self.model, self.latest)
 
-    def _check_saved_at(self, adapter: Path, version: int, has_learnt: bool) -> None:
+    def _read_checked(self, folder: Path, version: Unfolded, stamp: Stamp, assume_start: bool) -> Adapter:
+        learnt, folded = version.published.manifest.learnt, functools.partial(version.folded, stamp=stamp)
+        read = read_adapter(folder, version.layout, stamp, folded, version.tensor, assume_start, learnt, version.head)
+        check_tokenizer(folder, self.workspace.base)
+        check_saved_config(folder, self.workspace.base)
+        if not assume_start:
+            check_loaded_base(folder, self.workspace.base, version.layout, learnt, folded)
+        if not (read.stamped or assume_start):
+            self._check_saved_at(folder, version.published.manifest)
+        return read
+
+    def _check_saved_at(self, adapter: Path, start: Manifest) -> None:
+        saved_ns = weights_path(adapter).stat().st_mtime_ns
         try:
-            self.workspace.history().check_saved_at(weights_path(adapter).stat().st_mtime_ns, version, has_learnt)
+            self.workspace.history(start.origin).check_saved_at(saved_ns, start.version, bool(start.learnt))
         except Refused:
             # In a new folder this may repeat a push that counted. The cluster gives its receipt, and takes no other.
             receipt = self.latest().receipt
-            if not receipt or receipt.round != version + 1:
+            if not receipt or receipt.round != start.version + 1:
                 raise
 
     def _take(
-        self, use: Callable[[Unfolded, Sequence[int]], T], rank: int | None, wait: bool, timeout: float | str | None
+        self, use: Callable[[Unfolded, Latest], T], rank: int | None, wait: bool, timeout: float | str | None
     ) -> T:
         latest = self._watcher().wait(None, timeout) if wait else self.latest()
         with disk_errors(self.workspace.folder, "this pull"), self.workspace.pulling():
@@ -229,14 +243,14 @@ class Site(Client):
             while True:
                 try:
                     version = Unfolded.load(self, self.workspace.pieces, self.model, latest.version, latest.manifest)
-                    result = use(version, latest.kept)
+                    result = use(version, latest)
                 except Refused as refusal:
                     # A version can expire during a slow pull. What has arrived still serves the next try.
                     if refusal.code != "not_found" or (newer := self.latest()).kept == latest.kept:
                         raise
                     latest = newer
                 else:
-                    self.workspace.note_pull(latest.version, rank)
+                    self.workspace.note_pull(version.published.manifest.origin, latest.version, rank)
                     return result
 
     def _update(self, version: Unfolded, kept: Sequence[int], output: Output | None) -> int:

@@ -18,8 +18,9 @@ from exactmerge.client.site.sending import send_pack
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.units import seconds
-from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
+from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
+from exactmerge.formats.manifest import Manifest, Receipt
 
 log = logging.getLogger(__name__)
 
@@ -32,7 +33,12 @@ class Heard:
     """What a site has been told already."""
 
     teller: Teller = field(default_factory=Teller)
-    unsendable: str | None = None  # an upload that the cluster asks for, and the outbox has lost
+    unsendable: str | None = None  # an upload that the cluster asks for, and that could not be sent
+
+
+def _sit_out(error: Unavailable, deadline: float) -> None:
+    log.warning("%s; still waiting", error)
+    time.sleep(max(0.0, min(PAUSE_S, deadline - time.monotonic())))
 
 
 class Watcher:
@@ -40,63 +46,86 @@ class Watcher:
         self._client, self._workspace, self._model, self._heard = client, workspace, model, heard
 
     def latest(self) -> Latest:
+        return self._take_in(self._ask())
+
+    def _ask(self, seen: int | None = None) -> Latest:
+        return self._client.run(get_latest(self._client.transport, self._model, seen))
+
+    def _take_in(self, latest: Latest) -> Latest:
+        """Every answer goes through here. It gives way to a later one if its version has expired, or is too old."""
         with disk_errors(self._workspace.folder, "this site"):
-            latest = self._client.run(get_latest(self._client.transport, self._model))
             self._workspace.create()
-            origin = self._published(latest.version, latest.manifest).published.manifest.origin
-            history = self._workspace.history()
-            if history.origin != origin:
-                if history.origin is not None:
-                    log.warning("%s was used for another model or cluster; starting afresh", self._workspace.folder)
-                fresh = History(origin=origin, reused=history.origin is not None)
-                self._workspace.remember(lambda old: old if old.origin == origin else fresh)
-            elif latest.version < (history.seen or 0):
-                # `seen` is sent only now that the model is known to be the one that it was seen of.
-                latest = self._client.run(get_latest(self._client.transport, self._model, history.seen))
-            elif history.seen_manifest and history.seen in latest.kept and history.seen != latest.version:
-                self._say_if_made_anew(history.seen, history.seen_manifest, latest)
-            return self._heed(latest)
+            while True:
+                try:
+                    version = self._published(latest.version, latest.manifest)
+                except Refused as refusal:
+                    if refusal.code != "not_found" or (newer := self._ask()).manifest == latest.manifest:
+                        raise
+                    latest = newer
+                    continue
+                manifest, model_id = version.published.manifest, version.origin.model_id
+                self._workspace.turn_to(manifest.origin, model_id)
+                history = self._workspace.history(manifest.origin)
+                if latest.version >= (history.seen or 0):
+                    break
+                latest = self._ask(history.seen)  # Only now is the model known to be the one that it was seen of.
+            if self._was_undone(history, manifest, latest):  # The site may go on, since this number is new to it.
+                log.warning(
+                    "the cluster was restored to an earlier state: version %d does not build on the version %d that "
+                    "this site saw, and uploads that it accepted before the restore may not be in it",
+                    latest.version,
+                    history.seen,
+                )
+            self._remember(latest, manifest.origin)
+            self._workspace.outbox.discard_published(model_id, latest.version)
+            self._heard.teller.tell(latest)
+            if latest.resend and latest.receipt:
+                self._resend(latest.receipt)
+            return latest
 
-    def _say_if_made_anew(self, seen: int, manifest: str, latest: Latest) -> None:
-        """The site may go on, since the newest version has a number that is new to it."""
-        now: str | None = manifest
-        if seen == latest.version - 1:
-            now = self._published(latest.version, latest.manifest).published.manifest.parent
-        else:
+    def _was_undone(self, history: History, newest: Manifest, latest: Latest) -> bool:
+        """Whether the version that the site last saw is not among those that the newest builds on."""
+        if history.seen is None or history.seen_manifest is None or history.seen == latest.version:
+            return False
+        if history.seen == latest.version - 1:
+            return newest.parent != history.seen_manifest
+        if history.seen in latest.kept:
             with contextlib.suppress(Refused):  # It has just expired.
-                now = self._client.run(get_version(self._client.transport, self._model, seen)).digest
-        if now != manifest:
-            log.warning(
-                "the cluster was restored to an earlier state: version %d does not build on the version %d that this "
-                "site saw, and uploads that it accepted before the restore may not be in it",
-                latest.version,
-                seen,
-            )
+                kept = self._client.run(get_version(self._client.transport, self._model, history.seen))
+                return kept.digest != history.seen_manifest
+        return False
 
-    def _heed(self, latest: Latest) -> Latest:
+    def _remember(self, latest: Latest, origin: str) -> None:
         nodes = self._client.transport.nodes
         named = (*nodes.urls, *sorted(nodes.spares)) if nodes.spares else ()
-        self._workspace.remember(lambda history: replace(history.saw(latest.version, latest.manifest), nodes=named))
-        self._workspace.outbox.discard_published(latest.version)
-        self._heard.teller.tell(latest)
-        if latest.resend and latest.receipt and latest.receipt.upload != self._heard.unsendable:
-            round, name = latest.receipt.round, latest.receipt.upload
-            log.warning("the cluster has lost this site's upload for round %d; sending it again", round)
-            try:
-                kept = self._workspace.outbox.read(round, name)
-                send_pack(self._client, self._model, round, name, [kept], tried_before=True)
-            except ExactMergeError as error:
-                if isinstance(error, Damaged):
-                    self._heard.unsendable = name
-                log.warning("that failed: %s. Push the same adapter again, or ask an admin to drop it", error)
-        return latest
+        self._workspace.remember(lambda old: replace(old.saw(latest.version, latest.manifest), nodes=named), origin)
+
+    def _resend(self, receipt: Receipt) -> None:
+        is_news = receipt.upload != self._heard.unsendable
+        try:
+            kept = self._workspace.outbox.read(receipt.round, receipt.upload)
+            log.warning("the cluster has lost this site's upload for round %d; sending it again", receipt.round)
+            send_pack(self._client, self._model, receipt.round, receipt.upload, [kept], tried_before=True)
+        except ExactMergeError as error:
+            self._heard.unsendable = receipt.upload
+            if is_news:
+                log.warning(
+                    "the cluster has lost this site's upload for round %d, and sending it again failed: %s. "
+                    "Push the same adapter again, or ask an admin to drop it",
+                    receipt.round,
+                    error,
+                )
 
     def wait(self, after: int | None, timeout: float | str | None) -> Latest:
         deadline = time.monotonic() + (math.inf if timeout is None else seconds(timeout))
-        latest = self.latest()
+        latest = self._first_answer(deadline)
         if after is None:
             pulled = self._workspace.history().last_pulled
             after = max(-1 if pulled is None else pulled, latest.receipt.round - 1 if latest.receipt else -1)
+
+        def is_news(answer: Latest) -> bool:
+            return answer.manifest != latest.manifest or self._heard.teller.has_news(answer)
+
         while latest.version <= after:
             if latest.resend:  # The cluster answers at once for as long as it misses the upload.
                 time.sleep(max(0.0, min(PAUSE_S, deadline - time.monotonic())))
@@ -104,20 +133,27 @@ class Watcher:
             if left_s <= 0:
                 cause = f"round {latest.version + 1} is waiting for {latest.waiting_for}"
                 raise Unavailable(f"version {after + 1} was not published in the time given: {cause}", "timeout")
-            poll = wait_for_version(
-                self._client.transport, self._model, after, latest.version, left_s, self._heard.teller.has_news
-            )
+            poll = wait_for_version(self._client.transport, self._model, after, latest.version, left_s, is_news)
             try:
-                latest = self._client.run(asyncio.wait_for(poll, None if timeout is None else left_s + LATE_S))
+                answer = self._client.run(asyncio.wait_for(poll, None if timeout is None else left_s + LATE_S))
+                latest = self._take_in(answer)
             except TimeoutError:
                 continue
             except Unavailable as error:  # The cluster has answered once, so this is an outage and not a wrong URL.
-                log.warning("%s; still waiting", error)
-                time.sleep(min(PAUSE_S, left_s))
-                continue
-            with disk_errors(self._workspace.folder, "this site"):
-                self._heed(latest)
+                _sit_out(error, deadline)
         return latest
+
+    def _first_answer(self, deadline: float) -> Latest:
+        """In a folder that has never reached a cluster, silence more likely means a wrong URL than an outage."""
+        while True:
+            try:
+                return self.latest()
+            except Unavailable as error:
+                with disk_errors(self._workspace.folder, "this site"):
+                    is_new = self._workspace.history().origin is None
+                if is_new or error.code == "behind" or time.monotonic() >= deadline:
+                    raise
+                _sit_out(error, deadline)
 
     def _published(self, number: int, manifest: str) -> Unfolded:
         return Unfolded.load(self._client, self._workspace.pieces, self._model, number, manifest)

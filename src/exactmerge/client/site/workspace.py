@@ -2,7 +2,8 @@
 
     base -> .exactmerge/current/base          adapter -> .exactmerge/current/adapter
     .exactmerge/current -> starts/NAME        the one link whose replacement switches both
-    .exactmerge/pieces, uploads, earlier, history.json
+    .exactmerge/pieces, uploads, earlier, pushes.json, history.json
+    .exactmerge/history.ORIGIN.json           of each other model that the folder was used for
     set-aside/NAME/                           files that the user put under base or adapter
 
 A start's files are never written again, so a trainer that has mapped them keeps what it loaded.
@@ -15,7 +16,8 @@ import secrets
 import shutil
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import TypeVar
+
+from msgspec.structs import replace
 
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client import files
@@ -25,12 +27,12 @@ from exactmerge.client.site.folding import ADAPTER, BASE
 from exactmerge.client.site.history import History
 from exactmerge.client.site.outbox import Outbox
 from exactmerge.client.site.pieces import Pieces
+from exactmerge.client.site.pushes import Pushes
 from exactmerge.errors import Refused
-from exactmerge.formats.documents import Document, decode, encode
+from exactmerge.formats.documents import Document, encode
 
 log = logging.getLogger(__name__)
 
-D = TypeVar("D", bound=Document)
 PRIVATE = ".exactmerge"
 RECORD = "start.json"
 UNUSED = ".unused"  # ends the name of a start that no user can have reached
@@ -39,13 +41,6 @@ UNUSED = ".unused"  # ends the name of a start that no user can have reached
 class StartRecord(Document, frozen=True):
     stamp: Stamp
     files: Listing
-
-
-def _read(path: Path, kind: type[D]) -> D | None:
-    try:
-        return decode(path.read_bytes(), kind, str(path))
-    except (FileNotFoundError, NotADirectoryError, Refused):
-        return None
 
 
 class Workspace:
@@ -57,30 +52,53 @@ class Workspace:
         self.pieces = Pieces(self._private / "pieces")
         self.outbox = Outbox(self._private / "uploads")
         self.earlier = EarlierStarts(self._private / "earlier")
+        self.pushes = Pushes(self._private / "pushes.json")
 
     def create(self) -> None:
         for folder in (self._starts, self.pieces.folder, self.outbox.folder):
             folder.mkdir(parents=True, exist_ok=True)
 
-    def history(self) -> History:
-        return _read(self._private / "history.json", History) or History()
+    def history(self, origin: str | None = None) -> History:
+        """Of the model with this origin, or by default of the one that the folder was last used for."""
+        return files.read_document(self._history_file(origin), History) or History()
 
-    def remember(self, change: Callable[[History], History]) -> None:
+    def remember(self, change: Callable[[History], History], origin: str | None = None) -> None:
         with files.locked(self._private / "history.lock"):
-            before = self.history()
+            before = self.history(origin)
             if (after := change(before)) != before:
-                files.write_whole(self._private / "history.json", [encode(after)])
+                files.write_whole(self._history_file(origin), [encode(after)])
 
-    def note_pull(self, version: int, rank: int | None) -> None:
+    def turn_to(self, origin: str, model_id: str) -> None:
+        """Make this the folder's model. What another one has shown and been sent is kept for its return."""
+        with files.locked(self._private / "history.lock"):
+            last = self.history()
+            if last.origin in (origin, None):
+                self.outbox.adopt(model_id)
+            if last.origin == origin:
+                return
+            turned, held = replace(self.history(origin), origin=origin), self.stamp()
+            if last.origin is not None and not (turned.pulls and (held is None or held.model_id == model_id)):
+                turned = replace(turned, pulls=(), reused=True)
+            if last.origin is not None:
+                log.warning("%s was used for another model or cluster; starting afresh", self.folder)
+                files.write_whole(self._private / f"history.{last.origin}.json", [encode(last)])
+            files.write_whole(self._history_file(None), [encode(turned)])
+
+    def _history_file(self, origin: str | None) -> Path:
+        if origin is None or self.history().origin in (origin, None):
+            return self._private / "history.json"
+        return self._private / f"history.{origin}.json"
+
+    def note_pull(self, origin: str, version: int, rank: int | None) -> None:
         """`rank` is None for a version that was only fetched."""
         # This is compared with the times of saved files, and a network disk's clock is not this machine's.
         (self._private / "pull.lock").touch()
         now_ns = (self._private / "pull.lock").stat().st_mtime_ns
-        self.remember(lambda history: history.pulled(version, now_ns, rank))
+        self.remember(lambda history: history.pulled(version, now_ns, rank), origin)
 
     def stamp(self) -> Stamp | None:
         """Of what `base` and `adapter` now hold."""
-        record = _read(self._current / RECORD, StartRecord)
+        record = files.read_document(self._current / RECORD, StartRecord)
         return record.stamp if record else None
 
     @contextlib.contextmanager
@@ -96,7 +114,8 @@ class Workspace:
     @contextlib.contextmanager
     def new_start(self, stamp: Stamp) -> Iterator[Path]:
         """A folder to fill. If that succeeds it becomes `base` and `adapter`. The caller holds `pulling`."""
-        self._claim_names()
+        if (taken := self._taken()) and self.stamp() is None:
+            raise Refused(f"{taken[0]} was not made by a pull and would be lost; move it, or pull into another folder")
         self._sweep()
         start = self._starts / f"version-{stamp.version}-{secrets.token_hex(4)}"
         draft = start.with_suffix(UNUSED)
@@ -108,6 +127,7 @@ class Workspace:
             draft.rename(start)
             files.sync(self._starts)
             with files.freed_afterwards(self.base.glob("*.safetensors")):
+                self._claim_names()
                 self._switch(start, with_adapter=stamp.rank > 0)
                 self._sweep()
         except BaseException:
@@ -122,22 +142,22 @@ class Workspace:
         following = self._private / "next"
         following.unlink(missing_ok=True)
         following.symlink_to(start.relative_to(self._private))
+        if self._current.is_dir() and not self._current.is_symlink():  # The workspace was copied without its links.
+            self._current.rename(self._starts / f"copied-{secrets.token_hex(4)}")
         os.replace(following, self._current)
         files.sync(self._private)
         if not with_adapter:
             self.adapter.unlink(missing_ok=True)
 
+    def _taken(self) -> list[Path]:
+        """In a workspace that was copied without its links, or where a rank-0 site saved its adapter as `adapter`."""
+        return [link for link in (self.base, self.adapter) if os.path.lexists(link) and not _is_ours(link)]
+
     def _claim_names(self) -> None:
-        """Make sure that `base` and `adapter` are ours to replace."""
-        taken = [link for link in (self.base, self.adapter) if os.path.lexists(link) and not _is_ours(link)]
-        if taken and self.stamp() is None:
-            raise Refused(f"{taken[0]} was not made by a pull and would be lost; move it, or pull into another folder")
-        # A workspace that was copied without its links, or one where a rank-0 site saved its adapter as `adapter`.
-        aside = f"found-{secrets.token_hex(4)}"
-        for path in taken:
-            self._set_aside(path.parent, [path.name], aside)
-        if self._current.is_dir() and not self._current.is_symlink():
-            self._current.rename(self._starts / aside)
+        """Make `base` and `adapter` links to the old start, so that they switch together."""
+        for link in self._taken():
+            self._set_aside(self.folder, [link.name], f"found-{secrets.token_hex(4)}")
+            link.symlink_to(_target(link))
 
     def _sweep(self) -> None:
         """Delete the starts that are not current, but for any file that is not as the pull left it."""
@@ -145,7 +165,7 @@ class Workspace:
             if start.resolve() == self._current.resolve():
                 continue
             if start.suffix != UNUSED:
-                record = _read(start / RECORD, StartRecord)
+                record = files.read_document(start / RECORD, StartRecord)
                 changed = [name for name in files.strangers(start, record.files if record else {}) if name != RECORD]
                 self._set_aside(start, changed, start.name)
                 start = start.rename(start.with_suffix(UNUSED))
@@ -153,6 +173,8 @@ class Workspace:
 
     def _set_aside(self, parent: Path, names: list[str], label: str) -> None:
         target = self.folder / "set-aside" / label
+        while os.path.lexists(target):  # A rename would replace what was set aside before.
+            target = target.with_name(f"{label}-{secrets.token_hex(4)}")
         for name in names:
             (target / name).parent.mkdir(parents=True, exist_ok=True)
             (parent / name).rename(target / name)
