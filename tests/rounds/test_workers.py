@@ -15,7 +15,7 @@ from threadpoolctl import threadpool_limits
 
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.head import first_head, starting_factors
-from exactmerge.arithmetic.types import BFLOAT16, Factors
+from exactmerge.arithmetic.types import BFLOAT16, FLOATS, Factors
 from exactmerge.codec.head import decode_head
 from exactmerge.codec.patch import decode_grid
 from exactmerge.codec.residual import unpack_residual
@@ -142,3 +142,23 @@ def test_what_workers_use_is_counted(workers):
     assert workers.call(partial(fill, 64 * MIB)) == 64 * MIB
     assert workers.cpu_s() > 0
     assert workers.memory().peak >= 32 * MIB
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan leaves out float32 grids and the fallbacks")
+@pytest.mark.parametrize(("dtype", "spike"), [("F32", 0.0), ("BF16", 60.0)])
+def test_finishing_keeps_to_the_plan_for_float32_starts_and_for_a_far_move(dtype, spike):
+    layout = Layout((), (), (Matrix("key", "module", "linear", "BF16", 1024, 1024),), site_dtype=dtype)
+    weights, held = first_state((1024, 1024), 64)
+    held, random = replace(held, dtype=FLOATS[dtype]), np.random.default_rng(0)
+    for number in (1, 2):
+        total, (b, a) = Accumulator(held.head, 1), starting_factors(held.head, 16, 1.0, 0)
+        b += random.normal(0, 0.02, b.shape)
+        if spike:
+            a[0] *= 0.7
+            a[0, 7], b[5, 0] = 0.7, spike
+        total.add(Factors(b, a, 1.0, 16), 1)
+        work = partial(from_sum, total, 1, map, number, weights, held, 0)
+        if number == 1:
+            weights, held = state_after(work(), held)
+    earlier = weights.residual.nbytes + held.original.nbytes + held.grid.cells.nbytes
+    assert earlier + peak_bytes(work) - 8 * held.original.size <= finishing_bytes(layout, 0)  # less the sum itself
