@@ -1,10 +1,13 @@
 """A Learner notices state that no upload carries."""
 
 import copy
+import functools
+import shutil
 
 import pytest
 import torch
 from peft import prepare_model_for_kbit_training
+from safetensors.torch import load_file, save_file
 from transformers import (
     AutoModelForCausalLM,
     AutoModelForSequenceClassification,
@@ -14,7 +17,11 @@ from transformers import (
 )
 
 from exactmerge import Refused
-from tests.train.federation import Federation, gap, train
+from exactmerge.train import steps
+from exactmerge.train.loading import language_loader
+from exactmerge.train.watch import CHANGED, ROUNDED, Watch
+from examples.clinic_notes import CLINICS, training_notes
+from tests.train.federation import TOKENS, Federation, gap, train
 
 
 def resized(folder):
@@ -120,3 +127,106 @@ def test_merge_and_unload_gives_the_whole_model_and_the_learner_goes_on(kind, cl
     assert gap(round.model, merged) < 1e-5
     train(small, round)
     assert round.push(5)
+
+
+def rounds_of_small_steps(federation, learner, count, after_push=lambda round: None):
+    for round in learner.rounds(count):
+        pieces = steps.tokenize(training_notes(CLINICS[round.number])[:8], learner.tokenizer, 64)
+        steps.train(round.model, [pieces], 1, 2e-5)
+        assert round.push(5)
+        after_push(round)
+        federation.close()
+    learner.load_newest()
+
+
+def same_tensors(model, other):
+    one, two = ({**dict(each.named_parameters()), **dict(each.named_buffers())} for each in (model, other))
+    return one.keys() == two.keys() and all(
+        one[name].dtype == two[name].dtype and torch.equal(one[name], two[name]) for name in one
+    )
+
+
+def test_a_merge_that_moves_weights_by_one_rounding_is_taken_out_again(cluster, tiny_model, tmp_path):
+    federation = Federation(cluster, tmp_path, tiny_model("llama", "bfloat16"))
+    learner = federation.learner("site", rank=2)
+    rounds_of_small_steps(federation, learner, 2, lambda round: round.model.merge_and_unload())
+    assert same_tensors(learner.model, federation.learner("new", rank=2).model)
+
+
+@pytest.mark.parametrize("cast", [None, torch.float16, torch.float32])
+def test_one_unit_in_one_entry_of_a_large_tensor_is_a_change(cast):
+    tensor = torch.randn(1100, 1000).bfloat16()
+    tensor[1090, 7] = 1
+    watching = Watch({"weight": tensor})
+    assert watching.changes({"weight": tensor.to(cast)}) == ({"weight": ROUNDED} if cast == torch.float16 else {})
+    tensor[1090, 7] = 1 + 2**-7
+    assert watching.changes({"weight": tensor.to(cast)}) == {"weight": CHANGED}
+
+
+def test_a_base_that_is_one_unit_off_the_checkpoint_is_refused(cluster, tiny_model, tmp_path):
+    def load(folder):
+        model = AutoModelForCausalLM.from_pretrained(folder)
+        model.model.norm.weight.data[3] += 2**-7
+        return model
+
+    with pytest.raises(Refused, match=r"norm.weight has changed"):
+        Federation(cluster, tmp_path, tiny_model("llama", "bfloat16")).learner("site", load=load)
+
+
+def test_a_checkpoint_of_mixed_dtypes_loads_in_any(cluster, tiny_model, tmp_path):
+    base = shutil.copytree(tiny_model("llama", "bfloat16"), tmp_path / "base")
+    tensors = load_file(base / "model.safetensors") | {"model.norm.weight": torch.rand(96)}
+    save_file(tensors, base / "model.safetensors", {"format": "pt"})
+    federation = Federation(cluster, tmp_path, base)
+    for dtype in (torch.float32, torch.bfloat16, torch.float16):
+        federation.learner("site", load=functools.partial(AutoModelForCausalLM.from_pretrained, dtype=dtype))
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("quantize", [None, "4bit", "8bit"])
+def test_merging_and_unmerging_gives_the_weights_back_and_other_changes_are_seen(
+    cluster, tiny_model, tmp_path, quantize
+):
+    federation = Federation(cluster, tmp_path, tiny_model("llama", "bfloat16"))
+    learner = federation.learner("site", rank=2, load=language_loader("cpu", "bfloat16", quantize))
+    round = next(learner.rounds())
+    train(learner, round)
+    with torch.no_grad():
+        before = round.model.eval()(input_ids=TOKENS).logits
+        for _ in range(2):
+            round.model.merge_adapter()
+            round.model(input_ids=TOKENS)
+            round.model.unmerge_adapter()
+        assert torch.equal(round.model(input_ids=TOKENS).logits, before)
+    learner.check()
+    layer = round.model.get_base_model().model.layers[0].mlp.up_proj
+    layer.merge()
+    layer.unmerge()
+    with pytest.raises(Refused, match=r"up_proj.weight.* has changed"):
+        round.push(5)
+    learner.load_newest()
+    assert gap(learner.model, federation.learner("new", load=language_loader("cpu", "bfloat16", quantize)).model) == 0
+    if quantize:
+        layer = layer.base_layer
+        (layer.weight.quant_state.state2.absmax if quantize == "4bit" else layer.state.SCB)[0] *= 2
+        with pytest.raises(Refused, match=r"up_proj.weight's scale has changed"):
+            learner.check()
+
+
+def test_code_that_reads_weights_itself_finds_what_earlier_rounds_taught(cluster, tiny_model, tmp_path):
+    federation = Federation(cluster, tmp_path, tiny_model(), ["q_proj", "lm_head"])
+    large, small = federation.learner("large", rank=8), federation.learner("small", rank=2, targets=["q_proj"])
+    for round in large.rounds(2):
+        train(large, round)
+        round.push(5)
+        federation.close()
+        small.load_newest()
+        torch.testing.assert_close(small.model.lm_head.weight, federation.merged().lm_head.weight.float())
+    merged = federation.merged()
+    small.model.merge_adapter()
+    held, whole = (model.model.layers[0].self_attn.q_proj.weight for model in (small.model.get_base_model(), merged))
+    torch.testing.assert_close(held, whole.float())
+    for targets in (None, ["q_proj"]):
+        small.targets = targets
+        small.load_newest()
+        assert gap(small.model, merged) < 1e-5

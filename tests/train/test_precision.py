@@ -4,7 +4,9 @@ import copy
 
 import pytest
 import torch
+from transformers import AutoModelForCausalLM
 
+from exactmerge import Refused
 from exactmerge.train import privacy, steps
 from examples.clinic_notes import CLINICS, training_notes
 from tests.train.federation import TOKENS, Federation, gap
@@ -54,3 +56,53 @@ def test_one_record_moves_the_clipped_sum_by_the_clipping_norm_at_most(cluster, 
     for batch in (pieces, [piece for piece in pieces if piece.record]):
         privacy.train(learner.model, iter([batch]), budget, 0.0, learner.group)
     assert float((sums[0] - sums[1]).norm()) == pytest.approx(1, abs=1e-4)
+
+
+def cast_what_trains(model):
+    for parameter in model.parameters():
+        if parameter.requires_grad:
+            parameter.data = parameter.data.bfloat16()
+
+
+@pytest.mark.parametrize("cast", [cast_what_trains, torch.nn.Module.bfloat16])
+@pytest.mark.parametrize("dtype", ["bfloat16", "float32"])
+def test_a_trainers_casts_take_nothing_from_the_training(cluster, tiny_model, tmp_path, cast, dtype):
+    federation = Federation(cluster, tmp_path, tiny_model("llama", dtype), extras=["norm"])
+    learner = federation.learner("site", rank=2)
+    rotary = learner.model.get_base_model().model.rotary_emb
+    frequencies = rotary.inv_freq.clone()
+    for round in learner.rounds(2):
+        before = federation.merged().model.norm.weight.clone()
+        cast(round.model)
+        with torch.autocast("cpu"):
+            round.model.train()(input_ids=TOKENS, labels=TOKENS).loss.backward()
+        assert {parameter.grad.dtype for parameter in learner.live.trained()} == {torch.float32}
+        assert torch.equal(rotary.inv_freq, frequencies)
+        torch.optim.Adam(learner.live.trained(), 1e-4).step()
+        cast(round.model)
+        round.push(1)
+        federation.close()
+        moved = federation.merged().model.norm.weight - before
+        assert float(moved.abs().median()) == pytest.approx(1e-4, rel=0.05)
+        cast(round.model)
+    learner.load_newest()
+    assert {parameter.dtype for parameter in learner.live.trained()} == {torch.float32}
+    assert torch.equal(rotary.inv_freq, frequencies)
+
+
+def test_a_cast_inside_load_leaves_the_rotary_frequencies_as_they_are(federation):
+    models = (
+        federation.learner("a", load=lambda folder: AutoModelForCausalLM.from_pretrained(folder).bfloat16()).model,
+        federation.merged(),
+    )
+    assert torch.equal(*(next(each for name, each in model.named_buffers() if "inv_freq" in name) for model in models))
+
+
+def test_extras_that_were_trained_in_16_bits_all_the_same_are_refused(cluster, tiny_model, tmp_path):
+    learner = Federation(cluster, tmp_path, tiny_model("llama", "bfloat16"), extras=["norm"]).learner("site", rank=2)
+    round = next(learner.rounds())
+    cast_what_trains(round.model)
+    round.model.get_base_model()(input_ids=TOKENS, labels=TOKENS).loss.backward()
+    torch.optim.Adam(learner.live.trained(), 1e-2).step()
+    with pytest.raises(Refused, match="cast to 16 bits"):
+        round.push(1)

@@ -16,9 +16,19 @@ SEEDS_A_ROUND = 1_000_003  # A sampler adds the epoch to its seed.
 class RoundCallback(TrainerCallback):
     """`stopped` is told the share of its examples that the Trainer got through, if the deadline stops it."""
 
-    def __init__(self, number: int, time_is_up: Callable[[], bool], stopped: Callable[[float], None]) -> None:
-        self._number, self._time_is_up, self._stopped = number, time_is_up, stopped
+    def __init__(
+        self,
+        number: int,
+        time_is_up: Callable[[], bool],
+        stopped: Callable[[float], None],
+        undo_casts: Callable[[], None],
+    ) -> None:
+        self._number, self._time_is_up, self._stopped, self._undo_casts = number, time_is_up, stopped, undo_casts
         self._shuffled = True
+
+    def on_init_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
+        """TRL has just cast a quantized model's adapter, and the model is not yet wrapped for several processes."""
+        self._undo_casts()
 
     def on_train_begin(self, args: Any, state: TrainerState, control: TrainerControl, **given: Any) -> None:
         """Each round's Trainer has the same seed, so one that stops early would always see the same records."""

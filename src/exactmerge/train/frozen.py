@@ -16,16 +16,16 @@ from exactmerge.checkpoints.padding import reads_padding
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import digest
+from exactmerge.train.precision import is_rotary, unrounded
+from exactmerge.train.watch import CHANGED, ROUNDED, Seen, State, Watch, hash_of
 from exactmerge.train.weights import dequantized, quantized_bits, shape_of, unthreaded
 
-State = Mapping[str, torch.Tensor]
-NEW, GONE, RESIZED, CHANGED = "is not in the checkpoint", "was removed", "has another shape", "has changed"
 QUANTIZED_ERROR = 0.3  # Four bits leave about 0.1 of a weight's norm, and another weight differs by 1.4.
-WHOLE_ENTRIES = 1 << 16  # A larger tensor is sampled, so that a look at 7B weights takes milliseconds.
 
 
 def refuse(changes: Mapping[str, str]) -> None:
-    if changes:
+    """A rounded tensor passes, since a model may as well be loaded in the narrower dtype."""
+    if changes := {name: change for name, change in changes.items() if change != ROUNDED}:
         name, more = next(iter(changes)), f" (and {len(changes) - 1} more)" if len(changes) > 1 else ""
         raise Refused(
             f"{name}{more} {changes[name]}, and no upload carries that, so the merged model would not be the one "
@@ -49,7 +49,7 @@ def state_of(model: Any) -> dict[str, torch.Tensor]:
 @unthreaded()
 def fingerprint(tensors: Iterable[torch.Tensor]) -> str:
     """It differs after any step of training."""
-    return digest(*(_sample(tensor).float().numpy().tobytes() for tensor in tensors))
+    return digest(*(hash_of(tensor, torch.float32) for tensor in tensors))
 
 
 class Setup:
@@ -101,11 +101,22 @@ def check_loaded(model: Any, folder: Path, layout: Layout, matrices: Mapping[int
     """Refuse a model that is not the checkpoint in this folder. `matrices` names those that each version will set."""
     stored = {key: tensor for path in folder.glob("*.safetensors") for key, tensor in load_file(path).items()}
     state = state_of(model)
-    published, settings = _published(model, folder) if _config_of(model) else (stored, {})
+    published, settings = stored, {}
+    if _config_of(model):
+        twin, published = _published(model, folder, stored)
+        settings = _config_of(twin)
+        _unround_rotary(model, twin)
     set_anew = {id(state[name]) for name in matrices.values()}
     state = {name: tensor for name, tensor in state.items() if id(tensor) not in set_anew}
     plain = {name: tensor for name, tensor in state.items() if not (quantized_bits(tensor) and name in published)}
-    refuse(Watch({name: published[name] for name in plain if name in published}).changes(plain))
+    changes = Watch({name: published[name] for name in plain if name in published}).changes(plain)
+    refuse(
+        {
+            name: change
+            for name, change in changes.items()
+            if not (change == CHANGED and _is_stored(state[name], published[name], stored))
+        }
+    )
     refuse({name: CHANGED for name in state.keys() - plain if not _is_quantized_from(state[name], published[name])})
     _check_config(model, settings)
     # A matrix under a name that is not known here would stay at this version for ever.
@@ -127,64 +138,32 @@ def _is_quantized_from(weight: torch.Tensor, original: torch.Tensor) -> bool:
     return any((held - side).norm() <= QUANTIZED_ERROR * side.norm() for side in sides)
 
 
-def _published(model: Any, folder: Path) -> tuple[State, dict[str, Any]]:
-    """The checkpoint under the model's own names, and its config. Its files are mapped, not read."""
+def _is_stored(tensor: torch.Tensor, published: torch.Tensor, stored: State) -> bool:
+    """A checkpoint may hold a few tensors in another dtype than the rest, which the twin has rounded."""
+    others = (each for each in stored.values() if each.shape == published.shape and each.dtype != published.dtype)
+    return any(
+        torch.equal(each.to(published.dtype), published) and Seen.of(each).change(tensor) != CHANGED for each in others
+    )
+
+
+def _unround_rotary(model: Any, twin: Any) -> None:
+    """Unlike `dtype=`, a cast of the loaded model rounds these too."""
+    tables = dict(twin.named_buffers())
+    for name, table in list(model.named_buffers()):
+        if is_rotary(name) and name in tables and table.dtype.itemsize < tables[name].dtype.itemsize:
+            owner, _, attribute = name.rpartition(".")
+            setattr(model.get_submodule(owner), attribute, unrounded(table, tables[name]))
+
+
+def _published(model: Any, folder: Path, stored: State) -> tuple[Any, State]:
+    """A twin of the model, and the checkpoint under its names. The files are mapped, not read."""
+    dtype = max((each for each in stored.values() if each.is_floating_point()), key=torch.numel).dtype
     verbosity = transformers.logging.get_verbosity()
     transformers.logging.set_verbosity_error()  # type: ignore[no-untyped-call]
     try:
         # Only transformers knows how it renames, ties and fuses the keys.
-        twin, found = cast(Any, type(model)).from_pretrained(folder, output_loading_info=True)
+        twin, found = cast(Any, type(model)).from_pretrained(folder, dtype=dtype, output_loading_info=True)
     finally:
         transformers.logging.set_verbosity(verbosity)
     missing = {name for name in found["missing_keys"] if not name.endswith("num_batches_tracked")}
-    return {name: tensor for name, tensor in state_of(twin).items() if name not in missing}, _config_of(twin)
-
-
-class Watch:
-    """Notices tensors that come, go or change. A move to another device or dtype is no change."""
-
-    def __init__(self, state: State) -> None:
-        self._seen: dict[str, tuple[tuple[int, ...], torch.Tensor]] = {}
-        for name, tensor in state.items():
-            self.note(name, tensor)
-
-    def note(self, name: str, tensor: torch.Tensor) -> None:
-        self._seen[name] = shape_of(tensor), _sample(tensor)
-
-    @unthreaded()
-    def changes(self, state: State) -> dict[str, str]:
-        found = {name: GONE for name in self._seen if name not in state}
-        for name, tensor in state.items():
-            if name not in self._seen:
-                found[name] = NEW
-            elif shape_of(tensor) != self._seen[name][0]:
-                found[name] = RESIZED
-            elif not _agree(self._seen[name][1], _sample(tensor)):
-                found[name] = CHANGED
-        return found
-
-
-def _sample(tensor: torch.Tensor) -> torch.Tensor:
-    """An entry of every row and of every column, so one changed token's row shows."""
-    if tensor.is_meta or quantized_bits(tensor):  # Neither can be trained, and an offloaded one has no values here.
-        return torch.empty(0)
-    tensor = tensor.detach()
-    if tensor.numel() > WHOLE_ENTRIES and tensor.dim() > 1:
-        tensor = tensor.flatten(1)
-        steps = torch.arange(min(max(tensor.shape), max(len(tensor), WHOLE_ENTRIES)), device=tensor.device)
-        tensor = tensor[steps % tensor.shape[0], steps % tensor.shape[1]]
-    return tensor.to("cpu", copy=True)
-
-
-def _agree(old: torch.Tensor, new: torch.Tensor) -> bool:
-    if old.shape != new.shape or torch.equal(old, new):
-        return True
-    if not (old.is_floating_point() and new.is_floating_point()):
-        return False
-    # QLoRA loads in half precision, and then widens what it does not quantize.
-    if any(torch.equal(old.to(half).to(new.dtype), new) for half in (torch.bfloat16, torch.float16)):
-        return True
-    coarser = max(torch.finfo(old.dtype), torch.finfo(new.dtype), key=lambda info: info.eps)
-    old, new = (values.double().nan_to_num(0.0, 0.0, 0.0) for values in (old, new))
-    # A cast rounds once. Merging an adapter and taking it out again rounds twice, at the size of the sum.
-    return bool(((old - new).abs() <= 2 * coarser.eps * (old.abs() + old.abs().mean() + coarser.tiny)).all())
+    return twin, {name: tensor for name, tensor in state_of(twin).items() if name not in missing}

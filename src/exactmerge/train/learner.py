@@ -50,7 +50,7 @@ class Update(NamedTuple):
     matrix: int
     positions: Array | None  # of the base's entries that are in `values`; None for all of them
     values: Array | None  # None if the base is as it was
-    head: Head | None  # None for a tensor that is trained whole, whose head is in `values`
+    head: Head | None  # None if it is folded into `values`
 
 
 class Learner:
@@ -219,7 +219,7 @@ class Learner:
             apply(update)
 
         def take(matrix: int, change: Change, head: Head) -> None:
-            if matrix not in live.names or layout.matrices[matrix].whole:
+            if matrix not in live.names or live.is_folded(matrix):
                 return
             if not (change.changed or matrix in spoiled):
                 return hand_on(Update(matrix, None, None, head))
@@ -231,7 +231,7 @@ class Learner:
         version = self.site.fetch(since=since, each=take)
         self._check_model(version.origin.model_id)
         for matrix in live.names:
-            if layout.matrices[matrix].whole:
+            if live.is_folded(matrix):
                 hand_on(Update(matrix, None, version.folded(matrix, shape), None))
         self._loaded = version
         return dataclasses.replace(shape, version=version.version, manifest=version.published.digest)

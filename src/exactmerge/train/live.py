@@ -21,11 +21,13 @@ from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.whole import whole_factors
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Matrix
-from exactmerge.train import extras, frozen, tail
-from exactmerge.train.weights import DTYPES, as_array, as_tensor, quantized_bits, requantize, shape_of
+from exactmerge.train import extras, frozen, tail, watch
+from exactmerge.train.precision import IN_HALVES, Precision
+from exactmerge.train.weights import DTYPES, as_array, as_tensor, quantized_bits, requantize, scales_of, shape_of
 
 ADAPTER_NAME = "default"
 UNUSED = ".original_module."  # PEFT keeps a copy of each module that is trained whole.
+SCALES = "'s scale"  # After a quantized weight's name, it names that weight's scales.
 
 # PEFT's name for a tensor of a further adapter, such as the frozen reference that TRL's trainers add.
 OTHER_ADAPTER = re.compile(rf"\.(lora_\w+|modules_to_save)\.(?!{ADAPTER_NAME}(\.|$))")
@@ -73,7 +75,21 @@ class LiveModel:
             if hasattr(module, "support_avx512bf16_for_cpu"):  # Evaluating would repack its weight for good.
                 module.support_avx512bf16_for_cpu = False
         frozen.hold_statistics(model)
-        self._watch = frozen.Watch(self._frozen_state())
+        head = model.get_output_embeddings() if hasattr(model, "get_output_embeddings") else None
+        self._heads = {number for number, layer in self._layers.items() if layer is head}
+        self._folded: set[int] = set()
+        self._precision = Precision(model)
+        self._watch = watch.Watch(self._frozen_state())
+
+    def is_folded(self, matrix: int) -> bool:
+        """Whether the weight holds the whole head, and the layer has no tail.
+
+        A fused loss reads the output layer's weight and never calls the layer, so it would miss a tail there.
+        """
+        if matrix not in self._layers:
+            return True
+        plain = not quantized_bits(self._layers[matrix].weight)
+        return plain and matrix in self._heads and matrix not in self._wrappers
 
     def takes_entries(self, matrix: int, dtype: Any) -> bool:
         """Whether the layer holds a base of this dtype just as it is, so that changed entries can be put in."""
@@ -89,15 +105,15 @@ class LiveModel:
         if spec.transposed:
             places = places % spec.columns * spec.rows + places // spec.columns
         weight.view(-1).index_copy_(0, places, as_tensor(values).to(weight.device).to(weight.dtype))
-        self._watch.note(self.names[matrix], weight)
+        self._note(matrix)
 
     def set_base(self, matrix: int, values: Array) -> None:
-        """For a tensor that is trained whole, call this after `attach`, with the head folded in."""
+        """Call this after `attach`, with the head folded in where `is_folded` says so."""
         spec = self._layout.matrices[matrix]
         weight = self._wholes[matrix] if spec.whole else self._layers[matrix].weight
         if quantized_bits(weight):
             requantize(self._layers[matrix], as_tensor(values))
-            return
+            return self._note(matrix)
         if DTYPES[weight.dtype] != values.dtype and weight.dtype.itemsize <= values.dtype.itemsize:
             values = narrow(values, DTYPES[weight.dtype], len(self._layout.matrices) + matrix)
         tensor = as_tensor(values).to(weight.device)
@@ -105,7 +121,15 @@ class LiveModel:
         if spec.whole:
             self._whole_starts[matrix], weight.grad = as_array(weight), None
         else:
-            self._watch.note(self.names[matrix], weight)
+            self._note(matrix)
+            if self.is_folded(matrix):
+                tail.drop(self._layers[matrix])
+                self._folded.add(matrix)
+
+    def _note(self, matrix: int) -> None:
+        name, layer = self.names[matrix], self._layers[matrix]
+        scales = {name + SCALES: scales_of(layer)} if quantized_bits(layer.weight) else {}
+        self._watch.note({name: layer.weight} | scales)
 
     def attach(self, lora: Lora, stamp: Stamp) -> None:
         """Give the model an adapter of this shape. It keeps its parameters if the shape is the same as before."""
@@ -129,11 +153,16 @@ class LiveModel:
                 warnings.filterwarnings("ignore", "fan_in_fan_out")  # PEFT sets it for each layer, and says so.
                 self.model = get_peft_model(self._body, config)
             self._autocast_forward = None
+            self.model.register_forward_pre_hook(self._precision, prepend=True)
             self.model.base_model.__class__ = tail.TailedLoraModel
             self._wrappers = {matrix: self._body.get_submodule(name) for matrix, name in modules.items()}
             state, self._lora = self._state(), lora
             self._wholes = {number: state[name] for number, name in self.names.items() if number not in self._layers}
+            factors = (factor for matrix in self._wrappers for factor in self._factors(matrix))
+            self._precision.hold(factors, self._wholes.values())
         extras.widen(self.model, self._wholes.values())
+        self.undo_casts()
+        self._precision.has_lost_steps = False
         # Each new Trainer has accelerate wrap `forward` in autocast once more. One wrapper stays: a loop that was
         # prepared once relies on it.
         if "_original_forward" in vars(self.model):
@@ -141,9 +170,14 @@ class LiveModel:
         # So a folder that the user saves from this model can be pushed like any other.
         self.model.peft_config[ADAPTER_NAME].revision = stamp.text()
 
+    def undo_casts(self) -> None:
+        if self._attached():
+            self._precision.restore(self.model)
+
     def set_head(self, matrix: int, head: Head, stamp: Stamp, seed: int = 0) -> None:
         """Split the head between the adapter and the tail. `seed` is for an adapter that starts afresh."""
         start_rank = stamp.start_rank(self._layout, matrix)
+        self._folded.discard(matrix)
         tail.put(self._layers[matrix], as_tensor(head.b[:, start_rank:]), as_tensor(head.a[start_rank:]))
         if matrix in self._wrappers:
             wrapper = self._wrappers[matrix]
@@ -182,6 +216,8 @@ class LiveModel:
         """Refuse a model that differs from its version in anything that an upload leaves out."""
         if not self._attached() or any(wrapper.merged for wrapper in self._wrappers.values()):
             raise Refused("the adapter has been merged into the model; push first, or merge a copy.deepcopy of it")
+        if self._precision.has_lost_steps:
+            raise Refused(IN_HALVES)
         used = {name for wrapper in self._wrappers.values() for name in wrapper.active_adapters}
         frozen.refuse({f"the adapter {quote(name)}": "is switched on" for name in sorted(used - {ADAPTER_NAME})})
         state, now = self._frozen_state(), self._state()
@@ -193,14 +229,20 @@ class LiveModel:
 
     def spoiled(self) -> list[int]:
         """The matrices that are no longer as they were set, as after a merge. Any other change is refused."""
-        for wrapper in self._wrappers.values() if self._attached() else ():
-            if wrapper.merged:
-                wrapper.unmerge()
-        changes = self._watch.changes(self._frozen_state())
-        matrices = [matrix for matrix, name in self.names.items() if changes.get(name) == frozen.CHANGED]
-        mended = {self.names[matrix] for matrix in matrices}
-        frozen.refuse({name: change for name, change in changes.items() if name not in mended})
-        return matrices
+        if self._attached():
+            with warnings.catch_warnings():
+                warnings.filterwarnings("ignore", "Already unmerged")
+                self.model.base_model.unmerge_adapter()
+        state, numbers = self._frozen_state(), {self.names[matrix]: matrix for matrix in self._layers}
+        matrices, others = set(self._folded), {}
+        for name, change in self._watch.changes(state).items():
+            if change in (watch.CHANGED, watch.ROUNDED) and name.removesuffix(SCALES) in numbers:
+                matrices.add(numbers[name.removesuffix(SCALES)])
+            else:
+                others[name] = change
+        frozen.refuse(others)
+        self._watch.note({name: state[name] for name in others})  # They were rounded, and may be cast once more.
+        return sorted(matrices)
 
     def _drop_other_adapters(self) -> None:
         """They were made for another version, and the next trainer adds its own under the same name."""
@@ -227,7 +269,12 @@ class LiveModel:
         state = self._state()
         wholes = [state.get(name) for matrix, name in self.names.items() if matrix not in self._layers]
         carried = {id(tensor) for tensor in (*self.trained(), *wholes)}
-        return {name: tensor for name, tensor in state.items() if id(tensor) not in carried}
+        scales = {
+            parameter_name(f"{name}.weight") + SCALES: scales_of(module)
+            for name, module in self._body.named_modules()
+            if quantized_bits(module._parameters.get("weight")) and UNUSED not in f"{name}."
+        }
+        return {name: tensor for name, tensor in state.items() if id(tensor) not in carried} | scales
 
     def _factors(self, matrix: int) -> tuple[torch.Tensor, torch.Tensor]:
         wrapper = self._wrappers[matrix]
@@ -236,7 +283,7 @@ class LiveModel:
         return wrapper.lora_B[ADAPTER_NAME].weight, wrapper.lora_A[ADAPTER_NAME].weight
 
 
-def _find(state: frozen.State, spec: Matrix, names: Names) -> str | None:
+def _find(state: watch.State, spec: Matrix, names: Names) -> str | None:
     spellings = (name if spec.whole else f"{name}.weight" for name in names.spellings(spec))
     if (name := next((name for name in spellings if name in state), None)) is None:
         return None
@@ -246,5 +293,5 @@ def _find(state: frozen.State, spec: Matrix, names: Names) -> str | None:
     if weight.is_meta or not (quantized or weight.dtype in DTYPES):
         raise Refused(f"{name} is offloaded, or quantized by another library than bitsandbytes; it cannot be updated")
     if shape_of(weight) != ((spec.rows, spec.columns) if quantized else names.shapes[spec.key]):
-        frozen.refuse({name: frozen.RESIZED})
+        frozen.refuse({name: watch.RESIZED})
     return name

@@ -1,5 +1,6 @@
 """One round at one site: how long it may train, and its push."""
 
+import functools
 import logging
 import math
 import time
@@ -93,7 +94,8 @@ class Round:
 
     def callback(self) -> RoundCallback:
         """For a transformers Trainer. It shuffles anew and stops in time, and `push` scales the weight to match."""
-        return RoundCallback(self.number, self.time_is_up, lambda share: setattr(self, "share", share))
+        stopped = functools.partial(setattr, self, "share")
+        return RoundCallback(self.number, self.time_is_up, stopped, self._learner.live.undo_casts)
 
     def push(self, examples: int, metrics: Mapping[str, float] | None = None) -> Receipt | None:
         """Upload the adapter with this weight. Returns None if the round went on without it."""
@@ -103,6 +105,7 @@ class Round:
         if learner.start.manifest == self._stamp.manifest:  # It may have been loaded again, in another shape.
             self._stamp = learner.start
         weight = max(1, round(whole_number(examples, "examples", 1) * self.share))
+        learner.live.undo_casts()
         trained, *others = learner.group.each("push", lambda: frozen.fingerprint(learner.live.trained()))
         if trained == self._sent:
             return self.receipt

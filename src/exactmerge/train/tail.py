@@ -7,10 +7,13 @@ from typing import Any
 
 import torch
 from peft import LoraModel
+from peft.tuners.tuners_utils import BaseTunerLayer
 
 from exactmerge.errors import Refused
 from exactmerge.train import extras
-from exactmerge.train.weights import quantized_bits
+from exactmerge.train.weights import Kept, quantized_bits
+
+UNMERGED = "_unmerged"  # on a layer while its adapter is merged: its weight and tail as they were
 
 
 def install(layer: Any, kind: str) -> None:
@@ -26,8 +29,29 @@ def put(layer: Any, b: torch.Tensor, a: torch.Tensor) -> None:
     layer.tail_b, layer.tail_a = (b, a) if b.any() else (None, None)
 
 
+def drop(layer: Any) -> None:
+    layer.tail_b = layer.tail_a = None
+
+
 class TailedLoraModel(LoraModel):
     """A model that leaves PEFT takes its tails along in its weights, so that it is whole when it is saved."""
+
+    def merge_adapter(self, *arguments: Any, **options: Any) -> None:
+        """Subtracting the adapter again would not give the weights back, so they are kept aside."""
+        adapted = {each.get_base_layer() for each in self.model.modules() if isinstance(each, BaseTunerLayer)}
+        for layer in _layers(self):
+            if UNMERGED not in vars(layer) and (layer in adapted or layer.tail_b is not None):
+                vars(layer)[UNMERGED] = Kept(layer), layer.tail_b, layer.tail_a
+                if not quantized_bits(layer.weight):
+                    _fold_layer(layer)
+        super().merge_adapter(*arguments, **options)
+
+    def unmerge_adapter(self) -> None:
+        super().unmerge_adapter()  # type: ignore[no-untyped-call]
+        for layer in _layers(self):
+            if UNMERGED in vars(layer):
+                weight, layer.tail_b, layer.tail_a = vars(layer).pop(UNMERGED)
+                weight.put_back(layer)
 
     def merge_and_unload(self, *arguments: Any, **options: Any) -> torch.nn.Module:
         _fold(self)
@@ -42,11 +66,20 @@ def _fold(model: Any) -> None:
     if any(map(quantized_bits, model.parameters())):
         raise Refused("quantized weights would round most of the training away; `exactmerge export` gives the model")
     extras.narrow(model)
-    for layer in model.modules():
-        if getattr(layer, "tail_b", None) is not None:
-            change = layer.tail_b.float() @ layer.tail_a.float()
-            layer.weight.data.copy_(layer.weight.data + (change.T if layer.tail_transposed else change))
-            layer.tail_b = layer.tail_a = None
+    for layer in _layers(model):
+        vars(layer).pop(UNMERGED, None)
+        _fold_layer(layer)
+
+
+def _layers(model: Any) -> list[Any]:
+    return [module for module in model.modules() if "tail_transposed" in vars(module)]
+
+
+def _fold_layer(layer: Any) -> None:
+    if layer.tail_b is not None:
+        change = layer.tail_b.float() @ layer.tail_a.float()
+        layer.weight.data.copy_(layer.weight.data + (change.T if layer.tail_transposed else change))
+        drop(layer)
 
 
 def _working_dtype(output: torch.Tensor) -> torch.dtype:

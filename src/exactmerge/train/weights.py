@@ -50,6 +50,38 @@ def shape_of(weight: Any) -> tuple[int, ...]:
     return tuple(weight.quant_state.shape if quantized_bits(weight) == 4 else weight.shape)
 
 
+def scales_of(layer: Any) -> torch.Tensor:
+    """The bytes of all that a quantized weight's values depend on, beside its own."""
+    if quantized_bits(layer.weight) == 8:
+        parts = [_row_scales(layer)]
+    else:
+        state = layer.weight.quant_state
+        parts = [state.absmax, state.code, *([state.offset, state.state2.absmax] if state.nested else [])]
+    return torch.cat([torch.as_tensor(part).cpu().reshape(-1).view(torch.uint8) for part in parts])
+
+
+def _row_scales(layer: Any) -> Any:
+    return layer.state.SCB if layer.weight.SCB is None else layer.weight.SCB
+
+
+class Kept:
+    """A layer's weight, to be put back after a merge, which changes a plain one and replaces a quantized one."""
+
+    def __init__(self, layer: Any) -> None:
+        weight, bits = layer.weight, quantized_bits(layer.weight)
+        self._weight = weight if bits else weight.detach().to("cpu", copy=True)
+        self._attributes = vars(weight) | ({"CB": weight.data, "SCB": _row_scales(layer)} if bits == 8 else {})
+
+    def put_back(self, layer: Any) -> None:
+        if quantized_bits(self._weight):
+            self._weight.__dict__ = self._attributes
+            layer.weight = self._weight
+            if quantized_bits(self._weight) == 4:
+                layer.quant_state = layer.weight.quant_state
+        else:
+            layer.weight.data.copy_(self._weight)
+
+
 def requantize(layer: Any, values: torch.Tensor) -> None:
     """From the unquantized values. Added to the quantized ones, nearly all of a round's change would round away."""
     from bitsandbytes import functional

@@ -1,0 +1,80 @@
+"""Notices any change to a tensor, by the hash of all its bytes. See journal/training-state.md."""
+
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple
+
+import torch
+from blake3 import blake3
+
+from exactmerge.client.workers import in_runs
+from exactmerge.train.weights import quantized_bits, shape_of, unthreaded
+
+State = Mapping[str, torch.Tensor]
+NEW, GONE, RESIZED, CHANGED = "is not in the checkpoint", "was removed", "has another shape", "has changed"
+ROUNDED = "was cast to a narrower dtype"
+CASTS = (torch.float32, torch.bfloat16, torch.float16)
+STEP_ENTRIES = 1 << 20  # that are cast or leave their device at once
+
+
+class Seen(NamedTuple):
+    """A tensor as it was. Its values are not kept, so each cast that it may yet undergo is hashed now."""
+
+    shape: tuple[int, ...]
+    dtype: torch.dtype
+    hashes: Mapping[torch.dtype, bytes]
+
+    @classmethod
+    def of(cls, tensor: torch.Tensor) -> "Seen":
+        casts = CASTS if tensor.is_floating_point() and not quantized_bits(tensor) else ()
+        dtypes = dict.fromkeys([tensor.dtype, *(cast for cast in casts if cast.itemsize <= tensor.dtype.itemsize)])
+        hashes = {} if tensor.is_meta else {dtype: hash_of(tensor, dtype) for dtype in dtypes}
+        return cls(shape_of(tensor), tensor.dtype, hashes)
+
+    def change(self, tensor: torch.Tensor) -> str | None:
+        if shape_of(tensor) != self.shape:
+            return RESIZED
+        if tensor.is_meta or not self.hashes:  # An offloaded tensor has no values here, and cannot be trained.
+            return None
+        # A cast may have been widened since: QLoRA loads in half precision, and then widens what it does not quantize.
+        for dtype, known in self.hashes.items():
+            if hash_of(tensor, dtype) == known and _fits(tensor, dtype):
+                return None if dtype == self.dtype else ROUNDED
+        return CHANGED
+
+
+class Watch:
+    """Notices tensors that come, go or change. A move to another device or a wider dtype is no change."""
+
+    def __init__(self, state: State) -> None:
+        with unthreaded(), in_runs() as spread:
+            self._seen: dict[str, Seen] = dict(zip(state, spread(Seen.of, state.values()), strict=True))
+
+    def note(self, state: State) -> None:
+        self._seen.update({name: Seen.of(tensor) for name, tensor in state.items()})
+
+    def changes(self, state: State) -> dict[str, str]:
+        def change(name: str) -> str | None:
+            return self._seen[name].change(state[name]) if name in self._seen else NEW
+
+        with unthreaded(), in_runs() as spread:
+            found = {name: each for name, each in zip(state, spread(change, state), strict=True) if each}
+        return {name: GONE for name in self._seen if name not in state} | found
+
+
+def hash_of(tensor: torch.Tensor, dtype: torch.dtype) -> bytes:
+    hasher = blake3()
+    for step in _steps(tensor):
+        hasher.update(step.to(dtype).cpu().view(torch.uint8).numpy().data)
+    return hasher.digest()
+
+
+def _fits(tensor: torch.Tensor, dtype: torch.dtype) -> bool:
+    """Whether this dtype holds every value of the tensor."""
+    return tensor.dtype == dtype or all(
+        bool(((step.to(dtype).to(step.dtype) == step) | step.isnan()).all()) for step in _steps(tensor)
+    )
+
+
+def _steps(tensor: torch.Tensor) -> Iterator[torch.Tensor]:
+    flat = tensor.data.as_subclass(torch.Tensor).contiguous().view(-1)
+    return (flat[first : first + STEP_ENTRIES] for first in range(0, len(flat), STEP_ENTRIES))
