@@ -17,10 +17,22 @@ After that the state is watched, at each push and each load.
 | Option | Outcome |
 | --- | --- |
 | Torch's version counters | `.data` edits pass them by, and PEFT's own merge is one. |
-| Hash every tensor | It reads 13 GB before each push, when the site has no time to spare. |
-| Small tensors whole, and of large ones an entry of each row and each column | Chosen. Any training or merge moves nearly every entry, and an edited token moves a row. One changed entry of a large matrix can pass. |
+| Small tensors whole, and of large ones an entry of each row and each column | Chosen first, with a tolerance of two roundings for casts and merges. We guessed that any merge moves nearly every entry by more. In bfloat16 a small one does not, and four bugs came of it. |
+| A hash while the dtype is the same, and the sample after a cast | Cheaper to note, but a cast would hide a change made beside it. |
+| Hash every tensor, and each cast to a dtype no wider that it may yet undergo | Chosen. A tensor passes only if it is exactly what it was, or exactly a cast of that. |
 
-A cast is no change, nor is `merge_adapter` followed by its inverse: each entry may differ by two roundings of the coarser dtype.
+Seconds of CPU for a gigabyte of 4096 x 4096 matrices, on an AMD EPYC at a load of 50, with BLAKE3:
+
+| | To check, at each push and each load | To note, for each matrix that a version changes |
+| --- | --- | --- |
+| bfloat16 | 0.21 | 0.92 |
+| float32 | 0.24 | 0.67 |
+
+For 13.5 GB of bfloat16 that comes to 3 s of CPU before a push and 15 s in a load, on up to eight threads, where the sample took
+milliseconds. The push's share is part of the time that a site keeps free before a deadline. On a GPU the bytes are copied to the host
+first, which has not been timed.
+
+What had needed the tolerance is exact now: `unmerge_adapter` puts back the weights that `merge_adapter` kept aside.
 
 Batch norm could have been refused. Holding its statistics is what fine-tuning usually does, and makes the site's model the
 exported one: their logits differ by 4e-7 in a small LeViT.

@@ -101,7 +101,8 @@ def check_loaded(model: Any, folder: Path, layout: Layout, matrices: Mapping[int
     """Refuse a model that is not the checkpoint in this folder. `matrices` names those that each version will set."""
     stored = {key: tensor for path in folder.glob("*.safetensors") for key, tensor in load_file(path).items()}
     state = state_of(model)
-    published, settings = stored, {}
+    published: State = stored
+    settings = {}
     if _config_of(model):
         twin, published = _published(model, folder, stored)
         settings = _config_of(twin)
