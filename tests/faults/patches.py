@@ -35,8 +35,15 @@ def acknowledge_before_the_copy() -> None:
 
 
 def no_duplicate_check() -> None:
-    """A second upload from a site is accepted into the same round."""
-    earlier_receipt = rules.earlier_receipt
+    """A second upload from a site is accepted into the same round, and a view keeps the receipts of both."""
+    earlier_receipt, apply = rules.earlier_receipt, Model.apply
+
+    def forgetful(self, table, item, value):
+        inputs = self._inputs  # Kept, or one that comes after the close would only stop the publish.
+        if table == "entry":
+            self.entries.pop(item, None)
+        apply(self, table, item, value)
+        self._inputs = inputs
 
     def lenient(*args):
         try:
@@ -46,7 +53,7 @@ def no_duplicate_check() -> None:
                 raise
             return None
 
-    rules.earlier_receipt = lenient
+    rules.earlier_receipt, Model.apply = lenient, forgetful
 
 
 def publish_early() -> None:
