@@ -7,11 +7,13 @@ import signal
 import subprocess
 import sys
 import time
+from argparse import Namespace
 from pathlib import Path
 
 import pytest
 
 from exactmerge import Refused, Unavailable
+from exactmerge.cli.common import connection, login_file
 from exactmerge.cli.main import run
 from exactmerge.client import files
 from exactmerge.client.admin.backup import back_up
@@ -27,9 +29,18 @@ def test_a_pull_asks_for_nothing_once_the_folder_has_switched(federation, link, 
     federation.admin.set_policy(federation.model, settings={"rank": 4})
     relay, work = link(federation.urls[0]), federation.site().workspace
     relay.rule = lambda _, data: None if work.base.exists() else data
-    connection = ["--url", relay.url, "--token", federation.tokens["a"], "--patience", "1s"]
-    assert not run(["pull", "--rank", "4", "--out", str(work.folder), "--json", *connection])
+    options = ["--url", relay.url, "--token", federation.tokens["a"], "--patience", "1s"]
+    assert not run(["pull", "--rank", "4", "--out", str(work.folder), "--json", *options])
     assert json.loads(capsys.readouterr().out)["settings"] == {"rank": 4}
+
+
+def test_the_ca_that_was_saved_for_a_url_is_used_with_any_token():
+    login_file().parent.mkdir(parents=True)
+    login_file().write_text(json.dumps({"url": "https://one", "token": "saved", "ca": "/ca.pem"}))
+    assert connection(Namespace(url="https://one", token="given", ca=None)) == ("https://one", "given", "/ca.pem")
+    assert connection(Namespace(url="https://other", token="given", ca=None)).ca is None
+    login_file().write_text("damaged")
+    assert connection(Namespace(url="https://one", token="given", ca=None)).ca is None
 
 
 def test_a_wait_that_begins_in_an_outage_outlasts_it_unless_the_folder_is_new(federation, link, caplog):

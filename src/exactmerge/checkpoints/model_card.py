@@ -70,6 +70,19 @@ def _holds_the_start(checkpoint: Path, spec: Matrix, start: Callable[[], Array])
     return found.shape == (spec.rows, spec.columns) and same_values(found, start())
 
 
+def check_not_loaded_from(adapter: Path, pulled: Path) -> None:
+    """For a base that nothing has read since it was pulled. Under its path, the trainer then found an earlier one."""
+    name, source = _named_base(adapter)
+    if name and (loaded := _folder_of(name)) and loaded.resolve() == pulled.resolve():
+        raise Refused(
+            f"the adapter's {source} shows that it was trained on {quote(name, 300)}, but nothing has read the weights "
+            "there since a pull changed them, so it was trained on an earlier base. Load the base again after each "
+            "pull, let no pull run between loading the base and the adapter, and train again. Only if the trainer did "
+            "load this pull's base, push with --assume-start",
+            "wrong_start",
+        )
+
+
 def check_loaded_base(
     adapter: Path, pulled: Path, layout: Layout, learnt: Collection[int], base_matrix: Callable[[int], Array]
 ) -> None:

@@ -122,7 +122,12 @@ def connection(args: argparse.Namespace) -> Connection:
     url, token, ca = (
         getattr(args, name) or os.environ.get(f"EXACTMERGE_{name.upper()}") for name in Connection._fields
     )
-    saved = None if url and token else _saved_login()
+    try:
+        saved = None if url and token and ca else _saved_login()
+    except (Refused, OSError):
+        if not (url and token):
+            raise
+        saved = None  # Only its CA would have been used, and `login` must be able to replace it.
     # A saved token is sent only to the cluster that it was saved for.
     if saved and (not url or set(parse_urls(url)) <= set(parse_urls(saved.url))):
         url, token, ca = url or saved.url, token or saved.token, ca or saved.ca

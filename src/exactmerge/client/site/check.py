@@ -15,7 +15,7 @@ from exactmerge.arithmetic.ancestry import Ancestry
 from exactmerge.arithmetic.bounds import check_factors, check_update
 from exactmerge.checkpoints.adapter import read_adapter, stamp_of, weights_path
 from exactmerge.checkpoints.config import check_saved_config
-from exactmerge.checkpoints.model_card import check_loaded_base
+from exactmerge.checkpoints.model_card import check_loaded_base, check_not_loaded_from
 from exactmerge.checkpoints.tokenizer import check_tokenizer
 from exactmerge.client.http.addresses import Urls, parse_urls
 from exactmerge.client.http.blocking import Client
@@ -176,7 +176,11 @@ def _adapter(
         )
         records, learnt = read.records, version.manifest.learnt
         if not read.stamped:
-            space.history().check_saved_at(weights_path(folder).stat().st_mtime_ns, version.number, bool(learnt))
+            space.history(version.manifest.origin).check_saved_at(
+                weights_path(folder).stat().st_mtime_ns, version.number, bool(learnt)
+            )
+        if space.base_was_never_loaded(seen):
+            check_not_loaded_from(folder, space.base)
         check_loaded_base(folder, space.base, layout, learnt, lambda at: pulled.folded(at, seen))
         space.earlier.check(records, pulled, seen, vouched=False)
         check_tokenizer(folder, space.base)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.rounding import start
-from exactmerge.arithmetic.types import FLOATS, Array, Head
+from exactmerge.arithmetic.types import FLOATS, Array, Head, raw_bytes
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.writer import CheckpointWriter
@@ -17,7 +17,7 @@ from exactmerge.client.site.rebuilding import Rebuilt
 from exactmerge.client.workers import Scratch
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.pack import Buffer
+from exactmerge.formats.pack import Buffer, digest
 
 BASE, ADAPTER = "base", "adapter"
 SCALES = (1e-6, 1e6)
@@ -66,6 +66,7 @@ class Folding:
 
     def __init__(self, folder: Path, base: Path, layout: Layout, stamp: Stamp, scaling: Scaling) -> None:
         self._folder, self._base, self._layout, self._stamp = folder, base, layout, stamp
+        self._hashes: dict[int, str] = {}
         self._chunks, self._scratch = layout.fixed_chunks(), Scratch()
         self._writer = CheckpointWriter(folder / BASE, layout, layout.site_dtype)
         self._adapter = AdapterWriter(layout, stamp, scaling) if stamp.rank else None
@@ -79,13 +80,17 @@ class Folding:
         position = self._writer.plan.positions[self._layout.matrices[matrix].key]
         uncache(self._base / position.file, position.offset, values.nbytes)
         self._writer.write_matrix(matrix, values)
+        if not (self._adapter and self._layout.matrices[matrix].whole):  # The adapter has its own copy of those.
+            self._hashes[matrix] = digest(raw_bytes(values))
         if self._adapter:
             self._adapter.add(matrix, head, values)
 
     def fixed(self, chunk: int, read: Callable[[], Buffer]) -> None:
         self._writer.write_fixed(self._chunks[chunk], read())
 
-    def finish(self) -> None:
+    def finish(self) -> str:
+        """Gives the digest of the base's matrices."""
         self._writer.close(sync=False)
         if self._adapter:
             self._adapter.write(self._folder / ADAPTER, self._base)
+        return digest(*(self._hashes[matrix].encode() for matrix in sorted(self._hashes)))

@@ -10,7 +10,7 @@ from typing import TypeVar
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.adapter import Adapter, read_adapter, weights_path
 from exactmerge.checkpoints.config import check_saved_config
-from exactmerge.checkpoints.model_card import check_loaded_base
+from exactmerge.checkpoints.model_card import check_loaded_base, check_not_loaded_from
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tokenizer import check_tokenizer
 from exactmerge.client.files import disk_errors
@@ -119,10 +119,10 @@ class Site(Client):
         def fold(version: Unfolded, latest: Latest) -> Start:
             stamp = version.stamp(rank, targets)
             warn_of_new_code(version.layout, self.workspace.base)
-            with self.workspace.new_start(stamp) as folder:
-                folding = Folding(folder, self.workspace.base, version.layout, stamp, scaling)
+            with self.workspace.new_start(stamp) as new:
+                folding = Folding(new.folder, self.workspace.base, version.layout, stamp, scaling)
                 downloaded_bytes = self._update(version, latest.kept, folding)
-                folding.finish()
+                new.base_digest = folding.finish()
                 self.workspace.earlier.note(version, stamp)
             adapter = self.workspace.adapter if rank else None
             return Start(version.version, self.workspace.base, adapter, stamp, downloaded_bytes, latest.settings)
@@ -218,6 +218,8 @@ class Site(Client):
         check_tokenizer(folder, self.workspace.base)
         check_saved_config(folder, self.workspace.base)
         if not assume_start:
+            if self.workspace.base_was_never_loaded(stamp):
+                check_not_loaded_from(folder, self.workspace.base)
             check_loaded_base(folder, self.workspace.base, version.layout, learnt, folded)
         if not (read.stamped or assume_start):
             self._check_saved_at(folder, version.published.manifest)

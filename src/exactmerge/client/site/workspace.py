@@ -15,6 +15,7 @@ import os
 import secrets
 import shutil
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -25,6 +26,7 @@ from exactmerge.client.files import Listing
 from exactmerge.client.site.earlier import EarlierStarts
 from exactmerge.client.site.folding import ADAPTER, BASE
 from exactmerge.client.site.history import History
+from exactmerge.client.site.loaded import Reads
 from exactmerge.client.site.outbox import Outbox
 from exactmerge.client.site.pieces import Pieces
 from exactmerge.client.site.pushes import Pushes
@@ -41,6 +43,13 @@ UNUSED = ".unused"  # ends the name of a start that no user can have reached
 class StartRecord(Document, frozen=True):
     stamp: Stamp
     files: Listing
+    reads: Reads = Reads()
+
+
+@dataclass
+class NewStart:
+    folder: Path
+    base_digest: str = ""  # for whoever fills the folder to give
 
 
 class Workspace:
@@ -98,8 +107,15 @@ class Workspace:
 
     def stamp(self) -> Stamp | None:
         """Of what `base` and `adapter` now hold."""
-        record = files.read_document(self._current / RECORD, StartRecord)
-        return record.stamp if record else None
+        return record.stamp if (record := self._record()) else None
+
+    def base_was_never_loaded(self, stamp: Stamp) -> bool:
+        """False if that is unknown, as it is once the start has been replaced."""
+        record = self._record()
+        return bool(record and record.stamp == stamp and record.reads.show_unloaded(self._current))
+
+    def _record(self) -> StartRecord | None:
+        return files.read_document(self._current / RECORD, StartRecord)
 
     @contextlib.contextmanager
     def pulling(self) -> Iterator[None]:
@@ -112,7 +128,7 @@ class Workspace:
             yield
 
     @contextlib.contextmanager
-    def new_start(self, stamp: Stamp) -> Iterator[Path]:
+    def new_start(self, stamp: Stamp) -> Iterator[NewStart]:
         """A folder to fill. If that succeeds it becomes `base` and `adapter`. The caller holds `pulling`."""
         if (taken := self._taken()) and self.stamp() is None:
             raise Refused(f"{taken[0]} was not made by a pull and would be lost; move it, or pull into another folder")
@@ -122,8 +138,10 @@ class Workspace:
         draft.mkdir()
         try:
             with files.syncing(draft):
-                yield draft
-                (draft / RECORD).write_bytes(encode(StartRecord(stamp=stamp, files=files.listing(draft))))
+                yield (new := NewStart(draft))
+                last = self._record()
+                reads = (last.reads if last else Reads()).followed_by(self._current, draft, new.base_digest)
+                (draft / RECORD).write_bytes(encode(StartRecord(stamp=stamp, files=files.listing(draft), reads=reads)))
             draft.rename(start)
             files.sync(self._starts)
             with files.freed_afterwards(self.base.glob("*.safetensors")):

@@ -1,0 +1,74 @@
+"""Every base has the same path, and an adapter that was trained on an earlier one is still refused."""
+
+import os
+
+import pytest
+
+from exactmerge import Refused
+from exactmerge.client.site.check import check
+from tests.client.federation import weights
+
+pytestmark = pytest.mark.usefixtures("notes_reads")
+
+
+@pytest.fixture
+def notes_reads(tmp_path):
+    if os.statvfs(tmp_path).f_flag & os.ST_NOATIME:
+        pytest.skip("this file system does not note reads")
+
+
+def trained_through_the_path(federation, start):
+    trained = federation.train(start, fresh_rank=None if start.adapter else 2)
+    (trained / "README.md").write_text(f"---\nbase_model: {start.base}\n---\n")
+    return trained
+
+
+@pytest.mark.parametrize("rank", [0, 4])
+def test_an_adapter_that_was_put_on_the_last_pulls_base_is_refused(federation, rank):
+    site = federation.site()
+    weights(site.pull(rank=rank).base)
+    federation.advance()
+    trained = trained_through_the_path(federation, site.pull(rank=rank))
+    for _ in range(2):
+        with pytest.raises(Refused, match="earlier base"):
+            site.push(trained, examples=1)
+        *_, finding = check(
+            federation.urls[0], federation.tokens["a"], workspace=site.workspace.folder, adapter=trained
+        )
+        assert "earlier base" in finding.message
+        if rank:
+            site.pull(rank=rank)
+    start = site.pull(rank=rank)
+    weights(start.base)
+    assert site.push(trained_through_the_path(federation, start), examples=1).round == 2
+
+
+def test_a_base_that_no_pull_has_changed_may_stay_in_memory(federation):
+    site = federation.site()
+    weights(site.pull(rank=4).base)
+    site.pull(rank=8)  # Nothing is learnt yet, so every rank has the same base.
+    assert site.push(trained_through_the_path(federation, site.pull(rank=8)), examples=1).round == 1
+
+
+def train_unnoticed(federation, start):
+    """As through a mount that notes no reads."""
+    before = {path: path.stat() for path in start.adapter.iterdir()}
+    trained = trained_through_the_path(federation, start)
+    for path, state in before.items():
+        os.utime(path, ns=(state.st_atime_ns, state.st_mtime_ns))
+    return trained
+
+
+def test_a_trainer_whose_reads_are_not_noted_is_not_refused(federation):
+    federation.advance()
+    site = federation.site()
+    assert site.push(train_unnoticed(federation, site.pull(rank=4)), examples=1).round == 2
+
+
+@pytest.mark.xfail(strict=True, reason="PEFT saves only the base's path, so without access times nothing tells")
+def test_an_earlier_base_is_refused_where_reads_are_not_noted(federation):
+    site = federation.site()
+    weights(site.pull(rank=4).base)
+    federation.advance()
+    with pytest.raises(Refused):
+        site.push(train_unnoticed(federation, site.pull(rank=4)), examples=1)
