@@ -4,7 +4,7 @@ import pytest
 
 from exactmerge.formats.review import PRIVATE_ROUNDS
 from exactmerge.rounds import admin, exposure, report
-from tests.rounds.test_obstacles import exclude, publish
+from tests.rounds.test_obstacles import BOTH, FIRST, exclude, publish
 from tests.rounds.toy import Toy
 
 
@@ -51,14 +51,49 @@ def test_an_upload_that_is_excluded_or_changes_nothing_is_no_cover():
     assert list(exposed(toy)) == ["a"]
 
 
+@pytest.mark.parametrize(
+    ("own", "cause"), [({"rank": 64}, "it alone has a rank over 8"), ({"examples": 8}, "it has 80% of the weight")]
+)
+def test_a_site_that_trains_other_matrices_is_no_cover(own, cause):
+    toy = Toy(sites="abcde")
+    upload(toy, "a", changes=BOTH, **own)
+    upload(toy, "bc", changes=BOTH)
+    upload(toy, "d", changes=FIRST, **own)
+    assert exposed(toy) == {"a": f"{cause} in some matrices"}
+    upload(toy, "e", changes=BOTH, **own)
+    assert not exposed(toy)
+
+
+def test_a_private_site_is_not_flagged_for_its_absence():
+    toy = Toy(sites="abcd")
+    upload(toy, "abc")
+    upload(toy, "d", metrics={PRIVATE_ROUNDS: 1})
+    publish(toy)
+    roll_back(toy, 0)
+    upload(toy, "abc")
+    assert not exposed(toy)
+
+
+@pytest.mark.xfail(strict=True, reason="an exact mean shows the update of a site that stands alone; it is only flagged")
+def test_no_version_is_published_that_gives_an_update_away():
+    toy = Toy(sites="abc")
+    upload(toy, "a", rank=64)
+    upload(toy, "bc")
+    receipts = toy.model().receipts
+    publish(toy)
+    assert not report.published(toy.model(), 1, receipts).exposed
+
+
 def test_a_model_of_one_site_has_nobody_to_give_an_update_to():
     toy = Toy(sites="a")
     upload(toy, "a")
     assert not exposed(toy)
 
 
-@pytest.mark.parametrize(("again", "odd"), [("abc", "d"), ("abcde", "e"), ("dcba", ""), ("abce", ""), ("ab", "")])
-def test_two_versions_from_one_start_give_away_the_one_site_that_they_differ_by(again, odd):
+@pytest.mark.parametrize(
+    ("again", "odd"), [("abc", "d"), ("abcde", "e"), ("dcba", ""), ("abce", "de"), ("ab", "cd"), ("abe", "")]
+)
+def test_two_versions_from_one_start_give_away_the_one_or_two_sites_that_they_differ_by(again, odd):
     toy = Toy(sites="abcde")
     upload(toy, "abcd")
     publish(toy)

@@ -4,9 +4,11 @@ No exact mean can hide these, so they stop no round: the admin and the site are 
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import reduce
 from operator import xor
+
+import numpy as np
 
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import digest
@@ -46,8 +48,12 @@ def _by_difference(model: Model, number: int, uploads: Sequence[Receipt]) -> Ite
     if twins:
         own, sites = int(fingerprint(uploads), 16), {_mark(site): site for site in model.sites}
         for earlier, members in twins.items():
-            if site := sites.get(own ^ int(members, 16)):
-                yield site, f"version {earlier} has the same start, and the same sites but for this one"
+            difference, alike = own ^ int(members, 16), f"version {earlier} has the same start, and the same sites"
+            if site := sites.get(difference):
+                yield site, f"{alike} but for this one"
+            # Of two, each knows its own update, and so has the other's.
+            for site in (site for mark, site in sites.items() if difference and difference ^ mark in sites):
+                yield site, f"{alike} but for this one and one other"
 
 
 def _by_rank(ranks: dict[str, int]) -> Iterator[tuple[str, str]]:
@@ -65,22 +71,43 @@ def _by_weight(claims: dict[str, int]) -> Iterator[tuple[str, str]]:
             yield site, f"it has {claim / total:.0%} of the weight"
 
 
+def _changers(moved: Sequence[Receipt], measures: Mapping[str, Measures]) -> Iterator[list[Receipt]]:
+    """Each set of uploads that alone changes some matrix, since every matrix has a mean of its own."""
+    masks = [measures[receipt.site].changes for receipt in moved]
+    known = [mask for mask in dict.fromkeys(masks) if mask is not None]
+    if len(known) > 1 or (known and None in masks):
+        bits = np.unpackbits(np.frombuffer(b"".join(known), np.uint8).reshape(len(known), -1), axis=1)
+        for column in dict.fromkeys(map(bytes, bits.T)):
+            if changing := {mask for mask, bit in zip(known, column, strict=True) if bit}:
+                yield [receipt for receipt, mask in zip(moved, masks, strict=True) if mask is None or mask in changing]
+
+
+def _by_standing_out(uploads: Sequence[Receipt], measures: Mapping[str, Measures]) -> Iterator[tuple[str, str, str]]:
+    """The site, the kind of cause, and the cause."""
+    ranks = {receipt.site: rank for receipt in uploads if (rank := measures[receipt.site].rank) is not None}
+    yield from ((site, "rank", cause) for site, cause in _by_rank(ranks if len(ranks) == len(uploads) else {}))
+    yield from ((site, "weight", cause) for site, cause in _by_weight({item.site: item.examples for item in uploads}))
+
+
 def find(model: Model, number: int, receipts: Receipts) -> dict[str, str]:
     """The causes in words, by site. An upload that changes nothing is no cover, and a private one needs none."""
     if not receipts.counted or len(model.sites) == 1:
         return {}
     measures = defaultdict(Measures, receipts.measures)
     moved = [receipt for receipt in receipts.counted if measures[receipt.site].update_norm != 0]
-    ranks = {receipt.site: rank for receipt in moved if (rank := measures[receipt.site].rank) is not None}
-    causes = defaultdict[str, list[str]](list)
-    for site, cause in (
-        *_by_rank(ranks if len(ranks) == len(moved) else {}),
-        *_by_weight({receipt.site: receipt.examples for receipt in moved}),
-        *_by_difference(model, number, receipts.counted),
-    ):
-        if PRIVATE_ROUNDS not in measures[site].metrics:
-            causes[site].append(cause)
-    return {site: ", and ".join(found) for site, found in causes.items()}
+    causes = defaultdict[str, dict[str, str]](dict)  # one of each kind
+    for uploads in (moved, *_changers(moved, measures)):
+        for site, kind, cause in _by_standing_out(uploads, measures):
+            causes[site].setdefault(kind, cause if uploads is moved else f"{cause} in some matrices")
+    for site, cause in _by_difference(model, number, receipts.counted):
+        causes[site][cause] = cause
+
+    def is_private(site: str) -> bool:
+        """One that is exposed by its absence is judged by its last upload."""
+        entry = model.entries.get(site)
+        return PRIVATE_ROUNDS in receipts.measures.get(site, entry.measures if entry else Measures()).metrics
+
+    return {site: ", and ".join(found.values()) for site, found in causes.items() if not is_private(site)}
 
 
 def under_way(model: Model) -> dict[str, str]:
