@@ -144,6 +144,21 @@ def test_a_claim_that_the_last_round_shows_up_is_refused_even_after_a_discard():
     upload(toy, z=10**6)
 
 
+@pytest.mark.parametrize("earlier", [{}, {"w": 10**6, "v": 10**6, "x": 10, "y": 10, "u": 10}])
+def test_a_dominant_claim_whose_round_is_discarded_holds_up_no_other(earlier):
+    toy = Toy(sites="uvwxyz")
+    if earlier:
+        upload(toy, **earlier)
+        publish(toy)
+    upload(toy, x=10, y=12, z=10**6)
+    assert found(toy) == [("dominant_site", "z")]
+    assert toy.commit(admin.rollback(toy.view(), "m", toy.model().round.number, toy.model().version, True, 0))
+    toy.finish()
+    with pytest.raises(Refused, match="going by the last round"):
+        upload(toy, z=10**6)
+    upload(toy, x=10, y=12, z=1000)
+
+
 def test_a_lone_site_may_grow():
     toy = Toy(sites="x")
     upload(toy, x=1)

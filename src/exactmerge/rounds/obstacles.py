@@ -13,7 +13,7 @@ import numpy as np
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.review import Obstacle
-from exactmerge.rounds.facts import Claims
+from exactmerge.rounds.facts import Claims, Precedent
 from exactmerge.rounds.view import Model
 
 MIN_SITES = 3  # With two, each can work out the other's update. Three can still give one away: see exposure.py.
@@ -69,6 +69,20 @@ def claims_of(uploads: Sequence[Receipt]) -> Claims:
 
 def _dominates(claim: int, others: Sequence[int]) -> bool:
     return claim > sum(others) and claim > TIMES_MEDIAN * statistics.median_low([claim, *others])
+
+
+def precedent_after_discard(model: Model) -> Precedent | None:
+    """If a claim held the round up, the others' are what it is judged by from now on, as after its exclusion."""
+    last, others = model.round.precedent, sorted(model.accepted, key=lambda receipt: receipt.examples)
+    while others and _is_dominant(model, others[-1], others[:-1]):
+        others.pop()
+    if len(others) == len(model.accepted):
+        return last
+    return Precedent(model.round.number, claims_of(others), last.norms if last else ())
+
+
+def _is_dominant(model: Model, top: Receipt, others: Sequence[Receipt]) -> bool:
+    return not cap_of(model, top.site) and _dominates(top.examples, [receipt.examples for receipt in others])
 
 
 def check_claim(model: Model, site: str, examples: int) -> None:
@@ -132,8 +146,7 @@ def _overweight(model: Model) -> Iterator[Obstacle]:
             tuple(over),
         )
     top = max(uploads, key=lambda receipt: receipt.examples)
-    others = [receipt.examples for receipt in uploads if receipt is not top]
-    if not cap_of(model, top.site) and _dominates(top.examples, others):
+    if _is_dominant(model, top, [receipt for receipt in uploads if receipt is not top]):
         yield Obstacle(
             "dominant_site",
             f"{quote(top.site)} claims {top.examples:,} examples, which is over half of the round's weight and over "

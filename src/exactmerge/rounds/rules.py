@@ -270,11 +270,12 @@ def _same_results(view: View, model: Model) -> tuple[Guard, ...]:
 def move_on(view: View, model: Model, version: Version) -> Transaction:
     """Moves the one pointer, and opens the next round."""
     name, current, receipts = model.name, model.round, model.receipts
-    precedent = current.precedent
     if receipts.counted:
         norms = outliers.usual_norms(receipts.measures[receipt.site] for receipt in receipts.counted)
-        precedent = Precedent(current.number, obstacles.claims_of(receipts.counted), norms)
+        precedent: Precedent | None = Precedent(current.number, obstacles.claims_of(receipts.counted), norms)
         version = replace(version, members=exposure.fingerprint(receipts.counted))
+    else:
+        precedent = obstacles.precedent_after_discard(model)
     set_aside = {site: entry.round for site, entry in sorted(model.entries.items()) if model.is_set_aside(site)}
     whole = current.discarded if current.restores is None else current.discarded | {current.number}
     following = replace(
