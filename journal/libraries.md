@@ -47,10 +47,10 @@ to two random edits of the header, were given to the reader and to safetensors 0
 | Files | Difference | Outcome |
 |---|---|---|
 | 165 | `C64`, `F8_E8M0`, `F8_E4M3FNUZ` and `F8_E5M2FNUZ` were refused as unknown | A mismatch: such a buffer need only be carried along |
-| 46 | `F4`, `F6_E2M3` and `F6_E3M2` are refused | Left. They are parts of a byte, and used for quantized weights, which are refused anyway |
-| 26 | A repeated field, or `-0` as an offset, is read here and refused there | Left. Every header that goes out is written afresh |
+| 46 | `F4`, `F6_E2M3` and `F6_E3M2` are refused | Left at first, since they are parts of a byte. Now carried along |
+| 26 | A repeated field, or `-0` as an offset, is read here and refused there | Left at first, since every header that goes out is written afresh. Now refused |
 
-A header may have 16 MiB here and 100 MB there. The writers put the widest tensors first and pad with spaces, as the
+An adapter's header may have 16 MiB here and 100 MB there. The writers put the widest tensors first and pad with spaces, as the
 library does.
 
 ## systemd

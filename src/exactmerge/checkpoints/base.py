@@ -14,7 +14,7 @@ from exactmerge import limits
 from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
 from exactmerge.checkpoints import companions
 from exactmerge.checkpoints.architecture import MATRIX_DTYPES, Layer, ModelConfig, ends_in, from_keys
-from exactmerge.checkpoints.tensorfile import open_file, read_header, read_json, transpose
+from exactmerge.checkpoints.tensorfile import LONGEST_HEADER_BYTES, open_file, read_header, read_json, transpose
 from exactmerge.checkpoints.whole import BIAS, whole_matrices, within
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import decode, encode
@@ -198,7 +198,7 @@ class Checkpoint:
         names, promised = _weight_files(self.folder)
         for name in names:
             with open_file(self.folder / name) as file:
-                entries = read_header(file, name)
+                entries = read_header(file, name, LONGEST_HEADER_BYTES)
             for key, entry in entries.items():
                 if key in self._tensors:
                     raise Refused(f"tensor {quote(key)} is in both {self._tensors[key].file} and {name}")

@@ -18,10 +18,11 @@ from exactmerge import limits
 from exactmerge.arithmetic.types import FLOATS, Array
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import decode, encode
-from exactmerge.formats.layout import ITEM_BYTES, Count, Key, Tensor
+from exactmerge.formats.layout import ITEM_BYTES, Count, Key, Tensor, bits_of
 
 LENGTH = struct.Struct("<Q")
 METADATA = "__metadata__"
+LONGEST_HEADER_BYTES = 100_000_000  # that the library reads. A node reads adapters, so their limit is lower.
 DATA_ALIGNMENT = 64
 PICKLE_STARTS = (b"PK\x03\x04", b"\x80\x02\x8a\x0a")  # torch.save's zip format, and its older one
 LFS_POINTER = b"version "
@@ -65,10 +66,10 @@ def read_json(path: Path, kind: type[T], limit: int) -> T:
         raise Refused(f"{path.name} is not valid: {str(error)[:300]}") from error
 
 
-def read_header(file: BinaryIO, name: str) -> dict[str, Entry]:
+def read_header(file: BinaryIO, name: str, limit: int = limits.SAFETENSORS_HEADER_BYTES) -> dict[str, Entry]:
     """Every entry that this returns lies within the file, and together they cover its data exactly."""
     file_size = os.fstat(file.fileno()).st_size
-    header_size = _header_size(file.read(LENGTH.size), name)
+    header_size = _header_size(file.read(LENGTH.size), name, limit)
     start = LENGTH.size + header_size
     if start > file_size:
         raise Refused(f"{name} is truncated inside its header; save or copy it again")
@@ -88,29 +89,41 @@ def read_header(file: BinaryIO, name: str) -> dict[str, Entry]:
     return entries
 
 
-def _header_size(prefix: bytes, name: str) -> int:
+def _header_size(prefix: bytes, name: str, limit: int) -> int:
     if len(prefix) < LENGTH.size:
         raise Refused(f"{name} is empty or truncated; save or copy it again")
     size: int = LENGTH.unpack(prefix)[0]
-    if size <= limits.SAFETENSORS_HEADER_BYTES:
+    if size <= limit:
         return size
     if prefix.startswith(PICKLE_STARTS):
         raise Refused(f"{name} holds a pickle, which can run code when it is loaded; save it as safetensors")
     if prefix == LFS_POINTER:
         raise Refused(f"{name} is a Git LFS pointer and holds no weights; run `git lfs pull`")
-    raise Refused(
-        f"{name} is not a safetensors file, or its header is over the limit of {limits.SAFETENSORS_HEADER_BYTES} bytes"
-    )
+    raise Refused(f"{name} is not a safetensors file, or its header is over the limit of {limit} bytes")
 
 
 def _entry(text: bytes, start: int, what: str) -> Entry:
     row = decode(text, _Row, what)
+    _check_spelling(text, what)
     if row.dtype not in ITEM_BYTES:
         raise Refused(f"{what} has the unknown dtype {quote(row.dtype)}")
     begin, end = row.data_offsets
-    if end - begin != math.prod(row.shape) * ITEM_BYTES[row.dtype]:
+    if 8 * (end - begin) != bits_of(row.dtype, row.shape):
         raise Refused(f"{what} is damaged: its size does not fit its shape and dtype")
     return Entry(row.dtype, row.shape, start + begin, end - begin)
+
+
+def _check_spelling(text: bytes, what: str) -> None:
+    """The safetensors library refuses these, where a JSON decoder takes the last field and drops the sign."""
+    try:
+        pairs = json.loads(text, object_pairs_hook=list, parse_int=str)
+    except (ValueError, RecursionError) as error:
+        raise Refused(f"{what} is not valid: {str(error)[:300]}") from error
+    fields = [value for name, value in pairs if name in _Row.__struct_fields__]
+    if len(fields) > len(_Row.__struct_fields__):
+        raise Refused(f"{what} is damaged: it has a field twice")
+    if any(isinstance(value, list) and "-0" in value for value in fields):
+        raise Refused(f"{what} is damaged: a size or an offset is -0")
 
 
 class TensorFile:

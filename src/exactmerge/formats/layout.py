@@ -11,7 +11,9 @@ from exactmerge.formats.documents import Document
 
 CHUNK_BYTES = 16 * limits.MIB
 WHOLE_COLUMNS = limits.RANK // 2
+PACKED_BITS = {"F4": 4, "F6_E2M3": 6, "F6_E3M2": 6}  # Such a tensor is only carried along, as bytes.
 ITEM_BYTES = {
+    **dict.fromkeys(PACKED_BITS, 1),
     **dict.fromkeys(("BOOL", "U8", "I8", "F8_E4M3", "F8_E5M2", "F8_E8M0", "F8_E4M3FNUZ", "F8_E5M2FNUZ"), 1),
     **dict.fromkeys(("U16", "I16", "F16", "BF16"), 2),
     **dict.fromkeys(("U32", "I32", "F32"), 4),
@@ -27,6 +29,10 @@ FILE_PATH = rf"^({_VISIBLE}/){{0,3}}{_VISIBLE}\Z"
 FileName = Annotated[str, Meta(pattern=rf"^{_VISIBLE}\Z")]
 
 
+def bits_of(dtype: str, shape: tuple[int, ...]) -> int:
+    return math.prod(shape) * PACKED_BITS.get(dtype, 8 * ITEM_BYTES[dtype])
+
+
 class Tensor(Struct, frozen=True, omit_defaults=True):
     """A tensor as the checkpoint stores it."""
 
@@ -38,7 +44,7 @@ class Tensor(Struct, frozen=True, omit_defaults=True):
 
     @property
     def size(self) -> int:
-        return math.prod(self.shape) * ITEM_BYTES[self.dtype]
+        return bits_of(self.dtype, self.shape) // 8
 
 
 class File(Struct, frozen=True):
