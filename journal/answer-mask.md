@@ -38,7 +38,6 @@ the system is in the loss, or that a word of an answer is not. In 189 of the 944
 Nine refusals are Gemma 4's message with both words and calls, whose words it writes after the tools' results. Ten are a greeting under a
 template that will not render it alone. The script does not judge endings; those were read from its output for two of the conversations.
 
-## What is left
+## Endings
 
-GLM writes no stop after the last answer, so that one has none to learn. Where a template adds a marker after the last turn, the line break
-or opening marker that it shares with the next turn can be in the loss.
+Pins alone got some endings wrong; see `bugs/answer-endings-in-the-mask.md`.

@@ -8,7 +8,7 @@ from tokenizers import Tokenizer, models, pre_tokenizers
 from transformers import PreTrainedTokenizerFast
 
 from exactmerge import Refused
-from exactmerge.train.records import read_records
+from exactmerge.train.records import Conversation, read_records
 from exactmerge.train.tokens import tokenize
 
 WORDS = ["unk", "eos", "end", "done", "system", "user", "assistant", "tool", "think", "call"]
@@ -81,8 +81,20 @@ def covered(tmp_path):
         pytest.param(
             template(""),
             WITH_TOOL,
-            "user fever assistant [call scan cough tool] clear assistant [rest user] cough assistant [water]",
+            "user fever assistant [call scan cough tool] clear assistant [rest user] cough assistant [water user]",
             id="the next role stops an answer",
+        ),
+        pytest.param(
+            template(""),
+            WITH_TOOL[:2],
+            "user fever assistant [call scan cough tool]",
+            id="and a last call",
+        ),
+        pytest.param(
+            template(after="go assistant").replace("{{ m.role }}", "go {{ m.role }}"),
+            CHAT,
+            "go user fever end go assistant [rest end] go user cough end go assistant [water end] go assistant",
+            id="a prompt always follows, and begins as any turn does",
         ),
         pytest.param(
             template("done eos", after="assistant"),
@@ -151,3 +163,14 @@ def test_roles_are_known_in_any_case_and_an_unknown_one_is_refused(covered):
     )
     with pytest.raises(Refused, match=r"line 1.*'Doctor'"):
         covered(template(), [*CHAT, *turns("user fever", "Doctor rest")])
+
+
+def test_the_line_break_before_a_marker_is_no_part_of_an_answer():
+    letters = Tokenizer(models.BPE({chr(code): code for code in range(128)}, []))
+    turn = "{% for m in messages %}<|{{ m.role }}|>{{ m.content }}<|end|>\n{% endfor %}"
+    tokenizer = PreTrainedTokenizerFast(tokenizer_object=letters, eos_token="<|eos|>")
+    tokenizer.chat_template = turn + "{{ '<|assistant|>' if add_generation_prompt else eos_token }}"
+    tokenizer.add_tokens(["<|user|>", "<|assistant|>", "<|end|>"])
+    (piece,) = tokenize([Conversation(CHAT)], tokenizer, 99, completions_only=True)
+    covered = tokenizer.convert_ids_to_tokens([label for label in piece.labels if label >= 0])
+    assert "".join(covered) == "rest<|end|>water<|end|>\n<|eos|>"

@@ -170,6 +170,82 @@ def test_completions_only_does_not_train_on_the_prompt_within_a_text(tmp_path, t
     assert read_records(tmp_path / "a.jsonl", ignore=["text"])[0].messages == CHAT
 
 
+MARKED = [CHAT[0], CHAT[1] | {"weight": 0}]
+PART = {"type": "text", "text": "5 mg"}
+
+
+@pytest.mark.parametrize(
+    ("record", "field", "cause"),
+    [
+        ({"messages": CHAT, "train": False}, "messages", "record's 'train'"),
+        ({"messages": [CHAT[0], CHAT[1] | {"content": "no"}], "train": "no"}, None, "record's 'train'"),
+        ({"messages": CHAT, "masked": 2}, None, "record's 'masked'"),
+        ({"messages": MARKED, "text": "user Dose? assistant 5 mg"}, None, "field 'messages' is marked"),
+        ({"messages": json.dumps(MARKED), "text": "Dose? 5 mg"}, "text", "field 'messages' is marked"),
+        ({"messages": [CHAT[0], CHAT[1] | {"content": [PART | {"train": False}]}]}, None, "a part of a message"),
+        ({"messages": [CHAT[0], CHAT[1] | {"tool_calls": [CALL | {"weight": 0}]}]}, None, "a part of a message"),
+        ({"messages": [CHAT[0], CHAT[1] | {"content": [PART | {"thinking": "Why"}]}]}, None, "'thinking'"),
+        ({"text": "Triage note: cough", "answer": "no"}, None, "field 'answer'"),
+        ({"text": "Cough, no fever. Urgent?", "answer": "no"}, None, "field 'answer'"),
+        ({"text": "Say yes or no.", "prompt": "Say yes or no.", "answer": "no"}, None, "field 'answer'"),
+        ({"messages": CHAT, "answer": "Dose"}, None, "field 'answer'"),
+        ({"text": "Give fluids", "diagnosis": "flu"}, None, "field 'diagnosis'"),
+    ],
+)
+def test_a_mark_or_a_text_that_would_be_passed_over_is_refused(tmp_path, record, field, cause):
+    with pytest.raises(Refused, match=f"line 1.*{cause}"):
+        read(tmp_path, "a.jsonl", json.dumps(record), field)
+
+
+@pytest.mark.parametrize(
+    ("record", "field"),
+    [
+        ({"text": "Urgent? no.<|im_end|>", "answer": "no"}, None),
+        ({"text": "Urgent? It is 42 days", "question": "Urgent?", "answer": "42"}, None),
+        ({"text": "发烧吗没有", "question": "发烧吗", "answer": "没有"}, None),
+        ({"messages": CHAT, "answer": "5", "train": True, "loss": 2.3}, None),
+        ({"chosen": CHAT, "rejected": MARKED, "weight": "72 kg"}, "chosen"),
+        ({"messages": [CHAT[0], MARKED[1] | {"content": [PART | {"train": False}]}]}, None),
+    ],
+)
+def test_true_repeats_and_marks_that_bar_nothing_are_read(tmp_path, record, field):
+    assert len(read(tmp_path, "a.jsonl", json.dumps(record), field)) == 1
+
+
+@pytest.mark.parametrize("empty", [None, "", " ", []])
+def test_a_tables_empty_columns_do_not_choose_the_form(tmp_path, empty):
+    columns = dict.fromkeys(("text", "prompt", "completion", "messages"), empty)
+    records = [columns | {"messages": CHAT}, columns | {"prompt": "Dose?", "completion": "5 mg"}, columns]
+    assert [each.messages for each in read(tmp_path, "a.jsonl", json.dumps(records))] == [CHAT, CHAT]
+
+
+OTHER_CALL = {"function": {"name": "scan", "arguments": {"part": "Dose"}}}
+
+
+@pytest.mark.parametrize(
+    "record",
+    [
+        {"messages": [CHAT[0], CHAT[1] | {"tool_calls": [CALL, OTHER_CALL]}]},
+        {"messages": [CHAT[0], CHAT[1] | {"tool_calls": [{"function": {"name": "scan", "parameters": {"a": "b"}}}]}]},
+        {"messages": [*CHAT, {"role": "tool", "content": "5 mg"}]},
+        {"messages": CHAT, "tools": [{"name": "scan"}, {"name": "look"}]},
+    ],
+)
+def test_a_template_that_writes_only_part_of_a_field_is_refused(tmp_path, tiny_model, record):
+    first_only = "{{ (tools or [])[:1] }}{% for m in messages if m.role != 'tool' %} {{ m.content }} "
+    first_only += "{% for c in (m.tool_calls or [])[:1] %}{{ c.function.name }} {{ c.function.arguments }}{% endfor %}"
+    tokenizer = AutoTokenizer.from_pretrained(tiny_model(), chat_template=first_only + "{% endfor %}")
+    with pytest.raises(Refused, match=r"line 1.*template drops"):
+        tokenize(read(tmp_path, "a.jsonl", json.dumps(record)), tokenizer, 512)
+
+
+@pytest.mark.parametrize("calls", [CALL, json.dumps([CALL])])
+def test_calls_are_read_as_one_object_and_as_text(tmp_path, calls):
+    records = [{"messages": [CHAT[1] | {"tool_calls": form}]} for form in (calls, [CALL])]
+    given, usual = read(tmp_path, "a.jsonl", json.dumps(records))
+    assert given.messages == usual.messages
+
+
 def test_an_empty_answer_is_passed_over(tiny_model):
     template = "{% for m in messages %}{{ m.role }} {{ m.content }}<end>{% endfor %}"
     template += "{% if add_generation_prompt %}assistant {% endif %}"

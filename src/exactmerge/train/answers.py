@@ -18,6 +18,7 @@ from exactmerge.train.records import Conversation, Message
 TAG = re.compile(r"(</?\w+>)")  # Templates take a message apart at tags such as <think>, and space the parts anew.
 PIN = re.compile(r"qz7pin\d+n\d+zq")  # Letters and digits pass through JSON and every other escaping.
 Span = tuple[int, int]  # of characters
+PROBE = Conversation([{"role": role, "content": "word"} for role in ("user", "assistant", "user")])
 
 
 class _Text(NamedTuple):
@@ -55,8 +56,16 @@ class Answers:
             if {pin for place, pin in whole.places if start < place <= end} != set(whole.of(number)):
                 raise _unclear(chat, f"it mixes message {number + 1} with another")
             last = _next_word(text, offsets, ends, end) + 1 if handed_over else bisect_right(ends, end)
-            found.append(range(bisect_right(full_ends, start), min(last, len(offsets))))
+            first, last = bisect_right(full_ends, start), min(last, len(offsets))
+            while last > first and not text[slice(*offsets[last - 1])].strip():
+                last -= 1  # Space before a marker that only begins as the next turn's does.
+            found.append(range(first, last))
         return found
+
+    @property
+    def next_role_stops(self) -> bool:
+        """Whether an answer has no ending, so that the model stops by writing the next turn's first token."""
+        return self._last_ending == ""
 
     def _start(self, chat: Conversation, pinned: Conversation, whole: _Text, number: int) -> int:
         if not number:  # No prompt asks for a greeting, so it starts with its first word.
@@ -78,6 +87,8 @@ class Answers:
         place, end = whole.pins[own[-1]], whole.shared(through, own[-1])
         if self._end and (stop := whole.plain.find(self._end, place, end)) >= 0:
             return stop + len(self._end), False
+        if self._prompt_after and through.plain.endswith(self._prompt_after):
+            end = min(end, place + len(through.plain) - len(self._prompt_after) - through.pins[own[-1]])
         end = place + len(whole.plain[place:end].rstrip())
         if number + 1 == len(pinned.messages) or (ending := self._last_ending) is None:
             return end, False
@@ -86,8 +97,7 @@ class Answers:
     @functools.cached_property
     def _last_ending(self) -> str | None:
         """How the last answer ends, if the earlier ones end otherwise. It is empty where the next role stops them."""
-        turns = [{"role": role, "content": "word"} for role in ("user", "assistant", "user")]
-        pinned = _pinned(Conversation(turns))
+        pinned = _pinned(PROBE)
         whole, through, pin = self._written(pinned), self._written(pinned, 2), _pin(1, 0)
         offsets = self._offsets(whole.plain)
         ends = _ends(whole.plain, offsets)
@@ -98,6 +108,25 @@ class Answers:
         if following == len(ends) or not whole.shared(through, pin) < ends[following] <= question:
             return None
         return through.plain[through.pins[pin] :].strip()
+
+    @functools.cached_property
+    def _prompt_after(self) -> str:
+        """What the template adds after any last turn's ending, even unasked. It is no part of an answer."""
+        pinned, pin = _pinned(PROBE), _pin(1, 0)
+        try:
+            asked, through, whole = (self._written(pinned, count) for count in (1, 2, 3))
+        except Refused:
+            return ""
+        if pin not in through.pins or pin not in whole.pins:
+            return ""
+        text, shared = through.plain, through.shared(whole, pin)
+        spans = [span for span in self._offsets(text) if text[slice(*span)].strip()]
+        openers = {text[slice(*span)].strip() for span in spans[:2]}  # The first may begin only the whole text.
+        ending = [span for span in spans if span[1] > through.pins[pin]]
+        if not ending or ending[0][1] > shared:
+            return ""
+        start = next((at for at, end in ending[1:] if end > shared or text[at:end].strip() in openers), len(text))
+        return text[start:] if asked.plain.endswith(text[start:]) else ""
 
     def _written(self, pinned: Conversation, count: int | None = None, prompt: bool = False) -> _Text:
         text = self._render(pinned._replace(messages=pinned.messages[:count]), prompt)

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 from exactmerge.errors import Refused, quote
 
 Message = dict[str, Any]
+Place = tuple[Any, ...]  # within a JSON value
 
 
 class Conversation(NamedTuple):
@@ -53,6 +54,11 @@ MARKS = {
     **dict.fromkeys(("weight", "train", "training", "trainable", "train_detail", "loss", "loss_mask"), False),
     "masked": True,
 }
+MEASURES = ("weight", "loss")  # Of a whole record, any number but 0 may be a patient's or a statistic.
+TURNS_FIELDS = (*CHAT_FIELDS, "history", *ASKING_FIELDS, *ANSWER_FIELDS)
+BY_CHANCE = 30  # A text of up to so many characters may occur in another by chance.
+# What may follow the answer at the end of a flattened record: a stop, and a template's markers.
+AFTER_ANSWER = r"(?:[\s.\u3002\"'}]|<[^<>]*>|\[/?[A-Z_]+\]|#+ ?End)*\Z"
 # Files that were joined with `cat` keep a byte order mark at each seam.
 BETWEEN_RECORDS = re.compile(r"[\s\ufeff]*")
 
@@ -125,6 +131,19 @@ def texts_in(value: Any) -> Iterator[str]:
             waiting += reversed(value.values() if isinstance(value, dict) else value)
 
 
+def prose_in(value: Any) -> Iterator[Place]:
+    """The keys and positions that lead to each string that is not blank, a label or a kind."""
+    waiting: list[tuple[Place, Any]] = [((), value)]
+    while waiting:
+        place, value = waiting.pop()
+        if isinstance(value, str) and value.strip():
+            yield place
+        elif isinstance(value, list):
+            waiting += [((*place, at), item) for at, item in enumerate(value)]
+        elif isinstance(value, dict):
+            waiting += [((*place, key), value[key]) for key in value if key != "type" and not LABELS.fullmatch(key)]
+
+
 def _plain(name: str) -> str:
     return name.strip().lower()
 
@@ -137,6 +156,7 @@ def _record(value: Any, field: str | None, ignore: Collection[str], where: str) 
         if key is None:
             raise _lacks(f"field {quote(field)}", value, where)
         content = _field(key, value[key], ignore, where)
+        _check_marks({name: item for name, item in value.items() if name != key}, ignore, where)
     else:
         return _whole_record({key: item for key, item in value.items() if _plain(key) not in ignore}, ignore, where)
     return _as_record(content, None, where)
@@ -155,11 +175,16 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
 
     def present(names: tuple[str, ...]) -> list[str]:
         """Those that hold text come first: exports often give every record every column."""
-        return sorted((name for name in names if name in keys), key=lambda name: not fields[keys[name]])
+        return sorted((name for name in names if name in keys), key=lambda name: not holds_text(name))
+
+    def holds_text(*names: str) -> bool:
+        values = (fields[keys[name]] for name in names if name in keys)
+        return any(value.strip() not in ("", "[]") if isinstance(value, str) else value for value in values)
 
     bodies, answers = present(TEXT_FIELDS), present(ANSWER_FIELDS)
     body: str | list[Message]
-    if answers and present(ASKING_FIELDS) and not fields.get(keys.get("text", "")):
+    is_pair = answers and present(ASKING_FIELDS) and not holds_text("text")
+    if is_pair and (holds_text(*ASKING_FIELDS, *ANSWER_FIELDS) or not holds_text(*TEXT_FIELDS)):
         body = turns("user", take(*ASKING_FIELDS)) + turns("assistant", take(answers[0]))
     elif bodies:
         body = take(bodies[0])[0]
@@ -172,16 +197,10 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
         tools = _parsed(left.pop(keys.get("tools", ""), None)) or None
         if tools and not isinstance(tools, list):
             raise Refused(f"{where}: the field 'tools' must be a list")
-    trained = "\n".join(texts_in(body)) if left else ""
-    for key, item in left.items():
-        # Any other weight may be a patient's.
-        if _plain(key) in MARKS and (isinstance(mark := _mark(item), list) or mark == MARKS[_plain(key)]):
-            raise Refused(
-                f"{where}: the record's {quote(key)} would not be followed, since only a message can be marked as not "
-                f"to be trained on. Remove the record, mark its messages, or add --ignore {quote(key)}"
-            )
-        # Many data sets repeat the prompt beside the whole text.
-        if not LABELS.fullmatch(_plain(key)) and any(text not in trained for text in texts_in(item)):
+    _check_marks(left, ignore, where)
+    for key in left:
+        is_empty = not any(texts_in(left[key])) or (_plain(key) in TURNS_FIELDS and left[key] == "[]")
+        if not (is_empty or LABELS.fullmatch(_plain(key)) or _repeats(body, left, key)):
             raise Refused(
                 f"{where}: the text in the field {quote(key)} would not be trained on. Move it into the record's "
                 f"text or messages, or leave it out with --ignore {quote(key)}"
@@ -190,6 +209,69 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
         body = Flattened(body)
         body.where, body.field = where, keys[bodies[0]]
     return _as_record(body, tools, where)
+
+
+def _check_marks(left: dict[str, Any], ignore: Collection[str], where: str) -> None:
+    """Among the fields beside what is trained on, where no mark can be followed."""
+    for key, item in left.items():
+        name = _plain(key)
+        if name in ignore:
+            continue
+        if name in MARKS and _bars_record(name, _mark(item)):
+            raise Refused(
+                f"{where}: the record's {quote(key)} would not be followed, since only a message can be marked as not "
+                f"to be trained on. Remove the record, mark its messages, or add --ignore {quote(key)}"
+            )
+        if name in TURNS_FIELDS and _holds_mark(_parsed(item), ignore, where):
+            raise Refused(
+                f"{where}: a message in the field {quote(key)} is marked as not to be trained on, and that would not "
+                f"be followed, since the record is trained on from another field. Choose it with --field {quote(key)}"
+            )
+
+
+def _bars_record(name: str, mark: Any) -> bool:
+    """Whether it says that the record is not to be trained on, or may mean that."""
+    if isinstance(mark, str):
+        return bool(mark.strip()) and not (name in MEASURES and re.search(r"\d", mark))
+    if isinstance(mark, int | float):
+        return mark == MARKS[name] or (name not in MEASURES and mark not in (0, 1))
+    return mark is not None
+
+
+def _holds_mark(items: Any, ignore: Collection[str], where: str) -> bool:
+    """Of a list of messages, or of a message's parts or calls."""
+    for item in items if isinstance(items, list) else ():
+        if isinstance(item, dict):
+            fields = {key: value for key, value in item.items() if value is not None and _plain(key) not in ignore}
+            inner = (value for key, value in fields.items() if _plain(key) in (*TURN_FIELDS, "tool_calls"))
+            if _is_untrained(fields, where) or any(_holds_mark(value, ignore, where) for value in inner):
+                return True
+    return False
+
+
+def _repeats(body: str | list[Message], left: dict[str, Any], key: str) -> bool:
+    """Whether the body has this field's text too. Many data sets give the prompt and the answer beside the whole."""
+    whole = "\n".join(texts_in(body))
+    answering, ending = whole, ""
+    if _plain(key) in ANSWER_FIELDS and isinstance(body, list):
+        answering = "\n".join(texts_in([turn for turn in body if turn["role"] == "assistant"]))
+    elif _plain(key) in ANSWER_FIELDS:
+        prompts = list(texts_in([item for name, item in left.items() if _plain(name) in ASKING_FIELDS]))
+        answering = whole[max((whole.find(prompt) + len(prompt) for prompt in prompts), default=0) :]
+        ending = "" if prompts else AFTER_ANSWER
+    texts = texts_in(left[key])
+    return all(text in whole if len(text) > BY_CHANCE else _has_words(answering, text, ending) for text in texts)
+
+
+def _has_words(text: str, words: str, ending: str) -> bool:
+    """As whole words. Only ASCII can show that, since other scripts may have no spaces."""
+    start, stop = -1, re.compile(ending)
+    while (start := text.find(words, start + 1)) >= 0:
+        end = start + len(words)
+        seams = (text[max(0, start - 1) : start + 1], text[end - 1 : end + 1])
+        if not any(len(seam) == 2 and seam.isascii() and seam.isalnum() for seam in seams) and stop.match(text, end):
+            return True
+    return False
 
 
 def _as_record(body: str | list[Message], tools: list[Any] | None, where: str) -> Record:
@@ -257,6 +339,16 @@ def _content(value: Any, ignore: Collection[str], where: str, within: str = "") 
     raise Refused(f"{where}: expected text or a list of messages{within}, and found {found}")
 
 
+def _part_text(part: dict[str, Any], ignore: Collection[str], where: str) -> str:
+    for key, item in part.items():
+        if key != "text" and _plain(key) not in (*ignore, *MARKS) and any(prose_in({key: item})):
+            raise Refused(
+                f"{where}: the text in {quote(key)}, within a message's content, would not be trained on. Move it "
+                f"into that part's 'text', or leave it out with --ignore {quote(key)}"
+            )
+    return str(part["text"])
+
+
 def _message(turn: Message, ignore: Collection[str], where: str) -> Message:
     rest = {key: value for key, value in turn.items() if value is not None and _plain(key) not in ignore}
     for key in [key for key in rest if _plain(key) in TURN_FIELDS]:
@@ -264,8 +356,17 @@ def _message(turn: Message, ignore: Collection[str], where: str) -> Message:
             rest[_plain(key)] = rest.pop(key)
     role = rest.pop("role" if "role" in rest else "from", None)
     content = rest.pop("content" if "content" in rest else "value", "")
+    if "tool_calls" in rest:
+        calls = _parsed(rest["tool_calls"])
+        rest["tool_calls"] = [calls] if calls and isinstance(calls, dict) else calls
+    marked_within = _holds_mark(content, ignore, where) or _holds_mark(rest.get("tool_calls"), ignore, where)
+    if marked_within and not _is_untrained(rest, where):
+        raise Refused(
+            f"{where}: a part of a message is marked as not to be trained on, and a turn is trained on whole or not "
+            "at all. Mark the message, or give that part a message of its own"
+        )
     if isinstance(content, list) and all(isinstance(p, dict) and isinstance(p.get("text"), str) for p in content):
-        content = "".join(part["text"] for part in content)
+        content = "".join(_part_text(part, ignore, where) for part in content)
     if not isinstance(role, str) or not isinstance(content, str):
         raise Refused(f"{where}: each message needs a role, and its 'content' must be text")
     for call in calls if isinstance(calls := rest.get("tool_calls"), list) else ():

@@ -1,7 +1,9 @@
 """Records as tokens. All of a record's text reaches the model, or the record is refused."""
 
+import copy
 import functools
 import json
+import operator
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -9,7 +11,7 @@ from jinja2 import TemplateError
 
 from exactmerge.errors import Refused, quote
 from exactmerge.train.answers import TAG, Answers, Span
-from exactmerge.train.records import LABELS, ROLES, Conversation, Flattened, Message, Record, texts_in
+from exactmerge.train.records import LABELS, ROLES, Conversation, Flattened, Message, Place, Record, prose_in, texts_in
 
 IGNORED = -100  # the label that transformers leaves out of the loss
 
@@ -57,6 +59,10 @@ def _encode(record: Record, tokenizer: Any, answers: Answers, completions_only: 
         _check_whole(record, text, tokenizer)
         tokens, offsets = _tokens(text, tokenizer, templated=True, located=bool(numbers))
         turns = answers.find(record, text, offsets, numbers) if numbers else []
+        if completions_only and len(record.messages) - 1 in numbers and answers.next_role_stops:
+            stop = _stop_after(record, tokenizer, answers)
+            tokens += [] if stop in tokens[turns[-1].stop - 1 :] else [stop]
+            turns[-1] = range(turns[-1].start, len(tokens))
         picked = {position for turn in turns for position in turn}
     else:
         text, spans = _join(record)
@@ -64,6 +70,15 @@ def _encode(record: Record, tokenizer: Any, answers: Answers, completions_only: 
         spans = [spans[number] for number in numbers]
         picked = {at for at, (start, end) in enumerate(offsets) if any(start < b and a < end for a, b in spans)}
     return tokens, [token if (at in picked) == completions_only else IGNORED for at, token in enumerate(tokens)]
+
+
+def _stop_after(chat: Conversation, tokenizer: Any, answers: Answers) -> int:
+    """The token that would stop the last answer if the conversation went on."""
+    role = "tool" if chat.messages[-1].get("tool_calls") else "user"
+    longer = chat._replace(messages=[*chat.messages, {"role": role, "content": "word"}])
+    text = _render(tokenizer, longer)
+    tokens, offsets = _tokens(text, tokenizer, templated=True, located=True)
+    return tokens[answers.find(longer, text, offsets, [len(chat.messages) - 1])[0][-1]]
 
 
 def _picked(chat: Conversation, completions_only: bool) -> list[int]:
@@ -152,6 +167,37 @@ def _check_whole(chat: Conversation, text: str, tokenizer: Any) -> None:
             messages = list(chat.messages)
             messages[number] = {name: value for name, value in message.items() if name != field}
             need(field, chat._replace(messages=messages))
+    if place := _dropped(chat, text, tokenizer):
+        what = "a name or description in 'tools'"
+        if place[0] == "messages":
+            what = f"text in the field {quote(place[2])} of message {place[1] + 1}"
+        raise Refused(
+            f"{chat.where}: the model's chat template drops {what}. Give that text in a form that the template "
+            "writes, such as one tool call in each message, or remove it"
+        )
+
+
+def _dropped(chat: Conversation, text: str, tokenizer: Any) -> Place | None:
+    """A string that has no effect on the text. That it occurs there shows nothing, since a turn may repeat another."""
+    parts = {"messages": chat.messages, "tools": chat.tools}
+    places = [
+        place
+        for place in prose_in(parts)
+        if (place[2] not in ("role", "name") if place[0] == "messages" else place[-1] in ("name", "description"))
+    ]
+
+    def pinned(pins: dict[Place, str]) -> str:
+        changed: Any = copy.deepcopy(parts)
+        for (*path, last), pin in pins.items():
+            functools.reduce(operator.getitem, path, changed)[last] += pin
+        try:
+            return _render(tokenizer, chat._replace(**changed))
+        except Refused:
+            return ""
+
+    pins = {place: f"qz7text{number}zq" for number, place in enumerate(places)}
+    all_pinned = pinned(pins)  # One rendering settles most. A template may also act on a string without writing it.
+    return next((place for place, pin in pins.items() if pin not in all_pinned and pinned({place: pin}) == text), None)
 
 
 def _is_in(part: str, text: str) -> bool:
