@@ -58,8 +58,22 @@ With several processes, each draws from its own part of the records and adds noi
 A file alone proved too easy to lose. In a trial as a careless user, a mistyped `--budget` began a new budget without a word, and
 leaving the options out trained without noise, since the only sign of privacy was the file. An old copy from a backup would give
 rounds back. A note in the site's folder would be lost along with the folder, so each push carries the number of rounds paid for, and
-the cluster hands it back. A lying cluster can only make `train` refuse, or fail to. A round that was paid for and never accepted
-is still known to the file alone.
+the cluster hands it back. A lying cluster can only make `train` refuse, or fail to. That left a round that was paid for and
+never accepted in the file alone, and every round if the cluster lies.
+
+| Option | Verdict |
+| --- | --- |
+| Know a copy by its inode or change time, and refuse it | Moving a site to another machine is plain use. Not built. |
+| Charge a copy for every round that has passed since | A site that was merely away loses its budget, and the cluster gives the round's number too. Not built. |
+| Count again outside the site's folder | Chosen. It needs no cluster, and covers a budget that models share. It is lost with the machine. |
+| Tell the cluster before the upload | Chosen. It outlasts the machine, and takes each count once, so two live copies cannot both spend it. |
+| Keep that in the site's enrolment, which backups hold | A close is guarded against any write there, and 2,000 sites charge just before the deadline. It went beside the refusals. |
+
+The file is written first. The other order would leave a count ahead of the newest file after a crash, and lock the site out.
+
+One case stays open, and no design closes it. If all the site's disks are put back to an earlier state and the cluster answers as it did
+then, the site's inputs are those of the earlier run, in which it was right to go on. Only a party that is neither put back nor lying
+could tell the two apart. A test that is expected to fail shows it.
 
 **Check.** The tests compare the epsilon with Opacus's accountant, after a kill and a restart, to within 1%. That checks the accounting. Another test measures the
 clipped step of a record of many pieces, and the noise's deviation.

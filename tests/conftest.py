@@ -21,6 +21,14 @@ def _stop(folder):
         down(folder)
 
 
+@pytest.fixture(autouse=True, scope="session")
+def own_state_folder(tmp_path_factory):
+    """Private training keeps a count there."""
+    with pytest.MonkeyPatch.context() as patched:
+        patched.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+        yield
+
+
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     """Three nodes on SQLite, shared by a module's tests, so each test names its own model."""

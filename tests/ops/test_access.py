@@ -20,6 +20,7 @@ READ_BY_SITES = {
     for tail in ("latest", "refusals", "origin", "versions/{version}/{file}", "versions/{version}/pull.tar")
 }
 SITES_ONLY = {f"PUT {UPLOAD}", f"GET {UPLOAD}", f"POST {MODEL}/adapters", f"PUT {MODEL}/trial"}
+SITES_ONLY |= {f"GET {MODEL}/charge", f"PUT {MODEL}/charge"}
 ANY_TOKEN = {"GET /v1/me", "GET /v1/staged/{name}", "PUT /v1/staged/{name}"}
 
 

@@ -5,6 +5,7 @@ import dataclasses
 import json
 import logging
 import math
+import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -72,7 +73,9 @@ def run(args: argparse.Namespace) -> None:
         # Opacus gives the root logger a handler, which would print each line again, the client's too.
         (ours := logging.getLogger("exactmerge")).propagate = False
         try:
-            log.info("read %d records from %s", len(source.records), args.file)
+            # A mistake in a file is told before the slow imports. Several processes would share a pipe out at random.
+            for file in filter(None, (source, held_out)) if int(os.environ.get("WORLD_SIZE", 1)) == 1 else ():
+                file.take(file.changed())
             import transformers
 
             from exactmerge.train.job import run_job

@@ -31,6 +31,7 @@ from typing import ClassVar, Literal, NamedTuple
 from msgspec import Struct
 
 from exactmerge.flow.capacity import Capacity
+from exactmerge.formats.charges import Charge
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.manifest import Fixed, Result
 from exactmerge.formats.pack import digest
@@ -166,6 +167,7 @@ class Refusals(Struct, frozen=True):
     forgotten: int = 0  # the number of the last refusal of an upload that is in neither `recent` nor `named`
     forgotten_round: int = 0  # the highest round of any upload that has left `recent`
     named: dict[str, int] = {}  # such uploads' numbers, by the start of their names
+    charge: Charge | None = None  # see charges.py
 
     @property
     def count(self) -> int:

@@ -90,5 +90,5 @@ def refuse(view: View, model: Model, site: str, upload: Named | None, error: Ref
     if len(named) > NAMES_KEPT:
         forgotten, named = max(named.values()), {}
     relied_on = (key(model, site), f"entry/{model.name}/{site}", f"site/{model.name}/{site}")
-    write = Put(key(model, site), encode(Refusals(tuple(recent), forgotten, forgotten_round, named)))
+    write = Put(key(model, site), encode(Refusals(tuple(recent), forgotten, forgotten_round, named, known.charge)))
     return Transaction(tuple(map(view.unchanged, relied_on)), (write,))

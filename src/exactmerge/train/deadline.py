@@ -77,7 +77,9 @@ class Deadline:
             while not self.round_has_ended:
                 with contextlib.suppress(ExactMergeError):  # The push will say what is wrong.
                     site, version = self._site, self._version
-                    latest = await wait_for_version(site.transport, site.model, version, timeout_s=ASK_EVERY_S)
+                    latest = await wait_for_version(
+                        site.transport, site.model, version, timeout_s=ASK_EVERY_S, is_news=lambda now: not now.open
+                    )
                     self._heed(latest, time.monotonic())
                 await asyncio.sleep(PAUSE_S)
 

@@ -15,8 +15,10 @@ from exactmerge.client.settings import EPSILON
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import reserve_s
 from exactmerge.errors import Refused, Unavailable
+from exactmerge.formats.api import Latest
+from exactmerge.formats.charges import Standing
 from exactmerge.formats.review import PRIVATE_ROUNDS
-from exactmerge.train import steps
+from exactmerge.train import payments, steps
 from exactmerge.train.group import own_group
 from exactmerge.train.learner import Learner
 from exactmerge.train.loading import language_loader
@@ -35,6 +37,7 @@ BUDGET_FILE = "privacy.json"
 # Of the time for training, what a private round's steps are planned to take. The rest is for the download, and for
 # records that are longer or more than expected. See journal/training-privacy.md.
 PLANNED_SHARE = 0.6
+UNLESS_NEW = "If none of these records was ever trained on, give --new-records"
 
 Report = Callable[[dict[str, Any]], None]
 
@@ -72,11 +75,20 @@ class Job:
         self._budget: Budget | None = None
         self._cut_for: tuple[int, bool] | None = None
         self._pieces: list[Piece] = []
-        latest = patiently(site.latest)
-        self._rounds_charged = 0 if options.new_records else int(latest.metrics.get(PRIVATE_ROUNDS, 0))
-        self._check_budget_file(pushed_before=latest.receipt is not None and not options.new_records)
-        if options.epsilon is None:
-            check_privacy(None, latest.settings)  # before the slow part
+        self._site = site
+        if not self._group.leads:
+            logging.getLogger("exactmerge.train").setLevel(logging.ERROR)
+        self._read()
+        latest = self._latest()
+        charge = self._standing().charge if options.epsilon else None
+        self._payments = payments.Payments(latest, charge, options.new_records)
+        self._rounds_charged = self._payments.rounds(latest, charge)
+        self._check_privacy(latest)  # before the slow part
+        if options.epsilon and self._payments.has_pushed(latest, charge) and not self._budget_path.exists():
+            raise Refused(
+                f"this site has pushed before, and there is no {self._budget_path}; name its budget with --budget. "
+                + UNLESS_NEW
+            )
         self._learner = Learner(
             site,
             options.settings.get("rank", 1),  # The admin's settings come later, once the layout can judge them.
@@ -85,8 +97,6 @@ class Job:
             send_losses=options.epsilon is None,
             exact=options.exact,
         )
-        if not self._group.leads:
-            logging.getLogger("exactmerge.train").setLevel(logging.ERROR)
         if options.gradient_checkpointing:
             with warnings.catch_warnings(action="ignore", category=FutureWarning):  # Its new name is not in 5.0.
                 self._learner.live.model.gradient_checkpointing_enable({"use_reentrant": False})
@@ -98,24 +108,37 @@ class Job:
             count = None if self._budget else options.rounds  # A private round counts once it is charged.
             turns = self._learner.rounds(count, until=options.until, adjust=self._adjust)
             while (self._budget is None or self._budget.rounds_left) and (round := next(turns, None)):
+                self._check_privacy(self._latest())
                 result = self._train_privately(round, self._budget) if self._budget else self._train(round)
                 rounds.append(round)
                 if self._group.leads:
                     report(result)
         if rounds and not any(round.counted for round in rounds[:-1]):
             with contextlib.suppress(Unavailable):
-                rounds[-1].heed(self._group.lead("latest", self._learner.site.latest))
+                rounds[-1].heed(self._group.lead("latest", self._site.latest))
         if rounds and not any(round.counted for round in rounds):
             raise Refused(f"this site's work counted in none of its {len(rounds)} rounds", "round_closed")
+        if not rounds and ((latest := self._latest()).receipt is None or latest.set_aside):
+            found = "its last upload was set aside" if latest.receipt else "it has no upload in any"
+            raise Refused(f"no round is left for this site, and {found}", "round_closed")
+
+    def _latest(self) -> Latest:
+        return self._group.lead("latest", lambda: patiently(self._site.latest))
+
+    def _standing(self, examples: int = 1) -> Standing:
+        return self._group.lead("standing", lambda: payments.standing(self._site, examples))
+
+    def _read(self) -> None:
+        for source in filter(None, (self._source, self._held_out)):
+            if source.take(self._group.lead("records", source.changed)):
+                self._cut_for = None
 
     def _adjust(self, admins: Mapping[str, Any]) -> None:
         """Before each round."""
         check_privacy(self._options.epsilon, admins)
-        for source in filter(None, (self._source, self._held_out)):
-            if (records := self._group.lead("records", source.changed)) is not None:
-                log.info("%s has changed; read %d records", source.path, len(records))
-                source.records, self._cut_for = records, None
-        learner, settings = self._learner, follow(self._options.settings, admins, self._learner.layout)
+        self._read()
+        learner = self._learner
+        settings = follow(self._options.settings, admins, learner.layout, learner.live.names)
         self._settings, learner.rank, learner.targets = settings, settings.rank, settings.targets
         cut = steps.longest(learner.live.model, settings.length), settings.completions_only
         if cut != self._cut_for:
@@ -135,7 +158,8 @@ class Job:
         if batches.taken < planned:
             log.info("round %d: stopped after %d steps, since the round ends", round.number, batches.taken)
         examples = _weight(len({piece.record for piece in self._pieces}), batches.taken, min(planned, one_pass))
-        accepted = round.push(examples, {"loss": loss}) is not None
+        self._check_privacy(self._latest())
+        accepted = self._push(round, examples, {"loss": loss})
         return _result(round, loss, examples, batches.taken, accepted)
 
     def _train_privately(self, round: Round, budget: "Budget") -> dict[str, Any]:
@@ -143,23 +167,38 @@ class Job:
         from exactmerge.train import privacy
 
         planned = int(min(budget.plan.steps, self._steps_that_fit(budget.goal.batch_size)))
+        one_pass = math.ceil(budget.records / budget.goal.batch_size)
+        wanted = _weight(budget.records, planned, min(budget.goal.steps or one_pass, one_pass))
+        if (examples := self._standing(wanted).examples) < wanted:
+            log.warning("round %d: its cap lets this site claim %d examples of %d", round.number, examples, wanted)
         log.info("round %d: training privately for %d steps", round.number, planned)
         drawn = privacy.poisson_batches(self._pieces, budget.plan.rate, self._group)
         batches = steps.Until(itertools.islice(drawn, planned), round.has_ended)
         loss = privacy.train(round.model, iter(batches), budget, self._settings.learning_rate, self._group)
-        if batches.taken < planned or round.has_ended():
+        self._check_privacy(latest := self._latest())
+        if batches.taken < planned or not _takes_upload(latest, round.number):
             log.warning(
                 "round %d ended before its private steps did, so nothing is pushed or charged. If that keeps "
                 "happening, give fewer --steps, or a --length that most records fit",
                 round.number,
             )
             return _result(round, loss, 0, batches.taken, False)
-        self._budget = self._group.lead("charge", lambda: privacy.charge(self._budget_path, budget))
-        metrics = {EPSILON: self._budget.spent(), PRIVATE_ROUNDS: len(self._budget.rounds)}
-        one_pass = math.ceil(budget.records / budget.goal.batch_size)
-        examples = _weight(budget.records, planned, min(budget.goal.steps or one_pass, one_pass))
-        accepted = round.push(examples, metrics) is not None
+        examples = self._standing(wanted).examples  # The admin may have changed the cap meanwhile.
+        self._budget = paid = self._group.lead("charge", lambda: privacy.charge(self._budget_path, budget))
+        self._group.lead("charge", lambda: payments.tell(self._site, paid.id, len(paid.rounds), round.number))
+        metrics = {EPSILON: paid.spent(), PRIVATE_ROUNDS: len(paid.rounds)}
+        accepted = self._push(round, examples, metrics)
         return _result(round, loss, examples, planned, accepted) | metrics
+
+    def _push(self, round: Round, examples: int, metrics: Mapping[str, float]) -> bool:
+        """Whether it was accepted."""
+        if round.push(examples, metrics) is None and round.counted and self._latest().receipt is None:
+            raise Refused(
+                f"{self._site.workspace.folder} has sent this very adapter as another site's; give each site its own "
+                "records, and its own folder with --dir",
+                "duplicate",
+            )
+        return round.receipt is not None
 
     def _steps_that_fit(self, batch_size: int) -> float:
         """Into a private round. It depends on the rounds' length, the link and the machine, and on no record."""
@@ -173,19 +212,22 @@ class Job:
         step_s = privacy.step_s(learner.model, batch_size, length, self._group)
         return max(1.0, PLANNED_SHARE * (latest.round_s - reserve_s(push_s, latest.round_s)) // step_s)
 
-    def _check_budget_file(self, pushed_before: bool) -> None:
-        path, options = self._budget_path, self._options
-        if options.epsilon is None and path.exists():
-            raise Refused(f"{path} shows that this site trains privately; give --epsilon, --delta and --rounds")
-        unless = "If none of these records was ever trained on, give --new-records"
-        if options.epsilon is None and self._rounds_charged:
-            raise Refused(
-                f"this site's last upload was trained privately; give --epsilon, --delta and --rounds. {unless}"
-            )
-        if options.epsilon is not None and pushed_before and not path.exists():
-            raise Refused(
-                f"this site has pushed before, and there is no {path}; name its budget with --budget. {unless}"
-            )
+    def _check_privacy(self, latest: Latest) -> None:
+        """As a round begins and before its push, since the admin or another `train` of this site can act any time."""
+        path, budget = self._budget_path, self._budget
+        if budget:
+            from exactmerge.train import privacy
+
+            paid = self._payments.rounds(latest, self._standing().charge, budget.id)
+            self._group.lead("budget", lambda: privacy.check_newest(path, budget, paid))
+        elif self._options.epsilon is None:
+            if self._group.lead("budget", path.exists):
+                raise Refused(f"{path} shows that this site trains privately; give --epsilon, --delta and --rounds")
+            if self._payments.rounds(latest, None):
+                raise Refused(
+                    f"this site's last upload was trained privately; give --epsilon, --delta and --rounds. {UNLESS_NEW}"
+                )
+            check_privacy(None, latest.settings)
 
     @contextlib.contextmanager
     def _budget_held(self) -> Iterator[None]:
@@ -196,7 +238,7 @@ class Job:
         from exactmerge.train import privacy
 
         # The admin's settings are left out: a plan that they could change between rounds would not be one plan.
-        own = follow(options.settings, {}, self._learner.layout)
+        own = follow(options.settings, {}, self._learner.layout, self._learner.live.names)
         goal = privacy.Goal(options.epsilon, options.delta, options.rounds, own.batch_size, own.steps)
         busy = f"another `train` is spending the budget in {path}"
         with _alone(path.with_name(path.name + ".lock"), "the privacy budget", busy):
@@ -211,6 +253,10 @@ class Job:
             yield
         if not self._budget.rounds_left:
             log.info("the privacy budget is used up, at an epsilon of %.4g", self._budget.spent())
+
+
+def _takes_upload(latest: Latest, number: int) -> bool:
+    return latest.open and latest.version < number and not (latest.receipt and latest.receipt.round >= number)
 
 
 def _weight(records: int, steps: int, wanted: int) -> int:

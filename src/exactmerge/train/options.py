@@ -1,7 +1,7 @@
 """The options of `exactmerge train`, some of which the admin may set for all sites."""
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -51,15 +51,15 @@ def check_privacy(own: float | None, admins: Mapping[str, Any]) -> None:
         return
     if own is None:
         raise Refused(
-            f"the admin's settings ask for an epsilon of {quote(asked)}, and nothing was trained without one; "
+            f"the admin's settings ask for an epsilon of {quote(asked)}, and nothing is pushed without one; "
             "give --epsilon, --delta and --rounds"
         )
     if isinstance(asked, int | float) and own > asked:
         log.warning("the admin's settings ask for an epsilon of %g, and this site's is larger, at %g", asked, own)
 
 
-def follow(own: Mapping[str, Any], admins: Mapping[str, Any], layout: Layout) -> Settings:
-    """The site's own word comes first."""
+def follow(own: Mapping[str, Any], admins: Mapping[str, Any], layout: Layout, loaded: Collection[int]) -> Settings:
+    """The site's own word comes first. `loaded` are the matrices that its model has."""
     usable: dict[str, Any] = {"rank": min(Settings().rank, layout.max_rank)}
     for name, value in admins.items():
         if name.lower() in PRIVACY:
@@ -67,7 +67,8 @@ def follow(own: Mapping[str, Any], admins: Mapping[str, Any], layout: Layout) ->
         try:
             settings = one_setting(name, value)
             whole_number(settings.rank, "the rank", 1, layout.max_rank)
-            select(layout, target_list(settings.targets))
+            if not any(matrix in loaded for matrix in select(layout, target_list(settings.targets))):
+                raise Refused("the language model has none of the layers that it names")
         except Refused as error:  # One slip of the admin's must not stop every site.
             log.warning("the admin's %s of %s is not used: %s", name, quote(value), error)
         else:

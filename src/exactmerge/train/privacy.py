@@ -2,21 +2,24 @@
 
 import itertools
 import math
+import os
 import random
+import secrets
 import ssl
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any
 
 import dp_accounting
 import numpy as np
 import torch
-from msgspec import Struct
+from msgspec import Meta, Struct
 from msgspec.structs import replace
+from numpy.typing import NDArray
 from opacus.optimizers import DPOptimizer
 
-from exactmerge.client.files import disk_errors, write_whole
+from exactmerge.client.files import disk_errors, locked, write_whole
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.train import steps
@@ -26,9 +29,11 @@ from exactmerge.train.tokens import Piece
 CLIP_NORM = 1.0
 COUNT_SHARE = 0.1  # of epsilon, were the count all that is released. Composed with training it costs about 1%.
 TRIAL_RECORDS = 4
+SPARE_JOB = "the privacy budget's second count (XDG_STATE_HOME)"
 # The accountant rounds privacy losses up to a grid of so many points in the budget. See journal/training-privacy.md.
 GRID_POINTS, FINEST_GRID = 30_000, 1e-5
 LEAST_NOISE, MOST_NOISE = 0.3, 1e5
+WORDS_A_DRAW = 1 << 20  # OpenSSL gives less than 2 GiB in one call.
 
 
 class Goal(Struct, frozen=True):
@@ -55,6 +60,7 @@ class Budget(Document, frozen=True):
     count: Release
     plan: Release  # for each round that is left
     rounds: tuple[Release, ...] = ()  # every one that was pushed, whether or not it counted
+    id: Annotated[str, Meta(pattern=r"^[0-9a-f]{0,32}\Z")] = ""  # the same in every copy; none before 0.6.0
 
     @property
     def rounds_left(self) -> int:
@@ -93,35 +99,56 @@ def open_budget(path: Path, goal: Goal, records: int, charged: int = 0, most_ste
                 f"{path} has a hard link, whose copy would not show what is spent; use a symbolic link or --budget"
             )
         old = decode(path.read_bytes(), Budget, f"the privacy budget in {path}")
-        if len(old.rounds) < charged:
-            raise Refused(
-                f"this site has paid for {charged} rounds, and {path} lists {len(old.rounds)}, so it is an old copy or "
-                "another budget; name the newest with --budget",
-                "budget",
-            )
+        check_newest(path, old, charged)
+        name = old.id or secrets.token_hex(16)
         if old.goal == goal:
-            return old
+            return _keep(path, replace(old, id=name))
         known, count, rounds = old.records, old.count, old.rounds
     else:
         count = Release(math.sqrt(2 * math.log(1.25 / goal.delta)) / (COUNT_SHARE * goal.epsilon), 1.0, 1)
         known, rounds = max(1, round(random.SystemRandom().normalvariate(records, count.noise))), ()
+        name = secrets.token_hex(16)
     wanted = goal.steps or math.ceil(known / goal.batch_size)
     plan = Release(MOST_NOISE, min(1.0, goal.batch_size / known), wanted if rounds else int(min(wanted, most_steps)))
     if (left := goal.rounds - len(rounds)) > 0:
         plan = _least_noise(plan, lambda each: epsilon_of([count, *rounds, *[each] * left], goal), goal.epsilon)
-    return _keep(path, Budget(goal=goal, records=known, count=count, plan=plan, rounds=rounds))
+    return _keep(path, Budget(goal=goal, records=known, count=count, plan=plan, rounds=rounds, id=name))
+
+
+def check_newest(path: Path, budget: Budget, charged: int) -> None:
+    """Refuses a budget that lists fewer rounds than `charged`, or than this machine has seen in any copy of it."""
+    if budget.id and (copy := _spare(budget)).exists():
+        charged = max(charged, decode(copy.read_bytes(), int, f"the count of rounds in {copy}"))
+    if len(budget.rounds) < charged:
+        raise Refused(
+            f"this site has paid for {charged} rounds, and {path} lists {len(budget.rounds)}, so it is an old copy or "
+            "another budget; name the newest with --budget",
+            "budget",
+        )
 
 
 def charge(path: Path, budget: Budget) -> Budget:
     """A whole round, even if it had fewer steps. Nothing may be pushed before this has returned."""
     if not budget.rounds_left:
         raise Refused("the privacy budget is used up", "budget")
-    return _keep(path, replace(budget, rounds=(*budget.rounds, budget.plan)))
+    with disk_errors(_spare(budget).parent, SPARE_JOB), locked(_spare(budget).with_suffix(".lock")):
+        check_newest(path, budget, 0)
+        return _keep(path, replace(budget, rounds=(*budget.rounds, budget.plan)))
+
+
+def _spare(budget: Budget) -> Path:
+    """Where its rounds are counted again, so that neither a folder that is put back nor a cluster can undo one."""
+    state = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state")
+    return state / "exactmerge" / "budgets" / budget.id
 
 
 def _keep(path: Path, budget: Budget) -> Budget:
+    """The file first: a count that a crash left ahead of it would make it pass for an old copy."""
     with disk_errors(path.parent, "the privacy budget"):
         write_whole(path.resolve(), [encode(budget)], mode=0o600)
+    with disk_errors(_spare(budget).parent, SPARE_JOB):
+        _spare(budget).parent.mkdir(parents=True, exist_ok=True)
+        write_whole(_spare(budget), [encode(len(budget.rounds))], mode=0o600)
     return budget
 
 
@@ -139,11 +166,19 @@ def _least_noise(plan: Release, cost: Callable[[Release], float], epsilon: float
     return plan
 
 
+def _random_words(count: int) -> NDArray[np.uint64]:
+    words = np.empty(count, np.uint64)
+    for start in range(0, count, WORDS_A_DRAW):
+        part = words[start : start + WORDS_A_DRAW]
+        part[:] = np.frombuffer(ssl.RAND_bytes(part.nbytes), np.uint64)
+    return words
+
+
 class _Optimizer(DPOptimizer):  # type: ignore[misc]
     def add_noise(self) -> None:
         """From OpenSSL's generator. Torch's has a 32-bit seed, and whoever finds that can subtract the noise."""
         for parameter in self.params:
-            drawn = np.frombuffer(bytearray(ssl.RAND_bytes(8 * parameter.numel())), np.int64)
+            drawn = _random_words(parameter.numel()).view(np.int64)
             uniform = ((torch.from_numpy(drawn).to(parameter.device) & (1 << 52) - 1).double() + 0.5) / (1 << 52)
             noise = torch.special.ndtri(uniform).view_as(parameter) * (self.noise_multiplier * self.max_grad_norm)
             parameter.grad = (parameter.summed_grad + noise).to(parameter.dtype)
@@ -154,7 +189,7 @@ def poisson_batches(pieces: Sequence[Piece], rate: float, group: Group) -> Itera
     own = [piece for piece in pieces if piece.record % group.size == group.position]
     numbers = np.array([piece.record for piece in own], np.int64)
     while True:
-        drawn = np.frombuffer(ssl.RAND_bytes(8 * (pieces[-1].record + 1)), np.uint64) / 2.0**64 < rate
+        drawn = _random_words(pieces[-1].record + 1) / 2.0**64 < rate
         yield [own[position] for position in np.flatnonzero(drawn[numbers])]
 
 

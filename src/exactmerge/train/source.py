@@ -1,25 +1,35 @@
 """A file of records that may change while `train` runs, as when a patient opts out."""
 
 import hashlib
+import logging
 from collections.abc import Collection
 from pathlib import Path
 
 from exactmerge.train.records import FILE_BYTES, Record, read_records
+
+log = logging.getLogger(__name__)
 
 
 class Source:
     def __init__(self, path: Path, field: str | None = None, ignore: Collection[str] = ()) -> None:
         self.path, self._field, self._ignore = path.expanduser(), field, ignore
         self._is_pipe = self.path.exists() and not self.path.is_file()  # It can be read only once.
-        self._digest = self._look()
-        self.records = read_records(self.path, field, ignore)
+        self._digest: bytes | None = None
+        self.records: list[Record] = []
 
     def changed(self) -> list[Record] | None:
-        """The records as they are now, unless the file is as it was at the last look."""
+        """The records as they are now, unless they are those in `records`. Only one process of a site may ask."""
         before, self._digest = self._digest, self._look()
-        if self._is_pipe or (self._digest is not None and self._digest == before):
+        if self.records and (self._is_pipe or (self._digest is not None and self._digest == before)):
             return None
         return read_records(self.path, self._field, self._ignore)
+
+    def take(self, records: list[Record] | None) -> bool:
+        """What `changed` gave, in this process or another. True if there was a change."""
+        if records is not None:
+            log.info("read %d records from %s", len(records), self.path)
+            self.records = records
+        return records is not None
 
     def _look(self) -> bytes | None:
         """None for a file that `read_records` will refuse, or for a pipe."""

@@ -7,15 +7,17 @@ from msgspec.structs import replace
 from exactmerge import limits
 from exactmerge.errors import Refused
 from exactmerge.formats import api
+from exactmerge.formats.charges import Charge, Positive, Standing
 from exactmerge.formats.manifest import Receipts
-from exactmerge.formats.names import check_site_name
+from exactmerge.formats.names import SiteName, check_site_name
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, metrics_csv
-from exactmerge.rounds import admin, intents, refusals, report, rules
+from exactmerge.rounds import admin, charges, intents, refusals, report, rules
 from exactmerge.rounds.expecting import Expected, as_expected
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.retention import CLOSING
 from exactmerge.rounds.view import View
 from exactmerge.server import host
+from exactmerge.server.gateway.access import check_site_token
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes, Wait
 from exactmerge.server.gateway.changing import ROUND, ChangeQuery, change
 from exactmerge.server.store.blobs import Store
@@ -48,6 +50,10 @@ class EndingQuery(ExpectingQuery):
 
 class SiteQuery(Struct):
     site: str | None = None
+
+
+class ClaimQuery(Struct):
+    examples: Positive = 1
 
 
 async def _closed(call: Call, number: int, wait_s: float) -> api.Closed:
@@ -195,3 +201,21 @@ async def list_refusals(call: Call) -> list[Refusal]:
     if call.site not in (None, site):
         raise Refused("a site may read only its own refusals", "forbidden")
     return refusals.newest(call.model) if site is None else list(refusals.of(call.model, site).recent)
+
+
+@routes.add("GET", MODEL + "/charge", Access.SITE, query=ClaimQuery, answer=Standing)
+async def last_charge(call: Call) -> Standing:
+    """The last round that this site paid for from a privacy budget, and how many of `examples` it may claim."""
+    return charges.standing(call.model, call.site or "", call.query(ClaimQuery).examples)
+
+
+@routes.add("PUT", MODEL + "/charge", Access.SITE, body=Charge)
+async def note_charge(call: Call) -> None:
+    """Before a private upload. Refused if another copy of the budget has paid for as many rounds."""
+    site, charge = call.site or "", await call.json(Charge)
+
+    def decide(view: View) -> Transaction | None:
+        check_site_token(view, SiteName(call.path("model"), site), call.token)
+        return charges.note(view, view.model(call.path("model")), site, charge)
+
+    await call.services.mirror.transact(decide, "charge")

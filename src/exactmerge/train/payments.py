@@ -1,0 +1,39 @@
+"""What the cluster knows of the private rounds that a site has paid for."""
+
+import secrets
+
+from exactmerge.client.http.transport import route
+from exactmerge.client.site.site import Site
+from exactmerge.formats.api import Latest
+from exactmerge.formats.charges import Charge, Standing
+from exactmerge.formats.review import PRIVATE_ROUNDS
+from exactmerge.train.patience import patiently
+
+
+def standing(site: Site, examples: int) -> Standing:
+    path = route("models", site.model, "charge", examples=examples)
+    return patiently(lambda: site.run(site.transport.get(path, Standing)))
+
+
+def tell(site: Site, budget: str, rounds: int, round: int) -> None:
+    """No byte of the upload may leave before this has returned."""
+    path, charge = route("models", site.model, "charge"), Charge(secrets.token_hex(16), budget, rounds, round)
+    patiently(lambda: site.run(site.transport.ask("PUT", path, type(None), charge)))
+
+
+class Payments:
+    """With `new_records`, what the cluster shows as `train` starts was paid for other records. Nothing later was."""
+
+    def __init__(self, latest: Latest, charge: Charge | None, new_records: bool) -> None:
+        self._other_receipt, self._other_charge = (latest.receipt, charge) if new_records else (None, None)
+
+    def has_pushed(self, latest: Latest, charge: Charge | None) -> bool:
+        return latest.receipt != self._other_receipt or charge != self._other_charge
+
+    def rounds(self, latest: Latest, charge: Charge | None, budget: str = "") -> int:
+        """That were paid for on this file's records. `budget` is the id of the one in use."""
+        uploaded = 0 if latest.receipt == self._other_receipt else int(latest.metrics.get(PRIVATE_ROUNDS, 0))
+        if charge is None:
+            return uploaded
+        is_last = charge != self._other_charge and (latest.receipt is None or charge.round > latest.receipt.round)
+        return max(uploaded, charge.rounds) if is_last or charge.budget == budget else uploaded

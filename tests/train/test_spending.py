@@ -1,0 +1,130 @@
+"""A running `train` releases no more than its budget allows, and pays for nothing that it knows will not count."""
+
+import json
+import shutil
+import ssl
+
+import pytest
+
+from exactmerge import Refused
+from exactmerge.train import Round, privacy, steps
+from tests.train.federation import train
+from tests.train.test_command import after_each_push, command
+from tests.train.test_privacy import GOAL
+
+__all__ = ["command"]
+PRIVATE = ["--epsilon", 3, "--delta", 1e-5, "--rounds", 3, "--steps", 1]
+
+
+def after_first_steps(monkeypatch, module, action):
+    real, waiting = module.train, [action]
+    monkeypatch.setattr(module, "train", lambda *arguments: (real(*arguments), waiting and waiting.pop()())[0])
+
+
+def charged(folder):
+    return len(json.loads((folder / "privacy.json").read_text())["rounds"])
+
+
+def push_as(federation, name, **metrics):
+    learner = federation.learner(name, rank=2)
+    train(learner, round := next(learner.rounds()))
+    assert round.push(5, metrics)
+
+
+@pytest.mark.parametrize(("options", "cause"), [(PRIVATE, "an old copy"), (["--rounds", 3], "trained privately")])
+@pytest.mark.parametrize("vouched", [[], ["--new-records"]])
+def test_a_running_train_notices_what_another_has_spent(federation, command, monkeypatch, options, cause, vouched):
+    waiting = [lambda: (federation.close(), push_as(federation, "site", private_rounds=2))]
+    after_each_push(monkeypatch, lambda: waiting and (waiting.pop()(), federation.close()))
+    code, lines, said = command(*options, *vouched, "--until", 3, folder="first")
+    assert (code, len(lines)) == (3, 1)
+    assert cause in said
+
+
+def test_an_epsilon_that_is_set_during_a_round_stops_its_plain_push(federation, command, monkeypatch):
+    def ask():
+        federation.admin.set_policy(federation.model, settings={"epsilon": 2})
+
+    after_first_steps(monkeypatch, steps, ask)
+    code, _, said = command("--rounds", 1)
+    assert (code, federation.admin.round_report(federation.model).sites) == (3, [])
+    assert "give --epsilon" in said
+
+
+def test_a_round_that_closes_under_a_hold_is_not_charged(federation, command, tmp_path, monkeypatch):
+    federation.admin.set_policy(federation.model, hold=True)
+    push_as(federation, "other")
+    after_first_steps(monkeypatch, privacy, federation.close)
+    assert command(*PRIVATE, "--until", 1)[0] == 3
+    assert charged(tmp_path / "site") == 0
+
+
+def test_a_folder_that_is_put_back_gives_no_round_back_whatever_the_cluster_says(tmp_path):
+    (folder := tmp_path / "work").mkdir()
+    path = folder / "privacy.json"
+    budget = privacy.open_budget(path, GOAL, 500)
+    shutil.copytree(folder, tmp_path / "backup")
+    privacy.charge(path, budget)
+    with pytest.raises(Refused, match="an old copy"):
+        privacy.charge(tmp_path / "backup" / "privacy.json", budget)
+    shutil.copytree(tmp_path / "backup", folder, dirs_exist_ok=True)
+    with pytest.raises(Refused, match="an old copy"):
+        privacy.open_budget(path, GOAL, 500, charged=0)
+
+
+def test_a_budget_from_before_they_had_ids_keeps_what_was_spent(tmp_path):
+    path = tmp_path / "privacy.json"
+    spent = privacy.charge(path, privacy.open_budget(path, GOAL, 500))
+    path.write_text(json.dumps({name: value for name, value in json.loads(path.read_text()).items() if name != "id"}))
+    opened = privacy.open_budget(path, GOAL, 500)
+    assert (opened.rounds, opened.plan, opened.records) == (spent.rounds, spent.plan, spent.records)
+    assert opened.id
+
+
+@pytest.mark.xfail(strict=True, reason="nothing remembers a round if all the site's disks go back and the cluster lies")
+def test_a_machine_that_is_put_back_gives_no_round_back_whatever_the_cluster_says(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(machine := tmp_path / "machine"))
+    machine.mkdir()
+    budget = privacy.open_budget(path := machine / "privacy.json", GOAL, 500)
+    shutil.copytree(machine, tmp_path / "image")
+    privacy.charge(path, budget)
+    shutil.copytree(tmp_path / "image", machine, dirs_exist_ok=True)
+    with pytest.raises(Refused):
+        privacy.open_budget(path, GOAL, 500, charged=0)
+
+
+def test_noise_is_drawn_in_parts_that_openssl_will_give(monkeypatch):
+    draw, sizes = ssl.RAND_bytes, []
+    monkeypatch.setattr(ssl, "RAND_bytes", lambda size: sizes.append(size) or draw(size))
+    next(privacy.poisson_batches([steps.Piece([], [], 2_499_999)], 0.5, privacy.Group()))
+    assert sum(sizes) == 8 * 2_500_000
+    assert max(sizes) <= 8 << 20
+
+
+def test_a_site_over_its_cap_claims_the_cap(federation, command, monkeypatch):
+    monkeypatch.setattr(privacy.random.SystemRandom, "normalvariate", lambda _, mean, deviation: mean)
+    federation.token("site")
+    federation.admin.cap_site(federation.model, "site", 3)
+    code, (line,), _ = command(*PRIVATE, "--until", 1)
+    assert (code, line["examples"], line["accepted"]) == (0, 3, True)
+
+
+def test_a_dominant_claim_is_refused_before_it_is_charged(federation, command, tmp_path, monkeypatch):
+    monkeypatch.setattr(privacy.random.SystemRandom, "normalvariate", lambda *_: 10_000)
+    push_as(federation, "other")
+    federation.close()
+    code, _, said = command(*PRIVATE, "--until", 2)
+    assert (code, charged(tmp_path / "site")) == (3, 0)
+    assert "ask the admin for a cap" in said
+
+
+def test_a_round_that_was_never_accepted_stays_spent_on_another_machine(command, tmp_path, monkeypatch):
+    def lost(*_):
+        raise Refused("the push was lost")
+
+    monkeypatch.setattr(Round, "push", lost)
+    after_first_steps(monkeypatch, privacy, lambda: shutil.copytree(tmp_path / "site", tmp_path / "backup"))
+    assert "was lost" in command(*PRIVATE)[2]
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other machine"))
+    assert "an old copy" in command(*PRIVATE, folder="backup")[2]
+    assert "has pushed before" in command(*PRIVATE, folder="empty")[2]
