@@ -25,7 +25,7 @@ def test_train_fails_for_a_site_that_has_no_upload(federation, command):
     assert "no upload" in said
 
 
-@pytest.mark.parametrize("slip", [{"targets": "v_proj"}])
+@pytest.mark.parametrize("slip", [{"learning_rate": "inf"}, {"targets": "v_proj"}])
 def test_a_setting_that_would_stop_training_is_passed_over(federation, slip, caplog):
     layout = federation.learner("site").layout
     loaded = [number for number, matrix in enumerate(layout.matrices) if matrix.module.endswith("q_proj")]

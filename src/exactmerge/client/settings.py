@@ -1,6 +1,7 @@
 """The admin's settings that `exactmerge train` follows, and what to say of the others. No I/O."""
 
 import difflib
+import sys
 from collections.abc import Mapping
 from typing import Annotated, Any
 
@@ -20,7 +21,7 @@ class Settings(Struct, frozen=True):
     steps: Count | None = None  # in a round; by default one pass
     batch_size: Count = 8
     length: Annotated[int, Meta(ge=2)] = 512
-    learning_rate: Annotated[float, Meta(gt=0)] = 2e-4
+    learning_rate: Annotated[float, Meta(gt=0, le=sys.float_info.max)] = 2e-4
     # Spends the updates on the answers alone. Off, so that all of a record's text is learnt. Turn it on where the
     # prompts are boilerplate. See journal/training-state.md.
     completions_only: bool = False
