@@ -50,6 +50,10 @@ considered for that. It is lost when a snapshot is restored, and rolled back wit
 
 Forty rejoins with TLS and 6 MB of keys took 1.5 to 2.6 s each, on a machine with a load of over 100 on 32 cores.
 
+A random run of real members made 55 episodes with three and 40 with five. In each, a minority lagged, up to a minority was rolled back or wiped, and
+any number were killed or rebooted, often again during the restart. All came back in every episode, so no word was needed. Every member then held every
+acknowledged write, and the slowest healing took 6.9 s.
+
 ## Three open questions of the earlier entries
 
 **A forgotten vote with five members.** The worry was a paused candidate that holds the forgotten vote, outside the majority that commits a write
