@@ -19,7 +19,7 @@ from tests.drivers.programs import wait_until
 
 def copied_with_links_followed(federation, urls=None, **options):
     federation.site().pull(rank=4)
-    shutil.copytree(federation.folder / "a", federation.folder / "copy")
+    shutil.copytree(federation.folder / "a", federation.folder / "copy", copy_function=shutil.copy)
     return federation.site(urls=urls, folder="copy", **options)
 
 

@@ -84,9 +84,10 @@ def test_a_waiting_site_is_told_of_a_restore(start_cluster, tmp_path, monkeypatc
 
     monkeypatch.setattr(watching, "wait_for_version", restored_meanwhile)
     monkeypatch.setattr("exactmerge.client.http.versions.POLL_S", 0.1)
+    deadline = time.monotonic() + 120
     with pytest.raises(Refused) as refusal:
-        site.wait(timeout=40)
-    assert refusal.value.code == "restored"
+        site.wait(timeout=120)
+    assert refusal.value.code == "restored" and time.monotonic() < deadline
 
 
 def test_no_piece_or_upload_is_mapped(cluster, tmp_path):

@@ -133,6 +133,8 @@ class Latest(Struct, frozen=True):
     metrics: Metrics = {}  # that the calling site sent with its receipt's upload
     exposed: str = ""  # in words, how a version gives the calling site's update away, if one does
     poll_s: float = 0.0  # the least `wait` that the node would like, for the number of sites that wait there
+    # Each version that a restore put the model back to, and when. If those below a version change, it was made anew.
+    forks: tuple[tuple[int, float], ...] = ()
 
 
 class UploadState(Struct, frozen=True):

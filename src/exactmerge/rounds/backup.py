@@ -4,9 +4,8 @@ A restore begins by creating the model as unfinished, under its old id. So its b
 no site can use it. The write that ends the restore moves the model to its old round, as a publish would.
 """
 
-import re
-from collections.abc import Iterable, Iterator, Sequence
-from typing import ClassVar, NamedTuple, TypeVar
+from collections.abc import Iterator, Sequence
+from typing import ClassVar, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -20,6 +19,10 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.review import RoundMetrics
 from exactmerge.rounds import admin, history, rules, tokens
 from exactmerge.rounds.facts import BlobId, BlobKind, Cluster, Enrolment, Entry, Placed, Round, Version
+from exactmerge.rounds.going_back import Position as Position
+from exactmerge.rounds.going_back import at_version as at_version
+from exactmerge.rounds.going_back import put_back_at as put_back_at
+from exactmerge.rounds.going_back import went_back_to as went_back_to
 from exactmerge.rounds.history import Point
 from exactmerge.rounds.ledger import Is, Put, Transaction
 from exactmerge.rounds.retention import LOG_LINES
@@ -35,15 +38,6 @@ class SavedBlob(Struct, frozen=True):
     hash: Digest
     kind: BlobKind
     size: int
-
-
-class Position(NamedTuple):
-    """How far a model had come. Within a round, both counts only grow."""
-
-    version: int
-    uploads: int = 0  # to the round after that version
-    set_aside: int = 0  # of those
-    mark: str = ""  # the same only for the same version and the same uploads; empty if the version is all that is known
 
 
 class SavedModel(Document, frozen=True):
@@ -107,24 +101,8 @@ class Backup(Document, frozen=True):
         return [*self.models, *self.deleted_models]
 
 
-def at_version(name: str, version: int) -> str:
-    """The detail of a line in the log that says where a restore, or an older ledger, has put a model."""
-    return f"{name}: version {version}"
-
-
 def _at_position(name: str, at: Position) -> str:
     return f"{at_version(name, at.version)}, then {at.uploads} uploads with {at.set_aside} set aside ({at.mark})"
-
-
-def put_back_at(log: Iterable[Action], name: str) -> list[Position]:
-    """What those lines say, in order."""
-    pattern = rf"{re.escape(name)}: version (\d+)(?:, then (\d+) uploads with (\d+) set aside \((\w+)\))?"
-    found = (re.match(pattern, line.detail) for line in log if line.action in ("restore", "accept_ledger"))
-    return [Position(int(at[1]), int(at[2] or 0), int(at[3] or 0), at[4] or "") for at in found if at]
-
-
-def went_back_to(log: Iterable[Action], name: str) -> list[int]:
-    return [position.version for position in put_back_at(log, name)]
 
 
 def _saved(view: View, model: Model) -> SavedModel:

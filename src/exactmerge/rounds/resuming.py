@@ -198,7 +198,7 @@ class _Mending:
         guards: list[Guard] = [view.unchanged(key)]
         if self._is_stranded(view, model):
             following = Round(was.model_id, was.layout, was.version_bytes, was.number, True, self.now)
-            following = replace(following, precedent=was.precedent, exposed=was.exposed)
+            following = replace(following, precedent=was.precedent, exposed=was.exposed, forks=was.forks)
             following = replace(following, dropped_earlier=was.dropped_earlier, discarded=was.discarded)
             following = replace(following, resumed_from=self._copy_version(view, model))
             version = self.seen.version

@@ -14,7 +14,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.review import Measures
 from exactmerge.formats.upload import Cover, adapter_name
-from exactmerge.rounds import exposure, obstacles, outliers, refusals, report
+from exactmerge.rounds import exposure, going_back, obstacles, outliers, refusals, report
 from exactmerge.rounds.facts import (
     BlobId,
     BlobKind,
@@ -285,6 +285,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         exposed=exposure.after_publish(model),
         dropped_earlier={tag(site): number for site, number in set_aside.items() if number not in whole},
         discarded=whole.intersection(set_aside.values()),
+        forks=current.forks + going_back.forks_at(view.log.values(), name, model.version),
     )
     writes: list[Write] = [
         Put(f"model/{name}", encode(following)),

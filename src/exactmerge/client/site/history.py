@@ -28,6 +28,7 @@ class History(Document, frozen=True):
     reused: bool = False  # whether the folder held another model before
     nodes: tuple[str, ...] = ()  # the lone URL that the site was given, then its spares
     seen_manifest: str | None = None  # of `seen`, since a cluster that was restored gives that number again
+    seen_forks: tuple[tuple[int, float], ...] = ()  # that led to `seen`, and outlast the cluster's copy of it
     sent: tuple[Sent, ...] = ()  # the adapters that were accepted, or may have been
 
     @property

@@ -93,12 +93,17 @@ class Watcher:
             with contextlib.suppress(Refused):  # It has just expired.
                 kept = self._client.run(get_version(self._client.transport, self._model, history.seen))
                 return kept.digest != history.seen_manifest
-        return False
+        return tuple(fork for fork in latest.forks if fork[0] < history.seen) != history.seen_forks
 
     def _remember(self, latest: Latest, origin: str) -> None:
         nodes = self._client.transport.nodes
         named = (*nodes.urls, *sorted(nodes.spares)) if nodes.spares else ()
-        self._workspace.remember(lambda old: replace(old.saw(latest.version, latest.manifest), nodes=named), origin)
+
+        def seeing(history: History) -> History:
+            history = replace(history.saw(latest.version, latest.manifest), nodes=named)
+            return replace(history, seen_forks=latest.forks) if history.seen == latest.version else history
+
+        self._workspace.remember(seeing, origin)
 
     def _resend(self, receipt: Receipt) -> None:
         is_news = receipt.upload != self._heard.unsendable

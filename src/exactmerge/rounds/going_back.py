@@ -1,0 +1,40 @@
+"""What the admin log says of the points to which restores, and older ledgers, have put a model back."""
+
+import re
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from exactmerge.formats.api import Action
+
+ACTIONS = ("restore", "accept_ledger")
+
+
+class Position(NamedTuple):
+    """How far a model had come. Within a round, both counts only grow."""
+
+    version: int
+    uploads: int = 0  # to the round after that version
+    set_aside: int = 0  # of those
+    mark: str = ""  # the same only for the same version and the same uploads; empty if the version is all that is known
+
+
+def at_version(name: str, version: int) -> str:
+    """The detail of a line in the log that says where a restore, or an older ledger, has put a model."""
+    return f"{name}: version {version}"
+
+
+def put_back_at(log: Iterable[Action], name: str) -> list[Position]:
+    """What those lines say, in order."""
+    pattern = rf"{re.escape(name)}: version (\d+)(?:, then (\d+) uploads with (\d+) set aside \((\w+)\))?"
+    found = (re.match(pattern, line.detail) for line in log if line.action in ACTIONS)
+    return [Position(int(at[1]), int(at[2] or 0), int(at[3] or 0), at[4] or "") for at in found if at]
+
+
+def went_back_to(log: Iterable[Action], name: str) -> list[int]:
+    return [position.version for position in put_back_at(log, name)]
+
+
+def forks_at(log: Iterable[Action], name: str, version: int) -> tuple[tuple[int, float], ...]:
+    """For `Round.forks`, as the version after this one is published. The log forgets, and a site may be long away."""
+    times = [line.time for line in log if line.action in ACTIONS and went_back_to([line], name) == [version]]
+    return ((version, max(times)),) if times else ()
