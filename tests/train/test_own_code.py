@@ -1,0 +1,34 @@
+"""A site gets code that a library may run unasked only if it says so."""
+
+import subprocess
+
+import pytest
+
+from exactmerge import Refused, Site
+from exactmerge.cli.main import run
+from tests.train.federation import Federation
+from tests.train.test_companions import embedder
+from tests.train.test_extras import curl
+
+__all__ = ["embedder"]
+
+
+@pytest.mark.xfail(strict=True, reason="a pull only warns of an embedder's code")
+def test_a_pull_needs_consent_to_an_embedders_code(cluster, tmp_path, embedder):
+    federation = Federation(cluster, tmp_path, embedder)
+    pull = ["pull", "--rank", "2", "--out", str(tmp_path / "a"), "--url", cluster.url, "--token", federation.token("a")]
+    assert run(pull) == 3
+    with pytest.raises(Refused, match=r"'pooling\.py'.*trust_code"):
+        Site(cluster.url, federation.token("a"), tmp_path / "a").fetch()
+    assert not list((tmp_path / "a").rglob("*.py"))
+    assert run([*pull, "--trust-code"]) == 0
+    assert (tmp_path / "a/base/pooling.py").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="pull.tar holds an embedder's code without a word")
+def test_an_archive_needs_consent_to_an_embedders_code(cluster, tmp_path, embedder):
+    federation = Federation(cluster, tmp_path, embedder)
+    with pytest.raises(subprocess.CalledProcessError):
+        curl(federation, "a", "versions/0/pull.tar?rank=0", "-o", tmp_path / "answer")
+    assert "trust_code=true" in (tmp_path / "answer").read_text()
+    curl(federation, "a", "versions/0/pull.tar?rank=0&trust_code=true", "-o", tmp_path / "answer")
