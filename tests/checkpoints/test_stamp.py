@@ -81,9 +81,11 @@ def test_a_wrong_start_is_refused(revision, rank, start, cause, passes_if_assume
 
 
 def test_a_fresh_adapter_needs_no_stamp_at_rank_zero(tmp_path):
-    _, layout = open_base("llama")
+    checkpoint, layout = open_base("llama")
     write_adapter(tmp_path / "adapter", layout, START, None)
-    adapter = read_adapter(tmp_path / "adapter", layout, replace(START, rank=0), None, None)
+    adapter = read_adapter(
+        tmp_path / "adapter", layout, replace(START, rank=0), lambda at: checkpoint.matrix(layout.matrices[at]), None
+    )
     assert [factors.start_rank for factors in adapter.records if factors] == [0, 0, 0]
     assert not adapter.stamped
 

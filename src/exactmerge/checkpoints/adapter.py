@@ -10,10 +10,13 @@ import numpy as np
 
 from exactmerge import limits
 from exactmerge.arithmetic.ancestry import multiplies_its_start
+from exactmerge.arithmetic.borrowing import borrowed_from
 from exactmerge.arithmetic.types import FLOATS, Array, Factors, Head
 from exactmerge.checkpoints import mlx
+from exactmerge.checkpoints.copies import same_values as same_values
 from exactmerge.checkpoints.names import Names, parameter_name
-from exactmerge.checkpoints.options import Options, read_mergeable_options, read_options
+from exactmerge.checkpoints.omissions import check_nothing_dropped, check_steps
+from exactmerge.checkpoints.options import Options, check_orientation, read_mergeable_options, read_options
 from exactmerge.checkpoints.patterns import Patterns
 from exactmerge.checkpoints.stamp import Stamp, check_start
 from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS, KEY_PREFIX, scale
@@ -24,7 +27,6 @@ from exactmerge.formats.layout import Layout, Matrix
 
 ADAPTER_PICKLE = "adapter_model.bin"
 FACTOR_DTYPES = ("F32", "F16", "BF16")
-COMPARED_ENTRIES = 1 << 20
 # Wrappers that leave their names in a state dict: torch.compile, gradient checkpointing and FSDP.
 WRAPPERS = {"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"}
 LINEAR_FACTOR = re.compile(r"(.+)\.(lora_[AB])(?:\.[^.]+)?\.weight")
@@ -54,12 +56,13 @@ def read_adapter(
     assume_start: bool = False,
     learnt: Collection[int] = (),
     head: Callable[[int], Head] | None = None,
+    base: Path | None = None,
 ) -> Adapter:
     """The adapter's factors, as views of its file. Their values are not validated.
 
     `stamp` is the start that the site claims. With None, the folder is checked alone, as a fresh adapter.
     `base_matrix` gives an (out, in) matrix as the site trained on it, and `base_tensor` any other tensor by its key.
-    `learnt` are the matrices whose `head` is not zero.
+    `learnt` are the matrices whose `head` is not zero. `base` is the pulled folder, which only a site has.
     """
     folder = Path(folder)
     options = read_mergeable_options(folder, layout)
@@ -73,9 +76,14 @@ def read_adapter(
     names, path = Names(layout), _checked_weights(folder)
     file = mlx.MlxFile(path, names) if options.from_mlx else TensorFile(path)
     pairs, copies = _sort_tensors(file, names)
+    if options.from_mlx:
+        mlx.check_unscaled(layout, pairs, base)
+    elif base:
+        check_steps(folder, base)
     records: list[Factors | None] = [None] * len(layout.matrices)
     for matrix, (b, a, factor_scale) in _scaled_factors(file, pairs, layout, options).items():
         records[matrix] = Factors(b, a, factor_scale, stamp.start_rank(layout, matrix) if stamp else 0)
+    check_orientation(options, layout, pairs)
     if any(pair.module == layout.matrices[matrix].alias for matrix, pair in pairs.items()):
         learnt = [matrix for matrix in learnt if layout.matrices[matrix].alias]  # The text model has no other layers.
     # Before the copies: those of an adapter from another version differ too, but that is not the cause.
@@ -85,16 +93,19 @@ def read_adapter(
         _check_scale(found.scale, {matrix: records[matrix] for matrix in sorted(learnt)}, layout, head)
     for base_key, keys in copies.items():
         matrix = names.matrices.get(base_key, -1)
-        base = base_tensor(base_key) if matrix < 0 else base_matrix(matrix)
-        base = (base.T if matrix >= 0 and layout.matrices[matrix].transposed else base).reshape(names.shapes[base_key])
+        held = base_tensor(base_key) if matrix < 0 else base_matrix(matrix)
+        held = (held.T if matrix >= 0 and layout.matrices[matrix].transposed else held).reshape(names.shapes[base_key])
         # PEFT also saves the frozen original of a module that it trains whole.
         if names.is_whole(base_key) and (trained := [key for key in keys if ".original_module." not in key]):
-            records[matrix] = _whole_change(file, trained, layout.matrices[matrix], base, assume_start)
-        elif changed := [key for key in keys if not same_values(file.floats(key), base)]:
+            records[matrix] = _whole_change(file, trained, layout.matrices[matrix], held, assume_start)
+        elif changed := [key for key in keys if not same_values(file.floats(key), held)]:
             raise Refused(
                 f"{quote(_clean(changed[0]))} differs from the base: the site trained on another base, or changed a "
                 "tensor that is not among the model's extras"
             )
+    check_nothing_dropped(options, layout, {*pairs, *(names.matrices[key] for key in copies if names.is_whole(key))})
+    if not assume_start:
+        _check_began_at_zero(records, layout, base_matrix)
     return Adapter(records, stamped)
 
 
@@ -137,12 +148,25 @@ def _clean(key: str) -> str:
     return re.sub(rf"^(module\.)*({re.escape(KEY_PREFIX)})?(module\.)*", "", name)
 
 
+def _as_factor(name: str) -> re.Match[str] | None:
+    return LINEAR_FACTOR.fullmatch(name) or EMBEDDING_FACTOR.fullmatch(name)
+
+
+def _is_zero(file: TensorFile, key: str) -> bool:
+    entry = file.entries[key]
+    return entry.dtype in FACTOR_DTYPES and entry.size > 0 and not file.floats(key).any()
+
+
 def _sort_tensors(file: TensorFile, names: Names) -> tuple[dict[int, _Pair], dict[str, list[str]]]:
     """The keys of the factors, by matrix, and those of the other tensors, by the key of their original."""
     pairs: dict[int, _Pair] = {}
     others = []
-    for key in file.entries:
-        match = LINEAR_FACTOR.fullmatch(name := _clean(key)) or EMBEDDING_FACTOR.fullmatch(name)
+    matches = {key: _as_factor(_clean(key)) for key in file.entries}
+    # 'all-linear' also adapts layers that the model never calls. They are no targets, and one factor stays zero.
+    idle = {match[1] for key, match in matches.items() if match and names.is_frozen(match[1]) and _is_zero(file, key)}
+    for key, match in matches.items():
+        if match and match[1] in idle:
+            continue
         if not match:
             others.append(key)
             continue
@@ -261,6 +285,30 @@ def _check_stamp(
     return found == start and not vouched
 
 
+def _check_began_at_zero(records: list[Factors | None], layout: Layout, base_matrix: Callable[[int], Array]) -> None:
+    """The config need not show the initialisation, since PEFT's own recipes reset or bypass `init_lora_weights`."""
+    fresh = {
+        matrix: factors
+        for matrix, factors in enumerate(records)
+        if factors and not factors.start_rank and layout.matrices[matrix].kind in ("linear", "conv1d")
+    }
+    if not (found := borrowed_from(fresh, base_matrix)):
+        return
+    matrix, source = found
+    cause = (
+        "a part of the base itself, as after PiSSA, OLoRA or CorDA, which the merge would add to it again. Convert "
+        "the adapter with save_pretrained(folder, path_initial_model_for_weight_conversion=...)"
+        if source == "base"
+        else f"what rounding the base to {source} loses, as after LoftQ, which the merge would add to weights that "
+        "never lost it. Train with the default initialisation"
+    )
+    raise Refused(
+        f"{layout.matrices[matrix].module}: the factors hold {cause}. Only if training alone made them so, push with "
+        "--assume-start (assume_start=True)",
+        "wrong_start",
+    )
+
+
 def _check_scale(pulled: float, learnt: dict[int, Factors | None], layout: Layout, head: Callable[[int], Head]) -> None:
     """Only matrices that earlier rounds trained have a say, since a start of zero looks the same at every scale."""
     changed = {
@@ -277,16 +325,4 @@ def _check_scale(pulled: float, learnt: dict[int, Factors | None], layout: Layou
             f"{now:g}, which would multiply what earlier rounds taught by {now / pulled:.3g}. Leave lora_alpha and "
             "use_rslora as they were pulled; to choose them, pull with --alpha or --rslora, and train again",
             "wrong_start",
-        )
-
-
-def same_values(copy: Array, base: Array) -> bool:
-    """Whether it is the base, or the base as cast to a dtype that a site may have loaded it in."""
-    copy, base = np.atleast_1d(copy, base)
-    rows = max(1, COMPARED_ENTRIES * len(copy) // copy.size)  # An embedding can be large.
-    strips = [slice(row, row + rows) for row in range(0, len(copy), rows)]
-    with np.errstate(over="ignore"):
-        return any(
-            all(np.array_equal(copy[strip], base[strip].astype(loaded).astype(copy.dtype)) for strip in strips)
-            for loaded in (base.dtype, FLOATS["BF16"], FLOATS["F16"])
         )

@@ -18,6 +18,7 @@ class ModelConfig(Struct, frozen=True):
 
     model_type: str | None = None
     tie_word_embeddings: bool | None = None
+    fan_in_fan_out: bool | None = None  # whether the layers are Conv1D, for a model with code of its own
     quantization_config: Any = None
 
 
@@ -74,11 +75,23 @@ def from_keys(tensors: Sequence[Tensor], config: ModelConfig) -> Architecture:
     weights = {tensor.key.removesuffix(".weight"): tensor for tensor in tensors if tensor.key.endswith(".weight")}
     # GPT-2's layers store (in, out), as the fused attention weight shows: three outputs for each input.
     fused = [tensor.shape for module, tensor in weights.items() if ends_in(module, "c_attn")]
-    conv1d = any(len(shape) == 2 and shape[1] == 3 * shape[0] for shape in fused)
+    guess = any(len(shape) == 2 and shape[1] == 3 * shape[0] for shape in fused)
+    conv1d = guess if config.fan_in_fan_out is None else config.fan_in_fan_out
     layers = [Layer(module, _role(module, tensor, conv1d), tensor) for module, tensor in weights.items()]
+    return Architecture(tensors, in_order(layers), _tied(layers, config.tie_word_embeddings))
+
+
+def _tied(layers: Sequence[Layer], setting: bool | None) -> tuple[str, ...]:
+    """A config may leave out that they are tied, which was long the default. Then the file has only one of the pair."""
     embeddings, heads = ([each.module for each in layers if each.role == role] for role in ("embedding", "output_head"))
-    tied = (*embeddings, *(heads or ["lm_head"])) if config.tie_word_embeddings and embeddings else ()
-    return Architecture(tensors, in_order(layers), tied)
+    if setting and embeddings:
+        return (*embeddings, *(heads or ["lm_head"]))
+    if setting is False:
+        return ()
+    if not embeddings:
+        return tuple(head for head in heads if ends_in(head, "lm_head"))
+    words = [module for module in embeddings if not ends_in(module, "wpe")]
+    return (*words, "lm_head") if words and not heads else ()
 
 
 def _role(module: str, tensor: Tensor, conv1d: bool) -> Role:

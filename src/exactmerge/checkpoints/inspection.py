@@ -5,6 +5,7 @@ No weight is loaded. The answers go into the layout, so neither nodes nor sites 
 
 import contextlib
 import functools
+import inspect
 import re
 from collections import defaultdict
 from collections.abc import Sequence
@@ -96,6 +97,9 @@ class Inspection:
             if name.endswith(".weight"):
                 role = _role(own.model.get_submodule(module), heads)
                 layers[module] = Layer(module, role, tensor)
+                if role != "other" and _is_bypassed(own.model, module):
+                    why_not = "is not called by the model, which reads its weight, so factors there would do nothing"
+                    layers[module] = Layer(module, "other", tensor, why_not)
             elif not name and tensor.key.endswith(".weight"):
                 converted = "is split, fused or reordered as transformers loads it"
                 why_not = converted if tensor.key in own.converted else f"is no part of {own.name}"
@@ -166,6 +170,23 @@ def _role(layer: Any, heads: Sequence[Any]) -> Role:
     if isinstance(layer, torch.nn.Embedding) and _acts_plainly(layer, torch.nn.Embedding):
         return "embedding"
     return "other"
+
+
+def _is_bypassed(model: Any, module: str) -> bool:
+    """Whether its parent computes with the layer's weight itself. With no weights or inputs, only the code can tell."""
+    parent, _, name = module.rpartition(".")
+    code, layer = _running_code(type(model.get_submodule(parent))), rf"self\.{re.escape(name)}"
+    is_read = re.search(rf"{layer}\.weight\b(?!\.(dtype|device|shape|size))", code)
+    # Some call the layer only if it is quantized.
+    return bool(is_read and (re.search(rf"{layer}\.weight @", code) or not re.search(rf"{layer}\b(?!\.)", code)))
+
+
+@functools.cache
+def _running_code(kind: type) -> str:
+    """The source of a module's own methods, but for those that set it up."""
+    kinds = (each for each in kind.__mro__ if not issubclass(transformers.PreTrainedModel, each))
+    methods = (method for each in kinds for name, method in vars(each).items() if not re.search("init|reset", name))
+    return "".join(inspect.getsource(method) for method in methods if inspect.isfunction(method))
 
 
 def _acts_plainly(layer: Any, plain: Any) -> bool:

@@ -54,6 +54,10 @@ class Names:
     def is_whole(self, key: str) -> bool:
         return key in self.matrices and self.layout.matrices[self.matrices[key]].whole
 
+    def is_frozen(self, module: str) -> bool:
+        """Whether this is a layer of the base that no round changes."""
+        return (key := self.key(module)) is not None and key not in self.matrices
+
     def is_tied(self, module: str) -> bool:
         return any(set(self._with_bare(module)) & set(self._with_bare(tied)) for tied in self.layout.tied)
 

@@ -1,5 +1,7 @@
 """adapter_config.json: the options that decide the scale, and those under which the change is not s * B @ A."""
 
+import re
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -25,27 +27,29 @@ class Options(msgspec.Struct, frozen=True):
     rank_pattern: dict[str, Rank] | None = None
     alpha_pattern: dict[str, Alpha] | None = None
     revision: str | None = None
+    base_model_name_or_path: str | None = None
+    target_modules: list[str] | str | None = None
+    exclude_modules: list[str] | str | None = None
+    layers_to_transform: list[int] | int | None = None
+    modules_to_save: list[str] | None = None
+    bias: str | None = None
+    fan_in_fan_out: bool | None = None  # PEFT sets it to suit the last layer that it adapted
     from_mlx: bool = False
     mlx_base: str | None = None  # the model that MLX-LM loaded
     mlx_resumed: str | None = None  # the file whose factors it began with
+
+    @property
+    def picks_layers(self) -> bool:
+        """Whether a module may lack factors although `target_modules` names it."""
+        return bool(self.exclude_modules) or self.layers_to_transform is not None
 
 
 # These choose modules, which the tensors show anyway, or act only before or during training.
 HARMLESS = {
     *Options.__struct_fields__,
-    *("peft_type", "peft_version", "task_type", "auto_mapping", "base_model_name_or_path", "inference_mode"),
-    *("target_modules", "exclude_modules", "layers_to_transform", "layers_pattern", "fan_in_fan_out"),
+    *("peft_type", "peft_version", "task_type", "auto_mapping", "inference_mode", "layers_pattern"),
     *("lora_dropout", "ensure_weight_tying", "runtime_config", "megatron_core", "qalora_group_size"),
-    *(
-        "modules_to_save",
-        "bias",
-        "init_lora_weights",
-        "eva_config",
-        "corda_config",
-        "astra_config",
-        "lora_ga_config",
-        "loftq_config",
-    ),
+    *("init_lora_weights", "eva_config", "corda_config", "astra_config", "lora_ga_config", "loftq_config"),
 }
 REFUSED = {
     "use_dora": "DoRA rescales each row of the base, so its change is not low-rank",
@@ -60,6 +64,8 @@ REFUSED = {
 }
 HARMLESS_STARTS = ("gaussian", "eva", "orthogonal", "mica", "nora")
 CONVERTIBLE_STARTS = ("pissa", "olora", "corda", "astra", "lora_ga")
+# PEFT takes only a class that generates for these tasks. Any class can be given another task_type.
+GENERATING_CLASSES = {"CAUSAL_LM": ".*(ForCausalLM|LMHeadModel)", "SEQ_2_SEQ_LM": ".*ForConditionalGeneration"}
 
 
 def read_options(folder: Path) -> Options:
@@ -91,7 +97,7 @@ def read_mergeable_options(folder: Path, layout: Layout) -> Options:
             f"the adapter has bias={quote(config['bias'])}, and the model trains no biases. Train with bias='none', or "
             "ask the admin for a model created with --extras bias"
         )
-    _check_class(config.get("auto_mapping"), layout)
+    _check_class(config, layout)
     _check_initialisation(config.get("init_lora_weights"))
     for option, value in config.items():
         if option not in HARMLESS and _switched_on(option, value):
@@ -100,6 +106,22 @@ def read_mergeable_options(folder: Path, layout: Layout) -> Options:
                 "Train without it"
             )
     return _convert(config)
+
+
+def check_orientation(options: Options, layout: Layout, adapted: Iterable[int]) -> None:
+    """Which way round a model with code of its own stores its weights was a guess, and a square one fits both ways."""
+    specs = [layout.matrices[matrix] for matrix in adapted if layout.matrices[matrix].kind != "embedding"]
+    square = [spec for spec in specs if spec.rows == spec.columns]
+    flag = options.fan_in_fan_out
+    if layout.model_class or flag is None or not square or any(spec.transposed == flag for spec in specs):
+        return
+    # Some releases of PEFT leave the flag false for a Conv1D, so a shape that fits outweighs that.
+    if flag or square == specs:
+        raise Refused(
+            f"the adapter has fan_in_fan_out={flag}, but the model takes {square[0].module} for "
+            f"{'a Linear' if flag else 'a Conv1D'} layer, so its change would be merged transposed. Ask the admin to "
+            f'create the model again, with "fan_in_fan_out": {str(flag).lower()} in its config.json'
+        )
 
 
 def _read_config(folder: Path) -> dict[str, Any]:
@@ -125,11 +147,15 @@ def _switched_on(option: str, value: object) -> bool:
     return bool(value) or (value == {} and (option.endswith("_config") or option == "use_bdlora"))
 
 
-def _check_class(mapping: object, layout: Layout) -> None:
-    """PEFT notes the class of the model that it was saved from."""
+def _check_class(config: dict[str, Any], layout: Layout) -> None:
+    """PEFT notes the class of the model that it was saved from, unless it was given a task_type."""
+    mapping, kind = config.get("auto_mapping"), GENERATING_CLASSES.get(str(config.get("task_type")))
     loaded = mapping.get("base_model_class") if isinstance(mapping, dict) else None
+    generates = layout.task_type or re.fullmatch("|".join(GENERATING_CLASSES.values()), layout.model_class or "")
+    if loaded or generates or config.get("modules_to_save"):
+        kind = None
     for name, weight in layout.partial_classes:
-        if name == loaded:
+        if name == loaded or (kind and re.fullmatch(kind, name)):
             raise Refused(
                 f"the adapter was trained in {name}, which drew {weight} at random because the model has no such "
                 f"weight, and no upload carries it. Load the base as {layout.model_class} and train again, or ask the "

@@ -1,0 +1,208 @@
+"""Folders whose factors are well formed, and yet are not the change that the site's model went through."""
+
+import json
+import re
+
+import numpy as np
+import pytest
+import torch
+import transformers
+from peft import LoraConfig, get_peft_model, replace_lora_weights_loftq
+from safetensors.numpy import load_file, save_file
+from transformers.pytorch_utils import Conv1D
+
+from exactmerge import Refused
+from exactmerge.checkpoints.adapter import read_adapter
+from exactmerge.checkpoints.base import Checkpoint
+from tests.train.architectures import TOKENS, nudge, tiny
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.fixture(autouse=True)
+def one_thread():
+    torch.set_num_threads(1)
+
+
+def read(folder, targets=None, extras=(), created=None, **options):
+    """The modules that `folder`/trained changes in `folder`/base."""
+    checkpoint = Checkpoint(folder / "base", **created or {})
+    layout = checkpoint.layout(targets, extras=extras)
+    matrices = layout.matrices
+    adapter = read_adapter(
+        folder / "trained", layout, None, lambda at: checkpoint.matrix(matrices[at]), checkpoint.tensor, **options
+    )
+    return [spec.module for spec, factors in zip(matrices, adapter.records, strict=True) if factors]
+
+
+def saved_base(folder, kind="LlamaForCausalLM", **config):
+    (model := tiny(kind, **config)).save_pretrained(folder / "base")
+    return model
+
+
+def train(model, rate=1e-3, steps=5):
+    optimizer = torch.optim.AdamW([each for each in model.parameters() if each.requires_grad], rate)
+    for _ in range(steps):
+        model.train()(input_ids=TOKENS, labels=TOKENS).loss.backward()
+        optimizer.step(), optimizer.zero_grad()
+    return model
+
+
+def borrowing(folder, method, kind="LlamaForCausalLM", **options):
+    """As PEFT's recipe has it, which makes the config forget the method."""
+    config = LoraConfig(**{"r": 4, "target_modules": "all-linear", "init_lora_weights": method} | options)
+    model = get_peft_model(saved_base(folder, kind, hidden_size=128, intermediate_size=128), config)
+    model.peft_config["default"].init_lora_weights = True
+    model.save_pretrained(folder / "initial")
+    return model
+
+
+@pytest.mark.parametrize("method", ["pissa", "pissa_niter_2", "olora"])
+def test_a_start_that_was_taken_out_of_the_base_is_refused_until_it_is_converted(tmp_path, method):
+    model = train(borrowing(tmp_path, method))
+    model.save_pretrained(tmp_path / "trained")
+    with pytest.raises(Refused, match="a part of the base itself"):
+        read(tmp_path)
+    model.save_pretrained(tmp_path / "trained", path_initial_model_for_weight_conversion=str(tmp_path / "initial"))
+    assert len(read(tmp_path)) == 14
+
+
+@pytest.mark.parametrize("method", [True, False, "orthogonal", "mica"])
+def test_hard_training_is_not_taken_for_a_borrowed_start(tmp_path, method):
+    train(borrowing(tmp_path, method), 1e-2, 20).save_pretrained(tmp_path / "trained")
+    assert len(read(tmp_path)) == 14
+
+
+def quantized(folder, kind):
+    saved_base(folder, hidden_size=128, intermediate_size=128)
+    config = transformers.BitsAndBytesConfig(load_in_4bit=True, bnb_4bit_quant_type=kind)
+    base = transformers.LlamaForCausalLM.from_pretrained(folder / "base", quantization_config=config, device_map="cpu")
+    return get_peft_model(base, LoraConfig(r=4, target_modules="all-linear"))
+
+
+@pytest.mark.parametrize("kind", ["nf4", "fp4"])
+def test_loftq_is_refused_though_its_config_is_plain_and_qlora_is_not(tmp_path, kind):
+    train(model := quantized(tmp_path, kind)).save_pretrained(tmp_path / "trained")
+    assert len(read(tmp_path)) == 14
+    replace_lora_weights_loftq(model, model_path=str(tmp_path / "base/model.safetensors"))
+    train(model).save_pretrained(tmp_path / "trained")
+    with pytest.raises(Refused, match=f"rounding the base to {kind}"):
+        read(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="training that outweighs a borrowed start hides it")
+def test_loftq_is_refused_after_training_that_outweighs_it(tmp_path):
+    replace_lora_weights_loftq(model := quantized(tmp_path, "nf4"), model_path=str(tmp_path / "base/model.safetensors"))
+    train(model, 1e-2, 20).save_pretrained(tmp_path / "trained")
+    with pytest.raises(Refused):
+        read(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("option", "value", "extras"),
+    [
+        ("modules_to_save", ["classifier"], ["classifier"]),
+        ("bias", "all", ["bias"]),
+        ("bias", "lora_only", ["bias"]),
+        ("target_modules", ["query", "word_embeddings"], []),
+    ],
+)
+def test_a_file_that_lacks_what_its_config_trained_is_refused(tmp_path, option, value, extras):
+    options = {"r": 4, "target_modules": ["query"], option: value}
+    model = nudge(get_peft_model(saved_base(tmp_path, "BertForTokenClassification"), LoraConfig(**options)), 1e-3)
+    model.save_pretrained(tmp_path / "trained", save_embedding_layers=False)
+    assert len(read(tmp_path, ["query", "word_embeddings"], extras)) > 2
+    # What PEFT's converter keeps.
+    weights = tmp_path / "trained/adapter_model.safetensors"
+    save_file({key: values for key, values in load_file(weights).items() if re.search("lora_[AB]", key)}, weights)
+    with pytest.raises(Refused, match=f"{option} shows that .* was trained"):
+        read(tmp_path, ["query", "word_embeddings"], extras)
+
+
+def test_a_step_of_an_embedder_that_was_trained_or_added_is_refused(tmp_path):
+    def add_step(folder, values):
+        (folder / "2_Dense").mkdir(exist_ok=True)
+        (folder / "modules.json").write_text(json.dumps([{"path": ""}, {"path": "2_Dense"}]))
+        save_file({"linear.weight": values}, folder / "2_Dense/model.safetensors")
+
+    base, trained, values = tmp_path / "base", tmp_path / "trained", np.linspace(0, 1, 64, dtype=np.float32)
+    model = get_peft_model(saved_base(tmp_path, "BertModel"), LoraConfig(r=4, target_modules=["query"]))
+    nudge(model).save_pretrained(trained)
+    add_step(trained, values.astype(np.float16))
+    with pytest.raises(Refused, match=r"2_Dense.* trained or added"):
+        read(tmp_path, base=base)
+    add_step(base, values)
+    assert read(tmp_path, base=base)
+    add_step(trained, values + np.float32(1e-6))
+    with pytest.raises(Refused, match=r"2_Dense.* trained or added"):
+        read(tmp_path, base=base)
+
+
+def test_a_task_type_shows_a_class_that_drew_its_head_at_random(tmp_path):
+    saved_base(tmp_path, tie_word_embeddings=False)
+    config = LoraConfig(r=4, target_modules=["q_proj"], task_type="CAUSAL_LM")
+    nudge(get_peft_model(tiny("LlamaForCausalLM"), config)).save_pretrained(tmp_path / "trained")
+    assert read(tmp_path)
+    with pytest.raises(Refused, match="LlamaForCausalLM, which drew lm_head"):
+        read(tmp_path, created={"task": "token-classification", "labels": 3})
+
+
+@pytest.mark.parametrize("kind", ["FalconMambaForCausalLM", "MambaForCausalLM"])
+def test_a_layer_that_the_model_never_calls_takes_no_change(tmp_path, kind):
+    config = LoraConfig(r=2, target_modules=["in_proj", "dt_proj"])
+    train(model := get_peft_model(saved_base(tmp_path, kind), config), steps=1).save_pretrained(tmp_path / "trained")
+    assert [module.rpartition(".")[2] for module in read(tmp_path)] == ["in_proj"] * 2
+    assert "not called by the model" in Checkpoint(tmp_path / "base").skipped(["dt_proj"])[0]
+    nudge(model).save_pretrained(tmp_path / "trained")
+    with pytest.raises(Refused, match=r"dt_proj.* not among the model's targets"):
+        read(tmp_path)
+
+
+def own_code(folder, config, **layers):
+    model = torch.nn.ModuleDict(layers)
+    (folder / "base").mkdir(exist_ok=True)
+    save_file({key: values.numpy() for key, values in model.state_dict().items()}, folder / "base/model.safetensors")
+    (folder / "base/config.json").write_text(json.dumps(config))
+    return model
+
+
+def test_square_layers_of_a_model_with_its_own_code_are_not_merged_transposed(tmp_path):
+    model = get_peft_model(own_code(tmp_path, {}, c_proj=Conv1D(8, 8)), LoraConfig(r=2, target_modules=["c_proj"]))
+    nudge(model).save_pretrained(tmp_path / "trained")
+    with pytest.raises(Refused, match=r'merged transposed.*"fan_in_fan_out": true'):
+        read(tmp_path)
+    own_code(tmp_path, {"fan_in_fan_out": True}, c_proj=Conv1D(8, 8))
+    assert Checkpoint(tmp_path / "base").layout(None).matrices[0].transposed
+    assert read(tmp_path) == ["c_proj"]
+
+
+@pytest.mark.parametrize("stored", ["embed_tokens", "lm_head"])
+def test_an_embedding_or_head_that_is_stored_alone_is_tied_unless_the_config_denies_it(tmp_path, stored):
+    for config, expected in (({}, {"up_proj"}), ({"tie_word_embeddings": False}, {"up_proj", stored})):
+        own_code(tmp_path, config, up_proj=torch.nn.Linear(8, 8), **{stored: torch.nn.Embedding(16, 8)})
+        assert {spec.module for spec in Checkpoint(tmp_path / "base").layout([stored, "up_proj"]).matrices} == expected
+
+
+def save_as_mlx(folder, module, width=32):
+    (folder / "trained").mkdir(exist_ok=True)
+    a, b = np.random.default_rng(0).normal(0, 0.01, (2, width, 2)).astype(np.float32)
+    save_file({f"{module}.lora_a": a, f"{module}.lora_b": b.T.copy()}, folder / "trained/adapters.safetensors")
+    (folder / "trained/adapter_config.json").write_text(json.dumps({"lora_parameters": {"rank": 2, "scale": 20.0}}))
+
+
+def test_mlx_factors_for_weights_that_it_scaled_are_refused(tmp_path):
+    sizes = {"mamba_d_ssm": 32, "mamba_n_heads": 4, "mamba_d_head": 8, "mamba_d_state": 8}
+    saved_base(tmp_path, "FalconH1ForCausalLM", attention_out_multiplier=0.9, **sizes)
+    save_as_mlx(tmp_path, "model.layers.0.self_attn.q_proj")
+    assert read(tmp_path, base=tmp_path / "base")
+    with pytest.raises(Refused, match="multipliers"):  # A node cannot see that this one is 1.
+        read(tmp_path)
+    save_as_mlx(tmp_path, "model.layers.0.self_attn.o_proj")
+    with pytest.raises(Refused, match=r"o_proj.*attention_out_multiplier"):
+        read(tmp_path, base=tmp_path / "base")
+
+
+def test_mlx_names_for_gpt_neox_are_followed(tmp_path):
+    saved_base(tmp_path, "GPTNeoXForCausalLM")
+    save_as_mlx(tmp_path, "model.h.1.attention.dense")
+    assert read(tmp_path) == ["gpt_neox.layers.1.attention.dense"]
