@@ -175,7 +175,8 @@ def _role(layer: Any, heads: Sequence[Any]) -> Role:
 def _is_bypassed(model: Any, module: str) -> bool:
     """Whether its parent computes with the layer's weight itself. With no weights or inputs, only the code can tell."""
     parent, _, name = module.rpartition(".")
-    code, layer = _running_code(type(model.get_submodule(parent))), rf"self\.{re.escape(name)}"
+    kind: type = type(model.get_submodule(parent))
+    code, layer = _running_code(kind), rf"self\.{re.escape(name)}"
     is_read = re.search(rf"{layer}\.weight\b(?!\.(dtype|device|shape|size))", code)
     # Some call the layer only if it is quantized.
     return bool(is_read and (re.search(rf"{layer}\.weight @", code) or not re.search(rf"{layer}\b(?!\.)", code)))
