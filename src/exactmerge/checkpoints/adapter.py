@@ -13,7 +13,7 @@ from exactmerge.arithmetic.ancestry import multiplies_its_start
 from exactmerge.arithmetic.borrowing import borrowed_from
 from exactmerge.arithmetic.types import FLOATS, Array, Factors, Head
 from exactmerge.checkpoints import mlx
-from exactmerge.checkpoints.copies import same_values as same_values
+from exactmerge.checkpoints.copies import same_values
 from exactmerge.checkpoints.names import Names, parameter_name
 from exactmerge.checkpoints.omissions import check_nothing_dropped, check_steps
 from exactmerge.checkpoints.options import Options, check_orientation, read_mergeable_options, read_options

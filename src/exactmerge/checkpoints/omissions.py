@@ -43,7 +43,7 @@ def check_nothing_dropped(options: Options, layout: Layout, saved: Collection[in
 
 def check_steps(folder: Path, base: Path) -> None:
     """sentence-transformers also trains the steps after the model, and saves them beside the adapter."""
-    if not (folder / companions.MODULES).exists():
+    if not ((folder / companions.MODULES).exists() and base.exists()):
         return
     for name in companions.travelling(folder):
         if name.endswith(companions.STEP_WEIGHTS) and not _same_weights(folder / name, base / name):

@@ -14,9 +14,6 @@ from msgspec import Struct
 from exactmerge.arithmetic.ancestry import Ancestry
 from exactmerge.arithmetic.bounds import check_factors, check_update
 from exactmerge.checkpoints.adapter import read_adapter, stamp_of, weights_path
-from exactmerge.checkpoints.config import check_saved_config
-from exactmerge.checkpoints.model_card import check_loaded_base, check_not_loaded_from
-from exactmerge.checkpoints.tokenizer import check_tokenizer
 from exactmerge.client.http.addresses import Urls, parse_urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import download
@@ -24,6 +21,7 @@ from exactmerge.client.http.links import proxy_for
 from exactmerge.client.http.trial import TRIAL_BYTES, certificate_of, try_upload
 from exactmerge.client.http.versions import Version, get_latest, get_origin, get_version
 from exactmerge.client.site.pieces import Pieces
+from exactmerge.client.site.saved import check_saved_model
 from exactmerge.client.site.space import pull_bytes
 from exactmerge.client.site.timing import download_bytes, reserve_s, upload_bytes
 from exactmerge.client.site.unfolded import Unfolded
@@ -173,18 +171,15 @@ def _adapter(
             False,
             version.manifest.learnt,
             pulled.head,
+            space.base if space.stamp() else None,
         )
         records, learnt = read.records, version.manifest.learnt
         if not read.stamped:
             space.history(version.manifest.origin).check_saved_at(
                 weights_path(folder).stat().st_mtime_ns, version.number, bool(learnt)
             )
-        if space.base_was_never_loaded(seen):
-            check_not_loaded_from(folder, space.base)
-        check_loaded_base(folder, space.base, layout, learnt, lambda at: pulled.folded(at, seen))
+        check_saved_model(folder, space, pulled, seen, vouched=False)
         space.earlier.check(records, pulled, seen, vouched=False)
-        check_tokenizer(folder, space.base)
-        check_saved_config(folder, space.base)
         ancestry = Ancestry(version.number, vouched=False, restores=version.manifest.restores)
         last = now.receipt.round - 1 if now.receipt else -1
         older = {

@@ -9,10 +9,7 @@ from typing import TypeVar
 
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.adapter import Adapter, read_adapter, weights_path
-from exactmerge.checkpoints.config import check_saved_config
-from exactmerge.checkpoints.model_card import check_loaded_base, check_not_loaded_from
 from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.tokenizer import check_tokenizer
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.addresses import Urls
 from exactmerge.client.http.blocking import Client
@@ -22,6 +19,7 @@ from exactmerge.client.site.folding import Folding, Scaling
 from exactmerge.client.site.notes import checked_metrics, warn_of_new_code
 from exactmerge.client.site.pulling import Output, Pull
 from exactmerge.client.site.pushes import saved_digest
+from exactmerge.client.site.saved import check_saved_model
 from exactmerge.client.site.sending import Sender
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.watching import Heard, Watcher
@@ -214,13 +212,18 @@ class Site(Client):
 
     def _read_checked(self, folder: Path, version: Unfolded, stamp: Stamp, assume_start: bool) -> Adapter:
         learnt, folded = version.published.manifest.learnt, functools.partial(version.folded, stamp=stamp)
-        read = read_adapter(folder, version.layout, stamp, folded, version.tensor, assume_start, learnt, version.head)
-        check_tokenizer(folder, self.workspace.base)
-        check_saved_config(folder, self.workspace.base)
-        if not assume_start:
-            if self.workspace.base_was_never_loaded(stamp):
-                check_not_loaded_from(folder, self.workspace.base)
-            check_loaded_base(folder, self.workspace.base, version.layout, learnt, folded)
+        read = read_adapter(
+            folder,
+            version.layout,
+            stamp,
+            folded,
+            version.tensor,
+            assume_start,
+            learnt,
+            version.head,
+            self.workspace.base,
+        )
+        check_saved_model(folder, self.workspace, version, stamp, assume_start)
         if not (read.stamped or assume_start):
             self._check_saved_at(folder, version.published.manifest)
         return read

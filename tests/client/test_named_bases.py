@@ -1,0 +1,80 @@
+"""The base that a trainer's folder names, wherever it names it."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file, save_file
+
+from exactmerge import Refused
+from tests.client.federation import CONFIG
+
+
+def card(folder, base):
+    (folder / "README.md").write_text(f"---\nbase_model: {base}\nlibrary_name: peft\n---\n")
+    return folder
+
+
+def copy_of(base, folder, change):
+    shutil.copytree(base, folder, dirs_exist_ok=True)
+    weights = load_file(base / "model.safetensors")
+    save_file({key: change(values) for key, values in weights.items()}, folder / "model.safetensors")
+    return folder
+
+
+def test_a_fresh_adapter_with_no_card_names_its_base_in_its_config(federation):
+    def naming(base):
+        trained = federation.train(start, fresh_rank=2)
+        config = json.loads((trained / CONFIG).read_text()) | {"base_model_name_or_path": str(base)}
+        (trained / CONFIG).write_text(json.dumps(config))
+        return trained
+
+    federation.advance()
+    start = (site := federation.site()).pull(rank=0)
+    with pytest.raises(Refused, match=f"{CONFIG} shows that it was trained on"):
+        site.push(naming(federation.base), examples=1)
+    assert site.push(naming(start.base), examples=1).round == 2
+
+
+def test_an_adapter_with_a_name_has_its_card_one_folder_further_out(federation):
+    federation.advance()
+    start = (site := federation.site()).pull(rank=4)
+    trained = shutil.copytree(federation.train(start), federation.folder / "out/clinic", copy_function=shutil.copy)
+    card(trained.parent, federation.base)
+    with pytest.raises(Refused, match=r"README\.md shows that it was trained on"):
+        site.push(trained, examples=1)
+    card(trained.parent, start.base)
+    assert site.push(trained, examples=1).round == 2
+
+
+def test_a_relative_path_is_compared_from_any_directory(federation):
+    federation.advance(step=1e-2)
+    start = (site := federation.site()).pull(rank=2)
+    shutil.copytree(federation.base, federation.folder / "models/llama")
+    with pytest.raises(Refused, match="is not the pulled one"):
+        site.push(card(federation.train(start), "models/llama"), examples=1)
+
+
+def test_a_quantized_copy_must_be_made_after_the_first_pull_of_its_version(federation):
+    def quantize():
+        return copy_of(start.base, federation.folder / "kept", lambda values: (values * 100).astype(np.int8))
+
+    start = (site := federation.site()).pull(rank=4)
+    site.push(card(federation.train(start), kept := quantize()), examples=1)
+    federation.close()
+    start = site.pull(rank=4)
+    with pytest.raises(Refused, match="written before this version was pulled"):
+        site.push(card(federation.train(start), kept), examples=1)
+    quantize()
+    assert site.push(card(federation.train(site.pull(rank=4)), kept), examples=1).round == 2
+
+
+def test_in_the_first_round_another_base_is_refused_and_a_more_precise_one_is_not(federation):
+    def scaled(times):
+        return copy_of(start.base, federation.folder / "copy", lambda values: values.astype(np.float32) * times)
+
+    start = (site := federation.site()).pull(rank=4)
+    with pytest.raises(Refused, match="is not the pulled one"):
+        site.push(card(federation.train(start), scaled(0.95)), examples=1)
+    assert site.push(card(federation.train(start), scaled(1.002)), examples=1).round == 1
