@@ -106,7 +106,7 @@ def test_a_base_that_is_named_like_a_model_of_the_hub_is_refused_unless_it_is_a_
     site = federation.site()
     site.push(naming(site.pull(rank=4), "acme/tiny"), examples=1)  # Version 0 is the original.
     federation.close()
-    start = site.pull(rank=0)
+    start = site.pull(rank=4)
     shutil.copytree(start.base, federation.folder / "copies/v1")
     for base in ("acme/tiny", "tiny-uncased", "/gone/models--acme--tiny/snapshots/0a", federation.base):
         with pytest.raises(Refused, match=r"README\.md shows that it was trained on"):

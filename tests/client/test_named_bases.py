@@ -44,7 +44,7 @@ def test_an_adapter_with_a_name_has_its_card_one_folder_further_out(federation):
     card(trained.parent, federation.base)
     with pytest.raises(Refused, match=r"README\.md shows that it was trained on"):
         site.push(trained, examples=1)
-    card(trained.parent, start.base)
+    card(trained.parent, shutil.copytree(start.base, federation.folder / "copy"))
     assert site.push(trained, examples=1).round == 2
 
 

@@ -56,7 +56,7 @@ def _named_base(adapter: Path) -> tuple[str | None, str]:
 
 
 def _local_folder(name: str, adapter: Path, pulled: Path) -> Path | None:
-    """The trainer may have run in another directory, so a relative path is sought above the adapter and the pull too."""
+    """The trainer may have run in another directory, so a path is also sought above the adapter and the pull."""
     places = (Path(), *adapter.absolute().parents, *pulled.parents)
     return next((place / name for place in places if os.path.isdir(place / name)), None)
 
