@@ -187,6 +187,30 @@ def test_a_site_is_never_given_other_weights_under_a_number_that_it_has_seen(fed
         assert contents(start.base) == contents(fresh.base)
 
 
+def test_a_site_is_told_of_a_restore_that_undid_its_version_however_long_ago(federation, caplog):
+    admin, folder = federation.admin, federation.folder / "backup"
+    admin.set_policy(federation.model, keep_versions=1, keep_uploads=0)
+    before, undone, after = (federation.site(name) for name in "abc")
+    federation.advance()
+    back_up(admin, folder)
+    before.latest()
+    federation.advance()
+    undone.latest()
+    replace_with_backup(federation, folder)
+    federation.advance()
+    after.latest()
+    federation.advance(3)
+    until(lambda: not {1, 2} & set(federation.admin.latest(federation.model).kept), "versions to expire")
+    for site in (before, undone, after, undone):
+        site.latest()
+    assert caplog.text.count("does not build on") == 1 and "does not build on the version 2" in caplog.text
+    caplog.clear()
+    federation.advance(3)
+    for site in (before, undone, after):
+        site.latest()
+    assert "does not build on" not in caplog.text
+
+
 def test_status_gives_the_way_out_when_no_disk_has_the_newest_version(federation):
     federation.advance()
     back_up(federation.admin, federation.folder / "backup")

@@ -55,7 +55,7 @@ def embedder(tmp_path):
 def test_every_route_has_the_named_files_and_the_rest_is_listed(cluster, tmp_path, embedder, caplog):
     federation = Federation(cluster, tmp_path, embedder)
     assert "them: '1_Pooling/notes.txt', 'patients.csv', 'runs/', 'train.py'\n" in caplog.text
-    curl(federation, "a", "versions/0/pull.tar?rank=0", "-o", tmp_path / "pull.tar")
+    curl(federation, "a", "versions/0/pull.tar?rank=0&trust_code=true", "-o", tmp_path / "pull.tar")
     with tarfile.open(tmp_path / "pull.tar") as archive:
         archive.extractall(tmp_path / "curl", filter="data")
     for folder in (

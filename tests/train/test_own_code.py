@@ -25,7 +25,6 @@ def test_a_pull_needs_consent_to_an_embedders_code(cluster, tmp_path, embedder):
     assert (tmp_path / "a/base/pooling.py").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="pull.tar holds an embedder's code without a word")
 def test_an_archive_needs_consent_to_an_embedders_code(cluster, tmp_path, embedder):
     federation = Federation(cluster, tmp_path, embedder)
     with pytest.raises(subprocess.CalledProcessError):

@@ -13,6 +13,7 @@ from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.types import raw_bytes
 from exactmerge.checkpoints import starting, writer
 from exactmerge.checkpoints.base import CONFIG
+from exactmerge.checkpoints.own_code import refuse_unasked_code
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import transpose
 from exactmerge.formats.layout import Layout
@@ -30,6 +31,7 @@ class PullQuery(Struct, forbid_unknown_fields=True):
     alpha: float | None = None
     rslora: bool = False
     targets: str | None = None  # name endings, with commas between
+    trust_code: bool = False  # of an embedder, which a library may run unasked
 
 
 def _entry(name: str, size: int) -> bytes:
@@ -112,6 +114,8 @@ async def pull_archive(call: Call) -> web.StreamResponse:
     """The folders base/ and adapter/ for one rank, which plain PEFT loads. It is always a whole download."""
     (model, version), asked = await kept_version(call), call.query(PullQuery)
     layout = await call.services.catalog.layout(model)
+    if not asked.trust_code:
+        refuse_unasked_code(layout, "add trust_code=true to the query")
     stamp, plan = stamp_for(call, layout, version, asked.rank, asked.targets), await _plan(call, layout)
     adapter_bytes = sum(
         spec.size if spec.whole else 4 * stamp.rank * (spec.rows + spec.columns) for spec in layout.matrices
