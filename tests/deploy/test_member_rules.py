@@ -226,3 +226,9 @@ def test_a_copy_is_sound_only_on_the_word_of_more_than_its_source():
     assert judge(true, {1: broken, 2: true}, 2, votes=False) is Verdict.SOUND
     assert judge(true, {1: broken, 2: broken}, 3, votes=True) is Verdict.SOUND
     assert judge(flipped, {1: true, 2: true}, 3, votes=True) is Verdict.DAMAGED
+
+
+@pytest.mark.xfail(strict=True, reason="nothing on its machine tells it from a sound ledger of one after a reboot")
+def test_a_founder_that_is_put_back_whole_to_before_the_growth_does_not_serve():
+    """Its settings name no other seat, and the members that hold the grown ledger are down."""
+    assert decide("a", {"a": stopped("a", (2, 10), voters="a")}) is not Start.RESUME

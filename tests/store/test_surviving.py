@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from exactmerge import Admin, Refused
-from exactmerge.deploy import local_plan
+from exactmerge.deploy import local
 from exactmerge.deploy.local import down
 from exactmerge.flow.memory import MemoryPlan, least_memory
 from exactmerge.formats.layout import Layout, Matrix
@@ -46,8 +46,8 @@ def test_a_running_node_whose_files_are_removed_disowns_them_and_gets_them_back(
 
 def test_two_nodes_of_one_zone_keep_rounds_going_and_the_copies_spread_out_later(start_cluster, tmp_path, monkeypatch):
 
-    zones, settings = {"node0": "a", "node1": "a", "node2": "b", "node3": "c"}, local_plan._node_settings
-    monkeypatch.setattr(local_plan, "_node_settings", lambda plan, name: settings(plan, name) | {"zone": zones[name]})
+    zones, settings = {"node0": "a", "node1": "a", "node2": "b", "node3": "c"}, local.node_settings
+    monkeypatch.setattr(local, "node_settings", lambda plan, name: settings(plan, name) | {"zone": zones[name]})
     federation = Federation(start_cluster(tmp_path / "c", nodes=4), tmp_path, min_sites=1)
     until(lambda: not federation.admin.status().blobs_short_of_copies, "the third copies")
     for node in federation.cluster.nodes[2:]:
