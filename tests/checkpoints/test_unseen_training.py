@@ -22,6 +22,7 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 @pytest.fixture(autouse=True)
 def one_thread():
     torch.set_num_threads(1)
+    torch.manual_seed(0)
 
 
 def read(folder, targets=None, extras=(), created=None, **options):
@@ -206,3 +207,12 @@ def test_mlx_names_for_gpt_neox_are_followed(tmp_path):
     saved_base(tmp_path, "GPTNeoXForCausalLM")
     save_as_mlx(tmp_path, "model.h.1.attention.dense")
     assert read(tmp_path) == ["gpt_neox.layers.1.attention.dense"]
+
+
+@pytest.mark.xfail(strict=True, reason="PEFT's fan_in_fan_out tells of the last adapted layer only")
+def test_a_square_conv1d_before_a_linear_layer_is_not_merged_transposed(tmp_path):
+    base = own_code(tmp_path, {}, c_proj=Conv1D(8, 8), up_proj=torch.nn.Linear(8, 8))
+    model = get_peft_model(base, LoraConfig(r=2, target_modules=["c_proj", "up_proj"]))
+    nudge(model).save_pretrained(tmp_path / "trained")
+    with pytest.raises(Refused):
+        read(tmp_path)

@@ -78,3 +78,12 @@ def test_in_the_first_round_another_base_is_refused_and_a_more_precise_one_is_no
     with pytest.raises(Refused, match="is not the pulled one"):
         site.push(card(federation.train(start), scaled(0.95)), examples=1)
     assert site.push(card(federation.train(start), scaled(1.002)), examples=1).round == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a quantized copy is judged only by its age")
+def test_a_copy_that_was_quantized_anew_from_the_original_is_refused(federation):
+    federation.advance(step=1e-2)
+    start = (site := federation.site()).pull(rank=0)
+    kept = copy_of(federation.base, federation.folder / "kept", lambda values: (values * 100).astype(np.int8))
+    with pytest.raises(Refused):
+        site.push(card(federation.train(start, fresh_rank=2), kept), examples=1)
