@@ -11,6 +11,9 @@ folder passed.
 **Fix.** Fresh factors are compared with the base, on every route: see [borrowed-starts.md](../borrowed-starts.md). A named folder is
 compared in round 1 too, to within a cast to bfloat16, since a pull with `--site-dtype` is not the original bit for bit.
 
+The first form of that comparison refused a right push, as the script's control showed: an adapter that was trained on a residual model's
+folder and then converted. Its second half is minus what PiSSA took out, so the start plus that half is accepted too.
+
 **Test.** `tests/checkpoints/test_unseen_training.py`, `test_a_start_that_was_taken_out_of_the_base_is_refused_until_it_is_converted`;
 `tests/client/test_named_bases.py`, `test_in_the_first_round_another_base_is_refused_and_a_more_precise_one_is_not`.
 

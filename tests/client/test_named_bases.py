@@ -8,7 +8,7 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from exactmerge import Refused
-from tests.client.federation import CONFIG
+from tests.client.federation import CONFIG, WEIGHTS
 
 
 def card(folder, base):
@@ -78,6 +78,22 @@ def test_in_the_first_round_another_base_is_refused_and_a_more_precise_one_is_no
     with pytest.raises(Refused, match="is not the pulled one"):
         site.push(card(federation.train(start), scaled(0.95)), examples=1)
     assert site.push(card(federation.train(start), scaled(1.002)), examples=1).round == 1
+
+
+def test_in_the_first_round_a_converted_adapter_may_name_the_residual_that_it_was_trained_on(federation):
+    start = (site := federation.site()).pull(rank=0)
+    trained, module = federation.train(start, step=0.01, fresh_rank=8), "model.layers.0.self_attn.q_proj"
+    b, a = (load_file(trained / WEIGHTS)[f"base_model.model.{module}.lora_{side}.weight"] for side in "BA")
+
+    def residual(taken_out):
+        weights = load_file(start.base / "model.safetensors")
+        weights[f"{module}.weight"] = weights[f"{module}.weight"].astype(np.float32) - taken_out
+        save_file(weights, federation.base / "model.safetensors")
+        return federation.base
+
+    with pytest.raises(Refused, match="is not the pulled one"):
+        site.push(card(trained, residual(b[:, :4] @ a[:4])), examples=1)
+    assert site.push(card(trained, residual(-b[:, 4:] @ a[4:])), examples=1).round == 1
 
 
 @pytest.mark.xfail(strict=True, reason="a quantized copy is judged only by its age")

@@ -2,14 +2,13 @@
 
 import os
 import re
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 
 import numpy as np
 
-from exactmerge.arithmetic.types import FLOATS, Array
+from exactmerge.arithmetic.types import FLOATS, Array, Factors
 from exactmerge.checkpoints.copies import same_values
 from exactmerge.checkpoints.options import read_options
 from exactmerge.checkpoints.stamp import Stamp
@@ -92,15 +91,17 @@ def _stored(checkpoint: Path, spec: Matrix) -> Array | None:
     return None
 
 
-def _holds_the_start(checkpoint: Path, spec: Matrix, start: Callable[[], Array], is_learnt: bool) -> bool | None:
-    """None if it has no such matrix to compare."""
-    if (found := _stored(checkpoint, spec)) is None:
-        return None
-    if is_learnt:
-        return same_values(found, start())
-    # The original serves as well as a pull that was cast from it.
-    ours, theirs = (values[:COMPARED_ROWS].astype(np.float64) for values in (start(), found))
-    return bool(np.linalg.norm(theirs - ours) <= CAST_ERROR * np.linalg.norm(ours))
+def _is_the_original(found: Array, start: Array, factors: Factors | None) -> bool:
+    """Whether it is the start, to within a cast, or the residual that PiSSA left of it before it was converted.
+
+    A converted adapter's second half is minus what was taken out of the base.
+    """
+    ours, theirs = (values[:COMPARED_ROWS].astype(np.float64) for values in (start, found))
+    candidates = [ours]
+    if factors and factors.rank % 2 == 0:
+        b, a = factors.b[:COMPARED_ROWS, factors.rank // 2 :], factors.a[factors.rank // 2 :]
+        candidates.append(ours + factors.scale * b.astype(np.float64) @ a.astype(np.float64))
+    return any(np.linalg.norm(theirs - each) <= CAST_ERROR * np.linalg.norm(ours) for each in candidates)
 
 
 def _was_written_before(checkpoint: Path, pulled_ns: int) -> bool:
@@ -130,6 +131,7 @@ def check_loaded_base(
     layout: Layout,
     learnt: Collection[int],
     base_matrix: Callable[[int], Array],
+    records: Sequence[Factors | None],
 ) -> None:
     """Refuse an adapter whose base is not the start's: a folder on this machine that differs, or a model of the hub.
 
@@ -143,14 +145,14 @@ def check_loaded_base(
     specs = {matrix: spec for matrix, spec in enumerate(layout.matrices) if not spec.whole}
     changed = [matrix for matrix in specs if matrix in learnt]
     telling = changed or list(specs)
-    held = {
-        specs[matrix].module: _holds_the_start(loaded, specs[matrix], partial(base_matrix, matrix), bool(changed))
-        for matrix in sorted({telling[0], telling[-1]})
-        if loaded
-    }
-    if other := [module for module, holds in held.items() if holds is False]:
+    held = {}
+    for matrix in sorted({telling[0], telling[-1]}):
+        if loaded and (found := _stored(loaded, specs[matrix])) is not None:
+            start, module = base_matrix(matrix), specs[matrix].module
+            held[module] = same_values(found, start) if changed else _is_the_original(found, start, records[matrix])
+    if other := [module for module, holds in held.items() if not holds]:
         problem = f"whose {other[0]} is not the pulled one"
-    elif any(held.values()) or not changed:
+    elif held or not changed:
         return
     elif _is_on_the_hub(name, adapter, pulled):
         problem = "which is the name of a model on the hub and not of the pulled base"

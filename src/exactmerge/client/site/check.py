@@ -178,7 +178,7 @@ def _adapter(
             space.history(version.manifest.origin).check_saved_at(
                 weights_path(folder).stat().st_mtime_ns, version.number, bool(learnt)
             )
-        check_saved_model(folder, space, pulled, seen, vouched=False)
+        check_saved_model(folder, records, space, pulled, seen, vouched=False)
         space.earlier.check(records, pulled, seen, vouched=False)
         ancestry = Ancestry(version.number, vouched=False, restores=version.manifest.restores)
         last = now.receipt.round - 1 if now.receipt else -1

@@ -223,7 +223,7 @@ class Site(Client):
             version.head,
             self.workspace.base,
         )
-        check_saved_model(folder, self.workspace, version, stamp, assume_start)
+        check_saved_model(folder, read.records, self.workspace, version, stamp, assume_start)
         if not (read.stamped or assume_start):
             self._check_saved_at(folder, version.published.manifest)
         return read
