@@ -1,5 +1,6 @@
 """What decides a model's answers beside its weights is the same at every site and in the export, or is refused."""
 
+import contextlib
 import functools
 import json
 
@@ -10,6 +11,7 @@ import transformers
 
 from exactmerge import Refused, Site
 from exactmerge.checkpoints.base import Checkpoint
+from exactmerge.checkpoints.config import check_saved_config
 from tests.train.architectures import TOKENS, nudge, tiny
 from tests.train.federation import Federation
 from tests.train.test_saved_folders import save_trained
@@ -141,3 +143,37 @@ def test_a_heads_labels_in_another_order_are_refused(tmp_path):
     tiny("DistilBertForSequenceClassification", id2label=dict(enumerate(LABELS))).save_pretrained(tmp_path)
     with pytest.raises(Refused, match=r"in the order \['urgent', 'routine'\]"):
         Checkpoint(tmp_path, TEXT, ["Routine", "urgent"])
+
+
+def test_a_setting_that_the_published_config_lacks_is_refused(federation):
+    learner = federation.learner("site", rank=2)
+    learner.model.config.is_causal = False
+    with pytest.raises(Refused, match="config's is_causal is False"):
+        learner.check()
+
+
+@pytest.mark.parametrize(
+    ("change", "cause"),
+    [
+        ({"rope_parameters": {"rope_type": "linear", "factor": 4.0, "rope_theta": 500.0}}, "rope_parameters"),
+        ({"rms_norm_eps": 0.01}, "rms_norm_eps"),
+        ({"is_causal": False}, "is_causal"),
+        ({"use_cache": False, "attention_dropout": 0.1, "dtype": "bfloat16"}, None),
+    ],
+)
+def test_a_saved_config_is_compared_whole_with_one_in_an_older_spelling(tmp_path, change, cause):
+    base, saved = tmp_path / "base", tmp_path / "saved"
+    base.mkdir()
+    old = {"model_type": "llama", "rope_theta": 500.0, "rope_scaling": None, "transformers_version": "4.40.0"}
+    (base / "config.json").write_text(json.dumps(old))
+    config = transformers.AutoConfig.from_pretrained(base)
+    config.update(change)
+    config.save_pretrained(saved)
+    with pytest.raises(Refused, match=f"config's {cause} is") if cause else contextlib.nullcontext():
+        check_saved_config(saved, base)
+
+
+def test_the_config_of_a_text_model_that_was_loaded_from_a_larger_one_is_the_models(tmp_path):
+    (config := tiny("Gemma3ForConditionalGeneration").config).save_pretrained(tmp_path / "base")
+    config.text_config.save_pretrained(tmp_path / "saved")
+    check_saved_config(tmp_path / "saved", tmp_path / "base")

@@ -11,18 +11,21 @@ from exactmerge.checkpoints.tensorfile import read_json
 from exactmerge.errors import Refused, quote
 
 Config = Mapping[str, Any]
-PADDING = "pad_token_id"
+PADDING, RELEASE = "pad_token_id", "transformers_version"
 ANSWERS = ("id2label", "problem_type")
 # Every other setting is compared, so one that is not known here is refused rather than lost.
 FREE = re.compile(
     # How the model was saved, and how it is loaded and run
     r"_.*|architectures|transformers_version|(torch_)?dtype|quantization_config|pretraining_tp|chunk_size_feed_forward"
     r"|use_cache|cache_implementation|return_dict|output_(attentions|hidden_states|router_logits)|reference_compile"
+    r"|unsloth_.*|name_or_path|keys_to_ignore_at_inference|(use_)?flash_att(n|ention)(_2)?|attn_implementation"
     # What acts only in training
     r"|.*(dropout|pdrop|layerdrop|drop_path|drop_rate|jitter|loss|label_smoothing).*|ctc_zero_infinity"
     r"|apply_spec_augment|mask_(time|feature)_.*|gradient_checkpointing|initializer_(range|factor)|finetuning_task"
     # What acts only in generation. A Trainer copies these tokens from its tokenizer.
     r"|(bos|eos|pad)_token_id|forced_.*|.*suppress_tokens|max_length|task_specific_params"
+    r"|(min_length|(max|min)_new_tokens|do_sample|temperature|top_p|early_stopping|num_(beams|return_sequences))"
+    r"|(length|repetition)_penalty|no_repeat_ngram_size"
 )
 
 
@@ -30,7 +33,8 @@ def check_config(own: Config, published: Config, reads_padding: bool) -> None:
     """`reads_padding` is for a classifier that takes its answer from the last token before the padding."""
     own, published = (json.loads(json.dumps(config, default=str)) for config in (own, published))
     if own.get("label2id") == {name: int(number) for number, name in (own.get("id2label") or {}).items()}:
-        del own["label2id"]  # It says no more than `id2label`, and a published one may be missing or stale.
+        # It says no more than `id2label`, and a published one may be missing or stale.
+        own["label2id"] = published.get("label2id")
     found = list(_differences(_settled(own), _settled(published)))
     if reads_padding and (padding := _padding(own)) != _padding(published):
         found.append((PADDING, padding, _padding(published)))
@@ -45,13 +49,34 @@ def check_config(own: Config, published: Config, reads_padding: bool) -> None:
 
 
 def check_saved_config(folder: Path, base: Path) -> None:
-    """Some trainers save the model's config beside the adapter. Releases spell only these settings alike."""
+    """Some trainers save the model's config beside the adapter."""
     paths = [each / "config.json" for each in (folder, base)]
-    if all(path.exists() for path in paths):
-        own, published = (read_json(path, dict[str, Any], limits.JSON_BYTES) for path in paths)
-        if isinstance(own.get("id2label", {}), dict) and "model_type" in own:
-            own, published = ({name: each.get(name) for name in ANSWERS} for each in (own, published))
-            check_config(own, published, reads_padding=False)
+    if not all(path.exists() for path in paths):
+        return
+    own, published = (read_json(path, dict[str, Any], limits.JSON_BYTES) for path in paths)
+    if own == published or "model_type" not in own or not isinstance(own.get("id2label", {}), dict):
+        return
+    if loaded := _load(folder, base):
+        check_config(*loaded)
+    elif own.get(RELEASE) and all(own[name] == published.get(name) for name in (RELEASE, "model_type")):
+        check_config(_shared(own, published), _shared(published, own), reads_padding=False)
+    # Releases spell only these settings alike.
+    own, published = ({name: each.get(name) for name in ANSWERS} for each in (own, published))
+    check_config(own, published, reads_padding=False)
+
+
+def _load(folder: Path, base: Path) -> tuple[Config, Config, bool] | None:
+    """Both configs in one spelling, with the defaults filled in, and whether the model reads its padding."""
+    try:
+        from exactmerge.checkpoints.loaded_config import load_pair
+
+        return load_pair(folder, base)
+    except Exception:  # transformers is not on this machine, or the config needs the model's own code.
+        return None
+
+
+def _shared(config: Config, other: Config) -> Config:
+    return {name: value for name, value in config.items() if name in other}
 
 
 def _padding(config: Config) -> int | None:
@@ -67,10 +92,11 @@ def _settled(config: dict[str, Any]) -> dict[str, Any]:
 
 
 def _differences(own: Config, published: Config, within: str = "") -> Iterator[tuple[str, Any, Any]]:
-    for name, value in published.items():
-        if FREE.fullmatch(name) or name not in own or own[name] == value:
+    for name in {**published, **own}:
+        here, there = own.get(name), published.get(name)
+        if FREE.fullmatch(name) or here == there:
             continue
-        if isinstance(value, dict) and "model_type" in value and isinstance(own[name], dict):
-            yield from _differences(own[name], value, f"{within}{name}.")
+        if isinstance(there, dict) and "model_type" in there and isinstance(here, dict):
+            yield from _differences(here, there, f"{within}{name}.")
         else:
-            yield within + name, own[name], value
+            yield within + name, here, there

@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Protocol
 
 import torch
 from torch.utils.data import SequentialSampler
@@ -13,17 +13,18 @@ log = logging.getLogger(__name__)
 SEEDS_A_ROUND = 1_000_003  # A sampler adds the epoch to its seed.
 
 
-class RoundCallback(TrainerCallback):
-    """`stopped` is told the share of its examples that the Trainer got through, if the deadline stops it."""
+class Timed(Protocol):
+    """What the callback needs of its round."""
 
-    def __init__(
-        self,
-        number: int,
-        time_is_up: Callable[[], bool],
-        stopped: Callable[[float], None],
-        undo_casts: Callable[[], None],
-    ) -> None:
-        self._number, self._time_is_up, self._stopped, self._undo_casts = number, time_is_up, stopped, undo_casts
+    number: int
+    share: float  # of its examples that the Trainer got through
+
+    def time_is_up(self) -> bool: ...
+
+
+class RoundCallback(TrainerCallback):
+    def __init__(self, round: Timed, undo_casts: Callable[[], None], check_setup: Callable[[Any], None]) -> None:
+        self._round, self._undo_casts, self._check_setup = round, undo_casts, check_setup
         self._shuffled = True
 
     def on_init_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
@@ -32,11 +33,12 @@ class RoundCallback(TrainerCallback):
 
     def on_train_begin(self, args: Any, state: TrainerState, control: TrainerControl, **given: Any) -> None:
         """Each round's Trainer has the same seed, so one that stops early would always see the same records."""
+        self._check_setup(given.get("processing_class"))
         seed = args.seed if args.data_seed is None else args.data_seed
-        seed = (seed + (self._number - 1) * SEEDS_A_ROUND) % 2**32
+        seed = (seed + (self._round.number - 1) * SEEDS_A_ROUND) % 2**32
         sampler = _sampler(given["train_dataloader"])
         self._shuffled = hasattr(sampler, "__len__") and not isinstance(sampler, SequentialSampler)
-        if self._number == 1:
+        if self._round.number == 1:
             return
         set_seed(seed)  # for dropout, and for a sampler that has no generator
         if isinstance(generator := getattr(sampler, "generator", None), torch.Generator):
@@ -45,10 +47,10 @@ class RoundCallback(TrainerCallback):
             setattr(sampler, name, seed)
 
     def on_step_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
-        if state.global_step < state.max_steps and self._time_is_up():
+        if state.global_step < state.max_steps and self._round.time_is_up():
             control.should_training_stop = True
             # After one pass every example has been trained on, and a plan of under one pass is the site's own choice.
-            self._stopped(share := min(1.0, max(state.epoch or 0.0, state.global_step / state.max_steps)))
+            self._round.share = share = min(1.0, max(state.epoch or 0.0, state.global_step / state.max_steps))
             if share < 1 and not self._shuffled and state.is_world_process_zero:
                 log.warning(
                     "the deadline stopped a Trainer that does not shuffle its records, so every round may see the "

@@ -3,6 +3,7 @@
 It is compared with the checkpoint once, when the model is loaded, and watched from then on.
 """
 
+import functools
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, cast
@@ -13,6 +14,7 @@ from safetensors.torch import load_file
 
 from exactmerge.checkpoints import config
 from exactmerge.checkpoints.padding import reads_padding
+from exactmerge.checkpoints.tokenizer import Loaded, check_loaded_tokenizer, load_tokenizer
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import digest
@@ -53,29 +55,40 @@ def fingerprint(tensors: Iterable[torch.Tensor]) -> str:
 
 
 class Setup:
-    """Notices changes to a model's config, and to its tokenizer once that is loaded."""
+    """Notices changes to a model's config, and to its tokenizers once they are loaded from `folder`."""
 
-    def __init__(self, model: Any) -> None:
-        self._model, self._config = model, _config_of(model)
-        self._tokenizer: Any = None
-        self._vocabulary: dict[str, Any] = {}
+    def __init__(self, model: Any, folder: Path) -> None:
+        self._model, self._config, self._folder = model, _config_of(model), folder
+        self._tokenizers: list[tuple[Any, Loaded]] = []
 
-    def watch(self, tokenizer: Any) -> None:
-        self._tokenizer = tokenizer
-        self._vocabulary = self._vocabulary_now()
+    def watch(self, holder: Any) -> None:
+        """A tokenizer, or a processor."""
+        if _tokenizer_in(holder) is not None:
+            self._tokenizers.append((holder, _facts(holder)))
 
     def check(self) -> None:
-        if self._vocabulary:
-            refuse({part: CHANGED for part, now in self._vocabulary_now().items() if now != self._vocabulary[part]})
+        for holder, published in self._tokenizers:
+            check_loaded_tokenizer("the Learner's tokenizer", _facts(holder), published, self._folder)
         _check_config(self._model, self._config)
 
-    def _vocabulary_now(self) -> dict[str, Any]:
-        tokenizer = self._tokenizer
-        return {
-            "the tokenizer's vocabulary": len(tokenizer),
-            "the chat template": str(tokenizer.chat_template),
-            "the classifier's padding token": reads_padding(type(self._model)) and tokenizer.pad_token,
-        }
+    def check_other(self, holder: Any) -> None:
+        """What a Trainer tokenizes with. It may have loaded that by itself."""
+        watched = any(holder is each for each, _ in self._tokenizers)
+        if not watched and (tokenizer := _tokenizer_in(holder)) is not None and (published := self._published):
+            check_loaded_tokenizer("the Trainer's tokenizer", Loaded(tokenizer), published, self._folder)
+
+    @functools.cached_property
+    def _published(self) -> Loaded | None:
+        return load_tokenizer(self._folder)
+
+
+def _tokenizer_in(holder: Any) -> Any:
+    found = (holder, getattr(holder, "tokenizer", None))
+    return next((each for each in found if isinstance(each, transformers.PreTrainedTokenizerBase)), None)
+
+
+def _facts(holder: Any) -> Loaded:
+    return Loaded(_tokenizer_in(holder), getattr(holder, "chat_template", None))
 
 
 def _config_of(model: Any) -> dict[str, Any]:

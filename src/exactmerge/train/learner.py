@@ -88,7 +88,7 @@ class Learner:
         records = read_records(Path(held_out).expanduser()) if isinstance(held_out, str | Path) else None
         self.layout, self._stamp = self.group.lead("Learner", lambda: patiently(self._write_files))
         self.live = self._load_model(load or default_loader(self.layout))
-        self._setup = frozen.Setup(self.live.model)
+        self._setup = frozen.Setup(self.live.model, self._files)
         self.held_out = held_out if callable(held_out) else None
         if records:
             if self.layout.task_type != "CAUSAL_LM":
@@ -121,7 +121,14 @@ class Learner:
     @functools.cached_property
     def processor(self) -> Any:
         """For a model that hears or sees."""
-        return without_code(AutoProcessor, self._files)
+        processor = without_code(AutoProcessor, self._files)
+        self._setup.watch(processor)
+        return processor
+
+    def check_setup(self, tokenizer: Any) -> None:
+        """Before a Trainer begins with this tokenizer or processor."""
+        self._setup.check()
+        self._setup.check_other(tokenizer)
 
     def check(self) -> None:
         """Refuse a model or tokenizer that has changed in a way that no upload carries. `push` calls this."""

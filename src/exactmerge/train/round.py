@@ -1,6 +1,5 @@
 """One round at one site: how long it may train, and its push."""
 
-import functools
 import logging
 import math
 import time
@@ -51,6 +50,8 @@ class Member(Protocol):
 
     def check(self) -> None: ...
 
+    def check_setup(self, tokenizer: Any) -> None: ...
+
 
 class Round:
     """Train `model`, then call `push`. With several processes, each makes every call."""
@@ -94,8 +95,7 @@ class Round:
 
     def callback(self) -> RoundCallback:
         """For a transformers Trainer. It shuffles anew and stops in time, and `push` scales the weight to match."""
-        stopped = functools.partial(setattr, self, "share")
-        return RoundCallback(self.number, self.time_is_up, stopped, self._learner.live.undo_casts)
+        return RoundCallback(self, self._learner.live.undo_casts, self._learner.check_setup)
 
     def push(self, examples: int, metrics: Mapping[str, float] | None = None) -> Receipt | None:
         """Upload the adapter with this weight. Returns None if the round went on without it."""
