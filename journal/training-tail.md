@@ -30,7 +30,7 @@ keeps no second copy of the base on disk, and the user's model object, with its 
 
 | Option | Outcome |
 | --- | --- |
-| The adapter alone | It does not load. Kept for a Trainer's `checkpoint-N`, which are written unasked. |
+| The adapter alone | It does not load. Kept for a Trainer's `checkpoint-N`, which are written unasked, but for [the last round's](bugs/trainer-checkpoint-does-not-load.md). |
 | Name the workspace's base | Not built. It must be written all the same, and the next version would put another under that name. |
 | A wider adapter on the original base | Not built. The residual has full rank, so it would be another model. |
 | The whole base at each save, under one name | Built first. For DistilBERT it adds 256 MB to an adapter of 2.6 MB, each time. A copy of the folder loaded a later save's base without a word, and a save that was cut short left a base of zeros beside the old adapter. |

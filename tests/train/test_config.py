@@ -177,3 +177,9 @@ def test_the_config_of_a_text_model_that_was_loaded_from_a_larger_one_is_the_mod
     (config := tiny("Gemma3ForConditionalGeneration").config).save_pretrained(tmp_path / "base")
     config.text_config.save_pretrained(tmp_path / "saved")
     check_saved_config(tmp_path / "saved", tmp_path / "base")
+
+
+def test_a_change_that_a_class_makes_to_its_own_config_passes(tmp_path):
+    tiny("T5ForConditionalGeneration").save_pretrained(tmp_path / "base")
+    transformers.T5EncoderModel.from_pretrained(tmp_path / "base").config.save_pretrained(tmp_path / "saved")
+    check_saved_config(tmp_path / "saved", tmp_path / "base")

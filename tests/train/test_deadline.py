@@ -1,6 +1,7 @@
 """Sites stop training in time, with a weight that matches."""
 
 import time
+from unittest import mock
 
 import pytest
 from transformers import Trainer, TrainerCallback, TrainingArguments
@@ -73,3 +74,21 @@ def test_a_site_that_is_too_late_waits_for_the_next_round_unless_this_one_needs_
     late.uplink.note(upload_bytes(late.site.fetch().layout, 16, late.live.names, 0), round_s - 0.01)
     federation.admin.set_policy(federation.model, round_every_s=round_s)
     assert next(late.rounds()).number == (1 if needed else 2)
+
+
+@pytest.mark.parametrize("strategy", ["epoch", "steps"])
+def test_a_trainer_whose_time_is_up_does_not_evaluate_and_the_push_is_timed_from_then(federation, tmp_path, strategy):
+    learner = federation.learner("site", rank=2)
+    round, data = next(learner.rounds()), [{"input_ids": TOKENS[0], "labels": TOKENS[0]}] * 32
+    arguments = TrainingArguments(tmp_path, use_cpu=True, save_strategy="no", eval_strategy=strategy, eval_steps=1)
+    trainer = Trainer(round.model, arguments, train_dataset=data, eval_dataset=data, callbacks=[round.callback()])
+    with mock.patch.object(type(round), "seconds_left", 0.0):
+        assert trainer.train().global_step == 1
+    assert not any("eval_loss" in entry for entry in trainer.state.log_history)
+    stopped_at = time.monotonic()
+    time.sleep(1)
+    pushed_at = time.monotonic()
+    with mock.patch.object(learner.uplink, "note", side_effect=lambda *_: ends.append(time.monotonic())) as note:
+        ends = []
+        round.push(len(data))
+    assert note.call_args.args[1] > ends[0] - (stopped_at + pushed_at) / 2

@@ -3,6 +3,7 @@ import errno
 import shutil
 import threading
 import time
+import types
 from unittest import mock
 
 import numpy as np
@@ -12,7 +13,7 @@ from opacus import GradSampleModule
 from peft import AutoPeftModelForCausalLM
 from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
 
-from exactmerge import ExactMergeError, Refused
+from exactmerge import ExactMergeError, Refused, Unavailable
 from exactmerge.checkpoints.writer import CheckpointWriter
 from exactmerge.deploy.local import down
 from exactmerge.train import steps
@@ -271,3 +272,61 @@ def test_a_frozen_reference_adapter_may_be_added_in_each_round(cluster, tiny_mod
         round.push(5)
         federation.close()
         assert gap(round.model, federation.merged()) < 1e-5
+
+
+@pytest.mark.parametrize(
+    "number",
+    [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="only the last round's base is written"))],
+)
+def test_a_trainers_checkpoint_loads_once_the_rounds_have_ended(federation, tmp_path, number):
+    learner, trained = federation.learner("site", rank=2), {}
+    data = [{"input_ids": TOKENS[0], "labels": TOKENS[0]}]
+    for round in learner.rounds(2):
+        arguments = TrainingArguments(tmp_path / str(round.number), max_steps=1, learning_rate=1e-2, use_cpu=True)
+        Trainer(round.model, arguments, train_dataset=data).train()
+        round.push(1)
+        federation.close()
+        trained[round.number] = federation.merged()
+    assert (
+        gap(AutoPeftModelForCausalLM.from_pretrained(tmp_path / str(number) / "checkpoint-1"), trained[number]) < 1e-5
+    )
+
+
+def test_a_wrapper_that_each_rounds_trainer_puts_on_the_body_does_not_pile_up(federation):
+    learner, calls = federation.learner("site", rank=2), []
+
+    def wrap(body):
+        inner = body.forward
+        body.forward = types.MethodType(lambda _, **inputs: calls.append(1) or inner(**inputs), body)
+
+    for _ in range(4):
+        wrap(learner.model.get_base_model())
+        learner.load_newest()
+    learner.model(input_ids=TOKENS)
+    assert len(calls) == 1
+
+
+def test_a_round_that_has_lost_the_sites_upload_is_trained_again(federation, monkeypatch):
+    learner = federation.learner("site", rank=2)
+    rounds, restored = learner.rounds(), learner.site.latest()
+    train(learner, first := next(rounds))
+    assert first.push(5)
+    answers, waits = [learner.site.latest()], []
+
+    def wait(after, timeout=None):
+        waits.append(timeout)
+        assert timeout and len(waits) == 1, "no version will come"
+        raise Unavailable("not yet", "timeout")
+
+    monkeypatch.setattr(learner.site, "latest", lambda: answers.pop() if answers else restored)
+    monkeypatch.setattr(learner.site, "wait", wait)
+    assert next(rounds).number == 1
+    assert waits and not first.counted
+
+
+def test_a_duplicate_that_the_cluster_knows_nothing_of_is_raised(federation, monkeypatch):
+    learner = federation.learner("site", rank=2)
+    train(learner, round := next(learner.rounds()))
+    monkeypatch.setattr(learner.site, "push_factors", mock.Mock(side_effect=Refused("sent as another", "duplicate")))
+    with pytest.raises(Refused, match="sent as another"):
+        round.push(5)

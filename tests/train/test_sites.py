@@ -11,6 +11,7 @@ import dp_accounting
 import pytest
 import torch
 from opacus.accountants import PRVAccountant
+from peft import AutoPeftModelForCausalLM
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from exactmerge.cli.main import run
@@ -110,6 +111,8 @@ def test_a_learner_in_two_processes_holds_each_version_in_both(launcher, cluster
     process.communicate(timeout=400)
     assert process.returncode == 0
     expected = federation.merged()(input_ids=TOKENS).logits.float()
+    saved = AutoPeftModelForCausalLM.from_pretrained(tmp_path / "two" / "saved")
+    torch.testing.assert_close(saved(input_ids=TOKENS).logits, expected, rtol=0, atol=1e-4)
     for position in (0, 1):
         torch.testing.assert_close(torch.load(tmp_path / "two" / f"{position}.pt"), expected, rtol=0, atol=1e-4)
 

@@ -28,6 +28,10 @@ for round in learner.rounds(int(sys.argv[2])):
     arguments = TrainingArguments(f"{folder}/out", bf16=True, **options)
     Trainer(round.model, arguments, train_dataset=data, callbacks=[round.callback()]).train()
     assert round.push(len(data)).round == round.number
+    for position in (0, 1):  # The other process saves last, over the first one's files.
+        if position == learner.group.position:
+            round.model.save_pretrained(f"{folder}/saved")
+        torch.distributed.barrier()
 assert depths[round.number] == depths[2]
 assert tokens_seen[round.number] != tokens_seen[2]
 learner.site.wait()

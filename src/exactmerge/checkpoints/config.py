@@ -31,6 +31,11 @@ FREE = re.compile(
 
 def check_config(own: Config, published: Config, reads_padding: bool) -> None:
     """`reads_padding` is for a classifier that takes its answer from the last token before the padding."""
+    if refusal := _refusal(own, published, reads_padding):
+        raise refusal
+
+
+def _refusal(own: Config, published: Config, reads_padding: bool) -> Refused | None:
     own, published = (json.loads(json.dumps(config, default=str)) for config in (own, published))
     if own.get("label2id") == {name: int(number) for number, name in (own.get("id2label") or {}).items()}:
         # It says no more than `id2label`, and a published one may be missing or stale.
@@ -40,12 +45,13 @@ def check_config(own: Config, published: Config, reads_padding: bool) -> None:
         found.append((PADDING, padding, _padding(published)))
     if found:
         name, here, there = found[0]
-        raise Refused(
+        return Refused(
             f"the config's {name} is {quote(here)} here and {quote(there)} in the published model. No upload carries "
             "that, so the merged model would not answer as the one trained here. Leave the config as it is published. "
             "If all sites need this change, the admin must create the model from a config.json that has it",
             "wrong_start",
         )
+    return None
 
 
 def check_saved_config(folder: Path, base: Path) -> None:
@@ -56,23 +62,26 @@ def check_saved_config(folder: Path, base: Path) -> None:
     own, published = (read_json(path, dict[str, Any], limits.JSON_BYTES) for path in paths)
     if own == published or "model_type" not in own or not isinstance(own.get("id2label", {}), dict):
         return
-    if loaded := _load(folder, base):
-        check_config(*loaded)
-    elif own.get(RELEASE) and all(own[name] == published.get(name) for name in (RELEASE, "model_type")):
+    spelled_alike = own.get(RELEASE) and all(own[name] == published.get(name) for name in (RELEASE, "model_type"))
+    if not _check_loaded(folder, base) and spelled_alike:
         check_config(_shared(own, published), _shared(published, own), reads_padding=False)
     # Releases spell only these settings alike.
     own, published = ({name: each.get(name) for name in ANSWERS} for each in (own, published))
     check_config(own, published, reads_padding=False)
 
 
-def _load(folder: Path, base: Path) -> tuple[Config, Config, bool] | None:
-    """Both configs in one spelling, with the defaults filled in, and whether the model reads its padding."""
+def _check_loaded(folder: Path, base: Path) -> bool:
+    """Compare the two in one spelling, with the defaults filled in. False if they cannot be loaded."""
     try:
-        from exactmerge.checkpoints.loaded_config import load_pair
+        from exactmerge.checkpoints.loaded_config import Pair
 
-        return load_pair(folder, base)
+        pair = Pair(folder, base)
     except Exception:  # transformers is not on this machine, or the config needs the model's own code.
-        return None
+        return False
+    refusal = _refusal(pair.saved, pair.published, pair.reads_padding)
+    if refusal and all(_refusal(pair.saved, built, pair.reads_padding) for built in pair.as_built()):
+        raise refusal
+    return True
 
 
 def _shared(config: Config, other: Config) -> Config:

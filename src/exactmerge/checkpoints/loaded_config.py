@@ -1,6 +1,8 @@
 """A saved config and the model's own, as transformers loads them."""
 
 import copy
+import functools
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -13,32 +15,28 @@ from exactmerge.checkpoints.skeleton import auto_classes, quietly
 Settings = dict[str, Any]
 
 
-def load_pair(folder: Path, base: Path) -> tuple[Settings, Settings, bool]:
-    """The last is whether the model reads its padding."""
-    with quietly():
-        own, whole = (transformers.AutoConfig.from_pretrained(each, trust_remote_code=False) for each in (folder, base))
+class Pair:
+    def __init__(self, folder: Path, base: Path) -> None:
+        load = functools.partial(transformers.AutoConfig.from_pretrained, trust_remote_code=False)
+        with quietly():
+            own, whole = load(folder), load(base)
         # A text model that is loaded from a larger one has only its part of the config.
-        parts = (whole, *(getattr(whole, name, None) for name in whole.sub_configs))
-        published = next((part for part in parts if type(part) is type(own)), whole)
-        saved, plain = own.to_dict(), published.to_dict()
-        settings = min([plain, *_as_built(published)], key=lambda each: _distance(saved, each))
-    if own.transformers_version != transformers.__version__:  # Another release has settings that this one lacks.
-        saved = _known(saved, settings)
-    return saved, settings, any(reads_padding(getattr(transformers, name, None)) for name in whole.architectures or ())
+        parts: tuple[Any, ...] = (whole, *(getattr(whole, name, None) for name in whole.sub_configs))
+        self._published: Any = next((part for part in parts if type(part) is type(own)), whole)
+        self.saved, self.published = own.to_dict(), self._published.to_dict()
+        if own.transformers_version != transformers.__version__:  # Another release has settings that this one lacks.
+            self.saved = _known(self.saved, self.published)
+        self.reads_padding = any(reads_padding(getattr(transformers, name, None)) for name in whole.architectures or ())
 
-
-def _as_built(config: Any) -> list[Settings]:
-    """A class may change its config as it is built, as the decoder of an encoder and decoder does."""
-    found = []
-    for name in config.architectures or auto_classes(config)[:1]:
-        if kind := getattr(transformers, name, None):
-            with torch.device("meta"):
-                found.append(kind(copy.deepcopy(config)).config.to_dict())
-    return found
-
-
-def _distance(one: Settings, other: Settings) -> int:
-    return sum(one.get(name) != other.get(name) for name in one.keys() | other.keys())
+    def as_built(self) -> Iterator[Settings]:
+        """A class may change the published config as it is built, as the encoder of an encoder and decoder does."""
+        for name in auto_classes(self._published):
+            try:
+                with quietly(), torch.device("meta"):
+                    built = getattr(transformers, name)(copy.deepcopy(self._published)).config.to_dict()
+            except Exception:  # Each class checks its config, and raises what it likes.
+                continue
+            yield built
 
 
 def _known(saved: Settings, published: Settings) -> Settings:

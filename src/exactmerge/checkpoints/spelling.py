@@ -60,10 +60,9 @@ def split_otherwise(one: Mapping[str, Any], other: Mapping[str, Any]) -> str | N
 
     try:
         first, second = (Tokenizer.from_str(json.dumps(each)) for each in (one, other))
-        words = second.decode_batch([[number] for number in range(second.get_vocab_size())])
-        added = [token["content"] for each in (one, other) for token in each["added_tokens"]]
-        texts = [*TEXTS, *(f"a {word} a{word}a" for word in added), *words]
-        tokens = ([encoded.tokens for encoded in each.encode_batch(texts)] for each in (first, second))
-        return next((text for text, here, there in zip(texts, *tokens, strict=True) if here != there), None)
+        added = (token["content"] for each in (one, other) for token in each["added_tokens"])
+        words = (second.decode([number]) for number in range(second.get_vocab_size()))
+        texts = itertools.chain(TEXTS, (f"a {word} a{word}a" for word in added), words)
+        return next((text for text in texts if first.encode(text).tokens != second.encode(text).tokens), None)
     except Exception as error:  # The library raises nothing narrower.
         raise ValueError(str(error)) from error

@@ -25,7 +25,7 @@ class Timed(Protocol):
 class RoundCallback(TrainerCallback):
     def __init__(self, round: Timed, undo_casts: Callable[[], None], check_setup: Callable[[Any], None]) -> None:
         self._round, self._undo_casts, self._check_setup = round, undo_casts, check_setup
-        self._shuffled = True
+        self._shuffled, self._late = True, False
 
     def on_init_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
         """TRL has just cast a quantized model's adapter, and the model is not yet wrapped for several processes."""
@@ -47,7 +47,9 @@ class RoundCallback(TrainerCallback):
             setattr(sampler, name, seed)
 
     def on_step_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
-        if state.global_step < state.max_steps and self._round.time_is_up():
+        self._late = self._round.time_is_up()
+        self._skip_evaluation(args, control)
+        if self._late and state.global_step < state.max_steps:
             control.should_training_stop = True
             # After one pass every example has been trained on, and a plan of under one pass is the site's own choice.
             self._round.share = share = min(1.0, max(state.epoch or 0.0, state.global_step / state.max_steps))
@@ -56,6 +58,14 @@ class RoundCallback(TrainerCallback):
                     "the deadline stopped a Trainer that does not shuffle its records, so every round may see the "
                     "same ones; shuffle the data set with round.number as the seed"
                 )
+
+    def on_epoch_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
+        self._skip_evaluation(args, control)
+
+    def _skip_evaluation(self, args: Any, control: TrainerControl) -> None:
+        """Only the push has time left. But a Trainer that goes back to its best checkpoint must judge the last one."""
+        if self._late and not args.load_best_model_at_end:
+            control.should_evaluate = False
 
 
 def _sampler(loader: Any) -> Any:

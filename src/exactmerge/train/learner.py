@@ -34,7 +34,7 @@ from exactmerge.train.live import LiveModel, Lora
 from exactmerge.train.loading import Load, default_loader, without_code
 from exactmerge.train.patience import patiently
 from exactmerge.train.records import read_records
-from exactmerge.train.round import Round
+from exactmerge.train.round import Round, last_pushed
 from exactmerge.train.saving import SavedBase, save_with_base
 from exactmerge.train.weights import unthreaded
 
@@ -42,6 +42,7 @@ log = logging.getLogger(__name__)
 
 MODEL_FILES = ".learner"
 HELD_OUT_LENGTH = 512
+LOOK_AGAIN_S = 30.0
 
 
 class Update(NamedTuple):
@@ -84,8 +85,11 @@ class Learner:
         self.dropout, self.fresh, self.send_losses, self.exact = dropout, fresh, send_losses, exact
         self._files = site.workspace.folder / MODEL_FILES
         self._loaded: Unfolded | None = None  # in the first process
+        self._saved_base: SavedBase | None = None
         self._loads, self._ready = 0, False
-        records = read_records(Path(held_out).expanduser()) if isinstance(held_out, str | Path) else None
+        records = None
+        if isinstance(held_out, str | Path):  # Several processes would each get a part of a pipe.
+            records = self.group.lead("Learner", functools.partial(read_records, Path(held_out).expanduser()))
         self.layout, self._stamp = self.group.lead("Learner", lambda: patiently(self._write_files))
         self.live = self._load_model(load or default_loader(self.layout))
         self._setup = frozen.Setup(self.live.model, self._files)
@@ -148,21 +152,21 @@ class Learner:
 
         `adjust` is given the admin's settings before each version is loaded, in time to change the adapter's shape.
         """
-        done, last_round, passed_over, round = 0, 0, False, None
+        done, left_out, passed_over, round = 0, 0, False, None
         while count is None or done < count:
-            latest = self.group.lead("rounds", functools.partial(self._next_open, last_round, until))
+            latest = self.group.lead("rounds", functools.partial(self._next_open, left_out, until))
             if latest is None:
-                return
+                break
             if round:
                 round.heed(latest)
             if adjust:
                 adjust(dict(latest.settings))
             stamp = self.load_newest()
             latest, push_s = self.timing()
-            if not latest.open or latest.version > stamp.version or _pushed(latest) > stamp.version:
+            if not latest.open or latest.version > stamp.version or last_pushed(latest) > stamp.version:
                 continue  # A round ended during the download.
             if until is not None and stamp.version >= until:
-                return
+                break
             deadline = Deadline(self.site, latest, time.monotonic(), push_s)
             # A push that cannot arrive would hold the link while the next version waits to be fetched.
             left_s = 0.0 if latest.deadline is None else latest.deadline - latest.now
@@ -185,7 +189,9 @@ class Learner:
             finally:
                 deadline.end()
             round.end()
-            done, last_round, passed_over = done + 1, round.number, False
+            done, left_out, passed_over = done + 1, 0 if round.counted else round.number, False
+        if self._saved_base:
+            self._saved_base.put_for_checkpoints()
 
     @unthreaded()
     def load_newest(self) -> Stamp:
@@ -212,8 +218,8 @@ class Learner:
         for matrix in () if shape.rank else shape.matrices:
             columns = self.layout.matrices[matrix].columns
             self.live.set_first_row(matrix, mark(self.site.name, self._stamp.version, matrix, columns))
-        if self._loaded:
-            save_with_base(self.live.model, SavedBase(self._stamp, self._loaded.write_base))
+        self._saved_base = SavedBase(self._stamp, self._loaded.write_base if self._loaded else None, self._files)
+        save_with_base(self.live.model, self._saved_base)
         self._ready = True
         return self._stamp
 
@@ -247,18 +253,22 @@ class Learner:
         if model_id != self._stamp.model_id:
             raise Refused("the cluster's model was replaced by another of the same name; start again", "wrong_start")
 
-    def _next_open(self, last_round: int, until: int | None) -> Latest | None:
+    def _next_open(self, left_out: int, until: int | None) -> Latest | None:
+        """`left_out` is a round that this site is done with, although it has no upload in it."""
+        awaited = None
         while True:
             latest = patiently(self.site.latest)
             self._check_model(latest.model_id)
             # The cluster knows what this site has pushed, so a restart needs no record of its own.
-            last_round = max(last_round, _pushed(latest), latest.version if latest.open else latest.version + 1)
+            last_round = max(left_out, last_pushed(latest), latest.version if latest.open else latest.version + 1)
             if until is not None and last_round >= until:
                 return None
             if last_round <= latest.version:
                 return latest
-            log.info("waiting for version %d", last_round)
-            patiently(functools.partial(self.site.wait, after=last_round - 1))
+            if last_round != awaited:
+                log.info("waiting for version %d", awaited := last_round)
+            with contextlib.suppress(Unavailable):  # A restore may take the site's upload out of the round.
+                self.site.wait(after=last_round - 1, timeout=LOOK_AGAIN_S)
 
     def timing(self) -> tuple[Latest, float]:
         """The state of the round, and how many seconds a push takes if there is a deadline."""
@@ -313,10 +323,6 @@ class Learner:
         for weights in self._files.glob("*.safetensors") if self.group.leads else ():
             weights.unlink()
         return made[0]
-
-
-def _pushed(latest: Latest) -> int:
-    return latest.receipt.round if latest.receipt else 0
 
 
 @contextlib.contextmanager

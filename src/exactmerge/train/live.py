@@ -66,6 +66,7 @@ class LiveModel:
         self.base_bits = min(filter(None, map(quantized_bits, state.values())), default=None)
         self._lora: Lora | None = None
         self._autocast_forward: Any = None
+        self._body_forwards: dict[Any, Any] = {}  # by their code
         self._wrappers: dict[int, Any] = {}
         self._wholes: dict[int, torch.Tensor] = {}
         self._whole_starts: dict[int, Array] = {}
@@ -167,6 +168,9 @@ class LiveModel:
         # prepared once relies on it.
         if "_original_forward" in vars(self.model):
             self._autocast_forward = self.model.forward = self._autocast_forward or self.model.forward
+        # TRL's trainers do the same to the body's.
+        if code := getattr(forward := vars(self._body).get("forward"), "__code__", None):
+            self._body.forward = self._body_forwards.setdefault(code, forward)
         # So a folder that the user saves from this model can be pushed like any other.
         self.model.peft_config[ADAPTER_NAME].revision = stamp.text()
 

@@ -35,6 +35,10 @@ MISSED = {
 CUT_SHORT = 1.5  # A push that the close cut off would have taken longer than it did.
 
 
+def last_pushed(latest: Latest) -> int:
+    return latest.receipt.round if latest.receipt else 0
+
+
 class Member(Protocol):
     """What a round needs of the Learner that takes part in it."""
 
@@ -71,6 +75,7 @@ class Round:
         self._untrained = frozen.fingerprint(learner.live.trained())
         self._sent: str | None = None
         self._step_ends: deque[float] = deque([time.monotonic()], maxlen=9)
+        self._stopped_at: float | None = None  # What a trainer does from then on takes from the push's time too.
         self._over = False
 
     @property
@@ -85,7 +90,9 @@ class Round:
             self._deadline.follow()
         ends.append(time.monotonic())
         step_s = max(ends[i] - ends[i - 1] for i in range(min(2, len(ends) - 1), len(ends)))
-        return group.each("time_is_up", lambda: step_s > self.seconds_left)[0]
+        is_up = group.each("time_is_up", lambda: step_s > self.seconds_left)[0]
+        self._stopped_at = ends[-1] if is_up else None
+        return is_up
 
     def has_ended(self) -> bool:
         """Whether the round has gone on without this site. One that is past its deadline may still wait for it."""
@@ -99,7 +106,7 @@ class Round:
 
     def push(self, examples: int, metrics: Mapping[str, float] | None = None) -> Receipt | None:
         """Upload the adapter with this weight. Returns None if the round went on without it."""
-        began_at, learner = time.monotonic(), self._learner
+        began_at, learner, self._stopped_at = self._stopped_at or time.monotonic(), self._learner, None
         if self._over:
             raise Refused(f"the model has moved on from round {self.number}; push inside the loop", "wrong_start")
         if learner.start.manifest == self._stamp.manifest:  # It may have been loaded again, in another shape.
@@ -126,7 +133,9 @@ class Round:
         try:
             self.receipt = learner.group.lead("push", lambda: self._send(weight, sent, began_at))
         except ExactMergeError as error:
-            if error.code not in MISSED or self._sent:
+            # The site's own folder also refuses a duplicate, of what it has sent under another site's name.
+            unfounded = error.code == "duplicate" and not learner.group.lead("push", self._has_receipt)
+            if error.code not in MISSED or self._sent or unfounded:
                 raise
             if learner.group.leads:
                 log.warning("this work is not part of round %d: %s", self.number, MISSED[error.code])
@@ -138,14 +147,18 @@ class Round:
         return self.receipt
 
     def heed(self, latest: Latest) -> None:
-        """An admin may set an upload aside after it was accepted."""
-        if latest.set_aside and latest.receipt and latest.receipt.round == self.number:
+        """An admin may set an upload aside after it was accepted, and a restore may lose it."""
+        lost = max(latest.version, last_pushed(latest)) < self.number
+        if lost or (latest.set_aside and last_pushed(latest) == self.number):
             self.counted = False
 
     def end(self) -> None:
         self._over = True
         self._deadline.end()
         self._losses.remove()
+
+    def _has_receipt(self) -> bool:
+        return last_pushed(patiently(self._learner.site.latest)) >= self.number
 
     def _own_metrics(self) -> dict[str, float]:
         learner = self._learner
