@@ -18,3 +18,6 @@ from_pretrained(folder).bfloat16()`, whose frequencies are now taken from the tw
 
 **Cost.** A look at each trained parameter before each pass. An adapter that the site casts on purpose trains in float32 all the
 same.
+
+**Left as it is.** A float32 base that is cast stays in 16 bits. That cannot be told from a site's own `model.bfloat16()`, and is the
+model that loading in that dtype gives.

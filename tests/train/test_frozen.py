@@ -15,6 +15,7 @@ from transformers import (
     LevitConfig,
     LevitForImageClassification,
 )
+from transformers.pytorch_utils import Conv1D
 
 from exactmerge import Refused
 from exactmerge.train import steps
@@ -230,3 +231,15 @@ def test_code_that_reads_weights_itself_finds_what_earlier_rounds_taught(cluster
         small.targets = targets
         small.load_newest()
         assert gap(small.model, merged) < 1e-5
+
+
+def test_a_square_conv1d_that_the_cluster_takes_for_a_linear_layer_is_refused(federation):
+    def load(folder):
+        model = AutoModelForCausalLM.from_pretrained(folder)
+        attention = model.model.layers[0].self_attn
+        weight, attention.q_proj = attention.q_proj.weight, Conv1D(96, 96)
+        attention.q_proj.weight, attention.q_proj.bias = weight, None
+        return model
+
+    with pytest.raises(Refused, match="q_proj is a Conv1D here"):
+        federation.learner("site", load=load)

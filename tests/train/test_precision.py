@@ -95,6 +95,7 @@ def test_a_cast_inside_load_leaves_the_rotary_frequencies_as_they_are(federation
         federation.learner("a", load=lambda folder: AutoModelForCausalLM.from_pretrained(folder).bfloat16()).model,
         federation.merged(),
     )
+    models[0].bfloat16()(input_ids=TOKENS)
     assert torch.equal(*(next(each for name, each in model.named_buffers() if "inv_freq" in name) for model in models))
 
 

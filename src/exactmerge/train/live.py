@@ -4,6 +4,7 @@ Each matrix acts as the shared base, plus the frozen tail, plus the adapter that
 so nothing is rounded beyond the shared base itself.
 """
 
+import functools
 import re
 import warnings
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ from typing import Any
 
 import torch
 from peft import LoraConfig, LoraModel, get_peft_model
+from transformers.pytorch_utils import Conv1D
 
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.rounding import narrow
@@ -71,6 +73,12 @@ class LiveModel:
         self._wholes: dict[int, torch.Tensor] = {}
         self._whole_starts: dict[int, Array] = {}
         for number, layer in self._layers.items():
+            if isinstance(layer, Conv1D) and layout.matrices[number].kind == "linear":
+                raise Refused(
+                    f"{layout.matrices[number].module} is a Conv1D here and a Linear layer in the cluster, which would "
+                    'merge its change transposed. The admin must create the model with "fan_in_fan_out": true in its '
+                    "config.json"
+                )
             tail.install(layer, layout.matrices[number].kind)
         for module in model.modules():
             if hasattr(module, "support_avx512bf16_for_cpu"):  # Evaluating would repack its weight for good.
@@ -79,8 +87,12 @@ class LiveModel:
         head = model.get_output_embeddings() if hasattr(model, "get_output_embeddings") else None
         self._heads = {number for number, layer in self._layers.items() if layer is head}
         self._folded: set[int] = set()
-        self._precision = Precision(model)
         self._watch = watch.Watch(self._frozen_state())
+
+    @functools.cached_property
+    def _precision(self) -> Precision:
+        """Made with the first adapter, since the check of the loaded model may still mend its tables."""
+        return Precision(self._body)
 
     def is_folded(self, matrix: int) -> bool:
         """Whether the weight holds the whole head, and the layer has no tail.

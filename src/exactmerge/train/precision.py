@@ -44,12 +44,12 @@ class Precision:
         if not torch.is_grad_enabled() or torch.compiler.is_compiling():
             return
         if not torch.distributed.is_initialized():
-            return self.restore(model)
-        # What averages the gradients of several processes has its dtypes fixed by now.
-        if any(parameter.dtype in HALVES for parameter in self._wholes):
+            self.restore(model)
+        else:  # What averages the gradients of several processes has its dtypes fixed by now.
+            self._restore_tables()
+            self._trained = [(each, held if each.dtype in HALVES else each.data) for each, held in self._trained]
+        if self.has_lost_steps or any(parameter.dtype in HALVES for parameter in self._wholes):
             raise Refused(IN_HALVES)
-        self._restore_tables()
-        self._trained = [(each, held if each.dtype in HALVES else each.data) for each, held in self._trained]
 
     def restore(self, model: Any) -> None:
         self._restore_tables()
