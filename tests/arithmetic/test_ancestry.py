@@ -84,3 +84,9 @@ def test_training_may_retrace_what_a_rollback_undid_and_a_checkpoint_from_there_
         check(trained(undone)[1] * np.resize([1, -2], RANK)[:, None])
     if restores:
         check(trained(undone)[1], vouched=True)
+
+
+@pytest.mark.parametrize("start_rank", [0, 4])
+def test_the_tail_is_not_repeated_under_another_versions_signs(start_rank):
+    (b, a), signs = trained(step=1e-5), np.float32([1, -1, -1, 1, 1, 1, -1, 1])
+    assert verdict(b * signs, a * signs[:, None], start_rank) == "wrong_start"

@@ -94,7 +94,8 @@ def repeats_the_tail(factors: Factors, head: Head) -> bool:
     b, a = head.b[:, first], head.a[first]
     if not len(a):
         return False
-    moved = factors.a[first].astype(np.float64) - a.astype(np.float64)
+    rows, own = a.astype(np.float64), factors.a[first].astype(np.float64)
+    moved = own - np.copysign(1, _dots(own, rows))[:, None] * rows  # A checkpoint has another version's signs.
     if _dots(moved, moved).max() > NEAR**2 or not b.any():
         return False
     return np.abs(_dots(_unit(factors.b[:, first].T), _unit(b.T))).min() >= 0.5 and _holds_half(factors, b, a)
