@@ -15,6 +15,7 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from exactmerge import Admin, Factors, Refused
+from exactmerge.deploy.local import down
 from exactmerge.limits import MIB
 from tests.client.federation import Federation, make_base
 from tests.ops.tools import connect, fresh_factors, head, layout_of, packed_upload, request, until
@@ -148,3 +149,13 @@ def test_staged_pieces_hold_no_open_file_and_go_with_their_model(start_cluster, 
     assert len(list(Path(node.dir).glob("data/forms/*"))) == 100
     federation.admin.delete_model(federation.model, federation.admin.model_status(federation.model).id)
     until(lambda: not list(Path(node.dir).glob("data/forms/*")), "the pieces to go")
+
+
+def test_staged_pieces_do_not_outlive_their_node(start_cluster, tmp_path):
+    cluster = start_cluster(dir=tmp_path / "cluster", nodes=1)
+    forms = Path(cluster.nodes[0].dir, "data/forms")
+    assert request(cluster.url, "PUT", f"/v1/staged/{'ab' * 16}?offset=0", cluster.admin_token, b"bytes").status == 204
+    assert list(forms.iterdir())
+    down(tmp_path / "cluster")
+    start_cluster(dir=tmp_path / "cluster")
+    assert not list(forms.iterdir())

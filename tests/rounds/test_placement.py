@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds import admin, placement, status
+from exactmerge.rounds import admin, placement, retention, status
 from exactmerge.rounds.facts import Cluster, Member, Presence
 from tests.rounds.toy import Toy
 
@@ -120,3 +120,14 @@ def test_each_node_takes_the_results_of_exactly_one_other(number, zone):
     assert set(partners.values()) == NODES
     crossing = sum(members[node].zone != members[partner].zone for node, partner in partners.items())
     assert crossing == (2 if zone is bool else 64)  # One node alone in its zone can take only one.
+
+
+def test_a_node_is_not_drained_by_failing_to_read_the_last_copy():
+    toy = Toy("abcd")
+    assert toy.commit(toy.accepting("x", "upload", nodes="ad"))
+    assert toy.commit(admin.set_drain(toy.view(), "d", True, 0))
+    for node in "ad":
+        view, blob = toy.view(), toy.model().blob("upload")
+        assert toy.commit(retention.set_holding(view, [blob], node, view.incarnation(node), holds=False))
+    assert status.node_state(toy.view(), "d") == "draining"
+    assert "keep that disk" in status.node_problem(toy.view(), "d")

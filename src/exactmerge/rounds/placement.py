@@ -269,6 +269,14 @@ def is_surplus(view: View, copies: Copies, node: str) -> bool:
     return node == (sharing or lasting)[-1]
 
 
+def has_no_holder(view: View, copies: Copies) -> bool:
+    return view.members.keys().isdisjoint(copies.holders)
+
+
 def is_drained(view: View, node: str) -> bool:
-    """It stays so: the node gives up a copy only once the others are read, and no new blob names it."""
-    return node in view.draining and not any(node in copies.holders for copies in view.blobs.values())
+    """The node gives up a copy only once the others are read, and no new blob names it.
+
+    A copy that could not be read is not listed, and may yet be read. So a blob with no holder may still lie on it.
+    """
+    may_hold = (node in copies.holders or has_no_holder(view, copies) for copies in view.blobs.values())
+    return node in view.draining and not any(may_hold)

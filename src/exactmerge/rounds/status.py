@@ -194,6 +194,8 @@ def node_problem(view: View, node: str) -> str | None:
     if node not in view.live:
         return None
     if node in view.draining:
+        if any(placement.has_no_holder(view, copies) for copies in view.blobs.values()):
+            return "its drain waits, since some blobs have no readable copy and its disk may have one; keep that disk"
         held = {frozenset(copies.holders): copies for copies in view.blobs.values() if node in copies.holders}
         short = (copies for copies in held.values() if not placement.is_surplus(view, copies, node))
         if not all(placement.can_be_copied(view, copies) for copies in short):

@@ -4,10 +4,9 @@ Pieces are not durable and promise nothing. If some are lost, the caller is told
 """
 
 import asyncio
-import os
+import shutil
 import tempfile
 from collections.abc import AsyncIterator, Callable, Mapping
-from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -32,8 +31,8 @@ class _Pieces:
     """One body's, each at its offset in a sparse file. That is open only while in use: thousands may be waiting."""
 
     def __init__(self, folder: Path, model_id: str | None) -> None:
-        descriptor, self._path = tempfile.mkstemp(dir=folder)
-        os.close(descriptor)
+        self._path = Path(tempfile.mkdtemp(dir=folder), "pieces")  # A start removes the folders in there.
+        self._path.touch()
         self.model_id = model_id  # of the site that sent it
         self.ranges: list[Range] = []
         self.size = 0
@@ -50,8 +49,7 @@ class _Pieces:
             return file.read(end - start)
 
     def delete(self) -> None:
-        with suppress(OSError):  # The next start empties the folder.
-            os.unlink(self._path)
+        shutil.rmtree(self._path.parent, ignore_errors=True)
 
 
 class Staging:
