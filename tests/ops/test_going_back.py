@@ -160,6 +160,7 @@ def test_a_ledger_older_than_the_kept_versions_resumes_from_the_newest(start_clu
     after = site.latest()
     assert (after.manifest, after.receipt, after.kept) == (before.manifest, before.receipt, [0, 2, 4, 5])
     assert contents(federation.export())["model.safetensors"] == exported
+    admin.set_policy(model, keep_uploads=1)  # Or the audit would race their deletion.
     federation.advance()
     assert audit(admin, model).verdict == "passed"
     until(lambda: not admin.status().blobs_short_of_copies, "every copy")

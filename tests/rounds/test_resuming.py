@@ -146,3 +146,34 @@ def test_resumed_versions_are_kept_by_the_policy_that_they_were_kept_by():
     noted, kept, toy.keys = note(toy), toy.model().versions, copy
     accept(toy, noted)
     assert toy.model().versions == kept and not retention.with_expired(toy.view())
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+@pytest.mark.parametrize(("site", "has_accepted"), [("x", True), ("y", False)])
+def test_a_late_node_does_not_undo_what_nodes_that_lacked_nothing_have_done(site, has_accepted, is_published):
+    """Site x also took part in the rounds that are lost, and site y did not."""
+    toy = Toy(keep_versions=3)
+    advance(toy, 1)
+    copy, early = dict(toy.keys), note(toy)
+    advance(toy, 12)
+    late, toy.keys = note(toy), copy
+    if has_accepted:
+        accept(toy, early)
+    assert toy.commit(toy.accepting(site, "since"))
+    if is_published:
+        assert toy.commit(toy.closing())
+        toy.finish()
+    before = dict(toy.keys)
+    accept(toy, late)
+    assert toy.keys == before
+
+
+@pytest.mark.xfail(strict=True, reason="nothing marks the recovery, and the note no longer has that round")
+def test_a_late_node_does_not_undo_an_upload_where_no_node_had_accepted():
+    toy = Toy(keep_versions=3)
+    copy = dict(toy.keys)
+    advance(toy, 12)
+    late, toy.keys = note(toy), copy
+    assert toy.commit(toy.accepting("x", "since"))
+    accept(toy, late)
+    assert [receipt.upload for receipt in toy.model().accepted] == ["since"]

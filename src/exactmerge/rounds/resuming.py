@@ -139,23 +139,36 @@ class _Mending:
             return None
         return model if model and model.round.model_id == model_id and model.version >= 0 else None
 
+    def _is_decision(self, line: Action) -> bool:
+        return line.action == ACTION and line not in self.known and bool(backup.went_back_to([line], self.seen.name))
+
     def _decided(self, view: View) -> list[int]:
         """The versions that other nodes have taken the model on from."""
-        lines = (line for line in view.log.values() if line.action == ACTION and line not in self.known)
-        return backup.went_back_to(lines, self.seen.name)
+        return backup.went_back_to(filter(self._is_decision, view.log.values()), self.seen.name)
 
     def _untouched(self, view: View) -> Model | None:
         """A node that comes late must not undo the rounds that the others have run since."""
         model = self._model(view)
-        return model if model and model.version <= max(self._decided(view), default=model.version) else None
+        if model is None or model.version > max(self._decided(view), default=model.version):
+            return None
+        return None if model.version < self.seen.version and self._has_new_upload(view, model) else model
+
+    def _has_new_upload(self, view: View, model: Model) -> bool:
+        """One from after the recovery: it came after an acceptance, or the history in the note cannot have had it."""
+        lines = (name for name, line in view.log.items() if self._is_decision(line))
+        since = min((view.revision_of(f"log/{name}") for name in lines), default=view.revision)
+        if any(view.revision_of(f"entry/{model.name}/{receipt.site}") > since for receipt in model.accepted):
+            return True
+        noted = self.seen.entries
+        return not all(
+            site in noted and (entry.round < noted[site].round or entry.upload == noted[site].upload)
+            for site, entry in model.entries.items()
+        )
 
     def _copy_version(self, view: View, model: Model) -> int:
-        """Where the model was in the ledger's copy, though a node with an older note may have resumed it since.
-
-        An upload that was accepted after that settles the matter, as a published version would.
-        """
+        """Where the model was in the ledger's copy, though a node with an older note may have resumed it since."""
         resumed_from = model.round.resumed_from
-        return model.version if resumed_from is None or not self._decided(view) or model.accepted else resumed_from
+        return model.version if resumed_from is None or not self._decided(view) else resumed_from
 
     def _is_stranded(self, view: View, model: Model) -> bool:
         between = range(self._copy_version(view, model), self.seen.version + 1)
@@ -190,9 +203,12 @@ class _Mending:
         return backup.put_new(view, [fact for fact in facts if fact.key not in view.raw], f"model/{model.name}")
 
     def _decide(self, view: View) -> Transaction | None:
-        """Its line in the log also tells a backup whether the versions after this one were made anew."""
+        """Its line in the log also tells a backup whether the versions after this one were made anew.
+
+        A node whose note is not ahead writes it too, so that one which comes late can tell what has happened since.
+        """
         model, was = self._untouched(view), self.seen.round
-        if model is None or model.version >= self.seen.version:
+        if model is None:
             return None
         key, version, writes = f"model/{model.name}", model.version, list[Put | Delete]()
         guards: list[Guard] = [view.unchanged(key)]
