@@ -60,7 +60,7 @@ def test_every_route_has_the_named_files_and_the_rest_is_listed(cluster, tmp_pat
         archive.extractall(tmp_path / "curl", filter="data")
     for folder in (
         tmp_path / "curl/base",
-        Site(federation.url, federation.token("a"), tmp_path / "a").pull(rank=2).base,
+        Site(federation.url, federation.token("a"), tmp_path / "a", trust_code=True).pull(rank=2).base,
         federation.admin.export(federation.model, tmp_path / "out").folder,
     ):
         made = {".exactmerge-export.json", "README.md"}

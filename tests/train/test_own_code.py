@@ -13,7 +13,6 @@ from tests.train.test_extras import curl
 __all__ = ["embedder"]
 
 
-@pytest.mark.xfail(strict=True, reason="a pull only warns of an embedder's code")
 def test_a_pull_needs_consent_to_an_embedders_code(cluster, tmp_path, embedder):
     federation = Federation(cluster, tmp_path, embedder)
     pull = ["pull", "--rank", "2", "--out", str(tmp_path / "a"), "--url", cluster.url, "--token", federation.token("a")]

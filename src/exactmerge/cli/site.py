@@ -18,6 +18,7 @@ def register(commands: Commands) -> None:
     pull.add_argument("--targets", type=names, metavar="A,B", help="train only modules whose names end in these")
     pull.add_argument("--wait", action="store_true", help="wait for the version after the last one pulled or pushed")
     pull.add_argument("--timeout", type=duration, metavar="TIME", help="give up waiting after this long")
+    pull.add_argument("--trust-code", action="store_true", help="take an embedder that comes with Python code")
 
     push = add_command(commands, "push", "upload a trained adapter", _push, connects=True)
     push.add_argument("adapter", help="the folder that PEFT saved")
@@ -47,6 +48,7 @@ def _pull(args: argparse.Namespace) -> None:
     from exactmerge.client.units import size_text
 
     site = open_site(args, args.out)
+    site.trust_code = args.trust_code
     start = site.pull(args.rank, args.alpha, args.rslora, args.targets, wait=args.wait, timeout=args.timeout)
     result = {
         "model": site.model,

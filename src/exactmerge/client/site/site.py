@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.adapter import Adapter, read_adapter, weights_path
+from exactmerge.checkpoints.own_code import refuse_unasked_code
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.addresses import Urls
@@ -59,10 +60,12 @@ class Site(Client):
         ca: str | Path | None = None,
         patience_s: float = PATIENCE_S,
         progress: bool | None = None,
+        trust_code: bool = False,
     ) -> None:
         super().__init__(url, token, ca=ca, patience_s=patience_s, progress=progress)
         self._names = named_in(token.strip())
         self.workspace = Workspace(folder)
+        self.trust_code = trust_code  # of an embedder, which a library may run unasked
         self._heard = Heard()
         with contextlib.suppress(OSError):  # The first call says what is wrong with the folder.
             self.transport.nodes.learn(list(self.workspace.history().nodes))
@@ -248,6 +251,8 @@ class Site(Client):
             while True:
                 try:
                     version = Unfolded.load(self, self.workspace.pieces, self.model, latest.version, latest.manifest)
+                    if not self.trust_code:
+                        refuse_unasked_code(version.layout, "give --trust-code, or trust_code=True to the Site")
                     result = use(version, latest)
                 except Refused as refusal:
                     # A version can expire during a slow pull. What has arrived still serves the next try.
