@@ -4,6 +4,7 @@ import math
 import re
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -57,12 +58,14 @@ def read_adapter(
     learnt: Collection[int] = (),
     head: Callable[[int], Head] | None = None,
     base: Path | None = None,
+    original: Callable[[int], Array] | None = None,
 ) -> Adapter:
     """The adapter's factors, as views of its file. Their values are not validated.
 
     `stamp` is the start that the site claims. With None, the folder is checked alone, as a fresh adapter.
     `base_matrix` gives an (out, in) matrix as the site trained on it, and `base_tensor` any other tensor by its key.
     `learnt` are the matrices whose `head` is not zero. `base` is the pulled folder, which only a site has.
+    `original` gives a matrix as version 0 has it, where that is not the start.
     """
     folder = Path(folder)
     options = read_mergeable_options(folder, layout)
@@ -97,7 +100,8 @@ def read_adapter(
         held = (held.T if matrix >= 0 and layout.matrices[matrix].transposed else held).reshape(names.shapes[base_key])
         # PEFT also saves the frozen original of a module that it trains whole.
         if names.is_whole(base_key) and (trained := [key for key in keys if ".original_module." not in key]):
-            records[matrix] = _whole_change(file, trained, layout.matrices[matrix], held, assume_start)
+            first = partial(original or base_matrix, matrix)
+            records[matrix] = _whole_change(file, trained, layout.matrices[matrix], held, first, assume_start)
         elif changed := [key for key in keys if not same_values(file.floats(key), held)]:
             raise Refused(
                 f"{quote(_clean(changed[0]))} differs from the base: the site trained on another base, or changed a "
@@ -114,12 +118,14 @@ def weights_path(folder: Path) -> Path:
     return path if (path := folder / ADAPTER_WEIGHTS).exists() else folder / mlx.WEIGHTS
 
 
-def _whole_change(file: TensorFile, keys: list[str], spec: Matrix, start: Array, assume_start: bool) -> Factors | None:
+def _whole_change(
+    file: TensorFile, keys: list[str], spec: Matrix, start: Array, original: Callable[[], Array], assume_start: bool
+) -> Factors | None:
     trained = file.floats(keys[0])
     if any(file.floats(key).tobytes() != trained.tobytes() for key in keys[1:]):
         raise Refused(f"the file holds {spec.module} twice, with different values; save one adapter only")
     if not assume_start:
-        check_not_rounded(spec, trained, start)
+        check_not_rounded(spec, trained, start, original)
     return whole_factors(spec, trained, start, assume_start)
 
 

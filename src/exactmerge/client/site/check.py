@@ -172,6 +172,7 @@ def _adapter(
             version.manifest.learnt,
             pulled.head,
             space.base if space.stamp() else None,
+            pulled.original,
         )
         records, learnt = read.records, version.manifest.learnt
         if not read.stamped:

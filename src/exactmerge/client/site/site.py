@@ -225,6 +225,7 @@ class Site(Client):
             learnt,
             version.head,
             self.workspace.base,
+            version.original,
         )
         check_saved_model(folder, read.records, self.workspace, version, stamp, assume_start)
         if not (read.stamped or assume_start):

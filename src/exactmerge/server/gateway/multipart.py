@@ -148,6 +148,7 @@ async def push_adapter(call: Call) -> Receipt:
             asked.assume_start,
             fetch(services.catalog.manifest(call.model, start.version)).learnt,
             head,
+            original=lambda matrix: fetch(services.catalog.base(call.model, 0, matrix)),
         )
         cover = upload.Cover(
             call.site or "", start.version, start.manifest, asked.examples, adapter.stamped, asked.assume_start
