@@ -144,6 +144,19 @@ def test_the_repeat_of_a_push_that_counted_gets_its_receipt_after_a_pull(federat
     assert counted(federation) == 0
 
 
+def test_training_that_gives_an_undone_rounds_bytes_again_is_no_repeat(federation):
+    site = federation.site()
+    trained = federation.train(site.pull(rank=0), fresh_rank=4)
+    site.push(trained, examples=1)
+    federation.close()
+    federation.admin.rollback(federation.model, 0)
+    site.wait(after=1, timeout=120)
+    site.pull(rank=0)
+    again = shutil.copytree(trained, federation.folder / "again", copy_function=shutil.copy)
+    with pytest.raises(Refused):
+        site.push(again, examples=1)
+
+
 def test_a_push_with_no_answer_is_refused_only_once_its_round_has_gone_on_without_it(federation, link):
     site, relay = federation.site(), link(federation.urls[0])
     trained = federation.train(site.pull(rank=4))

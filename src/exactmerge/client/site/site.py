@@ -180,6 +180,9 @@ class Site(Client):
         version, saved_as = sender.started_from(stamp), saved_digest(folder)
         with disk_errors(self.workspace.folder, "this push"):
             earlier = self.workspace.pushes.of(saved_as, stamp.model_id, self.name, examples)
+            if earlier and self._was_saved_since_the_pull(folder, version.published.manifest):
+                # The same seed and records can give an earlier round's bytes again. That is new work, and no repeat.
+                earlier = [pushed for pushed in earlier if pushed.round > stamp.version]
         try:
             read = self._read_checked(folder, version, stamp, assume_start)
             earlier = [pushed for pushed in earlier if pushed.round != stamp.version + 1]  # The cluster judges that.
@@ -231,6 +234,10 @@ class Site(Client):
         if not (read.stamped or assume_start):
             self._check_saved_at(folder, version.published.manifest)
         return read
+
+    def _was_saved_since_the_pull(self, adapter: Path, start: Manifest) -> bool:
+        saved_ns, pulls = weights_path(adapter).stat().st_mtime_ns, self.workspace.history(start.origin).pulls
+        return any(pull.version == start.version and pull.at_ns <= saved_ns for pull in pulls)
 
     def _check_saved_at(self, adapter: Path, start: Manifest) -> None:
         saved_ns = weights_path(adapter).stat().st_mtime_ns
