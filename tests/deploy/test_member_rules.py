@@ -232,3 +232,34 @@ def test_a_copy_is_sound_only_on_the_word_of_more_than_its_source():
 def test_a_founder_that_is_put_back_whole_to_before_the_growth_does_not_serve():
     """Its settings name no other seat, and the members that hold the grown ledger are down."""
     assert decide("a", {"a": stopped("a", (2, 10), voters="a")}) is not Start.RESUME
+
+
+@pytest.mark.parametrize("faulty", "abc")
+def test_a_damaged_member_keeps_no_place_among_those_that_start(faulty):
+    """It was let start, and so is vouched for, before its etcd failed."""
+    standings = {name: stopped(name, (2, index)) for name, index in zip("abc", (5, 7, 9), strict=True)}
+    standings[faulty] = replace(standings[faulty], vouched=True, damaged=True)
+    for order in permutations("abc"):
+        assert starters(standings, order) == set("abc") - {faulty}
+
+
+def test_a_damaged_log_still_counts_if_the_others_lack_what_it_has_committed():
+    damaged = replace(stopped("c", (2, 9)), vouched=True, damaged=True)
+    damaged = replace(damaged, log=dataclasses.replace(damaged.log, committed=8))
+    assert not {"a", "b"} <= starters({"a": stopped("a", (2, 5)), "b": stopped("b", (2, 7)), "c": damaged})
+
+
+def test_a_replaced_member_that_has_returned_holds_nobody_back():
+    standings = {name: stopped(name, (3, 20), "abd") for name in "ab"}
+    standings |= {"c": stopped("c", (2, 5), vouched=True), "d": running(stopped("d", (3, 21), "abd"))}
+    assert starters(standings, "ab", retired={"c"}) & {"a", "b"}
+
+
+def test_a_recovered_ledger_does_not_give_way_to_the_one_that_it_replaced():
+    recovered = stopped("a", (2, 5), "a", ledger=2, replaced=frozenset({1}))
+    standings = {"a": recovered, "b": stopped("b", (4, 90)), "c": stopped("c", (4, 90))}
+    assert starters(standings) == {"a"}
+    survey = Survey("a", standings)
+    assert not survey.is_fork(recovered.log)
+    assert not survey.is_the_ledger(Quorum("", [Enrolled(ord(name), []) for name in "abc"], (5, 91), ledger_id=1))
+    assert Survey("b", standings).is_the_ledger(Quorum("", [Enrolled(ord("a"), [])], (2, 6), ledger_id=2))

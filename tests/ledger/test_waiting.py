@@ -4,6 +4,7 @@ import asyncio
 import re
 import shutil
 import time
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from exactmerge.deploy.local_plan import member_text
 from exactmerge.deploy.member_log import read_log
 from exactmerge.deploy.member_rules import Enrolled
 from exactmerge.deploy.member_seats import Seats
+from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.seals import sealed
 from tests.ledger.members import Scene, eventually, ports_in_a_row
@@ -279,3 +281,56 @@ def test_the_only_member_hands_the_ledger_over_to_the_one_that_replaces_it(tmp_p
         scene.cut_power(0, new)
         scene.start(new)
         scene.write(new)
+
+
+def shut_down_in_turn(scene):
+    """Returns the members by the length of their logs. The leader's ends in a write that was never committed."""
+
+    async def write_alone():
+        ledger = scene.ledger(leader)
+        await ledger.commit(Transaction((), ()))
+        scene.etcd(second).suspend()
+        with suppress(Unavailable, TimeoutError):
+            await asyncio.wait_for(ledger.commit(Transaction((), ())), 1)
+        await ledger.close()
+
+    scene.check_whole()
+    leader = scene.leader()
+    first, second = {0, 1, 2} - {leader}
+    scene.cut_power(first)
+    scene.write(leader)
+    asyncio.run(write_alone())
+    scene.cut_power(second, leader)
+    positions = {read_log(scene.data(i) / "etcd").position: i for i in range(3)}
+    if len(positions) < 3:
+        pytest.skip("the leader changed at the wrong moment")
+    return [positions[position] for position in sorted(positions)]
+
+
+def test_two_sound_members_elect_after_a_reboot_beside_one_that_is_damaged(scene):
+    _, middle, _ = shut_down_in_turn(scene)
+    with (scene.data(middle) / "etcd/member/snap/db").open("r+b") as database:
+        database.write(bytes(8192))
+    scene.start(0, 1, 2)
+    scene.check_whole()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the member keeps its place among those that may start")
+def test_two_sound_members_elect_after_a_reboot_beside_one_whose_disk_is_full(scene):
+    oldest, middle, newest = shut_down_in_turn(scene)
+    scene.start(oldest, newest)
+    scene.start(middle, program=("-c", FULL))
+    eventually(lambda: scene.etcd(oldest) or not scene.supervisor(middle))
+    assert scene.etcd(oldest)
+
+
+def test_a_recovered_ledger_outlasts_a_reboot_and_the_return_of_the_others(scene):
+    scene.check_whole()
+    scene.cut_power(0, 1, 2)
+    scene.start(0, options=["--recover"])
+    scene.write(0)
+    scene.cut_power(0)
+    scene.start(0)
+    eventually(lambda: scene.said(0, "--without ledger1 ledger2"))
+    scene.start(1, 2)
+    scene.check_whole()

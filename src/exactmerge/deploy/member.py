@@ -129,7 +129,10 @@ class _Supervisor:
         vouched = look.vouched or self._running
         recovered = vouched and self._memory.note.recovered and look.log.alone
         founding = "" if look.log.used else await asyncio.to_thread(self._data.founding)
-        return Standing(self._config.cluster, self._id, look.log, self._running, vouched, recovered, founding)
+        damaged = self._stops >= STOPS_OF_DAMAGE and not self._running
+        replaced = await asyncio.to_thread(self._data.replaced)
+        state = (self._running, vouched, recovered, founding, damaged, replaced)
+        return Standing(self._config.cluster, self._id, look.log, *state)
 
     async def _survey(self) -> Survey:
         others = self._seats.others
@@ -284,6 +287,8 @@ class _Supervisor:
             if any(greeted) and (began_alone or not has_leader):
                 survey = await self._survey()
                 own = survey.own.log
+                if (await self._standing()).log.ledger_id in survey.replaced:
+                    return "its ledger has been replaced by a recovery"
                 if survey.is_fork(own):
                     return f"{survey.rivals(own.member_id, own.position)[0]} has a log that knows of other voters"
                 began_alone = began_alone and (own.alone or not own.member_id)

@@ -116,7 +116,7 @@ class Calls:
         with suppress(CallFailed):
             await self.call(url, "kv/txn", wire.transaction_request(Transaction((), ())), wire.Outcome)
             members, status = await self.roll(url), await self.status(url)
-            return Quorum(url, members, (status.term, status.index), status.header.revision)
+            return Quorum(url, members, (status.term, status.index), status.header.revision, status.header.cluster_id)
         return None
 
 

@@ -11,6 +11,7 @@ from exactmerge.durable import sync, write_private
 from exactmerge.limits import MIB
 
 KEPT_ASIDE = 3
+REPLACED = "replaced"  # and an id: an empty file
 LOG_ROOM_BYTES = 128 * MIB  # etcd reserves its log file, and the next one.
 
 log = logging.getLogger(__name__)
@@ -35,6 +36,10 @@ class Data:
         """On disk before anyone is told, so that founders who restart still agree."""
         self.live.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_private(self._founding, token)
+
+    def replaced(self) -> frozenset[int]:
+        """The ledgers that its data was recovered from. It lies with that data, so no rollback parts the two."""
+        return frozenset(int(path.suffix[1:]) for path in self.live.glob(f"{REPLACED}.[0-9]*"))
 
     def has_room(self) -> bool:
         """For a new log, and for a database like its own."""
@@ -73,7 +78,10 @@ class Data:
         if self.scratch.exists():
             shutil.rmtree(self.scratch)
 
-    def replace_with(self, rebuilt: Path) -> None:
+    def replace_with(self, rebuilt: Path, ledger_id: int) -> None:
+        """`rebuilt` was recovered from the live data, which is of the ledger with this id."""
+        for replaced in self.replaced() | {ledger_id}:
+            (rebuilt / f"{REPLACED}.{replaced}").touch()
         for path in (*rebuilt.rglob("*"), rebuilt):
             sync(path)
         rebuilt.rename(self._successor)

@@ -60,7 +60,7 @@ async def recover(config: MemberConfig, data: Data) -> None:
     except (ExactMergeError, OSError) as error:
         data.settle()
         raise ExactMergeError(f"cannot recover from {data.live}, which is unchanged: {error}") from error
-    data.replace_with(data.scratch / "rebuilt")
+    data.replace_with(data.scratch / "rebuilt", read_log(data.live).ledger_id)
 
 
 async def _save_snapshot(config: MemberConfig, scratch: Path) -> None:

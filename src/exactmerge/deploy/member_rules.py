@@ -15,12 +15,15 @@ machine's memory vouches for its log. Any other start is made safe whatever was 
 Majorities are those of the voters that the logs name. The settings only say whom to ask.
 """
 
+import dataclasses
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
+from functools import cached_property
 from typing import NamedTuple
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from exactmerge.deploy.member_log import Log
 
@@ -35,6 +38,11 @@ class Standing(Struct, frozen=True):
     vouched: bool = False  # whether it has kept all that it wrote since these rules last let it start
     recovered: bool = False  # whether it is vouched for ever since an operator made its data the ledger
     founding: str = ""  # the token with which it has begun to found a ledger
+    damaged: bool = False  # whether its etcd is stopped, and has been found unable to run from its data
+    replaced: frozenset[int] = frozenset()  # the ids of the ledgers from which an operator has recovered its data
+
+    def emptied(self) -> "Standing":
+        return replace(self, log=Log(), running=False, vouched=False)
 
 
 class Enrolled(Struct, frozen=True):
@@ -53,6 +61,7 @@ class Quorum(Struct, frozen=True):
     members: list[Enrolled]
     position: tuple[int, int]  # their term and index, just after that write
     revision: int = 0
+    ledger_id: int = 0
 
     @property
     def voters(self) -> list[Enrolled]:
@@ -79,9 +88,15 @@ class Survey:
     retired: Collection[str] = ()  # seats whose machines an operator has replaced
     given_up: Collection[str] = ()  # seats that an operator has said to go on without
 
-    @property
+    @cached_property
+    def replaced(self) -> set[int]:
+        return {ledger_id for each in self.standings.values() if each for ledger_id in each.replaced}
+
+    @cached_property
     def heard(self) -> dict[str, Standing]:
-        return {name: standing for name, standing in self.standings.items() if standing}
+        """A log of a ledger that a recovery has replaced counts as none."""
+        answers = ((name, each) for name, each in self.standings.items() if each)
+        return {name: each.emptied() if each.log.ledger_id in self.replaced else each for name, each in answers}
 
     @property
     def own(self) -> Standing:
@@ -113,6 +128,8 @@ class Survey:
         ]
 
     def is_the_ledger(self, quorum: Quorum) -> bool:
+        if quorum.ledger_id in self.replaced:
+            return False
         return len(quorum.voters) > 1 or not self.rivals(quorum.voters[0].id, quorum.position)
 
     def is_fork(self, log: Log) -> bool:
@@ -140,7 +157,22 @@ def beside_quorum(log: Log, damaged: bool, quorum: Quorum) -> Decision:
     return Decision(Start.RESUME, "the others hold every write without it")
 
 
+def _dispensable(survey: Survey) -> set[str]:
+    """The damaged members that count as emptied, since a majority answers that has all that they knew as committed."""
+    found = set()
+    for ledger in _ledgers(survey):
+        damaged = {name: each.log for name, each in ledger.voting.items() if each.damaged}
+        ends = [each.log.position[1] for name, each in ledger.voting.items() if name not in damaged]
+        if len(ends) > ledger.size // 2:
+            found |= {name for name, log in damaged.items() if log.committed <= max(ends)}
+    return found
+
+
 def without_quorum(survey: Survey, damaged: bool = False) -> Decision:
+    if survey.name in (dispensable := _dispensable(survey)):
+        return Decision(Start.WAIT, "its data is damaged, so the others elect a leader first")
+    emptied = {name: survey.heard[name].emptied() for name in dispensable}
+    survey = dataclasses.replace(survey, standings={**survey.standings, **emptied})
     own = survey.own
     if not any(standing.log.used for standing in survey.heard.values()):
         if unheard := sorted(survey.standings.keys() - {*survey.heard, *survey.given_up}):
@@ -183,7 +215,10 @@ def without_quorum(survey: Survey, damaged: bool = False) -> Decision:
 
 
 def _wait_for(names: Sequence[str], why: str) -> Decision:
-    advice = f"if that member is lost, run `ledger-member --without {' '.join(names)}`"
+    advice = (
+        "if that member still runs an earlier release, restart it with this one, and "
+        f"if it is lost, run `ledger-member --without {' '.join(names)}`"
+    )
     return Decision(Start.WAIT, f"no word from {', '.join(names)}, {why}; {advice}")
 
 
@@ -245,10 +280,14 @@ class _Ledger:
         return started
 
     def _could_elect_with(self, newcomer: Log, behind: Sequence[Log]) -> bool:
-        """Each would count votes among the voters of its own log. Those that are silent may run, and be behind too."""
+        """Each would count votes among the voters of its own log. Those that are silent may run, and be behind too.
+
+        The newcomer gives no vote to a log that is older than its own.
+        """
         if newcomer not in behind:
             return False
         ids = {log.member_id for log in behind}
-        counts = [(len(ids & log.voters), len(log.voters)) for log in behind if newcomer.member_id in log.voters]
+        candidates = [log for log in behind if newcomer.member_id in log.voters and log.position >= newcomer.position]
+        counts = [(len(ids & log.voters), len(log.voters)) for log in candidates]
         counts.append((len(ids & {each.log.member_id for each in self.voting.values()}), self.size))
         return any(here + self.absent > voters // 2 for here, voters in counts)

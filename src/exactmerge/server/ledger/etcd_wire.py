@@ -16,6 +16,7 @@ class Header(Struct):
     revision: int = 0
     raft_term: int = 0
     member_id: int = 0
+    cluster_id: int = 0
 
 
 class Reply(Struct):

@@ -1,0 +1,17 @@
+# A recovered ledger gave way to the one that it had replaced
+
+**Found by:** a model-run test of the fixes to the ledger. [The new start rules](../ledger-starts.md) had caused it.
+
+**How it showed:** Two hosts of three were dead, and the third was recovered and later rebooted. When the two returned they
+elected in the old ledger, and the third set its own aside and joined them.
+
+**Cause:** That a ledger had been recovered was noted only in memory. After a reboot its sole voter looked like a founder from
+before a growth.
+
+**Fix:** A recovery leaves the id of the ledger that it replaces beside its data. Logs and quorums of such a ledger count as none
+for every member that hears of it.
+
+**Test:** `test_a_recovered_ledger_does_not_give_way_to_the_one_that_it_replaced` in `tests/deploy/test_member_rules.py`.
+
+**Cost:** Hosts of the old ledger that cannot reach the recovered member still elect among themselves. Nodes that have seen the
+new ledger refuse theirs.
