@@ -11,6 +11,7 @@ from exactmerge.rounds.facts import BlobId
 from tests.drivers.programs import wait_until
 from tests.faults.cluster import is_whole_pack
 from tests.faults.workload import Shape, Trainer
+from tests.simulation import disk
 from tests.simulation.cluster import DATA
 from tests.simulation.disk import Inode
 from tests.simulation.nemesis import BLOBS
@@ -339,3 +340,23 @@ def gauge_and_push(cluster):
 
 def test_the_gauge_of_free_room_leaves_out_what_is_kept_for_the_next_version():
     assert simulate(gauge_and_push) == (["0.0"], "disk_full")
+
+
+def read_errors_after_a_time_out(cluster):
+    def fail_slowly(number):
+        if number:
+            cluster.world.sleep(6)
+        fail_with(number)
+
+    (node,), fail_with = cluster.add_nodes(1, copies=1), disk.fail_with
+    create(cluster)
+    disk.fail_with, node.disk.read_error = fail_slowly, errno.EIO
+    assert wait_until(lambda: cluster.admin().status().blobs_unreachable, 600, 1)
+    time.sleep(60)
+    node.disk.read_error = 0
+    time.sleep(20)
+    return cluster.admin().status().blobs_unreachable
+
+
+def test_copies_count_again_soon_after_errors_that_were_slow_to_come():
+    assert simulate(read_errors_after_a_time_out) == 0

@@ -124,5 +124,7 @@ class Holdings:
         self._recheck_at = {blob: self._recheck_at.get(blob, 0.0) for blob in (*self._unreadable_since, *needed)}
         for blob, due_at in self._recheck_at.items():
             if due_at <= (began := host.now()):
-                await asyncio.shield(self.check(blob))
-                self._recheck_at[blob] = began + max(RECHECK_S, (host.now() - began) / RECHECK_SHARE)
+                finding = await asyncio.shield(self.check(blob))
+                # A read that fails may only have waited for a time-out, which is no work to rest from.
+                worked_s = 0.0 if finding == "unknown" else host.now() - began
+                self._recheck_at[blob] = host.now() + max(RECHECK_S, worked_s / RECHECK_SHARE)
