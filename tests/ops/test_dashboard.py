@@ -519,6 +519,15 @@ def test_each_model_is_shown_as_itself_or_not_at_all(start_cluster, tmp_path, pa
     page.get_by_label("Model").select_option(rich.model)
     expect(page.locator("#means dt")).to_have_count(2, timeout=20_000)
 
+    def as_before_the_first_view(route):
+        route.fulfill(json=route.fetch().json() | {"models": [], "problem": "it has not read the ledger"})
+
+    page.route("**/status", as_before_the_first_view)
+    expect(page.locator("#no-figures")).to_have_text(f"No figures of {rich.model} have come yet.", timeout=20_000)
+    expect(page.locator("#no-figures")).to_be_visible()
+    expect(page.locator("#no-model")).to_be_hidden()
+    page.unroute_all(behavior="wait")
+
     rich.admin.delete_model(rich.model, rich.admin.model_status(rich.model).id)
     expect(page.locator("#no-figures")).to_have_text(f"Model {rich.model} has been deleted.")
     assert page.locator(".of-model:visible").count() == 0

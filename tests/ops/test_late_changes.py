@@ -6,7 +6,9 @@ import signal
 import time
 from functools import partial
 
-from exactmerge import Admin
+import pytest
+
+from exactmerge import Admin, Refused
 from exactmerge.formats.api import REQUEST_HEADER
 from exactmerge.formats.documents import encode
 from tests.client.federation import Federation
@@ -104,3 +106,12 @@ def test_a_change_of_unknown_age_is_made_only_if_it_can_undo_nothing(federation)
     admin.delete_model(model, admin.model_status(model).id)
     admin.create_model(model, federation.base)
     assert ask("POST", "sites", None, {"sites": [{"name": "old"}]}).status == 428
+
+
+def test_a_refused_change_bars_no_later_one(federation):
+    admin, model, ask = federation.admin, federation.model, partial(asker(federation), now=False)
+    with pytest.raises(Refused):
+        admin.delete_model(model, "0" * 16)
+    assert ask("PATCH", "policy", None, {"keep_versions": -1}).status == 400
+    assert ask("PATCH", "policy", None, {"keep_versions": 9}).status == 200
+    assert ask("POST", "sites", None, {"sites": [{"name": "a"}]}).status == 200

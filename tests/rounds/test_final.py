@@ -93,3 +93,12 @@ def test_a_request_cannot_reach_a_later_model_of_the_same_name():
     assert not toy.commit(decided)
     with pytest.raises(Refused, match="before this model m existed"):
         intents.in_time(toy.view(), old, enrol)
+
+
+def test_a_request_that_lacked_its_revision_leaves_no_outcome():
+    def lacking(view):
+        raise intents.revision_required()
+
+    toy = Toy()
+    with pytest.raises(Refused, match="revision"):
+        intents.once(toy.view(), Intent("m", "round/", toy.revision, "key"), lacking)

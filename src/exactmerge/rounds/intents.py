@@ -17,6 +17,7 @@ from exactmerge.rounds.retention import LOG_LINES
 from exactmerge.rounds.view import View
 
 Decide = Callable[[View], Transaction | None]
+REVISION_REQUIRED = "revision_required"
 
 
 @dataclass(frozen=True)
@@ -40,13 +41,14 @@ def revision_required() -> Refused:
     return Refused(
         "this change could undo a later one if it came late, so it must say when it was decided on: read `revision` "
         "from GET /v1/me, and send it as ?revision=",
-        "revision_required",
+        REVISION_REQUIRED,
     )
 
 
 def check_undoes_nothing(view: View, prefixes: tuple[str, ...]) -> None:
-    """For a request of unknown age: no other that has an outcome under these prefixes may ever have been decided."""
-    if len(view.outcomes) >= LOG_LINES or any(name.startswith(prefixes) for name in view.outcomes):
+    """For a request of unknown age: no other that has an outcome under these prefixes may ever have been granted."""
+    granted = (name for name, outcome in view.outcomes.items() if not outcome.refusal)
+    if len(view.outcomes) >= LOG_LINES or any(name.startswith(prefixes) for name in granted):
         raise revision_required()
 
 
@@ -83,6 +85,8 @@ def once(view: View, intent: Intent, decide: Decide) -> Transaction | None:
         try:
             transaction, outcome = decide(view) or Transaction((), ()), Outcome()
         except Refused as refusal:
+            if refusal.code == REVISION_REQUIRED:  # Its sender is to repeat it with one.
+                raise
             transaction, outcome = Transaction((), ()), Outcome(str(refusal), refusal.code)
         key = f"outcome/{intent.name}"
         return Transaction((*transaction.guards, Is(key, 0)), (*transaction.writes, Put(key, encode(outcome))))

@@ -18,7 +18,7 @@ async function loadAdmin(me) {
   const cluster = await ask("status"), models = cluster.models.filter((model) => model.version !== null);
   if (models.length) sessionStorage.model ??= models[0].name; // No other may take its place unasked.
   const name = sessionStorage.model, loaded = { me, cluster, models };
-  if (!models.some((model) => model.name === name)) return { ...loaded, isGone: name !== undefined };
+  if (!models.some((model) => model.name === name)) return { ...loaded, isGone: name !== undefined && !cluster.problem };
   try {
     const overview = await ask(ofModel(name, cluster.problem ? "overview?stale=true" : "overview"));
     return { ...loaded, overview, model: overview.model, current: overview.current };
@@ -30,7 +30,7 @@ async function loadAdmin(me) {
 
 function showAdmin({ cluster, models, model, isGone }) {
   choices("model", models.map(({ name }) => [name, name]), sessionStorage.model);
-  $("no-model").hidden = models.length > 0;
+  $("no-model").hidden = models.length > 0 || Boolean(cluster.problem); // A node that has just started knows of none.
   $("no-figures").hidden = Boolean(model) || sessionStorage.model === undefined;
   fill("no-figures", isGone ? `Model ${sessionStorage.model} has been deleted.` : `No figures of ${sessionStorage.model} have come yet.`);
   for (const part of document.querySelectorAll(".of-model")) part.hidden = !model;
