@@ -107,7 +107,14 @@ def test_the_overview_is_never_out_of_date_unless_that_is_asked_for(federation):
 def test_a_node_that_cannot_save_what_it_has_seen_is_not_ready(federation):
     cluster, data = federation.cluster, Path(federation.cluster.nodes[0].dir, "data")
     until((data / ".witness.json.spare").exists, "the first note")
-    (obstacle := data / ".witness.json.old").mkdir()
+    obstacle = data / ".witness.json.old"
+
+    def is_placed():
+        with suppress(FileExistsError):  # The node uses that name for a moment during each note.
+            obstacle.mkdir()
+        return obstacle.is_dir()
+
+    until(is_placed, "the obstacle")
     federation.site("new")
     until(lambda: b"cannot save witness.json" in ready(cluster).body, "the node to say so")
     obstacle.rmdir()
