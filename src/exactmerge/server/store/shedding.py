@@ -11,7 +11,7 @@ from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.repair import Repair
-from exactmerge.server.store.waiting import all_of
+from exactmerge.server.store.waiting import all_of, spawn
 
 SWEPT_BLOBS_PER_S = 2000  # A large table is looked through less often.
 SLOWEST_BYTES_PER_S = 1 * MIB  # at which a peer may read its copy
@@ -24,6 +24,7 @@ class Shedding:
         self._repair = repair
         self._retry_at: dict[BlobId, float] = {}
         self._looked_at = -1  # a revision
+        self._deleting: asyncio.Task[None] | None = None
 
     def _is_surplus(self, view: View, blob: BlobId) -> bool:
         """A file stays until its round is over, since a write that is under way may yet name this node for it."""
@@ -75,7 +76,17 @@ class Shedding:
             return retention.set_holding(view, blobs, self._node, self._store.holdings.incarnation, holds=False)
 
         await self._mirror.transact(decide)
-        if is_safe(self._mirror.view) and not (self._store.holdings.is_listed(blob) or self._repair.is_copying(blob)):
-            await self._disk.delete(blob)
-            if self._disk.has_file(blob):
-                self._retry_at[blob] = host.now() + STUCK_FILE_S
+
+        async def delete() -> None:
+            is_wanted = self._store.holdings.is_listed(blob) or self._repair.is_copying(blob)
+            if is_safe(self._mirror.view) and not is_wanted:
+                await self._disk.delete(blob)
+                if self._disk.has_file(blob):
+                    self._retry_at[blob] = host.now() + STUCK_FILE_S
+
+        # A disk that hangs holds up one removal, and no drain.
+        if self._deleting and not self._deleting.done():
+            self._retry_at[blob] = host.now() + RETURN_S
+        else:
+            self._deleting = spawn(delete())
+            await asyncio.wait([self._deleting], timeout=SILENCE_S)
