@@ -35,7 +35,11 @@ def begin(toy, saved):
 
 def restore_in_place(toy, taken):
     delete(toy)
-    finishing = begin(toy, taken.models[0])
+    restore(toy, taken.models[0])
+
+
+def restore(toy, saved):
+    finishing = begin(toy, saved)
     for facts in finishing.batches:
         assert toy.commit(finishing.add(toy.view(), facts))
     assert toy.commit(finishing.end(toy.view(), toy.revision))
@@ -192,6 +196,58 @@ def test_so_does_one_that_an_earlier_release_has_ended():
     for taken, valid in ((early, "z"), (late, "yz")):
         restore_in_place(toy, replace(taken, models=[replace(taken.models[0], life="")]))
         assert valid_tokens(toy) == valid
+
+
+@pytest.mark.parametrize("token_hash", [None, "new"])
+def test_and_one_that_an_earlier_release_has_ended_before_it_deleted_the_model(token_hash):
+    toy = with_tokens("xyz")
+
+    def end(site, token_hash):
+        change = Transaction((), (Put(f"site/m/{site}", encode(Enrolment(token_hash))),))
+        assert toy.commit(admin.logged(change, 0, "rotate_token" if token_hash else "revoke_token", f"m: '{site}'"))
+
+    end("y", "before the backup")
+    taken = snapshot(toy)
+    end("x", token_hash)
+    assert toy.commit(admin.delete_model(toy.view(), "m", "m1", 0))
+    for _ in range(2):
+        restore(toy, replace(taken.models[0], life=""))
+        assert valid_tokens(toy) == "yz"
+        delete(toy)
+
+
+@pytest.mark.parametrize("token_hash", [None, "third"])
+def test_a_revocation_or_rotation_also_ends_a_token_that_a_restore_had_taken_away(token_hash):
+    toy = with_tokens("xy")
+    weekly = snapshot(toy)
+    assert toy.commit(admin.set_token(toy.view(), "m", "x", "second", 0))
+    nightly = snapshot(toy)
+    restore_in_place(toy, weekly)
+    assert toy.commit(admin.set_token(toy.view(), "m", "x", token_hash, 1))
+    assert admin.set_token(toy.view(), "m", "x", token_hash, 2) is None
+    restore_in_place(toy, nightly)
+    assert valid_tokens(toy) == "y"
+
+
+def test_a_token_that_another_cluster_gave_in_the_place_of_this_ones_works():
+    toy, standby = with_tokens("xy"), Toy()
+    assert toy.commit(admin.set_token(toy.view(), "m", "x", "second", 0))
+    restore_in_place(standby, snapshot(toy))
+    assert standby.commit(admin.set_token(standby.view(), "m", "x", "third", 1))
+    restore_in_place(toy, snapshot(standby))
+    assert toy.model().sites["x"].token_hash == "third"
+
+
+@pytest.mark.parametrize("token_hash", [None, "second"])
+def test_a_backup_goes_on_once_its_deleted_model_is_back_without_an_ended_token(token_hash):
+    toy = with_tokens("xy")
+    first = snapshot(toy)
+    assert toy.commit(admin.set_token(toy.view(), "m", "x", token_hash, 1))
+    delete(toy)
+    nightly = superseding.carried_over(first, snapshot(toy))
+    restore(toy, nightly.deleted_models[0])
+    assert valid_tokens(toy) == "y"
+    assert superseding.lacks(nightly, snapshot(toy), {}) is None
 
 
 def test_a_standby_takes_the_tokens_of_each_newer_backup_and_revives_none_with_an_older():

@@ -15,7 +15,6 @@ from exactmerge.rounds.facts import MOST_TAGS, Cluster, Enrolment, Placed, Recor
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
 
-MOST_ENDED = 16  # of a site's tokens in the ledger. A running node notes each within a second, and keeps it.
 CHUNKS_AT_ONCE = 24  # in one transaction, to stay within etcd's limit
 
 
@@ -149,20 +148,27 @@ def _enrolment(view: View, name: str, site: str) -> Enrolment:
     return enrolment
 
 
-def set_token(
-    view: View, name: str, site: str, token_hash: str | None, now: float, was_used: bool = False
+def _set_token(
+    view: View, name: str, site: str, changed: Enrolment, now: float, notes: Sequence[Put] = ()
 ) -> Transaction | None:
-    """`was_used` tells of a use of the old token that the ledger has lost."""
-    enrolment = _enrolment(view, name, site)
-    changed = replace(enrolment, token_hash=token_hash, unused=enrolment.unused and not was_used)
-    marks: tuple[Put, ...] = ()
-    if enrolment.token_hash and enrolment.token_hash != token_hash:
-        changed = replace(changed, ended=(*enrolment.ended, enrolment.token_hash)[-MOST_ENDED:])
-        marks = (tokens.ended(view.model(name).round.model_id, enrolment.token_hash),)
-    action = "rotate_token" if token_hash else "revoke_token"
-    if transaction := _set(view, f"site/{name}/{site}", encode(changed)):
-        transaction = Transaction(transaction.guards, (*transaction.writes, *marks))
-    return logged(transaction, now, action, f"{name}: {quote(site)}")
+    key, old = f"site/{name}/{site}", _enrolment(view, name, site).token_hash
+    if old and old != changed.token_hash:
+        notes = (*notes, tokens.ended(view.model(name).round.model_id, old))
+    facts = (Put(key, encode(changed)), *notes)
+    writes = tuple(fact for fact in facts if fact.key not in view.raw or view.raw[fact.key].value != fact.value)
+    transaction = Transaction((view.unchanged(key),), writes) if writes else None
+    return logged(transaction, now, "rotate_token" if changed.token_hash else "revoke_token", f"{name}: {quote(site)}")
+
+
+def set_token(view: View, name: str, site: str, token_hash: str | None, now: float) -> Transaction | None:
+    changed = tokens.with_token(_enrolment(view, name, site), token_hash)
+    return _set_token(view, name, site, changed, now, [tokens.given(view.model(name).round.model_id, site, token_hash)])
+
+
+def end_token_again(view: View, name: str, site: str, now: float, was_used: bool) -> Transaction | None:
+    """For a ledger that has lost the token's end. `was_used` tells of a use of it that is lost too."""
+    changed = tokens.with_token(_enrolment(view, name, site), None)
+    return _set_token(view, name, site, replace(changed, unused=changed.unused and not was_used), now)
 
 
 def join(view: View, name: str, site: str) -> Transaction | None:

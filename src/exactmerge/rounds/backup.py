@@ -201,9 +201,7 @@ def batches(facts: Sequence[T]) -> Iterator[Sequence[T]]:
 def _fact_batches(view: View, saved: SavedModel) -> Iterator[Sequence[Put]]:
     """All but the model's own key. Uploads of the round under way go one by one, as revisions give their order."""
     name, model_id = saved.name, saved.round.model_id
-    sites = {
-        site: tokens.after_restore(view, model_id, site, item, not saved.life) for site, item in saved.sites.items()
-    }
+    sites = tokens.after_restore(view, name, model_id, saved.sites, None if saved.life else saved.revision)
     entries = {site: Put(f"entry/{name}/{site}", encode(entry)) for site, entry in saved.entries.items()}
     current = [entries.pop(site) for site in saved.uploads]
     yield [Put(f"policy/{name}", encode(saved.policy)), Put(f"history/{name}", encode(saved.history))]

@@ -111,7 +111,7 @@ def _end_token(view: View, token: Ended, was_used: bool, now: float) -> Transact
     for model in view.models.values():
         enrolment = model.sites.get(token.site) if model.round.model_id == token.model_id else None
         if model.version >= 0 and enrolment and enrolment.token_hash == token.token_hash:
-            return admin.set_token(view, model.name, token.site, None, now, was_used)
+            return admin.end_token_again(view, model.name, token.site, now, was_used)
     return None
 
 
@@ -185,7 +185,7 @@ class _Mending:
             return None
         if model.sites[site].token_hash in (None, self.seen.sites[site].token_hash):
             return None
-        return admin.set_token(view, name, site, None, self.now, was_used=not self.seen.sites[site].unused)
+        return admin.end_token_again(view, name, site, self.now, was_used=not self.seen.sites[site].unused)
 
     def _kept_facts(self) -> list[Put]:
         """Blobs are listed with no holder. Each node that has one on its disk then checks it and says so."""

@@ -71,7 +71,8 @@ def _lacks_of_tokens(was: SavedModel, now: SavedModel, news: Sequence[Action], w
     for site, enrolment in was.sites.items():
         token_hash = now.sites[site].token_hash
         is_explained = _escaped(f"{was.name}: {quote(site)}") in (readmitted if token_hash else ended)
-        if token_hash != enrolment.token_hash and (token_hash or went_back) and not is_explained:
+        is_later = enrolment.token_hash in now.sites[site].ended  # A deleted model is older than the backup's log.
+        if token_hash != enrolment.token_hash and (token_hash or went_back) and not (is_explained or is_later):
             yield f"the end of a token of site {quote(site)} of model {was.name}"
 
 

@@ -1,11 +1,12 @@
 """Keeps a restore from reviving a token that this cluster knows to have ended.
 
 `token/MODELID/ended/HASH` marks each such token. Releases before 0.6.0 did not keep the hashes of those that they
-ended, so for their backups `token/MODELID/last/SITE` says which token a site had instead. Both outlive the model, and
-so hold only digests.
+ended, so for their backups `token/MODELID/last/SITE` says which token a site had instead. A restore in place can take
+away a token that a later revocation is meant to end, so `token/MODELID/given/SITE` says which one the admin last gave
+the site, if any. All three outlive the model, and so hold only digests.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import islice
 
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
 
 ENDINGS = ("revoke_token", "rotate_token")  # in the log
+MOST_ENDED = 16  # of a site's tokens in the ledger. A running node notes each within a second, and keeps it.
 AT_ONCE = 100  # in one transaction, to stay within etcd's limit
 
 
@@ -29,20 +31,60 @@ def _last(model_id: str, site: str, token_hash: str | None) -> Put:
     return Put(f"token/{model_id}/last/{digest(encode(site))[:32]}", encode(token_hash))
 
 
-def after_restore(view: View, model_id: str, site: str, saved: Enrolment, by_earlier_release: bool) -> Enrolment:
-    """No later token is put in an ended one's place: the backup may come from a cluster that has ended that too."""
-    last = _last(model_id, site, saved.token_hash)
-    is_replaced = by_earlier_release and last.key in view.raw and view.raw[last.key].value != last.value
-    is_ended = saved.token_hash is not None and ended(model_id, saved.token_hash).key in view.raw
-    return replace(saved, token_hash=None) if is_ended or is_replaced else saved
+def given(model_id: str, site: str, token_hash: str | None) -> Put:
+    return Put(f"token/{model_id}/given/{digest(encode(site))[:32]}", encode(token_hash))
+
+
+def _contradicts(view: View, note: Put) -> bool:
+    return note.key in view.raw and view.raw[note.key].value != note.value
+
+
+def with_token(enrolment: Enrolment, token_hash: str | None) -> Enrolment:
+    if enrolment.token_hash in (None, token_hash):
+        return replace(enrolment, token_hash=token_hash)
+    return replace(enrolment, token_hash=token_hash, ended=(*enrolment.ended, enrolment.token_hash)[-MOST_ENDED:])
+
+
+def _logged_since(view: View, name: str, model_id: str, revision: int) -> set[str]:
+    """The details of the endings from that revision to the model's deletion. An earlier release left nothing else."""
+    lines = [(view.revision_of(f"log/{key}"), line) for key, line in view.log.items()]
+    lead = f"{name}: id {model_id},"
+    deleted = max(
+        (at for at, line in lines if line.action == "delete_model" and line.detail.startswith(lead)), default=0
+    )
+    return {line.detail for at, line in lines if line.action in ENDINGS and revision < at < deleted}
+
+
+def after_restore(
+    view: View, name: str, model_id: str, sites: Mapping[str, Enrolment], old_revision: int | None
+) -> dict[str, Enrolment]:
+    """`old_revision` is the backup's, if an earlier release made it.
+
+    No later token is put in an ended one's place: the backup may come from a cluster that has ended that too.
+    """
+    logged = set() if old_revision is None else _logged_since(view, name, model_id, old_revision)
+
+    def is_dead(site: str, saved: Enrolment) -> bool:
+        if saved.token_hash is None or ended(model_id, saved.token_hash).key in view.raw:
+            return True
+        if all(_contradicts(view, given(model_id, site, each)) for each in (saved.token_hash, *saved.ended)):
+            return True
+        if (last := _last(model_id, site, saved.token_hash)).key in view.raw:
+            return old_revision is not None and _contradicts(view, last)
+        return f"{name}: {quote(site)}" in logged
+
+    return {site: with_token(saved, None) if is_dead(site, saved) else saved for site, saved in sites.items()}
 
 
 def _notes(view: View, model: Model) -> Iterator[Put]:
     model_id, logged = model.round.model_id, {line.detail for line in view.log.values() if line.action in ENDINGS}
     for site, enrolment in model.sites.items():
-        yield from (ended(model_id, token_hash) for token_hash in enrolment.ended)
+        notes = [ended(model_id, token_hash) for token_hash in enrolment.ended]
         if enrolment.token_hash is None or f"{model.name}: {quote(site)}" in logged:
-            yield _last(model_id, site, enrolment.token_hash)
+            notes.append(_last(model_id, site, enrolment.token_hash))
+        yield from (note for note in notes if note.key not in view.raw)
+        if enrolment.token_hash and _contradicts(view, note := given(model_id, site, enrolment.token_hash)):
+            yield note  # The site was enrolled anew.
 
 
 def before_deletion(view: View, name: str, model_id: str) -> Transaction | None:
@@ -50,7 +92,5 @@ def before_deletion(view: View, name: str, model_id: str) -> Transaction | None:
     model = view.models.get(name)
     if model is None or model.round.model_id != model_id or model.version < 0:
         return None
-    due = {
-        note.key: note for note in islice((note for note in _notes(view, model) if note.key not in view.raw), AT_ONCE)
-    }
+    due = {note.key: note for note in islice(_notes(view, model), AT_ONCE)}
     return Transaction((view.not_deleted(model_id), *map(view.unchanged, due)), tuple(due.values())) if due else None
