@@ -26,9 +26,16 @@ def form_of(folder):
     return b"\r\n".join([*parts, b"--x--\r\n"])
 
 
-def push_form(federation, folder, site="a"):
-    path, headers = f"/v1/models/{federation.model}/adapters?examples=10", {"Content-Type": FORM}
+def push_form(federation, folder, site="a", query=""):
+    path, headers = f"/v1/models/{federation.model}/adapters?examples=10{query}", {"Content-Type": FORM}
     return request(federation.cluster.url, "POST", path, federation.tokens[site], form_of(folder), headers)
+
+
+def test_a_form_that_was_refused_over_its_start_can_be_vouched_for(cluster, tmp_path):
+    federation = Federation(cluster, tmp_path)
+    unmoved = federation.site("a").pull(rank=4).adapter
+    assert [push_form(federation, unmoved).json["code"] for _ in range(2)] == ["untrained", "refused_before"]
+    assert push_form(federation, unmoved, query="&assume_start=true").status == 200
 
 
 def test_a_form_whose_start_has_expired_is_refused_only_if_it_cannot_have_counted(cluster, tmp_path):

@@ -5,6 +5,9 @@ sender knew of, and cannot be accepted if its upload has been refused since. A n
 the admin has raised a cap.
 
 An upload is the adapter and its weight. Its bytes vary with the tolerance and the route, so a refusal has both names.
+
+A form that adds `assume_start` is the answer to a refusal over its start, so that refusal does not hold for it. The
+Python client needs no such exception, since it asks for the number.
 """
 
 from typing import NamedTuple
@@ -22,6 +25,7 @@ from exactmerge.rounds.view import Model, View
 KEPT = 5  # for each site
 NAMES_KEPT, NAME_CHARACTERS = 128, 12  # of those before them. Past that, a site must show that it knows of them all.
 MESSAGE_CHARACTERS = 500
+START_CODES = ("wrong_start", "untrained")
 
 
 class Named(NamedTuple):
@@ -30,6 +34,7 @@ class Named(NamedTuple):
     round: int
     pack: str
     adapter: str = ""  # its `adapter_name`, if that is known
+    vouched: bool = False
 
     def is_entry(self, entry: Entry) -> bool:
         is_alike = self.adapter == adapter_name(entry.recent[0], entry.examples)
@@ -57,10 +62,11 @@ def newest(model: Model) -> list[Refusal]:
     return sorted((item for known in model.refusals.values() for item in known.recent), key=lambda item: -item.time)
 
 
-def check_not_refused(model: Model, site: str, upload: Named, again: int) -> None:
+def check_not_refused(model: Model, site: str, upload: Named, again: int, from_form: bool = False) -> None:
     """`again` is the number of the last refusal that the sender knew of."""
     known = of(model, site)
-    if earlier := next(filter(upload.is_refused_by, known.recent), None):
+    holding = (item for item in known.recent if not (item.vouchable and upload.vouched and from_form))
+    if earlier := next(filter(upload.is_refused_by, holding), None):
         if earlier.number > again:
             raise Refused(f"this upload was refused before: {earlier.message}", "refused_before")
         return
@@ -77,9 +83,11 @@ def refuse(view: View, model: Model, site: str, upload: Named | None, error: Ref
     same = [item for item in known.recent if upload and upload.is_refused_by(item)]
     if same and error.code == "refused_before":
         cause = (same[0].code, same[0].message)
-    number, pack, adapter = upload or (None, None, "")
+    number, pack, adapter, vouched = upload or (None, None, "", False)
+    # It takes the place of an earlier refusal of the same bytes, so it must hold for all that one held for.
+    vouchable = cause[0] in START_CODES and not vouched and all(item.vouchable for item in same)
     adapter = adapter or next((item.adapter for item in same), "")
-    fresh = Refusal(now, site, number, pack, *cause, known.count + 1, adapter)
+    fresh = Refusal(now, site, number, pack, *cause, known.count + 1, adapter, vouchable)
     recent = [fresh, *(item for item in known.recent if not (pack and item.upload == pack))]
     forgotten, forgotten_round, named = known.forgotten, known.forgotten_round, dict(known.named)
     if forgotten_round < model.round.number:  # No attempt at an earlier round can be accepted any more.

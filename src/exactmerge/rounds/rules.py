@@ -48,6 +48,7 @@ class Offer:
     again: int = 0  # the number of the last refusal that its sender knew of
     measures: Measures = Measures()  # noqa: RUF009 - it is frozen
     sketch: bytes = b""
+    from_form: bool = False
 
 
 def register(view: View, placed: Placed, kind: BlobKind) -> tuple[tuple[Guard, ...], Put]:
@@ -136,8 +137,8 @@ def check_offer(model: Model, offer: Offer) -> None:
             "rollback; train a new one from the version that you pulled, with an empty output_dir",
             "wrong_start",
         )
-    named = refusals.Named(model.round.number, offer.name, adapter_name(offer.factors, cover.examples))
-    refusals.check_not_refused(model, cover.site, named, offer.again)
+    named = refusals.Named(model.round.number, offer.name, adapter_name(offer.factors, cover.examples), cover.vouched)
+    refusals.check_not_refused(model, cover.site, named, offer.again, offer.from_form)
 
 
 def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction | None:

@@ -123,7 +123,7 @@ class Incoming:
             raise Refused(f"an upload that starts from version {cover.version} belongs to round {cover.version + 1}")
         model = self.model
         factors, hashed = upload.factors_digest(header, cover), token_hash(self.call.token)
-        self.call.upload = Named(self.round, self.name, upload.adapter_name(factors, cover.examples))
+        self.call.upload = Named(self.round, self.name, upload.adapter_name(factors, cover.examples), cover.vouched)
         return rules.Offer(
             model.name,
             self.name,
@@ -138,6 +138,7 @@ class Incoming:
                 rounding_norm=cover.rounding_norm,
                 factors=factors,
             ),
+            from_form=self.from_form,
         )
 
     async def _accept(self, source: Source, size: int) -> Receipt:
