@@ -13,7 +13,7 @@ upload's matrices are on their side. See [signed-starts.md](../signed-starts.md)
 
 **Test.** `tests/arithmetic/test_signs.py`, `test_one_fresh_matrix_that_has_learnt_its_start_again_is_refused_and_a_reordered_one_is_not`.
 
-**Cost.** None was measured.
+**Cost.** At ranks 1 and 2, [very hard training](hard-training-refused.md) can need `--assume-start`.
 
 **Still open.** At ranks 1 and 2, 3 of 120 passed, against 10 before. A lone row can learn its start's direction, and points the same way
 half of the time.

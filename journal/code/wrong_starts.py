@@ -199,7 +199,7 @@ def fresh_run(case):
             "right, twice the steps": train(begun, range(2 * steps)),
             "WRONG: resumed with no step left": last,
         }
-        for more in (10, 25, 100):
+        for more in (10, 15, 25, 100):
             seeds = range(steps, steps + steps * more // 100)
             kinds[f"WRONG: resumed for {more:3}% more"] = train(last, seeds, steps, state)
         found += [(name, last[:2], pairs[:2]) for name, pairs in kinds.items()]

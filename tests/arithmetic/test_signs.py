@@ -89,7 +89,17 @@ def test_one_fresh_matrix_that_has_learnt_its_start_again_is_refused_and_a_reord
     assert refusal(pairs, 5) == ""
     mix = np.linalg.qr(RANDOM.normal(size=(8, 8))).Q
     pairs[3] = [head.b.astype("f8") @ mix.T, mix @ head.a.astype("f8") + RANDOM.normal(0, 0.15, (8, COLUMNS))]
-    assert "layer 3: the factors did not start from" in refusal(pairs, 5)
+    assert "layer 3: the factors did not start from" in refusal(pairs, 5, vouched=True)
+
+
+@pytest.mark.parametrize("rank", [1, 2])
+def test_few_rows_that_hard_training_has_carried_off_may_be_vouched_for(rank):
+    pairs = [trained(at, 5, rank) for at in range(MATRICES)]
+    b, a = pairs[3]
+    astray = RANDOM.normal(0, 1, a.shape)
+    pairs[3] = [b, a + astray - astray @ np.linalg.pinv(a) @ a]
+    assert "push with --assume-start" in refusal(pairs, 5)
+    assert refusal(pairs, 5, vouched=True) == ""
 
 
 @pytest.mark.xfail(strict=True, reason="eight signs fit an earlier version by chance too often")
@@ -121,12 +131,21 @@ def is_taken_for_resumed(onward, sideways):
 def test_at_rank_0_the_last_steps_of_a_schedule_show_and_the_same_training_again_passes():
     assert is_taken_for_resumed(0.004, 0.003) and is_taken_for_resumed(0.01, 0.008)
     assert not any(is_taken_for_resumed(0, sideways) for sideways in (0.002, 0.02, 0.07, 0.3))
-    assert not is_taken_for_resumed(-0.2, 0.9)
+    assert not is_taken_for_resumed(0.016, 0.008)  # One more step than 60.
+
+
+def test_at_rank_0_a_resumed_checkpoint_shows_though_training_has_taken_part_of_it_back():
+    assert is_taken_for_resumed(-0.17, 1.05)
 
 
 @pytest.mark.xfail(strict=True, reason="at rank 0, a fresh adapter that trains 10% longer can have the same factors")
 def test_at_rank_0_a_checkpoint_that_was_resumed_for_a_tenth_more_at_a_constant_rate_is_refused():
     assert is_taken_for_resumed(0.09, 0.045)
+
+
+@pytest.mark.xfail(strict=True, reason="at rank 0, a fresh adapter that takes one more step can have the same factors")
+def test_at_rank_0_a_checkpoint_that_was_resumed_for_a_seventh_more_at_a_decaying_rate_is_refused():
+    assert is_taken_for_resumed(0.02, 0.012)
 
 
 @pytest.mark.xfail(strict=True, reason="at rank 0, a checkpoint that was resumed can have the same factors")

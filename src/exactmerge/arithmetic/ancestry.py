@@ -201,6 +201,7 @@ class Ancestry:
     _on_their_side: int = 0  # matrices
     _astray: int = 0  # and the rest
     _relearnt: str | None = None  # one of those, which holds its start's product without the rows of its start
+    _most_rows: int = 0  # that any of those shares with its start
 
     def __post_init__(self) -> None:
         self._signs = Signs(self.version)
@@ -249,16 +250,16 @@ class Ancestry:
         if _is_on_its_side(cosines, factors.a.shape[1]):
             self._on_their_side += 1
         else:
-            self._astray += 1
+            self._astray, self._most_rows = self._astray + 1, max(self._most_rows, shared)
             if not self._relearnt and head.b[:, : factors.start_rank].any() and not _spans_its_start(factors, head):
                 self._relearnt = module
 
-    def _lost_start(self, module: str) -> Refused:
+    def _lost_start(self, module: str, way_out: str = "") -> Refused:
         return Refused(
             f"{module}: the factors did not start from those of version {self.version}, so merging them would "
             "erase earlier rounds. The adapter was made afresh from the pulled config, or resumed from an old "
             "checkpoint, or PEFT did not load these factors (it then warns of missing adapter keys). Train again "
-            "from the pulled adapter, loaded with PeftModel.from_pretrained",
+            f"from the pulled adapter, loaded with PeftModel.from_pretrained{way_out}",
             "wrong_start",
         )
 
@@ -319,12 +320,20 @@ class Ancestry:
                 "wrong_start",
             )
 
+    def _check_relearnt(self) -> None:
+        # A trainer that mixes components anew, or trains until many rows are lost, does so in more than a few matrices.
+        if not self._relearnt or self._on_their_side < 3 * self._astray:
+            return
+        if self._most_rows > FEW_ROWS:
+            raise self._lost_start(self._relearnt)
+        if not self.vouched:
+            way_out = ". At so low a rank hard training can mislead: if all was loaded, push with --assume-start"
+            raise self._lost_start(self._relearnt, way_out)
+
     def finish(self) -> None:
         self._check_signs()
         self.check_descent()
-        # A trainer that mixes components anew, or trains until the rows are lost, does so in more than a few matrices.
-        if self._relearnt and self._on_their_side >= 3 * self._astray:
-            raise self._lost_start(self._relearnt)
+        self._check_relearnt()
         if not (self._moved or self.vouched):
             raise Refused(
                 "the adapter did not move from its start, so it would only dilute the other sites' updates. Check "

@@ -1,0 +1,17 @@
+# Very hard training at rank 1 was refused, with no way out
+
+**Found by.** A model-run test of the fixes to starts.
+
+**How it showed.** After 400 steps at 2e-2 from the pulled adapter, round 2's push was refused as made afresh, also with `--assume-start`. 0.5.0 took it.
+
+**Cause.** The rule against [one fresh matrix](one-fresh-matrix.md) expects training that loses its rows to do so in many matrices. With one or two
+rows to a matrix it can happen in a few, and those look just like fresh ones that have learnt their start again.
+
+**Fix.** Where those matrices have rank 1 or 2, the message says so and `--assume-start` overrides the rule. At higher ranks it stands.
+Dropping it at those two ranks would pass 7 more of 120 adapters with a fresh matrix, each of which erases rounds.
+
+**Test.** `test_few_rows_that_hard_training_has_carried_off_may_be_vouched_for` in `tests/arithmetic/test_signs.py`.
+
+**Cost.** Such a push needs the flag, which it did not in 0.5.0. With the flag, one fresh matrix at those ranks is judged as in 0.5.0.
+
+**Still open.** Training that also loses half of a matrix's starting product is refused whatever the site says, as in 0.5.0.
