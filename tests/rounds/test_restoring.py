@@ -134,6 +134,27 @@ def test_a_restore_in_place_lets_no_backup_erase_a_change_until_it_is_made_again
     assert superseding.lacks(early, snapshot(toy), {}) is None
 
 
+OPPOSITES = {
+    "the pin of version 1": lambda view, now: admin.set_pin(view, "m", 1, False, now),
+    "another hold": lambda view, now: admin.set_policy(view, "m", {"hold": False}, now),
+    "another cap of site 'y'": lambda view, now: admin.set_cap(view, "m", "y", None, now),
+}
+
+
+@pytest.mark.parametrize("change", OPPOSITES)
+def test_a_change_that_was_taken_back_excuses_no_loss(change):
+    toy = with_uploads()
+    early = snapshot(toy)
+    assert toy.commit(CHANGES[change](toy.view(), 1))
+    nightly = snapshot(toy)
+    assert toy.commit(OPPOSITES[change](toy.view(), 2))
+    restore_in_place(toy, early)
+    assert superseding.lacks(nightly, snapshot(toy), {}) is None
+    assert toy.commit(CHANGES[change](toy.view(), 3))
+    restore_in_place(toy, early)
+    assert (superseding.lacks(nightly, snapshot(toy), {}) or "").startswith(change)
+
+
 def test_a_restore_is_noticed_after_its_line_has_left_the_log():
     toy = with_uploads()
     early = snapshot(toy)

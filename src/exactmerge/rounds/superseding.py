@@ -77,21 +77,23 @@ def _lacks_of_tokens(was: SavedModel, now: SavedModel, news: Sequence[Action], w
 
 
 def _lacks_of_settings(was: SavedModel, now: SavedModel, news: Sequence[Action]) -> Iterator[str]:
-    """Each must be as it was, or as the admin has set it since."""
+    """Each must be as it was, or as the admin has last set it since."""
     lead = f"{was.name}: "
-    done = {(line.action, _escaped(line.detail).removeprefix(lead)) for line in news if line.detail.startswith(lead)}
+    done = [(line.action, _escaped(line.detail).removeprefix(lead)) for line in news if line.detail.startswith(lead)]
+    pinnings = {detail: action for action, detail in done if action in ("pin", "unpin")}
     for number in sorted(set(was.pins) ^ set(now.pins)):
         action, undone = ("pin", "unpinning") if number in now.pins else ("unpin", "pin")
-        if (action, f"version {number}") not in done:
+        if pinnings.get(f"version {number}") != action:
             yield f"the {undone} of version {number} of model {was.name}"
-    policies = [f", {detail}, " for action, detail in done if action == "set_policy"]
+    policies = [f", {detail}, " for action, detail in reversed(done) if action == "set_policy"]
     for field, value in asdict(now.policy).items():
-        setting = _escaped(f", {field}={value}, ")
-        if value != getattr(was.policy, field) and not any(setting in each for each in policies):
+        last = next((each for each in policies if f", {field}=" in each), "")
+        if value != getattr(was.policy, field) and _escaped(f", {field}={value}, ") not in last:
             yield f"another {field} in the policy of model {was.name}"
+    caps = {detail.rpartition(" at ")[0]: detail for action, detail in done if action == "cap_site"}
     for site, enrolment in was.sites.items():
-        cap = now.sites[site].max_examples
-        if cap != enrolment.max_examples and ("cap_site", _escaped(f"{quote(site)} at {cap}")) not in done:
+        cap, named = now.sites[site].max_examples, _escaped(quote(site))
+        if cap != enrolment.max_examples and caps.get(named) != f"{named} at {cap}":
             yield f"another cap of site {quote(site)} of model {was.name}"
 
 
