@@ -9,9 +9,12 @@ elected in the old ledger, and the third set its own aside and joined them.
 before a growth.
 
 **Fix:** A recovery leaves the id of the ledger that it replaces beside its data. Logs and quorums of such a ledger count as none
-for every member that hears of it.
+for every member that hears of it. At first only a member without a leader asked, so old members that had elected one went on
+beside the recovered ledger for good. A model-run review found that, and now every running member asks.
 
-**Test:** `test_a_recovered_ledger_does_not_give_way_to_the_one_that_it_replaced` in `tests/deploy/test_member_rules.py`.
+**Test:** `test_a_recovered_ledger_does_not_give_way_to_the_one_that_it_replaced` in `tests/deploy/test_member_rules.py`, and
+`test_old_members_that_have_elected_a_leader_give_way_to_the_recovered_ledger` in `tests/ledger/test_waiting.py`. The finder's
+script waited for the earlier wording of the advice to run `--without`; it was rerun with only that text changed.
 
 **Cost:** Hosts of the old ledger that cannot reach the recovered member still elect among themselves. Nodes that have seen the
-new ledger refuse theirs.
+new ledger refuse theirs. Once they reach it, what they took meanwhile is set aside.

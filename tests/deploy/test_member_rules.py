@@ -47,8 +47,7 @@ def starters(standings, order=None, **words):
 
 @pytest.mark.parametrize("names", ["abc", "abcde"])
 def test_in_any_order_of_deciding_a_majority_starts_and_none_that_lacks_the_newest_log(names):
-    orders = list(permutations(names))[:: 1 if len(names) == 3 else 17]
-    for positions, order in product(product([(2, 9), (3, 5), (3, 6)], repeat=len(names)), orders):
+    for positions, order in product(product([(2, 9), (3, 5), (3, 6)], repeat=len(names)), permutations(names)):
         standings = {name: stopped(name, position, names) for name, position in zip(names, positions, strict=True)}
         started = [standings[name].log.position for name in starters(standings, order)]
         assert len(started) > len(names) // 2

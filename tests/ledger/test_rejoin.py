@@ -38,10 +38,15 @@ def scene(tmp_path, request):
         yield scene
 
 
-def test_a_plain_restart_of_one_member_or_of_all_changes_no_membership(scene):
+# After a kill, the machine's memory vouches for a log. Only after a power cut must it be compared with the others.
+either_stop = pytest.mark.parametrize("stop", [Scene.kill, Scene.cut_power])
+
+
+@either_stop
+def test_a_plain_restart_of_one_member_or_of_all_changes_no_membership(scene, stop):
     voters = scene.voters(0)
     for restarted in ([scene.leader()], [0, 1], [0, 1, 2]):
-        scene.kill(*restarted)
+        stop(scene, *restarted)
         scene.start(*restarted)
         scene.write()
         scene.check_whole()
@@ -85,15 +90,16 @@ def test_a_member_rolled_back_to_before_its_last_rejoin_rejoins_again(scene):
     assert read_log(scene.data(0) / "set-aside" / "1").used
 
 
+@either_stop
 @pytest.mark.parametrize("lagging_runs", [False, True])
-def test_a_rolled_back_member_and_a_lagging_one_do_not_outvote_the_only_copy_of_a_write(scene, lagging_runs):
+def test_a_rolled_back_member_and_a_lagging_one_do_not_outvote_the_only_copy_of_a_write(scene, lagging_runs, stop):
     """Plain etcd loses these writes: members 0 and 2 are a majority, and neither has them."""
     scene.copy_disk(0)
     scene.etcd(2).suspend()
     if not lagging_runs:
-        scene.kill(2)
+        stop(scene, 2)
     scene.write(0, 1, count=40, size=500_000)  # More than the sockets to the paused member can hold
-    scene.kill(0, 1)
+    stop(scene, 0, 1)
     scene.roll_back(0)
     scene.etcd(2).resume() if lagging_runs else scene.start(2)
     scene.start(0)
@@ -111,8 +117,19 @@ def test_a_majority_restarts_without_a_member_that_is_gone_for_good(scene):
     assert scene.held_by(0) == sorted(scene.written.values())
 
 
-def test_a_wiped_member_founds_nothing_while_the_others_are_down(scene):
-    scene.kill(1, 2)
+def test_a_majority_reboots_without_a_member_that_is_gone_for_good_on_an_operators_word(scene):
+    scene.cut_power(0, 1, 2)
+    scene.start(0, 1)
+    eventually(lambda: all(scene.said(i, "--without ledger2") for i in (0, 1)))
+    assert not any(map(scene.etcd, range(3)))
+    eventually(lambda: "has a quorum" in scene.go_on_without(0, "ledger2").stderr)
+    scene.write(0, 1)
+    assert scene.held_by(0) == sorted(scene.written.values())
+
+
+@either_stop
+def test_a_wiped_member_founds_nothing_while_the_others_are_down(scene, stop):
+    stop(scene, 1, 2)
     scene.wipe(0)
     scene.start(0)
     eventually(lambda: scene.said(0, "cannot tell whether there is a ledger yet"))

@@ -72,17 +72,26 @@ def test_an_operators_word_does_not_cover_the_member_that_takes_the_seat_next(tm
     assert list(map(seats.is_given_up, members)) == [False, True, False]
 
 
-def test_a_member_of_a_ledger_that_was_recovered_again_rejoins_while_it_runs(scene):
+@pytest.mark.parametrize("marked", [False, True])
+def test_a_member_of_a_ledger_that_was_recovered_again_rejoins_while_it_runs(scene, marked):
+    """A recovery by 0.5.0 left no mark of the ledger that it replaced."""
     scene.check_whole()
     scene.kill(0)
     scene.wipe(1, 2)
     scene.start(1)
-    for _ in range(2):
+    for again in (False, True):
         scene.kill(0)
+        if again and not marked:
+            scene.supervisor(1).suspend()
         scene.start(0, options=["--recover"])
+        if again and not marked:
+            eventually(lambda: sorted(scene.voters(0)) == scene.names[:1])
+            for mark in scene.data(0).glob("etcd/replaced.*"):
+                mark.unlink()
+            scene.supervisor(1).resume()
         eventually(lambda: sorted(scene.voters(0)) == scene.names[:2])
         scene.wait(1)
-    assert scene.said(1, "a quorum that does not list it")
+    assert scene.said(1, "it stops, since" if marked else "a quorum that does not list it")
     scene.start(2)
     scene.check_whole()
 
@@ -334,3 +343,29 @@ def test_a_recovered_ledger_outlasts_a_reboot_and_the_return_of_the_others(scene
     eventually(lambda: scene.said(0, "--without ledger1 ledger2"))
     scene.start(1, 2)
     scene.check_whole()
+
+
+def test_old_members_that_have_elected_a_leader_give_way_to_the_recovered_ledger(scene):
+    scene.check_whole()
+    scene.kill(0, 1, 2)
+    scene.start(0, options=["--recover"])
+    scene.write(0)
+    scene.kill(0)
+    scene.start(1, 2)
+    scene.wait(1, 2)
+    scene.start(0)
+    eventually(lambda: sorted(scene.voters(0)) == scene.names)
+    scene.check_whole()
+
+
+def test_a_live_member_whose_supervisor_is_slow_is_neither_given_up_nor_founded_anew(tmp_path):
+    with Scene(tmp_path, count=1) as scene:
+        scene.start(0)
+        scene.write()
+        scene.supervisor(0).suspend()
+        new = replace_member(scene, 0)
+        assert "answers" in scene.go_on_without(new, *scene.config(new).retired_seats).stderr
+        scene.start(new)
+        eventually(lambda: scene.said(new, "rejoin: it has no log"))
+        scene.supervisor(0).resume()
+        assert scene.held_by(new) == sorted(scene.written.values())

@@ -12,7 +12,7 @@ from pathlib import Path
 from exactmerge import failpoints
 from exactmerge.deploy import member_recovery, processes
 from exactmerge.deploy import member_rules as rules
-from exactmerge.deploy.member_calls import Caller, Calls, Roll, answering
+from exactmerge.deploy.member_calls import Caller, Calls, Roll, accepts_connections, answering
 from exactmerge.deploy.member_config import MemberConfig, etcd_settings, load_member_config, require_etcd
 from exactmerge.deploy.member_data import Data
 from exactmerge.deploy.member_memory import Memory
@@ -56,7 +56,7 @@ async def _go_on_without(config: MemberConfig, names: Sequence[str]) -> list[str
         if await calls.quorum(config.members.values()):
             raise Refused("the ledger has a quorum, so it waits for nobody. Nothing was changed")
         for name, seat in (config.members | config.retired_seats).items():
-            if name in names and await calls.standing(seat):
+            if name in names and await accepts_connections(seat):
                 raise Refused(f"{name} answers, so its log counts; to go on without it, stop it. Nothing was changed")
         told, refusals = [], []
         for name in sorted(config.members.keys() - set(names)):
@@ -163,7 +163,8 @@ class _Supervisor:
             self._seats.given_up -= survey.heard.keys()
             # An etcd that has yet to join an election leaves calls hanging, so founders must not wait on one.
             founding = not survey.silent and not any(each.log.used for each in survey.heard.values())
-            quorum = None if founding else await self._calls.quorum(self._seats.others.values(), survey.is_the_ledger)
+            asked = [seat for name, seat in self._seats.others.items() if not (founding and name in survey.heard)]
+            quorum = await self._calls.quorum(asked, survey.is_the_ledger)
             decision = self._decide(survey, quorum, at_own_seat)
             self._say(f"{decision.start.name.lower()}: {decision.reason}")
             if quorum and decision.start is Start.REJOIN:
@@ -284,11 +285,11 @@ class _Supervisor:
             has_leader = False
             with suppress(CallFailed):
                 has_leader = bool((await self._calls.status(self._config.seat.client_url)).leader)
-            if any(greeted) and (began_alone or not has_leader):
-                survey = await self._survey()
+            survey = await self._survey() if any(greeted) else None
+            if survey and (await self._standing()).log.ledger_id in survey.replaced:
+                return "its ledger has been replaced by a recovery"
+            if survey and (began_alone or not has_leader):
                 own = survey.own.log
-                if (await self._standing()).log.ledger_id in survey.replaced:
-                    return "its ledger has been replaced by a recovery"
                 if survey.is_fork(own):
                     return f"{survey.rivals(own.member_id, own.position)[0]} has a log that knows of other voters"
                 began_alone = began_alone and (own.alone or not own.member_id)

@@ -120,6 +120,20 @@ class Calls:
         return None
 
 
+async def accepts_connections(seat: Seat) -> bool:
+    """Whether its supervisor or its etcd accepts a connection. One that is too busy to answer still does."""
+
+    async def accepts(url: str) -> bool:
+        address = urlsplit(url)
+        with suppress(OSError):
+            _, writer = await asyncio.wait_for(asyncio.open_connection(address.hostname, address.port), CALL_S)
+            writer.close()
+            return True
+        return False
+
+    return any(await asyncio.gather(*map(accepts, msgspec.structs.astuple(seat))))
+
+
 Answer = Callable[[Caller], Awaitable[Any]]
 
 

@@ -6,11 +6,11 @@ etcd cannot be asked, since it answers nothing until it has joined in an electio
 """
 
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 METADATA, ENTRY, STATE, SNAPSHOT = 1, 2, 3, 5  # kinds of record
 MEMBERSHIP = 1  # a kind of entry
@@ -55,12 +55,8 @@ def end_of_log(data: Path, earlier: End | None = None) -> End | None:
     """Reads only what was added since `earlier`."""
     with suppress(OSError, ValueError), max(data.glob("member/wal/*.wal")).open("rb") as file:
         name, found = Path(file.name).name, os.fstat(file.fileno())
-        offset = start = last = (
-            earlier.last_frame if earlier and (earlier.file, earlier.inode) == (name, found.st_ino) else 0
-        )
-        file.seek(offset)
-        while (size := _frame_bytes(file.read(8))) and offset + size <= found.st_size:
-            last, offset = offset, file.seek(offset + size)
+        start = earlier.last_frame if earlier and (earlier.file, earlier.inode) == (name, found.st_ino) else 0
+        last, offset = _last_frame(file, start)
         return end_of_log(data) if offset == start > 0 else End(name, offset, last, found.st_ino)
     return None
 
@@ -74,13 +70,72 @@ def first_index_after(data: Path, end: End) -> int | None:
     return None
 
 
+class _Gist(NamedTuple):
+    """Of a log file, up to and with one record."""
+
+    records: Sequence[bytes] = ()
+    last_frame: int = 0
+    last_record: bytes = b""
+
+
+class LogReader:
+    """Parses each record once. A file holds over a million of them, which take seconds."""
+
+    def __init__(self, data: Path) -> None:
+        self._data = data
+        self._gists: dict[Path, _Gist] = {}
+
+    def read(self) -> Log:
+        files = sorted(self._data.glob("member/wal/*.wal"), reverse=True)
+        self._gists = {file: gist for file, gist in self._gists.items() if file in files}
+        return _log_from(self._data, map(self._telling_records, files))
+
+    def _telling_records(self, path: Path) -> list[bytes]:
+        gist = self._gists.pop(path, _Gist())
+        with path.open("rb") as file:
+            _, end = _last_frame(file, gist.last_frame)
+            added = list(_records(os.pread(file.fileno(), end - gist.last_frame, gist.last_frame)))
+        # A record's checksum covers all before it, so this notices a file that was cut back and written anew.
+        if gist.last_record and (not added or added[0][0] != gist.last_record):
+            return self._telling_records(path)
+        records = [record for record, _ in added]
+        # The last frame may be only partly written, so it is read again.
+        if len(added) > 2:
+            gist = _Gist(_telling([*gist.records, *records[:-1]]), gist.last_frame + added[-3][1], records[-2])
+            records = records[-1:]
+        self._gists[path] = gist
+        return [*gist.records, *records]
+
+
 def read_log(data: Path) -> Log:
+    return LogReader(data).read()
+
+
+def _telling(records: Sequence[bytes]) -> list[bytes]:
+    """Without older states, and with only the first, the last and the changes in membership of the valid entries."""
+    kept: set[int] = set()
+    entries, first_index, has_state = [], 1 << 64, False
+    for at in reversed(range(len(records))):
+        kind = records[at][1]
+        if kind == ENTRY and (index := _number(body := _part(records[at], 3), 3)) < first_index:
+            first_index = index
+            entries.append(at)
+            if _number(body, 1) == MEMBERSHIP:
+                kept.add(at)
+        elif kind in (METADATA, SNAPSHOT) or (kind == STATE and not has_state):
+            has_state |= kind == STATE
+            kept.add(at)
+    return [records[at] for at in sorted({*kept, *entries[:1], *entries[-1:]})]
+
+
+def _log_from(data: Path, files: Iterable[Sequence[bytes]]) -> Log:
+    """`files` gives the records of each, the newest file first."""
     member_id, ledger_id, entry, state, snapshots = 0, 0, None, b"", [(0, 0)]
     changes: list[bytes] = []  # newest first
     first_index, (snapshot_index, voters) = 1 << 64, _newest_snapshot(data)
     try:
-        for file in sorted(data.glob("member/wal/*.wal"), reverse=True):
-            for record, _ in reversed(list(_records(file.read_bytes()))):
+        for records in files:
+            for record in reversed(records):
                 kind, body = record[1], _part(record, 3)
                 if kind == METADATA:
                     member_id, ledger_id = _number(body, 1), _number(body, 2)
@@ -179,6 +234,14 @@ def _newest_snapshot(data: Path) -> tuple[int, set[int]]:
         except (IndexError, OSError):
             continue  # etcd too falls back on an earlier one.
     return 0, set()
+
+
+def _last_frame(file: BinaryIO, offset: int) -> tuple[int, int]:
+    """Where it starts and ends, going on from the frame at `offset`."""
+    last, file_bytes = file.seek(offset), os.fstat(file.fileno()).st_size
+    while (size := _frame_bytes(file.read(8))) and offset + size <= file_bytes:
+        last, offset = offset, file.seek(offset + size)
+    return last, offset
 
 
 def _frame_bytes(header: bytes) -> int:

@@ -17,7 +17,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from exactmerge.deploy.member_config import MemberConfig, Seat
-from exactmerge.deploy.member_log import End, Log, end_of_log, read_log
+from exactmerge.deploy.member_log import End, Log, LogReader, end_of_log
 
 IN_MEMORY = Path("/dev/shm")
 
@@ -49,6 +49,7 @@ class Memory:
         self._path, self._data = note_path(config), data
         self._lock = threading.RLock()
         self._end: End | None = None
+        self._reader = LogReader(data)
         self._read: tuple[object, Log] = (None, Log())
         self._kept = True
         self.note = Note()
@@ -62,7 +63,7 @@ class Memory:
             end = self._end = end_of_log(self._data, self._end if folder == self.note.folder else None)
             state = (folder, end, _identity(self._data / "member/wal" / end.file) if end else ())
             if state != self._read[0] or not self._read[1].member_id:
-                self._read = (state, read_log(self._data))
+                self._read = (state, self._reader.read())
             rolled_back = bool(noted and end and end.place < noted.place)
             same_file = not noted or (end is not None and (end.file != noted.file or end.inode == noted.inode))
             vouched = bool(folder) and folder == self.note.folder and same_file and not rolled_back
@@ -83,6 +84,7 @@ class Memory:
             end = self._end = end_of_log(self._data, self._end)
             if end and (not self.note.end or end.place > self.note.end.place):
                 self._keep(replace(self.note, end=end))
+                self._reader.read()  # so that a look finds little left to parse
 
     def learn(self, seats: dict[str, Seat]) -> None:
         with self._lock:
