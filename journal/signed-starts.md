@@ -107,19 +107,19 @@ These figures leave out the row of 15% more.
 | Largest such move | Least coefficient for the rule on growth | Resumed, refused | Right, refused |
 |---|---|---|---|
 | None | 0.7, as in 0.5.0 | 76 | 60 |
-| 3% | 0.7 | 102 | 64 |
-| **3%, of which 1.4% along B** | **0.7** | **102** | **60** |
+| **3%** | **0.7** | **102** | **64** |
+| 3%, of which 1.4% along B | 0.7 | 102 | 60 |
 | 3% | 0.95 | 102 | 55 |
 | 3% | 1.05, which passes a B that holds the last one plus unrelated noise | 102 | 50 |
 | 7.5% | 0.95 | 128 | 71 |
 
-0.95 looked free, and [was not](bugs/resumed-at-rank-0-now-passes.md). The bound of 1.4% is fitted to these cases, so that no more right ones are refused
+0.95 looked free, and [was not](bugs/resumed-at-rank-0-now-passes.md). The bound of 1.4% was fitted to these cases, so that no more right ones would be refused
 than in 0.5.0: those resumed for 10% more gain up to 1.2%, and a step added to 60 gains 1.5%. It spares 4 right ones, and passes 21 of the 64 that
-were resumed for 15% more, which are refused without it and which 0.5.0 passed too.
+were resumed for 15% more, which are refused without it and which 0.5.0 passed too. It was dropped: a refusal can be overridden, and a wrong merge cannot be seen.
 
 ## Still open
 
-- At rank 0 without a Learner: a checkpoint whose further steps move B by under 0.15%, or by 1.4% to 15%, or that is older than the site's last upload.
+- At rank 0 without a Learner: a checkpoint whose further steps move B by under 0.15%, or by 3% to 15%, or that is older than the site's last upload.
   And a fresh adapter from the same seed that is trained much longer than the last is refused until it is vouched for.
 - Above rank 0: an adapter of under about 30 components in all, or a checkpoint whose start is gone and whose rows have been turned far.
 - [An extra that was rounded to 16 bits](bugs/extra-cast-erases-rounds.md), where training makes up for the rounding.

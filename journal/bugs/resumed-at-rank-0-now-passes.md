@@ -12,7 +12,7 @@ had been trained on for longer than its first run. The base holds the update alr
 **Test.** `test_at_rank_0_a_resumed_checkpoint_shows_though_training_has_taken_part_of_it_back` in `tests/arithmetic/test_signs.py`.
 An assertion there that such an adapter passes is gone.
 
-**Cost.** 9 of 384 right adapters need `--assume-start` again, as in 0.5.0. To keep the total at that release's 60, the rule for a schedule's last
-steps now ends at a gain of 1.4%. [signed-starts.md](../signed-starts.md) says what that lets through.
+**Cost.** 9 of 384 right adapters need `--assume-start` again, as in 0.5.0. With the rule for a schedule's last steps, the total is 64, against that
+release's 60. [signed-starts.md](../signed-starts.md) says why a bound that spares those 4 was dropped.
 
 **Still open.** As in 0.5.0, a checkpoint passes if training has taken back more than 30% of its B, or has grown it by under 15% and not by a schedule's last steps.

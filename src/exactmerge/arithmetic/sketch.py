@@ -13,8 +13,8 @@ LEAST_COSINE = 0.4
 LEAST_HELD, LEAST_GROWTH = 0.7, 1.15  # of the last B: its coefficient in the new one, and the ratio of their norms
 # The last steps of a schedule move B little, and onward. The same training again moves it as little, but sideways.
 FEW_STEPS, LEAST_ONWARD = 0.03, 0.3  # the move, relative to the last B, and its cosine with that
-# Along the last B. At a very low rate the same training again gains up to 0.001, and a step added to 60 gains 0.015.
-LEAST_GAIN, MOST_GAIN = 0.0015, 0.014
+# Along the last B. At a very low rate the same training again gains up to 0.001.
+LEAST_GAIN = 0.0015
 
 
 def _spread(factor: Array, count: int) -> Array:
@@ -37,7 +37,7 @@ def _goes_on(b: Array, last: Array) -> bool:
     size, move = np.linalg.norm(last), np.linalg.norm(b - last)
     if move <= FEW_STEPS * size:
         least = max(LEAST_ONWARD * move, LEAST_GAIN * size)
-        return bool(size * least < np.vdot(b - last, last) < MOST_GAIN * size**2)
+        return bool(size * least < np.vdot(b - last, last))
     return bool(np.vdot(b, last) >= LEAST_HELD * size**2 and np.linalg.norm(b) >= LEAST_GROWTH * size)
 
 
