@@ -20,11 +20,12 @@ the push is refused only if all of these hold:
 
 - Its `README.md` or MLX config names the workspace's base.
 - No base with the same matrices was read before. The pull hashes them, so that a repeated pull changes nothing.
-- The pulled adapter was read. At rank 0 there is none, and an earlier base must have been.
+- An earlier base was read, and so was the pulled adapter if there is one. At first the adapter was enough, which
+  [refused a trainer with a read-only base](bugs/read-only-base-refused.md).
 
 We expected a round whose whole update fits into the adapter to leave the base as it was, so that keeping it in memory would be
 right. It does not: the head's rounding goes into the base. On a matrix of 96 by 96, one such round changed 3% of the entries and
 0.3% of the norm, a tenth of what it had taught. A stale copy of the folder was already refused for that, and now this is too.
 
-A wrong refusal needs a trainer whose reads are not noted, and another reader whose reads are: of the adapter alone or, at
-rank 0, of an earlier base. `--assume-start` overrides it.
+A wrong refusal needs a trainer whose reads are not noted, and another reader of an earlier base whose reads are.
+ `--assume-start` overrides it.

@@ -1,6 +1,7 @@
 """Every base has the same path, and an adapter that was trained on an earlier one is still refused."""
 
 import os
+from unittest import mock
 
 import pytest
 
@@ -63,6 +64,51 @@ def test_a_trainer_whose_reads_are_not_noted_is_not_refused(federation):
     federation.advance()
     site = federation.site()
     assert site.push(train_unnoticed(federation, site.pull(rank=4)), examples=1).round == 2
+
+
+def test_a_trainer_that_sees_only_the_base_through_such_a_mount_is_not_refused(federation):
+    site = federation.site()
+    for _ in range(2):
+        federation.advance()
+        assert site.push(trained_through_the_path(federation, site.pull(rank=4)), examples=1)
+
+
+def test_a_pull_works_where_times_cannot_be_set(federation, monkeypatch):
+    real = os.utime
+
+    def utime(path, *given, **named):
+        return mock.Mock(side_effect=PermissionError)() if given or "ns" in named else real(path, **named)
+
+    site = federation.site()
+    with monkeypatch.context() as share:
+        share.setattr(os, "utime", utime)
+        start = site.pull(rank=4)
+    assert site.push(trained_through_the_path(federation, start), examples=1)
+
+
+@pytest.mark.parametrize("leaves_links", [False, True])
+def test_weights_that_were_removed_to_make_room_may_have_been_loaded(federation, leaves_links):
+    site = federation.site()
+    weights(site.pull(rank=4).base)
+    federation.advance()
+    weights((start := site.pull(rank=4)).base)
+    trained = trained_through_the_path(federation, start)
+    for path in list(start.base.glob("*.safetensors")):
+        path.unlink()
+        if leaves_links:
+            path.symlink_to("wiped")
+    site.pull(rank=4)
+    assert site.push(trained, examples=1).round == 2
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="it looks like a trainer that keeps the first base in memory")
+def test_one_read_on_the_host_does_not_bar_a_trainer_whose_reads_are_not_noted(federation):
+    site = federation.site()
+    weights(site.pull(rank=0).base)
+    for _ in range(2):
+        federation.advance()
+        start = site.pull(rank=0)
+    assert site.push(trained_through_the_path(federation, start), examples=1)
 
 
 @pytest.mark.xfail(strict=True, reason="PEFT saves only the base's path, so without access times nothing tells")

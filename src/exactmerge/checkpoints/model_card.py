@@ -119,7 +119,7 @@ def check_not_loaded_from(adapter: Path, pulled: Path) -> None:
             f"the adapter's {source} shows that it was trained on {quote(name, 300)}, but nothing has read the weights "
             "there since a pull changed them, so it was trained on an earlier base. Load the base again after each "
             "pull, let no pull run between loading the base and the adapter, and train again. Only if the trainer did "
-            "load this pull's base, push with --assume-start",
+            "load this pull's base, as through a read-only mount, push with --assume-start",
             "wrong_start",
         )
 

@@ -1,9 +1,10 @@
 """Tells whether a start's base was ever loaded. Every base has the same path, so no adapter names its version.
 
 A pull dates the last access to each file of weights before its last change, and the kernel moves that date at the first
-read. Not every mount does, so an unread base counts against a push only beside a file that does show a read.
+read. Not every mount does, so an unread base counts against a push only if an earlier one did show a read.
 """
 
+import contextlib
 import os
 from pathlib import Path
 
@@ -20,8 +21,11 @@ def _weights(folder: Path) -> list[Path]:
 
 
 def _was_read(folder: Path) -> bool | None:
-    """None if it has no weights."""
-    states = [path.stat() for path in _weights(folder)]
+    """None if its weights are gone."""
+    try:
+        states = [path.stat() for path in _weights(folder)]
+    except OSError:
+        return None
     return any(state.st_atime_ns != state.st_mtime_ns - UNREAD_NS for state in states) if states else None
 
 
@@ -33,17 +37,19 @@ class Reads(Struct, frozen=True):
 
     def followed_by(self, start: Path, following: Path, base: str) -> "Reads":
         """Marks the files of the following start, whose base has this digest."""
-        is_loaded = self.base and _was_read(start / BASE) and self.base not in self.loaded
+        if (was_read := _was_read(start / BASE)) is None:  # It was deleted to make room.
+            was_read = base == self.base or _was_read(start / ADAPTER)
+        is_loaded = self.base and was_read and self.base not in self.loaded
         # A pull that brings the same base again must not hide that the adapter was loaded without it.
         shows_read = base == self.base and _was_read(start / ADAPTER)
         for path in (*_weights(following / BASE), *(() if shows_read else _weights(following / ADAPTER))):
             changed_ns = path.stat().st_mtime_ns
-            os.utime(path, ns=(changed_ns - UNREAD_NS, changed_ns))
+            with contextlib.suppress(OSError):  # Some shares let no one set times. Without the mark it counts as read.
+                os.utime(path, ns=(changed_ns - UNREAD_NS, changed_ns))
         return Reads(base, (*self.loaded, self.base)[-BASES_KEPT:] if is_loaded else self.loaded)
 
     def show_unloaded(self, start: Path) -> bool:
         """Whether a model that was loaded through the workspace's path must have had another base."""
         if not self.base or self.base in self.loaded or _was_read(start / BASE) is not False:
             return False
-        adapter_was_read = _was_read(start / ADAPTER)
-        return bool(self.loaded) if adapter_was_read is None else adapter_was_read
+        return bool(self.loaded) and _was_read(start / ADAPTER) is not False
