@@ -3,10 +3,12 @@
 import json
 import shutil
 import ssl
+from unittest import mock
 
 import pytest
 
 from exactmerge import Refused
+from exactmerge.client.http.attempt import Attempt
 from exactmerge.train import Round, privacy, steps
 from tests.train.federation import train
 from tests.train.test_command import after_each_push, command
@@ -128,3 +130,15 @@ def test_a_round_that_was_never_accepted_stays_spent_on_another_machine(command,
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other machine"))
     assert "an old copy" in command(*PRIVATE, folder="backup")[2]
     assert "has pushed before" in command(*PRIVATE, folder="empty")[2]
+
+
+def test_the_count_of_records_stays_at_the_site_until_it_is_charged(federation, command, monkeypatch):
+    monkeypatch.setattr(privacy.random.SystemRandom, "normalvariate", lambda *_: 7919)
+    asked, real = [], Attempt.read
+    monkeypatch.setattr(
+        Attempt, "read", lambda self, *words, **more: (asked.append(words), real(self, *words, **more))[1]
+    )
+    monkeypatch.setattr(privacy, "train", mock.Mock(side_effect=Refused("killed in its first round")))
+    assert "killed" in command(*PRIVATE[:-2])[2]
+    assert any("/charge" in str(words) for words in asked)
+    assert not any("=7919" in str(words) for words in asked)

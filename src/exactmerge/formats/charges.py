@@ -4,6 +4,10 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from exactmerge.errors import Refused
+
+TIMES_MEDIAN = 100
+
 Random = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
 Positive = Annotated[int, Meta(ge=1, le=1 << 40)]
 
@@ -18,5 +22,24 @@ class Charge(Struct, frozen=True):
 
 
 class Standing(Struct, frozen=True):
-    examples: int  # those that the site asked about, or its cap if that is lower
+    """The site judges its claim itself: its count of records must not leave it before that is paid for."""
+
+    cap: int | None
+    most: int | None  # that it may claim if it has no cap
     charge: Charge | None  # its last
+
+    def claim(self, examples: int) -> int:
+        if self.cap:
+            return min(examples, self.cap)
+        check_not_dominant(examples, self.most)
+        return examples
+
+
+def check_not_dominant(examples: int, most: int | None) -> None:
+    if most is not None and examples > most:
+        raise Refused(
+            f"the upload claims {examples:,} examples: going by the last round, that is over half of the weight and "
+            f"over {TIMES_MEDIAN} times the median claim. If it is right, ask the admin for a cap that covers it "
+            "(`exactmerge site cap`)",
+            "dominant_site",
+        )

@@ -13,11 +13,9 @@ from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
 
 
-def standing(model: Model, site: str, examples: int) -> Standing:
-    """Refuses a claim that the upload would be refused for, while that still costs the site nothing."""
-    examples = min(examples, obstacles.cap_of(model, site) or examples)
-    obstacles.check_claim(model, site, examples)
-    return Standing(examples, refusals.of(model, site).charge)
+def standing(model: Model, site: str) -> Standing:
+    cap = obstacles.cap_of(model, site) or None
+    return Standing(cap, None if cap else obstacles.most_uncapped(model, site), refusals.of(model, site).charge)
 
 
 def note(view: View, model: Model, site: str, charge: Charge) -> Transaction | None:

@@ -11,13 +11,13 @@ from itertools import islice
 import numpy as np
 
 from exactmerge.errors import Refused, quote
+from exactmerge.formats.charges import TIMES_MEDIAN, check_not_dominant
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.review import Obstacle
 from exactmerge.rounds.facts import Claims, Precedent
 from exactmerge.rounds.view import Model
 
 MIN_SITES = 3  # With two, each can work out the other's update. Three can still give one away: see exposure.py.
-TIMES_MEDIAN = 100
 NAMED = 10  # sites in a message
 
 
@@ -68,7 +68,12 @@ def claims_of(uploads: Sequence[Receipt]) -> Claims:
 
 
 def _dominates(claim: int, others: Sequence[int]) -> bool:
-    return claim > sum(others) and claim > TIMES_MEDIAN * statistics.median_low([claim, *others])
+    return bool(others) and claim > _most_beside(others)
+
+
+def _most_beside(others: Sequence[int]) -> int:
+    total = sum(others)
+    return max(total, TIMES_MEDIAN * statistics.median_low([*others, total]))
 
 
 def precedent_after_discard(model: Model) -> Precedent | None:
@@ -85,25 +90,25 @@ def _is_dominant(model: Model, top: Receipt, others: Sequence[Receipt]) -> bool:
     return not cap_of(model, top.site) and _dominates(top.examples, [receipt.examples for receipt in others])
 
 
+def most_uncapped(model: Model, site: str) -> int | None:
+    """A larger claim would have held up the last round, and so would this one. None if no claim would."""
+    last, entry = model.round.precedent, model.entries.get(site)
+    if last is None:
+        return None
+    own = entry.examples if entry and entry.round == last.round and not model.is_set_aside(site) else 0
+    if last.claims.total <= own:
+        return None
+    so_far = [receipt.examples for receipt in model.counted]
+    return max(TIMES_MEDIAN * last.claims.median, last.claims.total - own, _most_beside(so_far) if so_far else 0)
+
+
 def check_claim(model: Model, site: str, examples: int) -> None:
-    """Refuses a claim over the site's cap, and one that would have held up the last round and so would this one."""
+    """Refuses a claim over the site's cap, or a dominant one if it has none."""
     if cap := cap_of(model, site):
         if examples > cap:
             raise Refused(f"the upload claims {examples} examples and this site may claim {cap} (max_examples)")
-        return
-    last = model.round.precedent
-    if last is None or examples <= TIMES_MEDIAN * last.claims.median:
-        return
-    entry = model.entries.get(site)
-    own = entry.examples if entry and entry.round == last.round and not model.is_set_aside(site) else 0
-    so_far = [receipt.examples for receipt in model.counted]
-    if 0 < last.claims.total - own < examples and (not so_far or _dominates(examples, so_far)):
-        raise Refused(
-            f"the upload claims {examples:,} examples: going by the last round, that is over half of the weight and "
-            f"over {TIMES_MEDIAN} times the median claim. If it is right, ask the admin for a cap that covers it "
-            "(`exactmerge site cap`)",
-            "dominant_site",
-        )
+    elif (last := model.round.precedent) and examples > TIMES_MEDIAN * last.claims.median:
+        check_not_dominant(examples, most_uncapped(model, site))
 
 
 def _too_few(model: Model, least: int) -> Obstacle:

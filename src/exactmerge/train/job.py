@@ -125,8 +125,8 @@ class Job:
     def _latest(self) -> Latest:
         return self._group.lead("latest", lambda: patiently(self._site.latest))
 
-    def _standing(self, examples: int = 1) -> Standing:
-        return self._group.lead("standing", lambda: payments.standing(self._site, examples))
+    def _standing(self) -> Standing:
+        return self._group.lead("standing", lambda: payments.standing(self._site))
 
     def _read(self) -> None:
         for source in filter(None, (self._source, self._held_out)):
@@ -169,7 +169,7 @@ class Job:
         planned = int(min(budget.plan.steps, self._steps_that_fit(budget.goal.batch_size)))
         one_pass = math.ceil(budget.records / budget.goal.batch_size)
         wanted = _weight(budget.records, planned, min(budget.goal.steps or one_pass, one_pass))
-        if (examples := self._standing(wanted).examples) < wanted:
+        if (examples := self._standing().claim(wanted)) < wanted:
             log.warning("round %d: its cap lets this site claim %d examples of %d", round.number, examples, wanted)
         log.info("round %d: training privately for %d steps", round.number, planned)
         drawn = privacy.poisson_batches(self._pieces, budget.plan.rate, self._group)
@@ -183,7 +183,7 @@ class Job:
                 round.number,
             )
             return _result(round, loss, 0, batches.taken, False)
-        examples = self._standing(wanted).examples  # The admin may have changed the cap meanwhile.
+        examples = self._standing().claim(wanted)  # The admin may have changed the cap meanwhile.
         self._budget = paid = self._group.lead("charge", lambda: privacy.charge(self._budget_path, budget))
         self._group.lead("charge", lambda: payments.tell(self._site, paid.id, len(paid.rounds), round.number))
         metrics = {EPSILON: paid.spent(), PRIVATE_ROUNDS: len(paid.rounds)}

@@ -10,8 +10,8 @@ from exactmerge.formats.review import PRIVATE_ROUNDS
 from exactmerge.train.patience import patiently
 
 
-def standing(site: Site, examples: int) -> Standing:
-    path = route("models", site.model, "charge", examples=examples)
+def standing(site: Site) -> Standing:
+    path = route("models", site.model, "charge")
     return patiently(lambda: site.run(site.transport.get(path, Standing)))
 
 

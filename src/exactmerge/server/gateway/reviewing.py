@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from exactmerge import limits
 from exactmerge.errors import Refused
 from exactmerge.formats import api
-from exactmerge.formats.charges import Charge, Positive, Standing
+from exactmerge.formats.charges import Charge, Standing
 from exactmerge.formats.manifest import Receipts
 from exactmerge.formats.names import SiteName, check_site_name
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, metrics_csv
@@ -50,10 +50,6 @@ class EndingQuery(ExpectingQuery):
 
 class SiteQuery(Struct):
     site: str | None = None
-
-
-class ClaimQuery(Struct):
-    examples: Positive = 1
 
 
 async def _closed(call: Call, number: int, wait_s: float) -> api.Closed:
@@ -203,10 +199,10 @@ async def list_refusals(call: Call) -> list[Refusal]:
     return refusals.newest(call.model) if site is None else list(refusals.of(call.model, site).recent)
 
 
-@routes.add("GET", MODEL + "/charge", Access.SITE, query=ClaimQuery, answer=Standing)
+@routes.add("GET", MODEL + "/charge", Access.SITE, answer=Standing)
 async def last_charge(call: Call) -> Standing:
-    """The last round that this site paid for from a privacy budget, and how many of `examples` it may claim."""
-    return charges.standing(call.model, call.site or "", call.query(ClaimQuery).examples)
+    """The last round that this site paid for from a privacy budget, and how many examples it may claim."""
+    return charges.standing(call.model, call.site or "")
 
 
 @routes.add("PUT", MODEL + "/charge", Access.SITE, body=Charge)
