@@ -9,6 +9,7 @@ from unittest import mock
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 from opacus import GradSampleModule
 from peft import AutoPeftModelForCausalLM
 from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
@@ -322,6 +323,21 @@ def test_a_round_that_has_lost_the_sites_upload_is_trained_again(federation, mon
     monkeypatch.setattr(learner.site, "wait", wait)
     assert next(rounds).number == 1
     assert waits and not first.counted
+
+
+@pytest.mark.parametrize("restored_to", [0, 1])
+def test_a_missed_round_is_not_waited_for_after_a_restore(federation, monkeypatch, restored_to):
+    learner = federation.learner("site", rank=2)
+    latest = learner.site.latest()
+    restored, answers = replace(latest, version=restored_to), [replace(latest, version=1, open=False)]
+
+    def wait(after, timeout=None):
+        assert waits.pop(), "no version will come"
+
+    waits = [False, True]
+    monkeypatch.setattr(learner.site, "latest", lambda: answers.pop() if answers else restored)
+    monkeypatch.setattr(learner.site, "wait", wait)
+    assert learner._next_open(2, None) == restored
 
 
 def test_a_duplicate_that_the_cluster_knows_nothing_of_is_raised(federation, monkeypatch):

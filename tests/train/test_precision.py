@@ -4,7 +4,7 @@ import copy
 
 import pytest
 import torch
-from transformers import AutoModelForCausalLM
+from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
 
 from exactmerge import Refused
 from exactmerge.train import privacy, steps
@@ -107,3 +107,13 @@ def test_extras_that_were_trained_in_16_bits_all_the_same_are_refused(cluster, t
     torch.optim.Adam(learner.live.trained(), 1e-2).step()
     with pytest.raises(Refused, match="cast to 16 bits"):
         round.push(1)
+
+
+@pytest.mark.parametrize("call", ["evaluate", "predict"])
+def test_an_evaluation_in_16_bits_is_undone_before_the_model_is_wrapped_to_train(cluster, tiny_model, tmp_path, call):
+    learner = Federation(cluster, tmp_path, tiny_model("llama", "bfloat16"), extras=["norm"]).learner("site", rank=2)
+    round, data = next(learner.rounds()), [{"input_ids": TOKENS[0], "labels": TOKENS[0]}] * 2
+    before = [parameter.detach().clone() for parameter in learner.live.trained()]
+    arguments = TrainingArguments(tmp_path, use_cpu=True, bf16_full_eval=True, prediction_loss_only=True)
+    getattr(Trainer(round.model, arguments, callbacks=[round.callback()]), call)(data)
+    torch.testing.assert_close(learner.live.trained(), before, rtol=0, atol=0)

@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 import transformers
-from tokenizers import Tokenizer, models, normalizers
+from tokenizers import Tokenizer, models, normalizers, pre_tokenizers
 
 from exactmerge import Refused
 from exactmerge.checkpoints.tokenizer import check_tokenizer
@@ -109,3 +109,18 @@ def test_a_trainer_with_another_end_token_is_refused_before_its_first_step(feder
         with pytest.raises(Refused, match="eos_token is '<unk>'"):
             trainer.train()
         assert trainer.state.global_step == 0
+
+
+@pytest.mark.parametrize("published", [False, True])
+def test_a_site_may_add_a_space_before_its_texts_but_not_drop_the_models(tmp_path, published):
+    pieces = ["<s>", "<pad>", "</s>", "<unk>", "<mask>", *sorted(pre_tokenizers.ByteLevel.alphabet())]
+    vocabulary = {piece: number for number, piece in enumerate(pieces)}
+    for name, spaced in (("base", published), ("saved", not published)):
+        tokenizer = transformers.RobertaTokenizer(vocab=vocabulary, merges=[], add_prefix_space=spaced)
+        tokenizer.save_pretrained(tmp_path / name)
+    for check in (
+        lambda: check_tokenizer(tmp_path / "saved", tmp_path / "base"),
+        lambda: Setup(None, tmp_path / "base").check_other(tokenizer),
+    ):
+        with pytest.raises(Refused, match="splits") if published else contextlib.nullcontext():
+            check()

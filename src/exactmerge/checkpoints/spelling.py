@@ -52,8 +52,27 @@ def splitting(saved: Mapping[str, Any]) -> dict[str, Any]:
     return steps | {"added_tokens": [token for token in saved.get("added_tokens", ()) if not token.get("special")]}
 
 
+def _spaced(step: Any) -> bool:
+    """Whether this first split of bytes, or one inside it, puts a space before the text."""
+    if not step:
+        return False
+    inner = any(map(_spaced, step.get("pretokenizers", ())))
+    return inner or (step.get("type") == "ByteLevel" and bool(step.get("add_prefix_space")))
+
+
+def _without_space(step: Any) -> Any:
+    if step and "pretokenizers" in step:
+        return step | {"pretokenizers": list(map(_without_space, step["pretokenizers"]))}
+    return step | {"add_prefix_space": False} if _spaced(step) else step
+
+
 def split_otherwise(one: Mapping[str, Any], other: Mapping[str, Any]) -> str | None:
-    """A text that these two `splitting`s make different tokens of. Every word of the vocabulary is tried."""
+    """A text that a site's `splitting` and the model's make different tokens of. Every word of the vocabulary is tried.
+
+    A site may put a space before its texts, as a tagger does for words that are already split.
+    """
+    if not _spaced(other["pre_tokenizer"]):
+        one = {**one, "pre_tokenizer": _without_space(one["pre_tokenizer"])}
     if all(one[part] == other[part] for part in (*STEPS, "added_tokens")):
         return None
     from tokenizers import Tokenizer

@@ -25,14 +25,25 @@ class Timed(Protocol):
 class RoundCallback(TrainerCallback):
     def __init__(self, round: Timed, undo_casts: Callable[[], None], check_setup: Callable[[Any], None]) -> None:
         self._round, self._undo_casts, self._check_setup = round, undo_casts, check_setup
-        self._shuffled, self._late = True, False
+        self._shuffled, self._late, self._training = True, False, False
 
     def on_init_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
         """TRL has just cast a quantized model's adapter, and the model is not yet wrapped for several processes."""
         self._undo_casts()
 
+    def on_evaluate(self, args: Any, state: TrainerState, control: TrainerControl, *_: Any, **given: Any) -> None:
+        """Outside `train`, a Trainer may have cast the model for this, and the next `train` would wrap it as it is."""
+        if not self._training:
+            self._undo_casts()
+
+    on_predict = on_evaluate
+
+    def on_train_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
+        self._training = False
+
     def on_train_begin(self, args: Any, state: TrainerState, control: TrainerControl, **given: Any) -> None:
         """Each round's Trainer has the same seed, so one that stops early would always see the same records."""
+        self._training = True
         self._check_setup(given.get("processing_class"))
         seed = args.seed if args.data_seed is None else args.data_seed
         seed = (seed + (self._round.number - 1) * SEEDS_A_ROUND) % 2**32

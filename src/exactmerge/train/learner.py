@@ -259,6 +259,8 @@ class Learner:
         while True:
             latest = patiently(self.site.latest)
             self._check_model(latest.model_id)
+            if not latest.open or latest.version + 1 != left_out:
+                left_out = 0  # If that round is ever open again, a restore has made it so.
             # The cluster knows what this site has pushed, so a restart needs no record of its own.
             last_round = max(left_out, last_pushed(latest), latest.version if latest.open else latest.version + 1)
             if until is not None and last_round >= until:
