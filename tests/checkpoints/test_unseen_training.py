@@ -216,3 +216,27 @@ def test_a_square_conv1d_before_a_linear_layer_is_not_merged_transposed(tmp_path
     nudge(model).save_pretrained(tmp_path / "trained")
     with pytest.raises(Refused):
         read(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("extra", "option", "of_text"),
+    [
+        ("merger", {"modules_to_save": ["merger"]}, False),
+        ("bias", {"bias": "all"}, False),
+        ("post_attention_layernorm", {"modules_to_save": ["post_attention_layernorm"]}, True),
+        ("lm_head", {"modules_to_save": ["lm_head"]}, True),
+    ],
+)
+def test_the_text_model_of_one_that_also_sees_owes_only_its_own_extras(tmp_path, extra, option, of_text):
+    layers = {"layer_types": ["full_attention"] * 2, "tie_word_embeddings": False}
+    saved_base(tmp_path, "Qwen3_5ForConditionalGeneration", text_config=layers, tie_word_embeddings=False)
+    text_model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "base")
+    model = get_peft_model(text_model, LoraConfig(r=4, target_modules=["q_proj"]))
+    nudge(model).save_pretrained(tmp_path / "trained")
+    config = tmp_path / "trained/adapter_config.json"
+    config.write_text(json.dumps(json.loads(config.read_text()) | option))
+    if of_text:
+        with pytest.raises(Refused, match=f"{extra}.* was trained"):
+            read(tmp_path, ["q_proj"], [extra])
+    else:
+        assert len(read(tmp_path, ["q_proj"], [extra])) == 2

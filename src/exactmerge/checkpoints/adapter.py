@@ -76,7 +76,7 @@ def read_adapter(
             "that file was itself begun afresh on this pull, push with --assume-start",
             "wrong_start",
         )
-    names, path = Names(layout), _checked_weights(folder)
+    names, path = Names(layout), checked_weights(folder)
     file = mlx.MlxFile(path, names) if options.from_mlx else TensorFile(path)
     pairs, copies = _sort_tensors(file, names)
     if options.from_mlx:
@@ -87,7 +87,7 @@ def read_adapter(
     for matrix, (b, a, factor_scale) in _scaled_factors(file, pairs, layout, options).items():
         records[matrix] = Factors(b, a, factor_scale, stamp.start_rank(layout, matrix) if stamp else 0)
     check_orientation(options, layout, pairs)
-    if any(pair.module == layout.matrices[matrix].alias for matrix, pair in pairs.items()):
+    if text_only := any(pair.module == layout.matrices[matrix].alias for matrix, pair in pairs.items()):
         learnt = [matrix for matrix in learnt if layout.matrices[matrix].alias]  # The text model has no other layers.
     # Before the copies: those of an adapter from another version differ too, but that is not the cause.
     found = Stamp.parse(options.revision) if stamp else None
@@ -107,7 +107,8 @@ def read_adapter(
                 f"{quote(_clean(changed[0]))} differs from the base: the site trained on another base, or changed a "
                 "tensor that is not among the model's extras"
             )
-    check_nothing_dropped(options, layout, {*pairs, *(names.matrices[key] for key in copies if names.is_whole(key))})
+    saved = {*pairs, *(names.matrices[key] for key in copies if names.is_whole(key))}
+    check_nothing_dropped(options, layout, saved, text_only)
     if not assume_start:
         _check_began_at_zero(records, layout, base_matrix)
     return Adapter(records, stamped)
@@ -129,7 +130,7 @@ def _whole_change(
     return whole_factors(spec, trained, start, assume_start)
 
 
-def _checked_weights(folder: Path) -> Path:
+def checked_weights(folder: Path) -> Path:
     if not (path := weights_path(folder)).exists():
         if (folder / ADAPTER_PICKLE).exists():
             raise Refused(

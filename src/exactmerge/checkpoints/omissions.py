@@ -15,15 +15,18 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout
 
 
-def check_nothing_dropped(options: Options, layout: Layout, saved: Collection[int]) -> None:
+def check_nothing_dropped(options: Options, layout: Layout, saved: Collection[int], text_only: bool) -> None:
     """Refuse a file that has none of a kind of tensor which its config trained. `saved` are the matrices that it has.
 
-    A part of a kind may be missing, since a site's class need not have all of the model's modules.
+    A part of a kind may be missing, since a site's class need not have all of the model's modules. With
+    `text_only`, that class is the text model of one that also sees or hears, and may have none of a kind.
     """
     adapted = {f"{layout.matrices[matrix].module}.{BIAS}" for matrix in saved}
     targets = options.target_modules if isinstance(options.target_modules, list) else []
     trained: dict[str, list[int]] = {"modules_to_save": [], "bias": [], "target_modules": []}
     for matrix, spec in enumerate(layout.matrices):
+        if text_only and not (spec.alias or within(spec.module, ["lm_head"])):  # The head has one name in both.
+            continue
         if spec.whole and within(spec.module, options.modules_to_save or ()):
             trained["modules_to_save"].append(matrix)
         elif spec.whole and ends_in(spec.module, BIAS):
