@@ -4,16 +4,17 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from blake3 import blake3
 from msgspec import Struct
 
-from exactmerge.checkpoints.adapter import weights_path
+from exactmerge.checkpoints.adapter import checked_weights
 from exactmerge.checkpoints.starting import ADAPTER_CONFIG
 from exactmerge.client import files
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, encode
-from exactmerge.formats.pack import digest
 
 PUSHES_KEPT = 256
+BLOCK_BYTES = 1 << 20
 
 
 class Pushed(Struct, frozen=True):
@@ -29,9 +30,14 @@ class _Record(Document, frozen=True):
 
 
 def saved_digest(adapter: Path) -> str | None:
-    """None if the folder holds no adapter, which reading it will explain."""
+    """None if the folder holds no adapter or one that is too large, which reading it will explain."""
     with suppress(OSError, Refused):
-        return digest(files.read_whole(weights_path(adapter)), files.read_whole(adapter / ADAPTER_CONFIG))
+        hasher = blake3()
+        for path in (checked_weights(adapter), adapter / ADAPTER_CONFIG):
+            with path.open("rb") as file:
+                while block := file.read(BLOCK_BYTES):
+                    hasher.update(block)
+        return hasher.hexdigest()
     return None
 
 
