@@ -222,3 +222,18 @@ def test_a_model_is_still_known_to_be_behind_after_the_folder_was_used_for_anoth
     with pytest.raises(Unavailable) as raised:
         site.latest()
     assert raised.value.code == "behind"
+
+
+@pytest.mark.parametrize("pulled", [True, False])
+def test_another_model_never_sweeps_an_upload_that_an_earlier_release_kept(federation, pulled):
+    site = federation.site()
+    receipt = site.push(federation.train(site.pull(rank=4)), examples=1)
+    workspace = site.workspace
+    kept(site)[0].rename(workspace.outbox.folder / f"1.{receipt.upload}")
+    if not pulled:  # as a Learner's folder is
+        (workspace.folder / ".exactmerge/current").unlink()
+    for _ in range(2):
+        workspace.turn_to("f" * 64, "other")
+        workspace.outbox.discard_published("other", 5)
+    site.latest()
+    assert workspace.outbox.read(1, receipt.upload)

@@ -80,12 +80,15 @@ class Workspace:
     def turn_to(self, origin: str, model_id: str) -> None:
         """Make this the folder's model. What another one has shown and been sent is kept for its return."""
         with files.locked(self._private / "history.lock"):
-            last = self.history()
-            if last.origin in (origin, None):
+            last, held = self.history(), self.stamp()
+            # Uploads that name no model are the pulled one's. With no pull, only a folder's sole model may have them.
+            if held:
+                self.outbox.adopt(held.model_id)
+            elif last.origin in (origin, None) and not any(self._private.glob("history.*.json")):
                 self.outbox.adopt(model_id)
             if last.origin == origin:
                 return
-            turned, held = replace(self.history(origin), origin=origin), self.stamp()
+            turned = replace(self.history(origin), origin=origin)
             if last.origin is not None and not (turned.pulls and (held is None or held.model_id == model_id)):
                 turned = replace(turned, pulls=(), reused=True)
             if last.origin is not None:
