@@ -107,6 +107,25 @@ def test_ctrl_c_ends_a_wait_quietly(federation, link):
         assert (process.stderr.read(), process.wait()) == (b"", 130)
 
 
+CTRL_C_ELSEWHERE = """
+import asyncio, signal, threading
+from exactmerge.client.http.blocking import run
+
+async def job():
+    await asyncio.sleep(0.5)
+    signal.pthread_kill(threading.get_ident(), signal.SIGINT)
+    await asyncio.Event().wait()
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+run(job())
+"""
+
+
+def test_ctrl_c_is_heard_although_it_did_not_wake_the_main_thread():
+    ended = subprocess.run([sys.executable, "-c", CTRL_C_ELSEWHERE], capture_output=True, timeout=30)
+    assert b"KeyboardInterrupt" in ended.stderr
+
+
 def test_a_script_that_never_closes_exits_quietly_and_without_torch(federation):
     federation.site()
     script = (

@@ -1,6 +1,7 @@
 """Runs the async core for callers that are not async: scripts, notebooks and any number of threads."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import functools
 import os
@@ -22,6 +23,7 @@ T = TypeVar("T")
 
 THREAD_NAME = "exactmerge"
 CLOSE_S = 2.0
+SIGNALS_S = 0.2
 HELPERS = 32  # threads, for the loop's work on files
 _starting = threading.Lock()
 
@@ -52,6 +54,8 @@ def run(job: Coroutine[Any, Any, T]) -> T:
 
     future = asyncio.run_coroutine_threadsafe(tracked(), _loop())
     try:
+        while not future.done():  # A signal that comes just before a wait, or to another thread, does not end it.
+            concurrent.futures.wait([future], SIGNALS_S)
         return future.result()
     except BaseException:
         if future.cancel():
