@@ -346,3 +346,25 @@ def test_a_duplicate_that_the_cluster_knows_nothing_of_is_raised(federation, mon
     monkeypatch.setattr(learner.site, "push_factors", mock.Mock(side_effect=Refused("sent as another", "duplicate")))
     with pytest.raises(Refused, match="sent as another"):
         round.push(5)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("opacus", ["before", "after", "never"])
+def test_a_round_follows_its_model_into_another_shape(federation, opacus):
+    learner = federation.learner("site", rank=8, held_out=lambda model: 1.0)
+    round = next(learner.rounds())
+
+    def step(private):
+        model = GradSampleModule(learner.model.train()) if private else learner.model.train()
+        model(input_ids=TOKENS, labels=TOKENS).loss.backward()
+        torch.optim.Adam(learner.live.trained()).step()
+        if private:
+            model.to_standard_module()
+
+    step(opacus == "before")
+    round.share, learner.rank = 0.5, 4
+    learner.load_newest()
+    step(opacus == "after")
+    round.push(1)
+    assert set(learner.site.latest().metrics) == ({"loss", "eval_loss"} if opacus == "never" else set())
+    assert (round.model, round.share) == (learner.model, 1.0)

@@ -6,6 +6,7 @@ import functools
 import logging
 import shutil
 import time
+import weakref
 from collections.abc import Callable, Collection, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -87,6 +88,7 @@ class Learner:
         self._loaded: Unfolded | None = None  # in the first process
         self._saved_base: SavedBase | None = None
         self._loads, self._ready = 0, False
+        self._round: weakref.ref[Round] | None = None  # A cycle would keep the model in memory.
         records = None
         if isinstance(held_out, str | Path):  # Several processes would each get a part of a pipe.
             records = self.group.lead("Learner", functools.partial(read_records, Path(held_out).expanduser()))
@@ -175,6 +177,7 @@ class Learner:
                 self.group.lead("rounds", functools.partial(self._let_pass, latest))
                 continue
             round = Round(self, stamp, deadline, latest.settings, self._upload_bytes(latest))
+            self._round = weakref.ref(round)
             if not round.seconds_left and self.group.leads:
                 log.warning(
                     "round %d leaves no time to train, since a push takes about %s. If that keeps happening, "
@@ -221,6 +224,8 @@ class Learner:
         self._saved_base = SavedBase(self._stamp, self._loaded.write_base if self._loaded else None, self._files)
         save_with_base(self.live.model, self._saved_base)
         self._ready = True
+        if round := self._round and self._round():
+            round.start_again()
         return self._stamp
 
     def _fetch(self, shape: Stamp, spoiled: Collection[int], apply: Callable[[Update], None]) -> Stamp:

@@ -14,8 +14,8 @@ def _under_opacus(parameters: Iterable[torch.Tensor]) -> bool:
 
 
 class LossMeter:
-    def __init__(self, model: Any, trained: Sequence[torch.Tensor]) -> None:
-        self._trained, self._saw_opacus = trained, False
+    def __init__(self, model: Any, trained: Sequence[torch.Tensor], private: bool = False) -> None:
+        self._trained, self._saw_opacus = trained, private
         self._batches: list[tuple[Any, Any]] = []  # Each one's sum and count stay on its device, so no step waits.
         self._causal = model.active_peft_config.task_type == "CAUSAL_LM"
         self.remove = model.register_forward_hook(self._note, with_kwargs=True).remove

@@ -146,6 +146,16 @@ class Round:
         self._losses.remove()
         return self.receipt
 
+    def start_again(self) -> None:
+        """The Learner has loaded a version. If it is this round's start, the model may have new parameters."""
+        live = self._learner.live
+        if self._over or self._sent or self._learner.start.manifest != self._stamp.manifest:
+            return
+        self.model, self.share, self._stopped_at = live.model, 1.0, None
+        self._losses.remove()
+        self._losses = LossMeter(self.model, live.trained(), self._losses.private)
+        self._untrained = frozen.fingerprint(live.trained())
+
     def heed(self, latest: Latest) -> None:
         """An admin may set an upload aside after it was accepted, and a restore may lose it."""
         lost = max(latest.version, last_pushed(latest)) < self.number
