@@ -92,8 +92,10 @@ def note(view: View, now: float, before: Note | None = None) -> Note:
     homes = {saved.round.model_id: Home.of(view, saved.round.model_id) for saved in whole.models}
     if before:
         homes |= {saved.round.model_id: before.homes[saved.round.model_id] for saved in left}
+    # Also those that this ledger lacks, since the next copy to be tried may have them.
+    acceptances = dict.fromkeys(line for line in (*(before.log if before else ()), *whole.log) if line.action == ACTION)
     return Note(
-        **asdict(replace(whole, log=[line for line in whole.log if line.action == ACTION])),
+        **asdict(replace(whole, log=list(acceptances))),
         left=left,
         homes=homes,
         ended=tuple(_ended(view, before).items()),
