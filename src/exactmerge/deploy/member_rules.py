@@ -90,7 +90,9 @@ class Survey:
 
     @cached_property
     def replaced(self) -> set[int]:
-        return {ledger_id for each in self.standings.values() if each for ledger_id in each.replaced}
+        """An operator who replaces a recovered machine has given its recovery up."""
+        current = (each for name, each in self.standings.items() if each and name not in self.retired)
+        return {ledger_id for each in current for ledger_id in each.replaced}
 
     @cached_property
     def heard(self) -> dict[str, Standing]:
@@ -119,7 +121,7 @@ class Survey:
     def rivals(self, sole: int, position: tuple[int, int]) -> list[str]:
         """Whose logs deny that the member with this id, whose log ends here, is the ledger's only voter."""
         logs = {name: each.log for name, each in self.heard.items() if name not in self.retired}
-        if any(each.recovered and each.log.member_id == sole for each in self.heard.values()):
+        if any(self.heard[name].recovered and log.member_id == sole for name, log in logs.items()):
             return []
         return [
             name
