@@ -1,5 +1,6 @@
 """Worker processes give a thread's bytes, and a node does not depend on them."""
 
+import mmap
 import os
 import pickle
 import signal
@@ -57,7 +58,10 @@ def signal_if_a_worker(node, number):
 
 
 def fill(size):
-    return int(np.ones(size, np.uint8).sum())
+    """New pages. malloc could reuse those that earlier tests freed, which a fork counts as shared."""
+    ones = np.frombuffer(mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE), np.uint8)
+    ones[:] = 1
+    return int(ones.sum())
 
 
 def first_state(shape, rank):
