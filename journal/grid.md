@@ -79,12 +79,11 @@ makes every start. They are far harsher than training. Of 5,850 histories with o
 | The finest steps for a dense base's remainder, when sites have a finer dtype than the checkpoint | 1 |
 | No head of over 8 times the weights | 0 |
 
-For a matrix of many entries the guarantee is statistical, at about six deviations. The check costs 4 to 5 ms a matrix, beside the grid's 55 ms at
-4096 x 4096. No format changed, and a stored version stays as it is: its successor is checked like any other.
+For a matrix of many entries that check sampled 2,048 entries, in 4 to 5 ms, and was good to about six deviations. Now
+[every start is made](bugs/start-only-likely-within-a-unit.md). No format changed, and a stored version stays as it is: its successor is checked like any other.
 
 | Not built | Why |
 |---|---|
-| Making all 65 starts of a large matrix | Seconds for each matrix, after the close |
 | Bounding a unit by `eps` times the value | A weight's unit is between half of that and all of it, so every grid would have to be 7% finer |
 | Sampling the rounding error itself | One large weight in the sample would stand for thousands, and cost a model its head |
 | Putting the base's rounding error into the adapter | It has full rank |

@@ -87,7 +87,8 @@ def test_a_start_stays_within_a_unit_while_the_weights_grow_and_shrink(name, dty
     for number, (rms, erased) in enumerate([(1e-6, 0), (1e-4, 0), (1e-3, 0), (0.1, 0), (1e-3, 0.5), (1e-4, 0.9)]):
         residual = normal(original.shape, rms, number + 1) - erased * wide(original)
         grid = grid_of(original, residual, grid, dtype, head)
-        assert grid or (dtype == FLOAT32 and (erased or original.size < 100))
+        is_mostly_head = twin.size(product(head)) > twin.size(wide(original) + residual)
+        assert grid or (dtype == FLOAT32 and (erased or original.size < 100 or is_mostly_head))
         shared = Shared(original, grid) if grid else Shared(dense_base(original, residual, 3))
         start = fold_tail(shared, head, 0, dtype, 3)
         assert units_off(wide(start), wide(original) + residual + product(head), dtype) <= 1

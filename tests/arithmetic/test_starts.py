@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from exactmerge.arithmetic.grid import typical_step
+from exactmerge.arithmetic.grid import Shared, place, survey, typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head, residual_step, starting_factors
-from exactmerge.arithmetic.rounding import fold_tail, start
+from exactmerge.arithmetic.rounding import fold_errors, fold_tail, start
 from exactmerge.arithmetic.starts import for_sites
-from exactmerge.arithmetic.types import BFLOAT16
+from exactmerge.arithmetic.types import BFLOAT16, Head
 from exactmerge.errors import Refused
 from tests.arithmetic.twin import DTYPES, product, size, units_off, wide
 
@@ -100,6 +100,34 @@ def worst_after(original, updates, sites_dtype, rank=64):
 def test_weights_just_under_a_power_of_two_start_within_a_unit_at_every_rank():
     signs = np.random.default_rng(0).choice([-1, 1], (192, 192))
     assert worst_after(np.zeros(signs.shape, BFLOAT16), [lambda _: 0.97 * 2.0**-12 * signs], BFLOAT16) <= 1
+
+
+def test_a_large_matrix_that_the_dither_rounds_badly_starts_within_a_unit():
+    """Each weight is the one of eight near ones that starts furthest off, which no estimate sees."""
+    random, shape = np.random.default_rng(0), (300, 400)
+    weights, residual = random.normal(0, 0.02, shape), random.normal(0, 1e-3, shape)
+    head = first_head(*shape, 4, 0)
+    grid = for_sites(weights.astype(np.float32), residual, head, None, BFLOAT16, 0)[2].grid
+    near = (weights * random.uniform(0.996, 1.004, (8, *shape))).astype(np.float32)
+    off = [np.abs(wide(fold_tail(Shared(each, grid), head, 0, BFLOAT16, 0)) - each - residual) for each in near]
+    original = np.take_along_axis(near, np.argmax(off, axis=0)[None], axis=0)[0]
+    assert units_off(wide(fold_tail(Shared(original, grid), head, 0, BFLOAT16, 0)), original + residual, BFLOAT16) > 1
+
+    shared = for_sites(original, residual, head, grid, BFLOAT16, 0)[2]
+    assert units_off(wide(fold_tail(shared, head, 0, BFLOAT16, 0)), original + residual, BFLOAT16) <= 1
+
+
+@pytest.mark.parametrize("dtype", DTYPES, ids=str)
+@pytest.mark.parametrize(("shape", "rank"), [((1, 1), 1), ((9, 33), 5), ((75, 290), 70)], ids=str)
+def test_the_merger_measures_the_very_starts_that_sites_make(shape, rank, dtype, instruction_set):
+    random = np.random.default_rng(0)
+    original, residual = random.normal(0, 0.02, shape).astype(dtype), random.normal(0, 1e-3, shape)
+    head = Head(*(random.normal(0, 0.05, each).astype(BFLOAT16) for each in ((shape[0], rank), (rank, shape[1]))))
+    grid, _ = place(residual, survey(original, residual, head, dtype).steps, None, 5)
+    merged = wide(original) + residual + product(head)
+    starts = (wide(fold_tail(Shared(original, grid), head, k, dtype, 5)) + product(head, 0, k) for k in range(rank + 1))
+    errors, unit = fold_errors(original, grid, residual, head, dtype, 5)
+    assert errors / unit == pytest.approx([units_off(held, merged, dtype) for held in starts], rel=1e-7)
 
 
 def test_a_head_too_small_to_fold_is_left_to_the_residual():

@@ -164,6 +164,9 @@ static int take_grid(Grid *grid, const Py_buffer *buffers, Size rows, Size colum
            (!buffers[0].buf || (holds(buffers + 1, rows, F64) && holds(buffers + 2, columns, F64)));
 }
 
+/* A float32 sum of the tail would itself be off by a few units of float32. */
+static int needs_precise_tail(Kind out_kind) { return out_kind >= F32; }
+
 static PyObject *fold(PyObject *self, PyObject *args) {
     Py_buffer buffers[7], *base = buffers + 5, *out = buffers + 6;
     Panels tail;
@@ -173,7 +176,7 @@ static PyObject *fold(PyObject *self, PyObject *args) {
     if (!PyArg_ParseTuple(args, PANELS "(z*z*z*p)y*iw*iI", PANELS_INTO(tail, buffers), GRID_INTO(grid, buffers + 2), base,
                           &kind, out, &out_kind, &matrix))
         return NULL;
-    const int precise = out_kind >= F32; /* A float32 sum would itself be off by a few units. */
+    const int precise = needs_precise_tail(out_kind);
     int fits = take_panels(&tail, buffers, buffers + 1, precise ? F64 : F32) &&
                take_grid(&grid, buffers + 2, tail.rows, tail.columns, matrix) &&
                holds(base, tail.rows * tail.columns, kind) && holds(out, tail.rows * tail.columns, out_kind);
@@ -207,6 +210,34 @@ static PyObject *fold_at(PyObject *self, PyObject *args) {
         Py_END_ALLOW_THREADS
     }
     return finish_narrowing(buffers, 6, fits, clipped);
+}
+
+static PyObject *judge(PyObject *self, PyObject *args) {
+    Py_buffer buffers[10], *base = buffers + 5, *residual = buffers + 6, *b = buffers + 7, *a = buffers + 8,
+                           *errors = buffers + 9;
+    Panels head;
+    Grid grid;
+    int kind, out_kind;
+    unsigned int matrix;
+    double least_normal;
+    if (!PyArg_ParseTuple(args, PANELS "(y*y*y*p)y*iy*y*y*idw*I", PANELS_INTO(head, buffers), GRID_INTO(grid, buffers + 2),
+                          base, &kind, residual, b, a, &out_kind, &least_normal, errors, &matrix))
+        return NULL;
+    const int precise = needs_precise_tail(out_kind);
+    const int fits = within(out_kind, 0, KINDS - 1) && take_panels(&head, buffers, buffers + 1, precise ? F64 : F32) &&
+                     take_grid(&grid, buffers + 2, head.rows, head.columns, matrix) &&
+                     holds(base, head.rows * head.columns, kind) && holds(residual, head.rows * head.columns, F64) &&
+                     holds(b, head.rows * head.capacity, F64) && holds(a, head.capacity * head.columns, F64) &&
+                     holds(errors, head.capacity + 1, F64);
+    if (!fits) return finish(buffers, 10, 0);
+    Judging job = {.base = base->buf, .kind = kind, .out_kind = out_kind, .key = dither_key(matrix, DITHER_TAIL),
+                   .residual = residual->buf, .b = b->buf, .a = a->buf, .least_normal = least_normal,
+                   .errors = errors->buf};
+    Py_BEGIN_ALLOW_THREADS
+    kernels->judge(&head, precise, &grid, &job);
+    Py_END_ALLOW_THREADS
+    release(buffers, 10);
+    return PyFloat_FromDouble(job.squares);
 }
 
 static PyObject *survey(PyObject *self, PyObject *args) {
@@ -370,6 +401,7 @@ static PyMethodDef methods[] = {
     {"narrow", narrow, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
     {"fold_at", fold_at, METH_VARARGS, NULL},
+    {"judge", judge, METH_VARARGS, NULL},
     {"survey", survey, METH_VARARGS, NULL},
     {"place", place, METH_VARARGS, NULL},
     {"stack", stack, METH_O, NULL},

@@ -23,6 +23,22 @@ def fold(tail: Panels, grid: Grid, base: Array, kind: int, out: Array, out_kind:
 def fold_at(
     grid: Grid, positions: Array, base: Array, kind: int, out: Array, out_kind: int, matrix: int, /
 ) -> None: ...
+def judge(
+    head: Panels,
+    grid: Grid,
+    base: Array,
+    kind: int,
+    residual: Array,
+    b: Array,
+    a: Array,
+    out_kind: int,
+    least_normal: float,
+    errors: Array,
+    matrix: int,
+    /,
+) -> float:
+    """Add each rank's squared error to `errors`, and return the squares of the merged weights' powers of two."""
+
 def survey(
     head: Panels, original: Array, kind: int, residual: Array, least_normal: float, by_row: Array, by_column: Array, /
 ) -> tuple[float, float]: ...

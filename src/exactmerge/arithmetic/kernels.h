@@ -10,6 +10,11 @@
 
 typedef ptrdiff_t Size;
 
+/* For memory at any address. */
+typedef uint16_t AnyU16 __attribute__((aligned(1), may_alias));
+typedef uint32_t AnyU32 __attribute__((aligned(1), may_alias));
+typedef double AnyDouble __attribute__((aligned(1), may_alias));
+
 /* In the order of FLOATS in types.py. */
 typedef enum { BF16, F16, F32, F64, KINDS } Kind;
 static const Size ITEM_BYTES[KINDS] = {2, 2, 4, 8};
@@ -95,6 +100,18 @@ typedef struct {
     double squares, fourths;   /* of the powers */
 } Survey;
 
+/* The starts of every rank, against the exact weights that they stand for. */
+typedef struct {
+    const char *base;
+    Kind kind, out_kind;
+    uint32_t key; /* of the starts' dither */
+    const AnyDouble *residual;
+    const AnyDouble *b, *a; /* the head: (rows, rank) and (rank, columns) */
+    double least_normal;
+    AnyDouble *errors; /* zeroed; squared, for each rank from 0 to the head's */
+    double squares;    /* of the merged weights' powers */
+} Judging;
+
 typedef struct {
     Size moves;
     int32_t extent;        /* has the bit length of the largest cell, without its sign */
@@ -111,6 +128,7 @@ typedef struct {
     double (*add_product)(const Panels *factors, double *total, double scale, const char *plus, double step);
     int (*fold)(const Panels *tail, int precise, const Grid *grid, const Narrowing *job);
     int (*fold_at)(const Grid *grid, const Narrowing *job, const int64_t *positions, Size count);
+    void (*judge)(const Panels *head, int precise, const Grid *grid, Judging *job);
     void (*survey)(const Panels *head, Survey *job);
     void (*place)(const char *residual, Size rows, Cells old, const Grid *grid, Placing *found);
 } Kernels;
@@ -123,16 +141,16 @@ PUN(double_of, uint64_t, double)
 PUN(bits_of_float, float, uint32_t)
 PUN(bits_of_double, double, uint64_t)
 
-/* For memory at any address. */
-typedef uint16_t AnyU16 __attribute__((aligned(1), may_alias));
-typedef uint32_t AnyU32 __attribute__((aligned(1), may_alias));
-typedef double AnyDouble __attribute__((aligned(1), may_alias));
-
 INLINE Size least(Size a, Size b) { return a < b ? a : b; }
 INLINE Size padded(Size size, Size unit) { return (size + unit - 1) / unit * unit; }
 
 INLINE void prefetch(const char *start, Size bytes) {
     for (Size offset = 0; offset < bytes; offset += 64) __builtin_prefetch(start + offset);
+}
+
+INLINE double power_of(double value, double least_normal) {
+    const double power = double_of(bits_of_double(value) & 0x7ffull << 52);
+    return power < least_normal ? least_normal : power;
 }
 
 /* Strictly between 0 and 1, so that a residual of zero has a count of zero. */

@@ -5,6 +5,7 @@ With a dither, a weight moves up with a chance equal to the fraction cut off. Th
 entry but never on the round, so a weight that stays the same keeps its bits.
 """
 
+import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -14,8 +15,8 @@ from ml_dtypes import finfo
 
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.blocks import row_blocks
-from exactmerge.arithmetic.grid import Shared
-from exactmerge.arithmetic.panels import KINDS, empty_panels, head_panels
+from exactmerge.arithmetic.grid import Grid, Shared
+from exactmerge.arithmetic.panels import KINDS, Panels, empty_panels, head_panels
 from exactmerge.arithmetic.types import Array, Empty, Float64Matrix, Head
 from exactmerge.errors import Refused, quote
 
@@ -47,6 +48,10 @@ def dense_base(original: Array, residual: Float64Matrix | None, matrix: int) -> 
         return out
 
 
+def _tail_panels(head: Head, start_rank: int, dtype: np.dtype[Any]) -> Panels:
+    return head_panels(head, start_rank, np.float64 if dtype.itemsize > 2 else np.float32)
+
+
 def fold_tail(
     shared: Shared, head: Head | None, start_rank: int, dtype: np.dtype[Any], matrix: int, empty: Empty = np.empty
 ) -> Array:
@@ -54,11 +59,26 @@ def fold_tail(
     (rows, columns), base, grid = shared.base.shape, np.ascontiguousarray(shared.base), shared.grid
     tail = empty_panels(rows, columns, 0)
     if head is not None and head.b[:, start_rank:].view(np.uint16).any():
-        tail = head_panels(head, start_rank, np.float64 if dtype.itemsize > 2 else np.float32)
+        tail = _tail_panels(head, start_rank, dtype)
     out = empty(base.shape, dtype)
     steps = grid.for_kernels() if grid else _NO_GRID
     _kernels.fold(tail, steps, base, KINDS[base.dtype], out, KINDS[dtype], matrix)
     return out
+
+
+def fold_errors(
+    base: Array, grid: Grid, residual: Float64Matrix, head: Head, dtype: np.dtype[Any], matrix: int
+) -> tuple[Array, float]:
+    """How far `fold_tail` is from the exact frozen weights at each rank, and the norm of the merged weights' units.
+
+    Every entry of every start is made, a few at a time, so this takes no memory to speak of.
+    """
+    info, errors = finfo(dtype), np.zeros(head.rank + 1)  # type: ignore[no-untyped-call]
+    base, residual = np.ascontiguousarray(base), np.ascontiguousarray(residual)
+    b, a = np.ascontiguousarray(head.b, np.float64), np.ascontiguousarray(head.a, np.float64)
+    tail, steps, least = _tail_panels(head, 0, dtype), grid.for_kernels(), float(info.smallest_normal)
+    squares = _kernels.judge(tail, steps, base, KINDS[base.dtype], residual, b, a, KINDS[dtype], least, errors, matrix)
+    return np.sqrt(errors), float(info.eps) * math.sqrt(squares)
 
 
 def start(

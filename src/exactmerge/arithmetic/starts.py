@@ -15,19 +15,14 @@ from ml_dtypes import finfo
 from exactmerge.arithmetic.bounds import norm
 from exactmerge.arithmetic.grid import Grid, Shared, Steps, place, survey
 from exactmerge.arithmetic.panels import add_product
-from exactmerge.arithmetic.rounding import dense_base, fold_tail, start_at
-from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head
+from exactmerge.arithmetic.rounding import dense_base, fold_errors
+from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 
 OUTGROWN = 2.0  # how much finer than it need be a grid may get
 REFINEMENTS, REFINEMENTS_OF_FEW = 3, 12  # halvings of the steps
-LARGEST_HEAD = 8.0  # times the merged weights, or half that. No sample can vouch for so much cancelling.
+LARGEST_HEAD = 8.0  # times the merged weights, or half that. Beyond that, `survey` loses them in the head's rounding.
 MOST_STEPS = 2**27 - 2
-FEW = 0.3  # The `chance` from which starts are made and measured: that of about 200 entries of one size.
-SAMPLED = 2048  # entries
-RANKS_AT_ONCE = 8
-# Shares of the squared units. The grid and a usual last rounding leave twice the first. A larger one counts so many
-# times over, since it may lie in a few entries, whose errors do not average out.
-USUAL_EXCESS, EXCESS_TIMES = 0.015, 4
+FEW = 0.3  # The `chance` of about 200 entries of one size, from which a start's error scatters widely.
 FLOAT32_ROUNDING = 2.0**-24  # of a pulled adapter's B, once it is divided by the site's scale
 
 
@@ -85,12 +80,7 @@ def share(
         tries.append((Steps(finest, np.zeros_like(best.row_scales), np.zeros_like(best.column_scales)), None))
     for steps, old in tries:
         grid, error = place(residual, steps, old, matrix)
-        if error > limit:
-            continue
-        if chance > FEW:
-            if _are_within_a_unit(original, residual, head, grid, dtype, matrix):
-                return grid
-        elif error + _excess(original, residual, head, grid, dtype, matrix, USUAL_EXCESS * squares) <= limit:
+        if error <= limit and _are_within_a_unit(original, residual, head, grid, dtype, matrix):
             return grid
     return grid if last_resort and not head.b.any() else None
 
@@ -102,78 +92,14 @@ def _steps_to_try(best: Steps, last: Grid | None, refinements: int) -> Iterator[
         yield replace(best, size=math.ldexp(best.size, -halvings)), None
 
 
-def _units(values: Array, dtype: np.dtype[Any]) -> Array:
-    info = finfo(dtype)  # type: ignore[no-untyped-call]
-    units: Array = np.ldexp(float(info.eps), np.frexp(np.maximum(np.abs(values), float(info.smallest_normal)))[1] - 1)
-    return units
-
-
 def _are_within_a_unit(
     original: Array, residual: Float64Matrix, head: Head, grid: Grid, dtype: np.dtype[Any], matrix: int
 ) -> bool:
-    """By making each of them."""
+    """By making each of them, and allowing for the worst that any site's scale does to its B."""
+    if not head.b.any():
+        head = Head(head.b[:, :0], head.a[:0])  # Every rank then has the same start.
+    errors, unit = fold_errors(original, grid, residual, head, dtype, matrix)
     b, a = head.b.astype(np.float64), head.a.astype(np.float64)
-    frozen = original.astype(np.float64) + residual
-    allowed = np.linalg.norm(_units(frozen + b @ a, dtype))
-    for rank in range(head.rank if b.any() else 0, -1, -1):
-        try:
-            error = np.linalg.norm(fold_tail(Shared(original, grid), head, rank, dtype, matrix) - frozen)
-        except OverflowError:  # No site gets such a start.
-            error = np.float64(0)
-        if error + FLOAT32_ROUNDING * np.linalg.norm(b[:, :rank]) > allowed:
-            return False
-        frozen += np.outer(b[:, rank - 1], a[rank - 1])
-    return True
-
-
-def _sample(squares: tuple[Array, Array] | None, grid: Grid, matrix: int) -> tuple[Array, Array, Array]:
-    """Rows, columns, and how many entries each stands for. Half go by the weights' sizes, and half by the head's.
-
-    `squares` has the head's by row and by column, unless it is zero.
-    """
-    if grid.cells.size <= SAMPLED:
-        rows, columns = np.divmod(np.arange(grid.cells.size), grid.cells.shape[1])
-        return rows, columns, np.ones(len(rows))
-    sizes = [tuple(map(np.square, grid.steps.by_line())), *([squares] if squares else [])]
-    odds = [np.stack([line / line.sum() for line in lines]) for lines in zip(*sizes, strict=True)]
-    count = SAMPLED // len(sizes)
-    draws = np.random.default_rng(matrix).random((2, len(sizes), count))
-    rows, columns = (
-        np.concatenate([edges[:-1].searchsorted(at, "right") for edges, at in zip(lines.cumsum(1), drawn, strict=True)])
-        for lines, drawn in zip(odds, draws, strict=True)
-    )
-    return rows, columns, 1 / (count * np.einsum("ki,ki->i", odds[0][:, rows], odds[1][:, columns]))
-
-
-def _excess(
-    original: Array, residual: Float64Matrix, head: Head, grid: Grid, dtype: np.dtype[Any], matrix: int, usual: float
-) -> float:
-    """What to allow in the squared error, at the worst rank, beyond the grid's and a sixth of the squared units."""
-    b, a = head.b.astype(np.float64), head.a.T.astype(np.float64, order="C")
-    squares = np.square(b)
-    strengths, fourths = squares.sum(axis=0), np.einsum("ij,ij->j", squares, squares)
-    by_line = (squares.sum(axis=1), np.square(a) @ strengths) if strengths.any() else None
-    rows, columns, counts = _sample(by_line, grid, matrix)
-    positions = rows * len(a) + columns
-    shared = start_at(Shared(original, grid), positions, FLOATS["F64"], matrix, "")
-    parts = b.take(rows, axis=0)
-    parts *= a.take(columns, axis=0)
-    merged = original.take(positions).astype(np.float64) + residual.take(positions) + parts.sum(axis=1)
-    is_frozen = np.arange(head.rank) >= np.arange(1 + (head.rank if strengths.any() else 0))[:, None]  # by rank
-    some_ranks = np.array_split(is_frozen, math.ceil(len(is_frozen) / RANKS_AT_ONCE))
-    excess = (
-        np.hstack([_rounding_excess(each @ parts.T + shared, merged, counts, dtype) for each in some_ranks]) - usual
-    )
-    # The errors of a pulled B take a fifth of their squares, and chance the rest.
-    pulled = FLOAT32_ROUNDING**2 * (~is_frozen @ strengths / 5 + np.sqrt(~is_frozen @ fourths))
-    return float((np.maximum(excess, EXCESS_TIMES * excess) + pulled).max())
-
-
-def _rounding_excess(frozen: Array, merged: Array, counts: Array, dtype: np.dtype[Any]) -> Array:
-    """For each row of `frozen`, by how much the squared error of rounding it exceeds that of rounding `merged`."""
-    own, units = _units(frozen, dtype), _units(merged, dtype)
-    cut = np.abs(frozen) / own
-    cut -= np.floor(cut)
-    # Only an entry whose unit differs counts, so that sampling adds no noise where the head is small.
-    excess: Array = ((cut * (1 - cut) * own**2 - units**2 / 6) * (own != units)) @ counts
-    return excess
+    longest = math.sqrt(np.linalg.eigvalsh(a @ a.T).max(initial=0.0))
+    errors[1:] += FLOAT32_ROUNDING * longest * np.sqrt(np.einsum("ij,ij->j", b, b).cumsum())
+    return bool(errors.max() <= unit)
