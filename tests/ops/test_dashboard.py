@@ -435,6 +435,23 @@ def test_a_dialog_takes_no_double_tap_and_offers_no_way_back_once_it_has_sent(cl
     expect(page.locator("#confirm-no")).to_have_text("Dismiss")
 
 
+def test_a_refused_retry_does_not_deny_what_the_first_try_did(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "abc")
+    upload_all(federation, "abc", 1, {})
+    open_at(page, federation)
+    page.route("**/exclude?*", lambda route: route.fetch() and route.abort(), times=1)
+    decide(page, "Exclude a", "Exclude")
+    expect(page.locator("#confirm-problem")).to_contain_text("may or may not take effect")
+    assert federation.site("a").latest().set_aside
+
+    ended = {"authorization": "Bearer ema.replaced"}
+    page.route("**/exclude?*", lambda route: route.continue_(headers=route.request.headers | ended))
+    page.locator("#confirm-yes").click()
+    expect(page.locator("#confirm-problem")).to_contain_text("token")
+    assert "Nothing was changed" not in page.locator("#confirm-problem").inner_text()
+    expect(page.locator("#confirm-no")).to_have_text("Dismiss")
+
+
 def test_dialogs_keep_up_with_the_uploads(cluster, tmp_path, page):
     names = [f"site {number}" for number in range(30)]
     federation = with_sites(cluster, tmp_path, [*names, "odd"])

@@ -7,6 +7,8 @@ import { exposedByAbsence } from "./sites.js";
 const MOST_NAMED = 8;
 const MANY_UPLOADS = 20; // In a rush, a change that names their number might never land.
 const ARMING_MS = 700; // The second half of a double tap must not confirm what the first half asked.
+// Refusals that speak only of the present. They cannot tell whether an earlier try took effect, or still will.
+const INCONCLUSIVE = ["unauthorized", "forbidden", "not_found", "too_few_sites"];
 
 function listed(sites) {
   const names = sites.slice(0, MOST_NAMED).flatMap((site, index) => [index ? ", " : "", element("strong", {}, named(site))]);
@@ -104,6 +106,7 @@ export function allowActions(state, doubt) {
 }
 
 async function send(path, key, afterwards) {
+  const wasInDoubt = question.mayHaveLanded;
   question.mayHaveLanded = true;
   enter("sending", "The request has been sent, and can no longer be called back.");
   const error = await ask(path, { body: question.plan.body, key }).then(() => null, (failure) => failure);
@@ -112,9 +115,10 @@ async function send(path, key, afterwards) {
     question = null;
     return $("confirm").close();
   }
-  question.mayHaveLanded = !error.refused;
-  const outcome = error.refused ? "Nothing was changed." : "It may or may not take effect; trying again is safe.";
-  enter(error.refused ? "refused" : "asking", `${sentence(error.message)} ${outcome}`);
+  const isRefused = error.refused && !(wasInDoubt && INCONCLUSIVE.includes(error.code));
+  question.mayHaveLanded = !isRefused;
+  const outcome = isRefused ? "Nothing was changed." : "It may or may not take effect; trying again is safe.";
+  enter(isRefused ? "refused" : "asking", `${sentence(error.message)} ${outcome}`);
   afterwards();
 }
 
