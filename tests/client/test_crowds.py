@@ -52,8 +52,8 @@ async def test_a_site_stays_away_for_longer_than_its_patience_if_asked(serve, mo
     assert asked_at[1] - asked_at[0] > 1
 
 
-async def test_a_site_polls_for_as_long_as_a_crowded_node_would_like(serve):  # noqa: F811
-    waits, answers = [], [Latest(0, "", True, None, [], poll_s=poll_s) for poll_s in (20, 0)]
+async def test_a_site_polls_for_as_long_as_a_crowded_node_would_like_and_a_proxy_must_allow(serve):  # noqa: F811
+    waits, answers = [], [Latest(0, "", True, None, [], poll_s=poll_s) for poll_s in (15, 50, 0)]
 
     async def handler(request):
         waits.append(float(request.query["wait"]))
@@ -61,7 +61,7 @@ async def test_a_site_polls_for_as_long_as_a_crowded_node_would_like(serve):  # 
 
     async with Transport(await serve(handler), "token") as transport:
         await wait_for_version(transport, "m", 0)
-    assert waits == [POLL_S, 20, POLL_S]
+    assert waits == [POLL_S, 15, 20, POLL_S]
 
 
 async def test_a_crowd_is_told_over_many_turns_of_the_loop_and_nobody_after_their_poll_ends():

@@ -16,6 +16,7 @@ from exactmerge.formats.pack import digest
 
 # A paused node looks like one with no news until the poll should have ended, so this bounds what such a node costs.
 POLL_S = 8.0
+LONGEST_POLL_S = 20.0  # The manual promises that a proxy sees no longer silence, whatever a crowded node would like.
 
 
 @dataclass(frozen=True)
@@ -95,7 +96,7 @@ async def wait_for_version(
         latest = _heeded(transport, await transport.get(path, Latest, hold_s=wait_s, probes=False))
         if latest.version > after or latest.resend or (is_news and is_news(latest)) or clock() >= deadline:
             return latest
-        seen, poll_s = latest.version, max(POLL_S, latest.poll_s)
+        seen, poll_s = latest.version, min(max(POLL_S, latest.poll_s), LONGEST_POLL_S)
 
 
 async def get_document(transport: Transport, path: str, expected: str | None) -> bytes:
