@@ -9,4 +9,5 @@ rounded upload.
 
 **Fix:** It asks for all five.
 
-**Test:** None shows it: that takes a hypervisor with such a mask. The integer tests show that the kernel is still chosen here.
+**Test:** `test_the_integer_kernel_is_available_only_with_every_set_that_it_is_compiled_for` in `tests/arithmetic/test_hidden_sets.py`.
+It builds the module with the processor's answers replaced, and hides each set in turn. No hypervisor with such a mask was tried.
