@@ -8,6 +8,6 @@
 
 **Fix.** The write that resumes a model raises `keep_versions` and `keep_uploads` to the note's.
 
-**Test.** The last in `tests/rounds/test_resuming.py`.
+**Test.** `test_resumed_versions_are_kept_by_the_policy_that_they_were_kept_by` in `tests/rounds/test_resuming.py`.
 
 **Cost.** None.

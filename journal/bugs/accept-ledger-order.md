@@ -9,6 +9,7 @@
 **Fix.** A resumed round records the copy's version, and later nodes judge by that. An upload that has been accepted since the recovery settles the
 matter, because moving on would drop a receipt that was given after the loss was accepted.
 
-**Tests.** The first two in `tests/rounds/test_resuming.py`.
+**Tests.** `test_a_model_resumes_from_the_newest_version_that_any_node_noted` and
+`test_a_late_node_does_not_undo_an_upload_that_was_accepted_since_the_recovery` in `tests/rounds/test_resuming.py`.
 
 **Cost.** None.

@@ -13,7 +13,8 @@ trade names. If a save fails all the same, `/ready` fails and `status` says why.
 Two other ways were dropped. Deleting a ballast file just before the write loses the race with whatever is filling the disk. Writing two copies in place lets
 a reader see half of one.
 
-**Tests.** The note that needs no new room, and the node that cannot save, in `tests/ops/test_remembering.py`.
+**Tests.** `test_a_note_needs_no_new_room_on_the_disk` and `test_a_node_that_cannot_save_what_it_has_seen_is_not_ready` in
+`tests/ops/test_remembering.py`.
 
 **Cost.** At least 64 KiB in each node's folder, which must allow hard links. On a file system that copies on write, a full disk can still refuse the save.
 The node then goes on answering those who call it directly, since an admin needs that to make room.

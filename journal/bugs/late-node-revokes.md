@@ -10,6 +10,7 @@ was enrolled again met the same.
 **Fix.** An enrolment lists the hashes of its last 16 ended tokens, a node's note gathers them, and only those are revoked. The old comparison is left for
 enrolments that an earlier release wrote, which cannot be from after the recovery.
 
-**Tests.** The two about tokens in `tests/rounds/test_resuming.py`.
+**Tests.** `test_a_late_node_leaves_the_tokens_that_were_given_out_since_the_recovery` and `test_a_token_that_an_earlier_release_ended_stays_ended` in
+`tests/rounds/test_resuming.py`.
 
 **Cost.** 67 bytes for each ended token.

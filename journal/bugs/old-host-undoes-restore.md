@@ -10,6 +10,6 @@ jumped to the abandoned version 14, and the versions and the upload since the re
 **Fix.** A note says in which cluster it saw each model, and after how many deletions. A model in another cluster, or deleted since, is left alone, except that
 ended tokens stay ended. For a note of an earlier release, the witness beside it gives both. The log's `restore` line would have done for new notes only, and is trimmed in time.
 
-**Test.** The note from before a restore in `tests/rounds/test_resuming.py`.
+**Test.** `test_a_note_from_before_a_restore_does_not_undo_it` in `tests/rounds/test_resuming.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `saved_digest` checks the size first, and hashes 1 MiB at a time. The digests are the same as before.
 
-**Test.** `tests/client/test_saved_digest.py`.
+**Tests.** `test_a_file_over_the_limit_is_not_hashed` and `test_an_adapter_is_hashed_without_a_copy_in_memory` in `tests/client/test_saved_digest.py`.
 
 **Cost.** None.

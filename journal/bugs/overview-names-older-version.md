@@ -12,6 +12,6 @@ has a `problem`, and it then warns and turns its buttons off.
 `/v1/status` already makes its view current, or says in `problem` that it could not. It is the operator's only sight of a cluster without a quorum, so it stays.
 A site's `status` and the admin's for one model use routes that were current already.
 
-**Test.** The overview in `tests/ops/test_remembering.py`.
+**Test.** `test_the_overview_is_never_out_of_date_unless_that_is_asked_for` in `tests/ops/test_remembering.py`.
 
 **Cost.** One ledger write for each overview.

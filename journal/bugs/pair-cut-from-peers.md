@@ -10,6 +10,6 @@ The site was not asked to send again, and `drop` was refused.
 **Fix.** A node also says that it is cut off. While such nodes are a minority, their copies do not count as reachable. So the upload is asked for again, `status`
 names it, and an admin may drop it. When half or more say so, nobody can tell which side is whole, and all count as before.
 
-**Test.** The second in `tests/simulation/test_confirming.py`.
+**Test.** `test_an_upload_is_asked_for_again_if_its_holders_reach_the_ledger_and_no_other_node` in `tests/simulation/test_confirming.py`.
 
 **Cost.** A site may send an upload again during a cut that would have healed.

@@ -20,3 +20,7 @@ send every matrix to float64.
 **Test:** `test_an_error_that_the_probes_miss_is_not_trusted` in `tests/arithmetic/test_accumulate.py`.
 
 **Cost:** One more pass over each batch's factors. Sites that cancel to between a third and about a tenth are now summed twice.
+
+**The case that showed it** left a bias out of the adapter's file while its config trained it. The manual of 0.5.0 allowed that. It is now refused on purpose,
+since [a converter drops trained extras that way](converted-pissa-drops-head.md), and the changelog has the upgrade step. The copy sends the unchanged bias, of zeros, which is the same update.
+On 2ad6f79 the corrected copy still shows the bug (1.21e-6), and its control passes. With the fix both pass (4.3e-8).

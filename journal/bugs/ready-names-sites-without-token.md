@@ -8,6 +8,6 @@
 
 **Fix.** A loss has two parts: what kind of fact is missing, and whose. The second goes only to the log and `/v1/status`. The key of a damaged fact is treated alike.
 
-**Test.** The first in `tests/ops/test_remembering.py`.
+**Test.** `test_a_node_that_refuses_the_ledger_names_models_and_sites_only_to_the_admin` in `tests/ops/test_remembering.py`.
 
 **Cost.** None.

@@ -10,6 +10,7 @@ majority had. Pushes got no receipt.
 **Fix.** A snapshot and its watch come from one member, and that is the one that is left when the view seems wrong. A write below the view's revision
 [proves a fork](../proving-descent.md#while-the-node-runs). A node is ready only after a write.
 
-**Tests.** `tests/ledger/test_leaving.py`, and the write in another history in `tests/store/test_mirror.py`.
+**Tests.** `test_a_watch_is_on_the_member_that_gave_its_snapshot` in `tests/ledger/test_leaving.py`.
+`test_a_write_that_lands_in_another_history_than_the_views_is_not_confirmed` in `tests/store/test_mirror.py`.
 
 **Cost.** A snapshot whose member fails halfway starts again.

@@ -10,6 +10,7 @@ from before the model, the model was left at a version that no disk had.
 **Fix.** Each note is made from the ledger and the note before. It keeps every ended token, and each model that the accepted ledger lacks or has put back,
 until that model publishes again. Keeping whole earlier notes was dropped: months later they would bring back versions that were given up on purpose.
 
-**Tests.** The mistaken copy in `tests/rounds/test_resuming.py`, and the second copy in `tests/ops/test_remembering.py`.
+**Tests.** `test_a_copy_that_was_accepted_by_mistake_changes_nothing_for_the_next` in `tests/rounds/test_resuming.py`.
+`test_a_second_copy_is_mended_from_what_the_node_knew_before_it_accepted_the_first` in `tests/ops/test_remembering.py`.
 
 **Cost.** The note can be twice as large after a recovery. Nodes still delete the files of a model that the ledger lacks after ten minutes.

@@ -10,6 +10,8 @@ confirmed and had no effect.
 **Fix.** A write at such a revision is answered as unavailable, and the node reads the ledger afresh, which it then refuses. The watch ends if the
 file's revision falls, or if the last change that it delivered has become another.
 
-**Tests.** The first three in `tests/store/test_mirror.py`.
+**Tests.** `test_a_file_that_is_put_back_under_a_running_node_is_refused` and
+`test_a_watch_ends_if_the_file_is_replaced_by_one_that_has_moved_on_further` and
+`test_a_write_that_lands_in_another_history_than_the_views_is_not_confirmed` in `tests/store/test_mirror.py`.
 
 **Cost.** One more lookup for each batch of changes.

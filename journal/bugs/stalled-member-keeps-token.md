@@ -8,6 +8,6 @@
 
 **Fix.** Only [a write](../proving-descent.md#is-the-view-current) counts.
 
-**Test.** The first in `tests/simulation/test_confirming.py`.
+**Test.** `test_a_node_whose_member_renews_its_lease_and_commits_nothing_stops_serving` in `tests/simulation/test_confirming.py`.
 
 **Cost.** One empty transaction a second from each idle node.

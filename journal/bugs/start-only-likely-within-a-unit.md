@@ -38,5 +38,5 @@ in `tests/arithmetic/test_starts.py`.
 At the full size that is 250 s of CPU a round, spread over the nodes. It has not been timed on a cluster. Each of these five cases chose the same steps as before.
 
 In float32, the worst case for `B` leaves little room once a head is about three quarters of the merged weights. A large matrix with such a head now gets
-a dense base, or loses the head to the residual, as a small one already did. `test_a_start_stays_within_a_unit_while_the_weights_grow_and_shrink` has such
-a head on zeros, and no longer demands a grid for it.
+a dense base, or loses the head to the residual, as a small one already did. `test_a_start_stays_within_a_unit_while_the_weights_grow_and_shrink`
+in `tests/arithmetic/test_grid.py` has such a head on zeros, and no longer demands a grid for it.

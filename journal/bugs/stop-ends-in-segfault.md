@@ -8,6 +8,6 @@
 
 **Fix.** The node cancels their work and joins their threads before it exits.
 
-**Test.** The last in `tests/ops/test_remembering.py`.
+**Test.** `test_no_event_loop_outlives_a_node_that_is_stopped` in `tests/ops/test_remembering.py`.
 
 **Cost.** None.

@@ -13,6 +13,6 @@ reached is still kept, before it passes anything on. If not, the node reads the 
 Ending the watch at every gap would be simpler, but other users of the same etcd leave gaps all the time. Asking only at gaps would miss a revision that
 lost just its deletions. Refusing those releases would refuse Debian 12's.
 
-**Test.** The last in `tests/ledger/test_leaving.py`.
+**Test.** `test_a_watch_that_may_have_skipped_compacted_changes_ends` in `tests/ledger/test_leaving.py`.
 
 **Cost.** One read from the member's memory for each batch of a watch that is catching up.
