@@ -12,6 +12,7 @@ from exactmerge import Refused, limits
 from exactmerge.arithmetic.types import BFLOAT16
 from exactmerge.checkpoints import patterns
 from exactmerge.checkpoints.adapter import read_adapter
+from exactmerge.checkpoints.copies import same_values
 from exactmerge.checkpoints.tensorfile import TensorFile
 from tests.checkpoints.cases import EVERY_TARGET, copy_case, open_base
 
@@ -247,3 +248,12 @@ def test_fuzzed_adapters_are_read_or_refused(tmp_path):
             outcomes.add("refused")
             assert len(str(refusal).encode()) < 1000
     assert outcomes == {8, "refused"}
+
+
+@pytest.mark.parametrize("casts", [(BFLOAT16, np.float16), (np.float16, BFLOAT16)])
+def test_a_frozen_tensor_may_be_pulled_in_one_half_loaded_in_the_other_and_saved_wide(casts):
+    base = np.random.default_rng(0).normal(0, 0.002, (64, 64)).astype(np.float32)
+    saved = base.astype(casts[0]).astype(casts[1]).astype(np.float32)
+    assert same_values(saved, base)
+    saved[3, 3] *= 1.02
+    assert not same_values(saved, base)

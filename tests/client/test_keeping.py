@@ -11,6 +11,7 @@ from exactmerge.client import files
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.http import links
 from exactmerge.client.site import sending
+from exactmerge.client.site.check import check
 from exactmerge.deploy.local import down, up
 from tests.client.federation import WEIGHTS, Federation, contents
 from tests.client.test_push import counted, kept
@@ -184,7 +185,25 @@ def test_no_byte_of_a_push_without_noise_leaves_while_the_settings_name_an_epsil
         site.push(trained, examples=1, metrics={"loss": 1.0})
     assert b"PUT " not in requests and kept(site) == []
     assert early.push(sent_early, examples=1) == receipt
+    *_, finding = check(federation.urls, federation.tokens["a"], federation.cluster.ca, site.workspace.folder, trained)
+    assert (finding.state, "epsilon of 3" in finding.message) == ("warning", True)
     assert site.push(trained, examples=1, metrics={"epsilon": 2.5}).round == 1
+
+
+def test_a_lost_upload_from_before_an_epsilon_was_set_can_be_pushed_again_and_no_other(start_cluster, tmp_path):
+    federation = Federation(start_cluster(nodes=1), tmp_path, width=256)
+    site, elsewhere = federation.site(), federation.site(folder="elsewhere")
+    receipt = site.push(trained := federation.train(site.pull(rank=4)), examples=1)
+    other = federation.train(elsewhere.pull(rank=4))
+    federation.admin.set_policy(federation.model, settings={"epsilon": 3})
+    down(federation.cluster.dir)
+    next(Path(federation.cluster.dir).rglob(f"blobs/*.{receipt.upload}")).unlink()
+    up(federation.cluster.dir)
+    wait_until(lambda: elsewhere.latest().resend, 60)
+    with pytest.raises(Refused, match="epsilon of 3"):
+        elsewhere.push(other, examples=1)
+    assert elsewhere.push(trained, examples=1) == receipt
+    assert not federation.admin.model_status(federation.model).lost
 
 
 def test_a_push_is_coded_again_if_the_tolerance_is_lowered_on_its_way(cluster, tmp_path, monkeypatch):

@@ -121,11 +121,25 @@ def test_a_push_that_is_repeated_from_a_new_folder_gets_its_receipt(federation):
     assert anew.push(trained, examples=1) == receipt
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the site's last upload is sketched")
+def push_fresh(site, seed, times=1, **options):
+    drawn = fresh_factors(seed)[0]
+    records = [Factors(times * drawn.b, drawn.a, 1.0, 0), None, None, None]
+    return site.push_factors(records, 1, site.fetch().stamp(0), **options)
+
+
 def test_at_rank_0_a_checkpoint_from_before_the_last_upload_is_refused(federation):
-    site, first = federation.site(), fresh_factors(1)[0]
-    for seed in (1, 2):
-        site.push_factors(fresh_factors(seed), 1, site.fetch().stamp(0))
+    site = federation.site()
+    for seed in (1, 2, 3):
+        push_fresh(site, seed)
         federation.close()
-    with pytest.raises(Refused):
-        site.push_factors([Factors(1.5 * first.b, first.a, 1.0, 0), None, None, None], 1, site.fetch().stamp(0))
+    with pytest.raises(Refused, match="upload of round 1 and more"):
+        push_fresh(site, 1, 1.5)
+    assert push_fresh(site, 1, 1.5, assume_start=True).round == 4
+
+
+def test_a_site_that_keeps_its_seed_and_trains_longer_from_some_round_on_vouches_only_once(federation):
+    site = federation.site()
+    for times, vouched in ((1, False), (1.6, True)):
+        push_fresh(site, 1, times, assume_start=vouched)
+        federation.close()
+    assert push_fresh(site, 1, 1.5).round == 3

@@ -1,7 +1,9 @@
-"""Whether an adapter that claims to be fresh goes on from the site's last one. journal/signed-starts.md has figures.
+"""Whether an adapter that claims to be fresh goes on from an earlier one. journal/signed-starts.md has figures.
 
 The same seed gives a fresh adapter the same A, and the same data a like B. A resumed one holds the last B and more.
 """
+
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -56,10 +58,10 @@ class Sketch:
         return b"".join(self._rows)
 
     def check(self, last: bytes, round: int) -> None:
-        if len(last) != len(own := bytes(self)):
+        if not self._has_the_seed_of(last):
             return
-        (b, a), (last_b, last_a) = _read(own), _read(last)
-        if _goes_on(b, last_b) and _are_alike(b, last_b) and _are_alike(a, last_a):
+        (b, _), (last_b, _) = _read(bytes(self)), _read(last)
+        if _goes_on(b, last_b) and _are_alike(b, last_b):
             raise Refused(
                 f"the factors hold this site's upload of round {round} and more, so that update would count again. "
                 "A Trainer does this when it resumes an earlier round's checkpoint: train again with an empty "
@@ -67,3 +69,16 @@ class Sketch:
                 "or at a higher rate than in that round, push with --assume-start (assume_start=True)",
                 "wrong_start",
             )
+
+    def check_older(self, sent: Sequence[tuple[bytes, int]]) -> None:
+        """`sent` has the sketches and rounds of the site's fresh adapters, in turn.
+
+        A site that keeps its seed is judged by the last alone. Once it has rightly begun to train longer, every adapter
+        looks like an early one resumed.
+        """
+        if sent and not self._has_the_seed_of(sent[-1][0]):
+            for older, round in sent[:-1]:
+                self.check(older, round)
+
+    def _has_the_seed_of(self, other: bytes) -> bool:
+        return len(other) == len(own := bytes(self)) and _are_alike(_read(own)[1], _read(other)[1])

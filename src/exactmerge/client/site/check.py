@@ -20,8 +20,10 @@ from exactmerge.client.http.download import download
 from exactmerge.client.http.links import proxy_for
 from exactmerge.client.http.trial import TRIAL_BYTES, certificate_of, try_upload
 from exactmerge.client.http.versions import Version, get_latest, get_origin, get_version
+from exactmerge.client.site.notes import objection_to_plain
 from exactmerge.client.site.pieces import Pieces
 from exactmerge.client.site.saved import check_saved_model
+from exactmerge.client.site.sketches import sketch_of
 from exactmerge.client.site.space import pull_bytes
 from exactmerge.client.site.timing import download_bytes, reserve_s, upload_bytes
 from exactmerge.client.site.unfolded import Unfolded
@@ -199,6 +201,7 @@ def _adapter(
                 if ancestry.takes_as_sample(factors, matrix in learnt or not learnt):
                     ancestry.compare(factors, head, {number: old.head(matrix) for number, old in older.items()})
         ancestry.finish()
+        space.sketches.check(sketch_of(records, layout), seen)
     ranks = sorted(
         {factors.rank for factors, spec in zip(records, layout.matrices, strict=True) if factors and not spec.whole}
     )
@@ -206,6 +209,8 @@ def _adapter(
     if not now.open or (now.receipt and now.receipt.round > now.version):
         why = "already has this site's upload" if now.open else "is closed"
         return Finding("adapter", "warning", f"{text}, but round {now.version + 1} {why}")
+    if objection := objection_to_plain(now, {}):  # The push may yet be given the metric.
+        return Finding("adapter", "warning", f"{text}, but {objection}")
     return Finding("adapter", "ok", text)
 
 

@@ -6,6 +6,7 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
+from exactmerge.arithmetic.sketch import Sketch
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors
@@ -16,6 +17,7 @@ from exactmerge.client.http.versions import get_latest
 from exactmerge.client.site.history import Sent
 from exactmerge.client.site.notes import objection_to_plain
 from exactmerge.client.site.pushes import Pushed
+from exactmerge.client.site.sketches import sketch_of
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.workers import in_runs, useful_threads
@@ -71,6 +73,7 @@ class _Offer:
     stamp: Stamp
     metrics: Metrics
     saved_as: str | None
+    sketch: Sketch
 
     @property
     def round(self) -> int:
@@ -136,7 +139,7 @@ class Sender:
         """`saved_as` is the digest of the adapter's files, if it came from a folder."""
         with self._pushing(stamp), in_runs(useful_threads(start.layout)) as spread:
             draft = Draft(cover, records, start.layout, spread)
-            offer = _Offer(draft, start, stamp, metrics, saved_as)
+            offer = _Offer(draft, start, stamp, metrics, saved_as, sketch_of(records, start.layout))
             try:
                 return self._offer(offer, cover, records, exact)
             except Refused as refusal:
@@ -177,7 +180,7 @@ class Sender:
             return start.start_of(matrix, factors.start_rank if (factors := records[matrix]) else 0)
 
         now = self._client.run(get_latest(self._client.transport, self._model))
-        if objection := objection_to_plain(now, offer.metrics):
+        if (objection := objection_to_plain(now, offer.metrics)) and not self._is_wanted_again(offer, now):
             return self._withhold(offer, now, Refused(objection, "not_private"))
         # An earlier attempt may have counted, so it goes first even if the tolerance has changed since.
         if outbox.names(offer.round) and (kept := outbox.find(offer.draft.cover, exact)):
@@ -194,6 +197,8 @@ class Sender:
             self._workspace.earlier.check(records, start, offer.stamp, cover.vouched)
         except Refused as refusal:
             raise _long_past(cover.version) if refusal.code == "not_found" else refusal from None
+        if not cover.vouched:
+            self._workspace.sketches.check(offer.sketch, offer.stamp)
         outbox.keep(start.origin.model_id, offer.round, header.name, buffers)
         try:
             return self._attempt(offer, header.name, buffers, self._was_sent(offer))
@@ -202,6 +207,15 @@ class Sender:
                 raise
         del buffers
         return self._offer(offer, cover, records, exact)  # The admin lowered the tolerance while it was on its way.
+
+    def _is_wanted_again(self, offer: _Offer, now: Latest) -> bool:
+        """Whether the cluster has accepted this very adapter, and lost it. Sending it again tells nothing new."""
+        if now.resend:
+            try:
+                self._client.run(find_receipt(self._client.transport, self._model, offer.round, offer.adapter))
+            except (Lost, Refused) as answer:
+                return isinstance(answer, Lost)
+        return False
 
     def _withhold(self, offer: _Offer, now: Latest, refusal: Refused) -> Receipt:
         """Nothing is sent, and a repeat still learns what became of the earlier push."""
@@ -242,6 +256,7 @@ class Sender:
         if receipt.upload != name:  # The same adapter is accepted already, in another coding.
             workspace.outbox.discard(round, name)
         workspace.remember(lambda history: history.saw(cover.version), offer.origin)
+        workspace.sketches.note(offer.sketch, offer.stamp)
         return receipt
 
     def _resend(self, round: int) -> Receipt:

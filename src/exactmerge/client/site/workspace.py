@@ -2,7 +2,7 @@
 
     base -> .exactmerge/current/base          adapter -> .exactmerge/current/adapter
     .exactmerge/current -> starts/NAME        the one link whose replacement switches both
-    .exactmerge/pieces, uploads, earlier, pushes.json, history.json
+    .exactmerge/pieces, uploads, earlier, sketches.json, pushes.json, history.json
     .exactmerge/history.ORIGIN.json           of each other model that the folder was used for
     set-aside/NAME/                           files that the user put under base or adapter
 
@@ -30,6 +30,7 @@ from exactmerge.client.site.loaded import Reads
 from exactmerge.client.site.outbox import Outbox
 from exactmerge.client.site.pieces import Pieces
 from exactmerge.client.site.pushes import Pushes
+from exactmerge.client.site.sketches import Sketches
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, encode
 
@@ -61,6 +62,7 @@ class Workspace:
         self.pieces = Pieces(self._private / "pieces")
         self.outbox = Outbox(self._private / "uploads")
         self.earlier = EarlierStarts(self._private / "earlier")
+        self.sketches = Sketches(self._private / "sketches.json")
         self.pushes = Pushes(self._private / "pushes.json")
 
     def create(self) -> None:
