@@ -9,12 +9,13 @@ only in `set-aside/`. It also happened after c had been replaced.
 **Cause:** A recovered member marks the ledger that it replaces, so that returning hosts cannot undo the recovery. Nothing annuls
 the mark. 0.5.0 had no mark and passed this case, but let returning hosts displace a recovered ledger.
 
-**Fix:** In part: the marks of a replaced machine no longer count, at members that have been restarted with the new
-`ledger.toml`. At one that still runs with the old file, and for a machine that keeps its seat, it is open. Undoing the mark was
-weighed and not done: the older bug follows from the manual's own steps whenever dead hosts return, and this one takes a recovery
-that is given up with its data left in place. Left to try: when both ledgers have taken writes since they parted, let neither give
-way without an operator's word. Positions alone do not show that, since an election and the nodes' leases write too.
+**Fix:** The mark now says where the two ledgers parted, and each member tells where its log last wrote a fact. A log gives way only
+if [it has nothing that the other lacks, or most seats have left it](../ledger-branches.md). Otherwise both wait for an operator, and one
+that is serving goes on. A first, partial fix had only made a replaced machine's marks count for nothing.
 
-**Test:** `tests/deploy/test_abandoned_recovery.py`:
-`test_a_replaced_machine_that_was_once_recovered_does_not_supersede_the_live_ledger`, and
-`test_a_recovery_that_was_given_up_does_not_supersede_a_ledger_that_has_gone_on`, which is expected to fail
+The same rule covers `--recover` on a member that was only cut off, which displaced the live ledger as soon as the link came back.
+
+**Test:** `tests/ledger/test_branches.py` on real members, and `tests/deploy/test_member_branches.py` for the rule. The expected failure in
+`tests/deploy/test_abandoned_recovery.py` passes, with the mark in its new form.
+
+**Cost:** Old members that return with facts which the recovered one never got no longer rejoin by themselves, unless most seats have left their ledger.

@@ -12,8 +12,11 @@ quorum's, and obeyed its list of members.
 themselves in every call, so the founder hears of the others and stops. Within one boot its note in memory has their addresses,
 and it does not start at all.
 
-**Test:** `test_a_founder_whose_settings_are_rolled_back_too_gets_nobody_to_give_up_a_log` in `tests/ledger/test_growth.py`.
+After a reboot it still ran until the next greeting, even beside members that were well. Such a member now listens for 5 s first, and
+greetings have a loop of their own, so that no slow call delays them. The wait proves nothing, and only holds back a start that was made at once before.
 
-**Cost:** Each member greets the others every 2 s. One part cannot be mended: after a reboot such a founder is, bit for bit, a
-sound cluster of one host, and runs until another member reaches it. Making it wait would stop every such cluster at each reboot.
-What it accepts in that time is set aside.
+**Test:** `test_a_founder_whose_settings_are_rolled_back_too_gets_nobody_to_give_up_a_log` and the one after it, in `tests/ledger/test_growth.py`.
+
+**Cost:** Each member greets the others every second, and a ledger of one member starts 5 s later after a reboot. One part cannot be mended: if no
+member reaches it, such a founder is, bit for bit, a sound cluster of one host. So is its node, whose notes went back with it. Making it wait would stop
+every such cluster at each reboot. What it accepts in that time is set aside. `tests/deploy/test_member_rules.py` has that as an expected failure.

@@ -11,9 +11,14 @@ and nothing told the others that it could not use it.
 **Fix:** A member tells the others that its etcd cannot run. It then stays stopped and counts as emptied, which is the one disk
 fault allowed, if the others are a majority and have all that it knew as committed.
 
-Still open: a member whose disk is full keeps its place in the same way, until room is made. To count it as emptied would lose a
-write if another disk had been rolled back, and a full disk is allowed beside that. Having it give up its place, and its note,
-only while its log is not the newest is left to try.
+A member whose disk is full kept its place in the same way. To count it as emptied would lose a write if another disk had been rolled
+back, and a full disk is allowed beside that. So it stands back: it gives up its note, and comes last in the order of starting until the rules
+let it run again. Its log still counts. Coming last only while the disk is full would not do, since it and its stand-in could then both start.
 
-**Test:** `test_a_damaged_member_keeps_no_place_among_those_that_start` in `tests/deploy/test_member_rules.py`. 
-`tests/ledger/test_waiting.py` shows it on real members, and has the full disk as an expected failure.
+That passed the test, and failed on a real full disk. There the supervisor could not write etcd's pid file, and exited before it had learnt
+anything. It now counts that as a failed start.
+
+**Test:** `test_a_damaged_member_keeps_no_place_among_those_that_start` and the test of a full disk after it, in
+`tests/deploy/test_member_rules.py`. `tests/ledger/test_waiting.py` shows both on real members.
+
+**Cost:** If the full member's log alone is the newest, the others still wait until it has room. It may hold a write that one of them has forgotten.

@@ -12,9 +12,9 @@ before a growth.
 for every member that hears of it. At first only a member without a leader asked, so old members that had elected one went on
 beside the recovered ledger for good. A model-run review found that, and now every running member asks.
 
-**Test:** `test_a_recovered_ledger_does_not_give_way_to_the_one_that_it_replaced` in `tests/deploy/test_member_rules.py`, and
+**Test:** `test_a_recovered_ledger_does_not_give_way_to_one_that_has_only_elected_since` in `tests/deploy/test_member_branches.py`, and
 `test_old_members_that_have_elected_a_leader_give_way_to_the_recovered_ledger` in `tests/ledger/test_waiting.py`. The finder's
 script waited for the earlier wording of the advice to run `--without`; it was rerun with only that text changed.
 
 **Cost:** Hosts of the old ledger that cannot reach the recovered member still elect among themselves. Nodes that have seen the
-new ledger refuse theirs. Once they reach it, what they took meanwhile is set aside.
+new ledger refuse theirs. If they have taken facts when they reach it, [neither gives way](../ledger-branches.md).

@@ -1,9 +1,9 @@
 """Recoveries that were given up, and copies that are tried in turn."""
 
-import pytest
 from msgspec.structs import replace
 
 from exactmerge.deploy.member_rules import Enrolled, Quorum, Survey
+from exactmerge.deploy.member_standing import Parting
 from tests.deploy.test_member_rules import running, stopped
 from tests.rounds.test_resuming import accept, advance, note
 from tests.rounds.toy import Toy
@@ -11,7 +11,7 @@ from tests.rounds.toy import Toy
 
 def test_a_replaced_machine_that_was_once_recovered_does_not_supersede_the_live_ledger():
     standings = {name: running(stopped(name, (5, 90), "abd")) for name in "abd"}
-    standings["c"] = stopped("c", (2, 5), "c", ledger=2, replaced=frozenset({1}))
+    standings["c"] = stopped("c", (2, 5), "c", ledger=2, partings={1: Parting((5, 90))})
     quorum = Quorum("", [Enrolled(ord(name), []) for name in "abd"], (5, 91), ledger_id=1)
     assert Survey("a", standings, retired={"c"}).is_the_ledger(quorum)
     standings["c"] = replace(standings["c"], recovered=True)
@@ -19,10 +19,9 @@ def test_a_replaced_machine_that_was_once_recovered_does_not_supersede_the_live_
     assert not Survey("a", standings, retired={"c"}).is_the_ledger(alone)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing annuls the mark of a recovery that was given up")
 def test_a_recovery_that_was_given_up_does_not_supersede_a_ledger_that_has_gone_on():
     standings = {name: running(stopped(name, (5, 90), "abc")) for name in "ab"}
-    standings["c"] = stopped("c", (2, 5), "c", ledger=2, replaced=frozenset({1}))
+    standings["c"] = stopped("c", (2, 5), "c", ledger=2, partings={1: Parting((4, 60))})
     quorum = Quorum("", [Enrolled(ord(name), []) for name in "abc"], (5, 91), ledger_id=1)
     assert Survey("a", standings).is_the_ledger(quorum)
 

@@ -1,30 +1,52 @@
 """A log that is read as it grows."""
 
+import errno
 import random
-import zlib
+from pathlib import Path
 
 import pytest
 
 from exactmerge.deploy import member_log, member_memory
 from exactmerge.deploy.member_config import MemberConfig
-from exactmerge.deploy.member_log import ENTRY, MEMBERSHIP, METADATA, STATE, LogReader, _log_from, _message, _records
+from exactmerge.deploy.member_data import Data
+from exactmerge.deploy.member_log import (
+    ENTRY,
+    MEMBERSHIP,
+    METADATA,
+    STATE,
+    LogReader,
+    _checksum,
+    _log_from,
+    _message,
+    _records,
+)
 from exactmerge.deploy.member_memory import Memory
+
+FACT = b"/exactmerge/entry/m/site"
+
+
+def with_length(field, data):
+    return bytes([field << 3 | 2]) + _message({0: len(data)})[1:] + data
 
 
 class LogFile:
     def __init__(self, data, number=0):
         self.path = data / f"member/wal/{number:04}.wal"
         self.path.parent.mkdir(parents=True, exist_ok=True)
-        self.content = b""
+        self.content, self.checksum = b"", 0
         self.add(METADATA, _message({1: 7, 2: 9}))
 
     def add(self, kind, body):
-        record = _message({1: kind, 2: zlib.crc32(self.content + body)}) + bytes([3 << 3 | 2, len(body)]) + body
-        self.content += len(record).to_bytes(8, "little") + record
+        self.checksum = _checksum(body, self.checksum)
+        record = _message({1: kind, 2: self.checksum}) + with_length(3, body)
+        padding = -len(record) % 8
+        self.content += (
+            (len(record) | (padding and 0x80 | padding) << 56).to_bytes(8, "little") + record + bytes(padding)
+        )
 
-    def add_entry(self, term, index, change=b""):
-        kind = MEMBERSHIP if change else 0
-        self.add(ENTRY, _message({1: kind, 2: term, 3: index}) + bytes([4 << 3 | 2, len(change)]) + change)
+    def add_entry(self, term, index, change=b"", write=b""):
+        kind, data = MEMBERSHIP if change else 0, change or write
+        self.add(ENTRY, _message({1: kind, 2: term, 3: index}) + with_length(4, data))
         self.add(STATE, _message({1: term, 3: index - 1}))
 
     def write(self, unwritten=0):
@@ -41,9 +63,57 @@ def test_a_look_at_a_running_member_parses_only_what_is_new(tmp_path, monkeypatc
     memory.follow()
     file.add_entry(2, 1000)
     file.write()
-    monkeypatch.setattr(member_log, "_records", lambda content: parsed.append(len(content)) or _records(content))
+    monkeypatch.setattr(
+        member_log, "_records", lambda content, at: parsed.append(len(content)) or _records(content, at)
+    )
     assert memory.look().log.position == (2, 1000)
     assert 0 < sum(parsed) < len(file.content) / 100
+
+
+def test_the_last_fact_is_told_from_the_writes_that_nodes_make_anew(tmp_path):
+    file = LogFile(tmp_path)
+    writes = [FACT, bytes(80) + FACT, b"/exactmerge/\0", b"/exactmerge/beat/a", b"/exactmerge/alive/a", b""]
+    for index, write in enumerate(writes, 1):
+        file.add_entry(2, index, write=write)
+    file.write()
+    assert LogReader(tmp_path).read().last_fact == (2, 2)
+
+
+@pytest.mark.parametrize("lost", ["the rest", "one sector"])
+def test_a_log_that_a_power_cut_has_torn_ends_at_its_last_whole_entry(tmp_path, lost):
+    file, draw, ends = LogFile(tmp_path), random.Random(0), [0]
+    for index in range(1, 200):
+        file.add(ENTRY, _message({2: 2, 3: index}) + with_length(4, b"x" * draw.choice([1, 9, 30, 700])))
+        ends.append(len(file.content))
+        file.add(STATE, _message({1: 2, 2: 2**63, 3: index - 1}))
+    whole = file.content
+    for edge in range(1024, len(whole), 512):
+        file.content = whole[:edge] + bytes(512) + (whole[edge + 512 :] if lost == "one sector" else bytes(1024))
+        file.write()
+        log = LogReader(tmp_path).read()
+        assert (log.member_id, log.position) == (7, (2, sum(end <= edge for end in ends) - 1))
+
+
+def test_an_entry_of_zeros_is_not_taken_for_a_torn_one(tmp_path):
+    file = LogFile(tmp_path)
+    file.add_entry(2, 1, write=bytes(2000))
+    file.write()
+    assert LogReader(tmp_path).read().position == (2, 1)
+
+
+@pytest.mark.parametrize(("call", "ending"), [("open", ".wal"), ("open", ".snap"), ("iterdir", "wal")])
+def test_data_that_cannot_be_read_is_neither_missing_nor_damaged(tmp_path, monkeypatch, call, ending):
+    def failing(path, *arguments, works=getattr(Path, call), **options):  # noqa: B008
+        if path.name.endswith(ending):
+            raise OSError(errno.EIO, "bad sector")
+        return works(path, *arguments, **options)
+
+    data = Data(tmp_path)
+    LogFile(data.live).write()
+    (data.live / "member/snap").mkdir()
+    (data.live / "member/snap/1.snap").touch()
+    monkeypatch.setattr(Path, call, failing)
+    assert "bad sector" in LogReader(data.live).read().read_error and "bad sector" in data.hindrance()
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -59,13 +129,13 @@ def test_a_reader_agrees_with_all_the_records_while_a_log_is_overwritten_torn_an
         elif event == 1:
             term, index = term + 1, draw.randint(max(0, index - 10), index)
         elif event == 2:
-            earlier = file.content, index
+            earlier = file.content, file.checksum, index
         elif event == 3 and earlier:
-            file.content, index = earlier
+            file.content, file.checksum, index = earlier
         for _ in range(draw.randrange(4)):
             index += 1
             change = _message({2: draw.randrange(2), 3: draw.randint(5, 9)})
-            file.add_entry(term, index, change if draw.random() < 0.2 else b"")
+            file.add_entry(term, index, change if draw.random() < 0.2 else b"", draw.choice([b"", b"", b"", FACT]))
         file.write(unwritten=draw.choice([0, 0, 3, 9]))
         whole = ([record for record, _ in _records(each.path.read_bytes())] for each in reversed(files))
         assert reader.read() == _log_from(tmp_path, whole)

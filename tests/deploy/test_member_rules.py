@@ -11,20 +11,22 @@ from exactmerge.deploy.member_log import Log
 from exactmerge.deploy.member_rules import (
     Enrolled,
     Quorum,
-    Standing,
     Start,
     Survey,
     beside_quorum,
     can_spare,
     without_quorum,
 )
+from exactmerge.deploy.member_standing import Standing
 
 BLANK = Standing("c", "", Log())
 
 
-def stopped(name, position, voters="abc", ledger=1, **state):
+def stopped(name, position, voters="abc", ledger=1, last_fact=None, **state):
     """A member's id is the code of its name."""
-    log = Log(ord(name), position, True, frozenset(map(ord, voters)), ledger, position[0])
+    log = Log(
+        ord(name), position, True, frozenset(map(ord, voters)), ledger, position[0], last_fact=last_fact or position
+    )
     return Standing("c", "", log, **state)
 
 
@@ -254,11 +256,16 @@ def test_a_replaced_member_that_has_returned_holds_nobody_back():
     assert starters(standings, "ab", retired={"c"}) & {"a", "b"}
 
 
-def test_a_recovered_ledger_does_not_give_way_to_the_one_that_it_replaced():
-    recovered = stopped("a", (2, 5), "a", ledger=2, replaced=frozenset({1}))
-    standings = {"a": recovered, "b": stopped("b", (4, 90)), "c": stopped("c", (4, 90))}
-    assert starters(standings) == {"a"}
-    survey = Survey("a", standings)
-    assert not survey.is_fork(recovered.log)
-    assert not survey.is_the_ledger(Quorum("", [Enrolled(ord(name), []) for name in "abc"], (5, 91), ledger_id=1))
-    assert Survey("b", standings).is_the_ledger(Quorum("", [Enrolled(ord("a"), [])], (2, 6), ledger_id=2))
+@pytest.mark.parametrize("names", ["abc", "abcde"])
+def test_a_member_with_a_full_disk_leaves_its_place_to_another_unless_its_log_alone_is_the_newest(names):
+    """It was let start, and so is vouched for. With room again, it starts whenever the rules let it."""
+    for ends, full in product(product([5, 7, 9], repeat=len(names)), names):
+        standings = {name: stopped(name, (2, end), names) for name, end in zip(names, ends, strict=True)}
+        standings |= {name: running(standings[name]) for name in starters(standings)}
+        standings[full] = replace(standings[full], running=False)
+        if without_quorum(Survey(full, standings), hindered=True).start is Start.STAND_BACK:
+            standings[full] = replace(standings[full], vouched=False, stands_back=True)
+        up = {name for name in names if standings[name].running or decide(name, standings) is Start.RESUME}
+        newest = {name for name in names if standings[name].log.position[1] == max(ends)}
+        assert len(up - newest) <= len(names) // 2
+        assert newest == {full} or len(up - {full}) > len(names) // 2

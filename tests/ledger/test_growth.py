@@ -129,6 +129,25 @@ def test_a_founder_whose_settings_are_rolled_back_too_gets_nobody_to_give_up_a_l
     scene.check_whole()
 
 
+def test_a_founder_that_is_put_back_whole_beside_running_members_never_runs_its_old_ledger(scene):
+    scene.copy_disk(0)
+    scene.start(1, 2)
+    scene.check_whole()
+    scene.cut_power(0)
+    scene.write(1, 2)
+    scene.roll_back(0)
+    give_settings(scene, 1, 0)
+    for i in (1, 2):  # Their next greeting comes after its first decision.
+        scene.supervisor(i).suspend()
+    scene.log(0).write_text("")
+    scene.start(0)
+    eventually(lambda: scene.said(0, "wait:") or scene.said(0, "resume:"))
+    for i in (1, 2):
+        scene.supervisor(i).resume()
+    eventually(lambda: scene.said(0, "copy the current file here, unless"))
+    assert not scene.said(0, "resume:")
+
+
 def test_a_member_that_was_asked_while_it_joined_tells_of_the_growth_afterwards(scene):
     """Otherwise a founder that is rolled back, and starts during an election, would hear that it is still alone."""
 

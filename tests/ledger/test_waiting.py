@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.deploy.local_plan import member_text
+from exactmerge.deploy.member_data import Data
 from exactmerge.deploy.member_log import read_log
 from exactmerge.deploy.member_rules import Enrolled
 from exactmerge.deploy.member_seats import Seats
@@ -48,6 +49,43 @@ def test_a_rebooted_member_waits_for_a_silent_one_however_long_it_takes(scene):
     scene.check_whole()
 
 
+# Runs the command, whose log gives read errors for as long as the file that its first argument names exists.
+UNREADABLE = """
+import errno, os, pathlib, sys
+from exactmerge.cli.main import main
+failing, works = sys.argv.pop(1), pathlib.Path.open
+def fail(path, *arguments, **options):
+    if path.suffix == ".wal" and os.path.exists(failing):
+        raise OSError(errno.EIO, "bad sector")
+    return works(path, *arguments, **options)
+pathlib.Path.open = fail
+main()
+"""
+
+
+def test_the_others_wait_for_a_member_whose_log_cannot_be_read(scene):
+    leave_writes_on_member_2_alone(scene)
+    (failing := scene.folder / "failing").touch()
+    scene.start(2, program=("-c", UNREADABLE, str(failing)))
+    eventually(lambda: scene.said(2, "cannot be read") or scene.etcd(0))
+    time.sleep(2)  # They ask every second.
+    assert scene.etcd(0) is None
+    failing.unlink()
+    scene.check_whole()
+
+
+def test_a_member_whose_log_cannot_be_read_keeps_its_vote(scene):
+    scene.cut_power(0)
+    scene.write(1, 2)
+    (failing := scene.folder / "failing").touch()
+    scene.start(0, program=("-c", UNREADABLE, str(failing)))
+    eventually(lambda: scene.said(0, "cannot be read") or scene.said(0, "rejoin:"))
+    scene.kill(1)
+    failing.unlink()
+    scene.write(0, 2)
+    assert not scene.said(0, "rejoin:")
+
+
 def test_a_member_that_an_operator_gave_up_comes_back_without_its_log(scene):
     before = dict(scene.written)
     leave_writes_on_member_2_alone(scene)
@@ -83,6 +121,8 @@ def test_a_member_of_a_ledger_that_was_recovered_again_rejoins_while_it_runs(sce
         scene.kill(0)
         if again and not marked:
             scene.supervisor(1).suspend()
+            for mark in scene.data(1).glob("etcd/replaced.*"):
+                mark.unlink()
         scene.start(0, options=["--recover"])
         if again and not marked:
             eventually(lambda: sorted(scene.voters(0)) == scene.names[:1])
@@ -91,6 +131,7 @@ def test_a_member_of_a_ledger_that_was_recovered_again_rejoins_while_it_runs(sce
             scene.supervisor(1).resume()
         eventually(lambda: sorted(scene.voters(0)) == scene.names[:2])
         scene.wait(1)
+        eventually(lambda: Data(scene.data(1)).partings() == Data(scene.data(0)).partings())
     assert scene.said(1, "it stops, since" if marked else "a quorum that does not list it")
     scene.start(2)
     scene.check_whole()
@@ -324,13 +365,21 @@ def test_two_sound_members_elect_after_a_reboot_beside_one_that_is_damaged(scene
     scene.check_whole()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the member keeps its place among those that may start")
-def test_two_sound_members_elect_after_a_reboot_beside_one_whose_disk_is_full(scene):
+@pytest.mark.parametrize("pid_file_fails", [False, True])
+def test_two_sound_members_elect_after_a_reboot_beside_one_whose_disk_is_full(scene, pid_file_fails):
     oldest, middle, newest = shut_down_in_turn(scene)
+    unfinished = scene.config(middle).pid_file.with_suffix(".new")
+    if pid_file_fails:
+        unfinished.symlink_to("/dev/full")
     scene.start(oldest, newest)
     scene.start(middle, program=("-c", FULL))
     eventually(lambda: scene.etcd(oldest) or not scene.supervisor(middle))
     assert scene.etcd(oldest)
+    scene.write(oldest, newest)
+    scene.kill(middle)
+    unfinished.unlink(missing_ok=True)
+    scene.start(middle)
+    scene.check_whole()
 
 
 def test_a_recovered_ledger_outlasts_a_reboot_and_the_return_of_the_others(scene):

@@ -12,12 +12,14 @@ from pathlib import Path
 from exactmerge import failpoints
 from exactmerge.deploy import member_recovery, processes
 from exactmerge.deploy import member_rules as rules
-from exactmerge.deploy.member_calls import Caller, Calls, Roll, accepts_connections, answering
+from exactmerge.deploy.member_branches import Branches, dispute
+from exactmerge.deploy.member_calls import CALL_S, Caller, Calls, Roll, accepts_connections, answering
 from exactmerge.deploy.member_config import MemberConfig, etcd_settings, load_member_config, require_etcd
 from exactmerge.deploy.member_data import Data
 from exactmerge.deploy.member_memory import Memory
-from exactmerge.deploy.member_rules import Decision, Quorum, Standing, Start, Survey
+from exactmerge.deploy.member_rules import Decision, Quorum, Start, Survey
 from exactmerge.deploy.member_seats import Seats
+from exactmerge.deploy.member_standing import Standing
 from exactmerge.deploy.member_upkeep import UPKEEP_S, Upkeep
 from exactmerge.deploy.owners import require_access, require_same_user
 from exactmerge.deploy.ports import require_free
@@ -27,6 +29,8 @@ from exactmerge.server.ledger.etcd_gateway import CallFailed
 POLL_S = 0.05
 SLOWEST_POLL_S = 1.0
 NOTE_S = 0.1
+GREET_S = 1.0
+LISTEN_S = 2 * GREET_S + CALL_S + 1.0  # in which any member that runs, and can reach this one, greets it
 STOP_S = 3.0
 STEADY_S = 60.0  # After running this long, earlier failures are forgotten.
 STOPS_OF_DAMAGE = 2  # etcd stops at once on a log that is corrupt, or shorter than the leader knows it was.
@@ -81,7 +85,11 @@ async def _serve(config: MemberConfig, version: tuple[int, ...], recover: bool) 
         supervisor = _Supervisor(config, version, calls, recover)
         answers = {"standing": supervisor.answer, "greeting": supervisor.greeted, "without": supervisor.give_up}
         async with answering(config, answers):
-            await supervisor.supervise()
+            greeting = asyncio.create_task(supervisor.keep_greeting())
+            try:
+                await supervisor.supervise()
+            finally:
+                greeting.cancel()
 
 
 class _Supervisor:
@@ -98,10 +106,17 @@ class _Supervisor:
         self._seats = Seats(config, self._memory.note.seats)
         self._memory.learn(self._seats.all)
         self._id = secrets.token_hex(8)
+        self._listens_until_s = time.monotonic() + LISTEN_S
         self._running = False
         self._failures = 0
         self._stops = 0  # the failures that only its data can explain
+        self._hindered = False  # whether etcd last failed since its disk was full, or could not be read
         self._last_said = ""
+
+    async def keep_greeting(self) -> None:
+        while True:
+            await asyncio.gather(*map(self._calls.greet, self._seats.others.values()))
+            await asyncio.sleep(GREET_S)
 
     async def greeted(self, caller: Caller) -> bool:
         if self._seats.meet(caller.name, caller.seat):
@@ -112,7 +127,7 @@ class _Supervisor:
     async def answer(self, caller: Caller) -> Standing:
         await self.greeted(caller)
         standing = await self._standing()
-        if standing.running and standing.log.used and not standing.log.member_id:
+        if standing.log.read_error or (standing.running and standing.log.used and not standing.log.member_id):
             raise Unavailable("its log cannot be read just now")  # It must not pass for one that has lost its log.
         return standing
 
@@ -130,8 +145,8 @@ class _Supervisor:
         recovered = vouched and self._memory.note.recovered and look.log.alone
         founding = "" if look.log.used else await asyncio.to_thread(self._data.founding)
         damaged = self._stops >= STOPS_OF_DAMAGE and not self._running
-        replaced = await asyncio.to_thread(self._data.replaced)
-        state = (self._running, vouched, recovered, founding, damaged, replaced)
+        partings = await asyncio.to_thread(self._data.partings) if look.log.member_id else {}
+        state = (self._running, vouched, recovered, founding, damaged, partings, self._memory.note.stands_back)
         return Standing(self._config.cluster, self._id, look.log, *state)
 
     async def _survey(self) -> Survey:
@@ -158,6 +173,7 @@ class _Supervisor:
     async def _await_turn(self) -> tuple[Start, dict[str, str]]:
         """How to start, and the peer URL of each member that etcd is to expect."""
         began_s = time.monotonic()
+        unjudged: Quorum | None = None  # found while its log could not be read
         while True:
             survey, at_own_seat = await asyncio.gather(self._survey(), self._calls.standing(self._config.seat))
             self._seats.given_up -= survey.heard.keys()
@@ -165,11 +181,20 @@ class _Supervisor:
             founding = not survey.silent and not any(each.log.used for each in survey.heard.values())
             asked = [seat for name, seat in self._seats.others.items() if not (founding and name in survey.heard)]
             quorum = await self._calls.quorum(asked, survey.is_the_ledger)
+            if survey.own.log.read_error:
+                unjudged = quorum or unjudged
+            elif unjudged:
+                if rules.beside_quorum(survey.own.log, False, unjudged).start is Start.RESUME:
+                    await asyncio.to_thread(self._memory.vouch, False)
+                unjudged = None
+                continue
             decision = self._decide(survey, quorum, at_own_seat)
-            self._say(f"{decision.start.name.lower()}: {decision.reason}")
+            self._say(f"{decision.start.name.lower().replace('_', ' ')}: {decision.reason}")
             if quorum and decision.start is Start.REJOIN:
                 with suppress(CallFailed):
                     return decision.start, await self._enrol_as_learner(quorum, survey)
+            elif decision.start is Start.STAND_BACK:
+                await asyncio.to_thread(self._memory.stand_back)
             elif decision.start is not Start.WAIT:
                 if decision.start is Start.FOUND:
                     self._data.begin_founding(survey.founding or secrets.token_hex(8))
@@ -182,11 +207,17 @@ class _Supervisor:
             return Decision(
                 Start.WAIT, f"another machine answers at {config.seat.supervisor_url}, so this was replaced"
             )
+        if error := survey.own.log.read_error:
+            return Decision(Start.WAIT, f"its log cannot be read ({error}); if that lasts, move its data folder away")
         if self._recover:
             return self._recovery(survey, quorum)
+        # Its settings may have been rolled back with its log. Hearing nobody proves nothing, but no more can be done.
+        is_unsure = survey.own.log.alone and not survey.own.vouched and len(survey.standings) == 1
+        if is_unsure and time.monotonic() < self._listens_until_s:
+            return Decision(Start.WAIT, "it knows of no other member, and listens whether one knows of it")
         if not quorum:
-            return rules.without_quorum(survey, damaged)
-        decision = rules.beside_quorum(survey.own.log, damaged, quorum)
+            return rules.without_quorum(survey, damaged, self._hindered)
+        decision = rules.beside_rival(survey, quorum) or rules.beside_quorum(survey.own.log, damaged, quorum)
         if decision.start is not Start.REJOIN:
             return decision
         listed = {*(seat.peer_url for seat in config.members.values()), *config.retired}
@@ -241,7 +272,13 @@ class _Supervisor:
         founding = self._data.founding() if start is Start.FOUND else None
         settings = etcd_settings(self._config, self._data.live, peers, founding, self._version)
         etcd = await asyncio.create_subprocess_exec(self._config.program, env=settings)
-        processes.record(etcd.pid, self._config.pid_file)
+        self._failures, self._hindered = self._failures + 1, True
+        try:
+            processes.record(etcd.pid, self._config.pid_file)
+        except Unavailable as error:
+            log.error("%s; it stays a member", error)
+            await etcd.wait()
+            return
         self._running, self._last_said, started_s = True, "", time.monotonic()
         ended = asyncio.create_task(etcd.wait())
         damaged = asyncio.create_task(Upkeep(self._config, self._calls, self._seats, self._data.joined).until_damaged())
@@ -258,8 +295,8 @@ class _Supervisor:
         for task in done:
             task.result()
         if time.monotonic() > started_s + STEADY_S:
-            self._failures, self._stops, self._rolled_back = 0, 0, False
-        self._failures += 1
+            self._failures, self._stops, self._rolled_back = 1, 0, False
+        self._hindered = False
         if damaged in done:
             log.error("its data differs from the other members'")
             self._stops = STOPS_OF_DAMAGE
@@ -267,11 +304,12 @@ class _Supervisor:
             log.error("it stops, since %s", outside.result())
         elif ended.result() < 0:
             raise ExactMergeError(f"etcd was ended by {signal.Signals(-ended.result()).name}")
-        elif self._rolled_back or await asyncio.to_thread(self._data.has_room):
+        elif not self._rolled_back and (hindrance := await asyncio.to_thread(self._data.hindrance)):
+            log.error("etcd stopped by itself, and %s; it stays a member", hindrance)
+            self._hindered = True
+        else:
             log.error("etcd stopped by itself, with status %d", ended.result())
             self._stops += 1
-        else:
-            log.error("etcd stopped by itself, and its disk is full or cannot be written; it stays a member")
 
     async def _keep_note(self) -> None:
         while True:
@@ -281,13 +319,12 @@ class _Supervisor:
     async def _until_outside(self, began_alone: bool) -> str:
         """Returns, with the reason, if the ledger is found to go on elsewhere. The next start decides what follows."""
         while True:
-            greeted = await asyncio.gather(*map(self._calls.greet, self._seats.others.values()))
             has_leader = False
             with suppress(CallFailed):
                 has_leader = bool((await self._calls.status(self._config.seat.client_url)).leader)
-            survey = await self._survey() if any(greeted) else None
-            if survey and (await self._standing()).log.ledger_id in survey.replaced:
-                return "its ledger has been replaced by a recovery"
+            survey = await self._survey() if self._seats.others else None
+            if survey and (reason := await self._follow_recoveries(survey.branches)):
+                return reason
             if survey and (began_alone or not has_leader):
                 own = survey.own.log
                 if survey.is_fork(own):
@@ -298,6 +335,15 @@ class _Supervisor:
                     if quorum and all(member.id != own.member_id for member in quorum.members):
                         return "the others have a quorum that does not list it"
             await asyncio.sleep(UPKEEP_S)
+
+    async def _follow_recoveries(self, branches: Branches) -> str | None:
+        """Returns why it must stop, if it must."""
+        ledger_id = (await self._standing()).log.ledger_id
+        if ledger_id in branches.replaced:
+            return "its ledger has been replaced by a recovery"
+        with suppress(OSError):  # On a full disk it tries again.
+            await asyncio.to_thread(self._data.inherit, branches[ledger_id].partings)
+        return next(map(dispute, branches.stopping(ledger_id)), None)
 
     def _say(self, text: str) -> None:
         if text != self._last_said:

@@ -12,7 +12,8 @@ from aiohttp import web
 from msgspec import Struct, field
 
 from exactmerge.deploy.member_config import MemberConfig, Seat
-from exactmerge.deploy.member_rules import Enrolled, Quorum, Standing
+from exactmerge.deploy.member_rules import Enrolled, Quorum
+from exactmerge.deploy.member_standing import Standing
 from exactmerge.errors import ExactMergeError
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.server.ledger import etcd_wire as wire

@@ -4,14 +4,19 @@ import logging
 import os
 import shutil
 import tempfile
+from collections.abc import Mapping
 from pathlib import Path
 
+import msgspec
+
 from exactmerge import failpoints
+from exactmerge.deploy.member_log import files_in
+from exactmerge.deploy.member_standing import Parting
 from exactmerge.durable import sync, write_private
 from exactmerge.limits import MIB
 
 KEPT_ASIDE = 3
-REPLACED = "replaced"  # and an id: an empty file
+REPLACED = "replaced"  # and a ledger's id: a file with the Parting from it
 LOG_ROOM_BYTES = 128 * MIB  # etcd reserves its log file, and the next one.
 
 log = logging.getLogger(__name__)
@@ -37,23 +42,38 @@ class Data:
         self.live.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_private(self._founding, token)
 
-    def replaced(self) -> frozenset[int]:
-        """The ledgers that its data was recovered from. It lies with that data, so no rollback parts the two."""
-        return frozenset(int(path.suffix[1:]) for path in self.live.glob(f"{REPLACED}.[0-9]*"))
+    def partings(self) -> dict[int, Parting]:
+        """They lie with the data, so no rollback separates the two."""
+        marks = (path for path in files_in(self.live) if path.stem == REPLACED and path.suffix[1:].isdecimal())
+        return {int(path.suffix[1:]): _read_parting(path) for path in marks}
 
-    def has_room(self) -> bool:
-        """For a new log, and for a database like its own."""
+    def inherit(self, partings: Mapping[int, Parting]) -> None:
+        """From the other members of its ledger, which may outlive the one that was recovered."""
+        _write_partings(self.live, {old: partings[old] for old in partings.keys() - self.partings().keys()})
+
+    def hindrance(self) -> str | None:
+        """What keeps etcd from running, though its data may be sound."""
         try:
+            for path in filter(Path.is_file, self._files()):
+                with path.open("rb") as file:
+                    while file.read(MIB):
+                        pass
+        except OSError as error:
+            return f"its data cannot be read ({error.strerror})"
+        try:  # Room for a new log, and for a database like its own.
             database_bytes = sum(path.stat().st_size for path in self.live.glob("member/snap/db"))
             with tempfile.TemporaryFile(dir=self.live.parent) as trial:
                 os.posix_fallocate(trial.fileno(), 0, LOG_ROOM_BYTES + database_bytes)
         except OSError:
-            return False
-        return True
+            return "its disk is full or cannot be written"
+        return None
+
+    def _files(self) -> list[Path]:
+        return [*files_in(self.live / "member/wal"), *files_in(self.live / "member/snap")]
 
     def clear_for_rejoin(self, is_learner: bool) -> None:
         """A learner has only what the leader sent it, and a rejoin that keeps failing must not push out older data."""
-        if self.live.exists() and (is_learner or self._joining.exists() or not any(self.live.glob("member/*/*"))):
+        if self.live.exists() and (is_learner or self._joining.exists() or not self._files()):
             shutil.rmtree(self.live)
         self.set_aside()
         self.live.mkdir(mode=0o700, parents=True)
@@ -78,10 +98,9 @@ class Data:
         if self.scratch.exists():
             shutil.rmtree(self.scratch)
 
-    def replace_with(self, rebuilt: Path, ledger_id: int) -> None:
-        """`rebuilt` was recovered from the live data, which is of the ledger with this id."""
-        for replaced in self.replaced() | {ledger_id}:
-            (rebuilt / f"{REPLACED}.{replaced}").touch()
+    def replace_with(self, rebuilt: Path, partings: Mapping[int, Parting]) -> None:
+        """`rebuilt` was recovered from the live data."""
+        _write_partings(rebuilt, partings)
         for path in (*rebuilt.rglob("*"), rebuilt):
             sync(path)
         rebuilt.rename(self._successor)
@@ -103,3 +122,15 @@ class Data:
         log.warning("its earlier data is kept in %s", place)
         for number in earlier[: 1 - KEPT_ASIDE]:
             shutil.rmtree(self._aside / str(number))
+
+
+def _read_parting(path: Path) -> Parting:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Parting)
+    except (OSError, msgspec.DecodeError):
+        return Parting()
+
+
+def _write_partings(folder: Path, partings: Mapping[int, Parting]) -> None:
+    for old, parting in partings.items():
+        write_private(folder / f"{REPLACED}.{old}", msgspec.json.encode(parting))

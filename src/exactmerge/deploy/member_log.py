@@ -6,16 +6,24 @@ etcd cannot be asked, since it answers nothing until it has joined in an electio
 """
 
 import os
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
+from itertools import pairwise
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
+
+from exactmerge.server.ledger.etcd_wire import ROOT
 
 METADATA, ENTRY, STATE, SNAPSHOT = 1, 2, 3, 5  # kinds of record
 MEMBERSHIP = 1  # a kind of entry
 ADD_VOTER, REMOVE = 0, 1  # kinds of change in membership
 CASTAGNOLI = 0x82F63B78
+SECTOR_BYTES = 512
+# Any of the ledger's keys but those that nodes write anew by themselves, and that of an empty write.
+FACT_KEY = re.compile(re.escape(ROOT) + rb"(?!\0|(?:node|alive|beat|blob|history)/)")
 
 
 @dataclass(frozen=True)
@@ -27,6 +35,13 @@ class Log:
     ledger_id: int = 0  # changes at each recovery
     term: int = 0  # the last that it has heard of, or voted in
     committed: int = 0  # an index
+    last_fact: tuple[int, int] = (0, 0)  # No entry after this position writes a fact.
+    read_error: str = ""  # If there is one, nothing else is known: the log may be whole, and the newest.
+
+    @property
+    def has_own_facts(self) -> bool:
+        """Whether it may have any that its ledger did not begin with. A ledger's first election ends term 1."""
+        return self.last_fact[0] > 1
 
     @property
     def votes(self) -> bool:
@@ -51,6 +66,14 @@ class End(NamedTuple):
         return self.file, self.offset
 
 
+def files_in(folder: Path, suffix: str = "") -> list[Path]:
+    """In order. Unlike `glob`, it does not take a folder that cannot be read for an empty one."""
+    try:
+        return sorted(path for path in folder.iterdir() if path.name.endswith(suffix))
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+
+
 def end_of_log(data: Path, earlier: End | None = None) -> End | None:
     """Reads only what was added since `earlier`."""
     with suppress(OSError, ValueError), max(data.glob("member/wal/*.wal")).open("rb") as file:
@@ -70,6 +93,10 @@ def first_index_after(data: Path, end: End) -> int | None:
     return None
 
 
+class _OfFact(bytes):
+    """The start of a record that names a fact's key, if only in a guard."""
+
+
 class _Gist(NamedTuple):
     """Of a log file, up to and with one record."""
 
@@ -86,15 +113,19 @@ class LogReader:
         self._gists: dict[Path, _Gist] = {}
 
     def read(self) -> Log:
-        files = sorted(self._data.glob("member/wal/*.wal"), reverse=True)
-        self._gists = {file: gist for file, gist in self._gists.items() if file in files}
-        return _log_from(self._data, map(self._telling_records, files))
+        try:
+            files = files_in(self._data / "member/wal", ".wal")[::-1]
+            self._gists = {file: gist for file, gist in self._gists.items() if file in files}
+            return _log_from(self._data, map(self._telling_records, files))
+        except OSError as error:
+            return Log(used=True, read_error=str(error))
 
     def _telling_records(self, path: Path) -> list[bytes]:
         gist = self._gists.pop(path, _Gist())
         with path.open("rb") as file:
             _, end = _last_frame(file, gist.last_frame)
-            added = list(_records(os.pread(file.fileno(), end - gist.last_frame, gist.last_frame)))
+            file.seek(gist.last_frame)  # Not `pread`, which would stop short of a bad sector and say nothing.
+            added = list(_records(file.read(end - gist.last_frame), gist.last_frame))
         # A record's checksum covers all before it, so this notices a file that was cut back and written anew.
         if gist.last_record and (not added or added[0][0] != gist.last_record):
             return self._telling_records(path)
@@ -112,8 +143,8 @@ def read_log(data: Path) -> Log:
 
 
 def _telling(records: Sequence[bytes]) -> list[bytes]:
-    """Without older states, and with only the first, the last and the changes in membership of the valid entries."""
-    kept: set[int] = set()
+    """The last state and the last fact, and of the valid entries the first, the last and the changes in membership."""
+    kept = set([at for at, record in enumerate(records) if isinstance(record, _OfFact)][-1:])
     entries, first_index, has_state = [], 1 << 64, False
     for at in reversed(range(len(records))):
         kind = records[at][1]
@@ -132,11 +163,14 @@ def _log_from(data: Path, files: Iterable[Sequence[bytes]]) -> Log:
     """`files` gives the records of each, the newest file first."""
     member_id, ledger_id, entry, state, snapshots = 0, 0, None, b"", [(0, 0)]
     changes: list[bytes] = []  # newest first
-    first_index, (snapshot_index, voters) = 1 << 64, _newest_snapshot(data)
+    (snapshot_term, snapshot_index), voters = _newest_snapshot(data)
+    first_index, fact = 1 << 64, None
     try:
         for records in files:
             for record in reversed(records):
                 kind, body = record[1], _part(record, 3)
+                if isinstance(record, _OfFact):
+                    fact = fact or (_number(body, 2), _number(body, 3))
                 if kind == METADATA:
                     member_id, ledger_id = _number(body, 1), _number(body, 2)
                 elif kind == STATE:
@@ -152,12 +186,13 @@ def _log_from(data: Path, files: Iterable[Sequence[bytes]]) -> Log:
                 break
         voters = _after(voters, changes) if first_index <= snapshot_index + 1 or not entry else set()
         term, committed = _number(state, 1), _number(state, 3)
-    except (IndexError, OSError):
+    except IndexError:
         return Log(used=True)
     position = max(entry or (0, 0), *snapshots)
     # Founders write the list of members in term 1, before any election.
-    used = position[0] > 1 or any(data.glob("member/snap/*.snap"))
-    return Log(member_id, position, used, frozenset(voters), ledger_id, max(term, position[0]), committed)
+    used = position[0] > 1 or bool(files_in(data / "member/snap", ".snap"))
+    last_fact = max(fact or (0, 0), (snapshot_term, snapshot_index), *snapshots)  # A snapshot may hold any.
+    return Log(member_id, position, used, frozenset(voters), ledger_id, max(term, position[0]), committed, last_fact)
 
 
 def commit_all(data: Path) -> None:
@@ -171,7 +206,7 @@ def commit_all(data: Path) -> None:
     # A power cut can tear the last records, which were then never acknowledged. etcd would cut the log there too.
     if not records:
         return
-    while len(records) > 1 and _is_torn(content[records[-2][1] : records[-1][1]], _number(records[-2][0], 2)):
+    while len(records) > 1 and _fails_checksum(content[records[-2][1] : records[-1][1]], records[-2][0]):
         records.pop()
     last, end = records[-1]
     state = next((_part(record, 3) for record, _ in reversed(records) if record[1] == STATE), b"")
@@ -185,22 +220,34 @@ def commit_all(data: Path) -> None:
         out.write((len(record) | (padding and 0x80 | padding) << 56).to_bytes(8, "little") + record + bytes(padding))
 
 
-def _is_torn(frame: bytes, before: int) -> bool:
+def _has_blank_sector(content: bytes, start: int, end: int, base: int) -> bool:
+    """Whether all is zero that one sector holds of these bytes. `content` lies at `base` in its file."""
+    edges = [start, *range(start + SECTOR_BYTES - (base + start) % SECTOR_BYTES, end, SECTOR_BYTES), end]
+    return any(content.count(0, left, right) == right - left for left, right in pairwise(edges))
+
+
+def _fails_checksum(frame: bytes, record_before: bytes) -> bool:
     record = frame[8 : 8 + int.from_bytes(frame[:7], "little")]
     try:
-        return _checksum(_part(record, 3), before) != _number(record, 2)
+        return _checksum(_part(record, 3), _number(record_before, 2)) != _number(record, 2)
     except IndexError:
         return True
 
 
 def _checksum(data: bytes, before: int) -> int:
     """CRC-32C, which runs on from each record's body to the next."""
-    value = before ^ 0xFFFFFFFF
+    value, steps = before ^ 0xFFFFFFFF, _checksum_steps()
     for byte in data:
-        value ^= byte
-        for _ in range(8):
-            value = value >> 1 ^ CASTAGNOLI * (value & 1)
+        value = steps[(value ^ byte) & 0xFF] ^ value >> 8
     return value ^ 0xFFFFFFFF
+
+
+@cache
+def _checksum_steps() -> list[int]:
+    steps = list(range(256))
+    for _ in range(8):
+        steps = [value >> 1 ^ CASTAGNOLI * (value & 1) for value in steps]
+    return steps
 
 
 def _message(numbers: dict[int, int]) -> bytes:
@@ -223,17 +270,17 @@ def _after(voters: set[int], changes: list[bytes]) -> set[int]:
     return voters
 
 
-def _newest_snapshot(data: Path) -> tuple[int, set[int]]:
-    """Its index and voters. The file is {2: {2: {1: {1: each voter}, 2: index}}}."""
-    for file in sorted(data.glob("member/snap/*.snap"), reverse=True):
+def _newest_snapshot(data: Path) -> tuple[tuple[int, int], set[int]]:
+    """Its position and voters. The file is {2: {2: {1: {1: each voter}, 2: index, 3: term}}}."""
+    for file in reversed(files_in(data / "member/snap", ".snap")):
         try:
             about = _part(_part(file.read_bytes(), 2), 2)
             voters = {voter for field, voter in _fields(_part(about, 1)) if field == 1 and isinstance(voter, int)}
             if voters:
-                return _number(about, 2), voters
-        except (IndexError, OSError):
+                return (_number(about, 3), _number(about, 2)), voters
+        except (IndexError, FileNotFoundError):
             continue  # etcd too falls back on an earlier one.
-    return 0, set()
+    return (0, 0), set()
 
 
 def _last_frame(file: BinaryIO, offset: int) -> tuple[int, int]:
@@ -250,15 +297,23 @@ def _frame_bytes(header: bytes) -> int:
     return frame and 8 + (frame & (1 << 56) - 1) + (frame >> 56 & 7)
 
 
-def _records(content: bytes) -> Iterator[tuple[bytes, int]]:
-    """The start of each, which has all the numbers, and where it ends. Stops at the unwritten or torn end."""
-    offset = 0
+def _records(content: bytes, base: int = 0) -> Iterator[tuple[bytes, int]]:
+    """The start of each, which has all the numbers, and where it ends. `content` lies at `base` in its file.
+
+    Stops where etcd would: at the unwritten end, or at a record of which a power cut has left a sector unwritten.
+    """
+    offset, record = 0, b""
     while frame := _frame_bytes(header := content[offset : offset + 8]):
         size = int.from_bytes(header[:7], "little")
         start, offset = offset + 8, offset + frame
         if offset > len(content) or content[start] != 8:
             return
-        yield content[start : start + min(size, 96)], offset
+        spans = (base + start) % SECTOR_BYTES + size > SECTOR_BYTES
+        is_suspect = record and spans and _has_blank_sector(content, start, start + size, base)
+        if is_suspect and _fails_checksum(content[start - 8 : offset], record):
+            return
+        record = content[start : start + min(size, 96)]
+        yield _OfFact(record) if FACT_KEY.search(content, start, offset) else record, offset
 
 
 def _number(message: bytes, wanted: int) -> int:

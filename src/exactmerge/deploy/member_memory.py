@@ -29,6 +29,7 @@ class Note(Struct, frozen=True):
     end: End | None = None
     recovered: bool = False
     seats: dict[str, Seat] = {}  # all that it has heard of, since its settings may be rolled back too
+    stands_back: bool = False
 
 
 class Look(NamedTuple):
@@ -77,6 +78,11 @@ class Memory:
                 (self._data / "identity").touch()
             self._end = end_of_log(self._data)
             self._keep(Note(self._folder(), self._end, recovered, self.note.seats))
+
+    def stand_back(self) -> None:
+        """Until the rules next let it start, it is as after a reboot."""
+        with self._lock:
+            self._keep(replace(self.note, folder=(), stands_back=True))
 
     def follow(self) -> None:
         """While etcd runs, and once it has stopped."""

@@ -14,6 +14,7 @@ from pathlib import Path
 
 from exactmerge import failpoints
 from exactmerge.deploy import processes
+from exactmerge.deploy.member_branches import partings_after_recovery
 from exactmerge.deploy.member_config import MemberConfig, environment, require_etcd
 from exactmerge.deploy.member_data import Data
 from exactmerge.deploy.member_log import commit_all, end_of_log, first_index_after, read_log
@@ -60,7 +61,7 @@ async def recover(config: MemberConfig, data: Data) -> None:
     except (ExactMergeError, OSError) as error:
         data.settle()
         raise ExactMergeError(f"cannot recover from {data.live}, which is unchanged: {error}") from error
-    data.replace_with(data.scratch / "rebuilt", read_log(data.live).ledger_id)
+    data.replace_with(data.scratch / "rebuilt", partings_after_recovery(read_log(data.live), data.partings()))
 
 
 async def _save_snapshot(config: MemberConfig, scratch: Path) -> None:

@@ -11,6 +11,7 @@ machine's memory vouches for its log. Any other start is made safe whatever was 
   ids, so that no disk from an earlier founding passes for one of its members.
 - A sole voter needs nobody's vote, so it would fork a ledger that has grown since. It counts only while no other
   member has a log that says otherwise, or if an operator has just recovered the ledger from it.
+- Between a recovered ledger and the one that it was made of, member_branches.py decides.
 
 Majorities are those of the voters that the logs name. The settings only say whom to ask.
 """
@@ -25,24 +26,9 @@ from typing import NamedTuple
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from exactmerge.deploy.member_branches import Branches, dispute
 from exactmerge.deploy.member_log import Log
-
-
-class Standing(Struct, frozen=True):
-    """What a member's supervisor tells the others."""
-
-    cluster: str
-    supervisor: str  # drawn by each process, to tell two machines that claim one seat apart
-    log: Log
-    running: bool = False
-    vouched: bool = False  # whether it has kept all that it wrote since these rules last let it start
-    recovered: bool = False  # whether it is vouched for ever since an operator made its data the ledger
-    founding: str = ""  # the token with which it has begun to found a ledger
-    damaged: bool = False  # whether its etcd is stopped, and has been found unable to run from its data
-    replaced: frozenset[int] = frozenset()  # the ids of the ledgers from which an operator has recovered its data
-
-    def emptied(self) -> "Standing":
-        return replace(self, log=Log(), running=False, vouched=False)
+from exactmerge.deploy.member_standing import Standing
 
 
 class Enrolled(Struct, frozen=True):
@@ -73,6 +59,7 @@ class Start(Enum):
     RESUME = auto()
     REJOIN = auto()  # leave the ledger, set its data aside, and come back as a learner
     RECOVER = auto()  # become a ledger of one; only ever on an operator's word
+    STAND_BACK = auto()  # wait, and leave its place among those that start to another
     WAIT = auto()
 
 
@@ -89,16 +76,16 @@ class Survey:
     given_up: Collection[str] = ()  # seats that an operator has said to go on without
 
     @cached_property
-    def replaced(self) -> set[int]:
-        """An operator who replaces a recovered machine has given its recovery up."""
-        current = (each for name, each in self.standings.items() if each and name not in self.retired)
-        return {ledger_id for each in current for ledger_id in each.replaced}
+    def branches(self) -> Branches:
+        """An operator who replaces a machine has given up whichever ledger it holds."""
+        current = {name: each for name, each in self.standings.items() if each and name not in self.retired}
+        return Branches(current, self.seats)
 
     @cached_property
     def heard(self) -> dict[str, Standing]:
         """A log of a ledger that a recovery has replaced counts as none."""
-        answers = ((name, each) for name, each in self.standings.items() if each)
-        return {name: each.emptied() if each.log.ledger_id in self.replaced else each for name, each in answers}
+        answers, replaced = ((name, each) for name, each in self.standings.items() if each), self.branches.replaced
+        return {name: each.emptied() if each.log.ledger_id in replaced else each for name, each in answers}
 
     @property
     def own(self) -> Standing:
@@ -123,6 +110,9 @@ class Survey:
         logs = {name: each.log for name, each in self.heard.items() if name not in self.retired}
         if any(self.heard[name].recovered and log.member_id == sole for name, log in logs.items()):
             return []
+        for ledger_id in {log.ledger_id for log in logs.values() if log.member_id == sole}:
+            if self.branches[ledger_id].partings:  # The logs from before its recovery say nothing of its growth.
+                logs = {name: log for name, log in logs.items() if log.ledger_id in (0, ledger_id)}
         return [
             name
             for name, log in sorted(logs.items())
@@ -130,7 +120,7 @@ class Survey:
         ]
 
     def is_the_ledger(self, quorum: Quorum) -> bool:
-        if quorum.ledger_id in self.replaced:
+        if quorum.ledger_id in self.branches.replaced or self.branches.stopping(quorum.ledger_id):
             return False
         return len(quorum.voters) > 1 or not self.rivals(quorum.voters[0].id, quorum.position)
 
@@ -159,6 +149,12 @@ def beside_quorum(log: Log, damaged: bool, quorum: Quorum) -> Decision:
     return Decision(Start.RESUME, "the others hold every write without it")
 
 
+def beside_rival(survey: Survey, quorum: Quorum) -> Decision | None:
+    if survey.branches.may_leave(survey.own.log.ledger_id, quorum.ledger_id):
+        return None
+    return Decision(Start.WAIT, dispute(survey.branches[quorum.ledger_id]))
+
+
 def _dispensable(survey: Survey) -> set[str]:
     """The damaged members that count as emptied, since a majority answers that has all that they knew as committed."""
     found = set()
@@ -170,7 +166,10 @@ def _dispensable(survey: Survey) -> set[str]:
     return found
 
 
-def without_quorum(survey: Survey, damaged: bool = False) -> Decision:
+def without_quorum(survey: Survey, damaged: bool = False, hindered: bool = False) -> Decision:
+    """`hindered` is whether its etcd last failed since its disk was full, or could not be read."""
+    if parted := survey.branches.holding_back(survey.own.log.ledger_id):
+        return Decision(Start.WAIT, dispute(parted[0]))
     if survey.name in (dispensable := _dispensable(survey)):
         return Decision(Start.WAIT, "its data is damaged, so the others elect a leader first")
     emptied = {name: survey.heard[name].emptied() for name in dispensable}
@@ -197,6 +196,8 @@ def without_quorum(survey: Survey, damaged: bool = False) -> Decision:
         return _no_majority(survey, ledger or next(iter(ledgers), None))
     if damaged and sum(each.running for each in ledger.voting.values()) > ledger.size // 2:
         return Decision(Start.WAIT, "its data is damaged, so the others elect a leader first")
+    if hindered and not survey.silent and (kept_waiting := ledger.starters_beside(survey.name) - ledger.starters()):
+        return Decision(Start.STAND_BACK, f"its disk keeps it from running, so {min(kept_waiting)} may start instead")
     if own.vouched and (own.log.votes or survey.name in ledger.voting):
         return Decision(Start.RESUME, "this machine has not restarted, and its log is as it was left")
     if rivals := [each for each in able if each is not ledger and len(each.voting) >= len(ledger.voting)]:
@@ -248,7 +249,7 @@ class _Ledger:
     """The members that have answered with a log of one ledger."""
 
     def __init__(self, logs: Mapping[str, Standing], survey: Survey) -> None:
-        self.logs = logs
+        self.logs, self._survey = logs, survey
         self.newest = max(logs, key=lambda name: (logs[name].log.position, name))
         self._position, named = logs[self.newest].log.position, logs[self.newest].log.voters
         self.voting = {name: each for name, each in logs.items() if each.log.member_id in named or not named}
@@ -268,9 +269,9 @@ class _Ledger:
     def starters(self) -> set[str]:
         """Every member works out the same order, so those that decide at one instant allow for each other."""
 
-        def rank(name: str) -> tuple[bool, bool, tuple[int, int], str]:
+        def rank(name: str) -> tuple[bool, bool, bool, tuple[int, int], str]:
             log = self.logs[name].log
-            return log.position == self._position, log.votes, log.position, name
+            return not self.logs[name].stands_back, log.position == self._position, log.votes, log.position, name
 
         started = {name for name, each in self.logs.items() if each.vouched}
         for name in sorted(self.voting.keys() - started, key=rank, reverse=True):
@@ -280,6 +281,11 @@ class _Ledger:
             if not any(self._could_elect_with(logs[-1], behind) for behind in (short, late)):
                 started.add(name)
         return started
+
+    def starters_beside(self, name: str) -> set[str]:
+        """If this member stood back. It then comes last until it runs again, so no two decide by different orders."""
+        standing_back = replace(self.logs[name], vouched=False, stands_back=True)
+        return _Ledger({**self.logs, name: standing_back}, self._survey).starters()
 
     def _could_elect_with(self, newcomer: Log, behind: Sequence[Log]) -> bool:
         """Each would count votes among the voters of its own log. Those that are silent may run, and be behind too.
