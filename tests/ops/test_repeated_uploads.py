@@ -50,6 +50,18 @@ def test_a_form_whose_start_has_expired_is_refused_only_if_it_cannot_have_counte
     assert push_form(federation, late, "b").json["code"] == "round_closed"
 
 
+def test_the_repeat_of_a_push_that_was_set_aside_says_so_after_a_later_pull_too(cluster, tmp_path):
+    federation = Federation(cluster, tmp_path)
+    site = federation.site()
+    trained = federation.train(site.pull(rank=2))
+    site.push(trained, examples=1)
+    federation.admin.discard_round(federation.model)
+    assert site.pull(rank=2, wait=True, timeout=120).version == 1
+    with pytest.raises(Refused) as refusal:
+        site.push(trained, examples=1)
+    assert refusal.value.code == "set_aside"
+
+
 def test_a_form_is_not_judged_by_a_held_version(cluster, tmp_path):
     federation = Federation(cluster, tmp_path, hold=True)
     trained = federation.train(federation.site("a").pull(rank=4))

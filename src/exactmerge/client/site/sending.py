@@ -151,20 +151,25 @@ class Sender:
     def receipt_despite(self, refusal: Refused, earlier: Sequence[Pushed]) -> Receipt:
         """An adapter that an earlier push may have brought in is called refused only if none did, and none can."""
         for pushed in earlier:
-            with disk_errors(self._workspace.folder, "this push"):
-                receipt = self._outcome(pushed.round, pushed.adapter, refusal)
+            try:
+                with disk_errors(self._workspace.folder, "this push"):
+                    receipt = self._outcome(pushed.round, pushed.adapter, refusal)
+            except Refused as answer:  # It was set aside there, and an older push may still have counted.
+                receipt, refusal = None, answer
             if receipt:
                 log.warning("this adapter was accepted into round %d before, and counts only there", receipt.round)
                 return receipt
         raise refusal
 
     def _outcome(self, round: int, adapter: str, refusal: Refused, was_sent: bool = True) -> Receipt | None:
-        """Of an earlier push, now that `refusal` stops this one. None if it did not count, and never will."""
+        """Of an earlier push, now that `refusal` stops this one. None if it was not accepted, and never will be."""
         try:
             receipt = self._client.run(find_receipt(self._client.transport, self._model, round, adapter))
         except Lost:
             return self._resend(round)
         except Refused as answer:
+            if answer.code == "set_aside":
+                raise
             if was_sent and (outcome := in_doubt(answer)) is not answer:
                 raise outcome from None
             return None
