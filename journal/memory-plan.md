@@ -39,6 +39,28 @@ A worker also takes up to 5 MiB whatever the matrix, which the plan leaves out.
 Adding the head's need to the rest was tried first. It planned 384 MiB for the full size, which takes 343, and a node of 640 MiB could no longer merge a
 matrix of 2560 x 2560. The head and the grid are made one after the other, so the plan takes the larger.
 
+## The worst case of finishing
+
+Bytes an entry of a bfloat16 matrix of 2048 x 2048, as a limit on data counts them, with the sum and the previous version. The plan has 30.
+Each is the worst of three rounds and a rollback. Every pack has the same hash as before.
+
+| Starts, and updates | Before | A leaner coder, and inputs let go | And fallbacks without whole temporaries |
+|---|---|---|---|
+| bfloat16, ordinary | 36 | 23 | 23 |
+| bfloat16, as large as the weights | 62 | 27 | 27 |
+| bfloat16, one row moved far | 62 | 54 | 26 |
+| bfloat16, erased | 69 | 37 | 29 |
+| float32, ordinary | 66 | 29 | 29 |
+| float32, erased | 74 | 50 | 29 |
+
+- **The coder** reserved 16 bytes a move for fields that only factors have, and kept four lists of 13. It now keeps a bit and a context for each cell, and measures
+  a move as it codes it. That takes 10 bytes in place of 38. For 16 million cells it takes 48 ms in place of 45 if 2% move, and 302 in place of 464 if all do.
+- **The previous residual and grid** are deleted as soon as they have been used. The patch is coded before the whole grid, so that the old cells can go between the two.
+- **The dense fallback** works in place. The far move was mended by [measuring the starts natively](grid.md).
+
+Planning for the old worst case would have tripled every model's need, and nodes would have refused after an upgrade what they had merged before. Planning by the starts'
+dtype would not have been enough, since large updates give bfloat16 the same wide cells. Coding a patch in pieces would have changed its format.
+
 ## Forms
 
 Thirty pushes of 104 MB with curl took a node that plans with 1 GiB to 1.8 GiB. All were coded at once, and each code and mapped file stayed until its receipt.

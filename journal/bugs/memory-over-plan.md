@@ -1,24 +1,17 @@
-# Finishing a matrix can take more memory than the plan has for it (open)
+# Finishing a matrix took more memory than the plan has for it
 
 **Found by:** a model-run test of the arithmetic and the coders.
 
 **How it showed:** a node with `memory_bytes` of 1,100 MiB reached 1,171, with `site_dtype` float32 and updates that moved one row far.
 Under `ulimit -d` of 1,400 MiB, a float32 matrix of 4096 x 4096 was accepted, and [its second round failed for ever](stuck-under-data-limit.md).
 
-**Cause:** `finishing_bytes` was fitted to ordinary rounds in bfloat16. These are bytes an entry for 2048 x 2048, with the previous version
-included: the worst of three rounds, as address space and as resident memory.
+**Cause:** `finishing_bytes` was fitted to ordinary rounds in bfloat16, where cells have one byte and few move. Float32 starts and large
+updates have cells of four bytes that all move. The coder then reserved 38 bytes a cell, and the fallbacks made whole float64 temporaries.
 
-| Checkpoint, starts | Plan | Ordinary | One row moved far | Erased |
-|---|---|---|---|---|
-| bfloat16, bfloat16 | 22.5 | 28, 18 | 51, 53 | 62, 42 |
-| float32, bfloat16 | 32.5 | 30, 20 | 53, 55 | 64, 44 |
-| float32, float32 | 32.5 | 61, 40 | 61, 59 | 56, 58 |
-| bfloat16, float32 | 22.5 | 59, 38 | 59, 57 | 66, 52 |
+**Fix:** The work now fits the plan, which is unchanged, so no node refuses a model that it merged before. The bytes are the same.
+See [the memory plan](../memory-plan.md#the-worst-case-of-finishing). The node of the first case now reaches 558 MiB.
 
-Float32 starts have cells of four bytes that all move, and the patch's coder reserves its worst case. A far move takes the fallbacks
-of `arithmetic/starts.py`, which make whole float64 temporaries.
+**Test:** `test_finishing_keeps_to_the_plan_for_float32_starts_and_for_a_far_move` in `tests/rounds/test_workers.py`. It was an expected failure that
+counted numpy's memory. It now runs under a real limit on data, which counts the native coder's too, and adds an erased matrix and a rollback.
 
-**Not fixed.** Planning for the worst case would triple what every model needs, and nodes that merge a model today would refuse it after
-an upgrade. The fix that is left to try: run those fallbacks by row blocks, plan by the starts' dtype, and code a patch in pieces.
-
-**Test:** `test_finishing_keeps_to_the_plan_for_float32_starts_and_for_a_far_move` in `tests/rounds/test_workers.py`, which is expected to fail.
+**Cost:** A read ahead of the merge is counted at its widest grid, 14 bytes a bfloat16 weight in place of 12, so fewer matrices are read before the close.

@@ -1,8 +1,10 @@
 """Worker processes give a thread's bytes, and a node does not depend on them."""
 
+import ctypes
 import mmap
 import os
 import pickle
+import resource
 import signal
 import tracemalloc
 from contextlib import closing
@@ -20,16 +22,18 @@ from exactmerge.arithmetic.types import BFLOAT16, FLOATS, Factors
 from exactmerge.codec.head import decode_head
 from exactmerge.codec.patch import decode_grid
 from exactmerge.codec.residual import unpack_residual
-from exactmerge.flow.memory import copy_bytes, finishing_bytes
+from exactmerge.flow.memory import copy_bytes, finishing_bytes, sum_bytes
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.formats.manifest import KINDS, Piece
 from exactmerge.limits import MIB
 from exactmerge.server import parcels
 from exactmerge.server import workers as module
-from exactmerge.server.merger.results import SiteState, Weights, from_sum
+from exactmerge.server.merger.results import SiteState, Weights, from_sum, same_weights
+from exactmerge.server.node.tuning import M_MMAP_THRESHOLD, M_TRIM_THRESHOLD
 from exactmerge.server.workers import Workers
 from tests.arithmetic.test_counts import counted
 from tests.drivers.programs import wait_until
+from tests.simulation.runner import forking
 
 
 @pytest.fixture
@@ -148,21 +152,51 @@ def test_what_workers_use_is_counted(workers):
     assert workers.memory().peak >= 32 * MIB
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan leaves out float32 grids and the fallbacks")
-@pytest.mark.parametrize(("dtype", "spike"), [("F32", 0.0), ("BF16", 60.0)])
-def test_finishing_keeps_to_the_plan_for_float32_starts_and_for_a_far_move(dtype, spike):
-    layout = Layout((), (), (Matrix("key", "module", "linear", "BF16", 1024, 1024),), site_dtype=dtype)
-    weights, held = first_state((1024, 1024), 64)
-    held, random = replace(held, dtype=FLOATS[dtype]), np.random.default_rng(0)
-    for number in (1, 2):
-        total, (b, a) = Accumulator(held.head, 1), starting_factors(held.head, 16, 1.0, 0)
-        b += random.normal(0, 0.02, b.shape)
-        if spike:
-            a[0] *= 0.7
-            a[0, 7], b[5, 0] = 0.7, spike
-        total.add(Factors(b, a, 1.0, 16), 1)
-        work = partial(from_sum, total, 1, map, number, weights, held, 0)
-        if number == 1:
-            weights, held = state_after(work(), held)
-    earlier = weights.residual.nbytes + held.original.nbytes + held.grid.cells.nbytes
-    assert earlier + peak_bytes(work) - 8 * held.original.size <= finishing_bytes(layout, 0)  # less the sum itself
+SIDE = 1536
+
+
+def data_bytes():
+    """What `ulimit -d` counts: the native coder's memory too, and pages that are never written."""
+    return psutil.Process().memory_info().data
+
+
+def sum_of(kind, number, head, terms):
+    random, total = np.random.default_rng(number), Accumulator(head, 1, precise=True)
+    b, a = starting_factors(head, 16, 1.0, 0)
+    b += random.normal(0, 0.02, b.shape)
+    if kind == "far move":
+        a[0] *= 0.7
+        a[0, 7], b[5, 0] = 0.7, 6000.0
+    total.add(Factors(b, a, 1.0, 16), 1)
+    if kind == "erased" and number == 2:
+        total.add(Factors(*terms, -1.0, 0), 1)
+    return total
+
+
+def rounds_under_a_data_limit(dtype, kind):
+    """Two merges and a rollback, with no more memory than the plan has. Each reads the stored pieces of the last."""
+    for setting, value in {M_MMAP_THRESHOLD: 1 << 17, M_TRIM_THRESHOLD: 1 << 17}.items():
+        ctypes.CDLL(None).mallopt(setting, value)
+    layout = Layout((), (), (Matrix("key", "module", "linear", "BF16", SIDE, SIDE),), max_rank=16, site_dtype=dtype)
+    random, piece, stored = np.random.default_rng(0), Piece(1, ""), {}
+    terms = random.normal(0, 0.1, (SIDE, 8)).astype("f4"), random.normal(0, 0.1, (8, SIDE)).astype("f4")
+    original, head = (terms[0] @ terms[1]).astype(BFLOAT16), first_head(SIDE, SIDE, 16, 0)
+    planned = sum_bytes(layout.matrices[0]) + finishing_bytes(layout, 0) - original.nbytes
+    for number in (1, 2, 3):
+        resource.setrlimit(resource.RLIMIT_DATA, (data_bytes() + planned, resource.RLIM_INFINITY))
+        total = sum_of(kind, number, head, terms) if number < 3 else None
+        grid = decode_grid(stored["grid"], SIDE, SIDE, 0) if stored else None
+        residual = unpack_residual(stored["residual"], SIDE * SIDE).reshape(SIDE, SIDE) if stored else None
+        earlier = Weights(head, residual, grid), SiteState(original, piece, piece, head, grid, FLOATS[dtype])
+        del grid, residual
+        made = from_sum(total, 1, map, number, *earlier, 0) if total else same_weights(2, 3, *earlier, 0)
+        stored = dict(zip(KINDS, made.parts, strict=True))
+        head = decode_head(stored["head"], SIDE, SIDE, 16)
+        resource.setrlimit(resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
+    return bool(len(stored["base"]))
+
+
+@pytest.mark.parametrize(("dtype", "kind"), [("F32", "ordinary"), ("BF16", "far move"), ("F32", "erased")])
+def test_finishing_keeps_to_the_plan_for_float32_starts_and_for_a_far_move(dtype, kind):
+    with forking().Pool(1) as pool:
+        assert pool.apply(rounds_under_a_data_limit, (dtype, kind)) == (kind == "erased")  # It takes a dense base.

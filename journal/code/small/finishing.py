@@ -6,6 +6,7 @@ Run it from the repository's root, with that on PYTHONPATH. Each figure is the m
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from copy import copy
 from functools import partial
 
 import numpy as np
@@ -27,7 +28,7 @@ from exactmerge.server.workers import Workers
 def work_of(sites, earlier):
     total = Accumulator(earlier[0].head, 1)
     total.add_all(sites)
-    return partial(from_sum, total, sum(weight for _, weight in sites), map, 1, *earlier, 0)
+    return partial(from_sum, total, sum(weight for _, weight in sites), map, 1, *map(copy, earlier), 0)
 
 
 def fourth_round(side):

@@ -113,6 +113,7 @@ def place(residual: Float64Matrix, steps: Steps, old: Array | None, matrix: int)
         moves, extent, plain, centred = _kernels.place((cells, *steps.by_line(), False), residual, old, matrix)
         if extent <= np.iinfo(width).max:
             return Grid(steps, cells if moves or old is None else old, centred < plain), min(plain, centred)
+        del cells
         width = next(wider for wider in CELLS if extent <= np.iinfo(wider).max)
 
 

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 from ml_dtypes import finfo
 
+from exactmerge.arithmetic.blocks import row_blocks
 from exactmerge.arithmetic.bounds import norm
 from exactmerge.arithmetic.grid import Grid, Shared, Steps, place, survey
 from exactmerge.arithmetic.panels import add_product
@@ -22,6 +23,7 @@ OUTGROWN = 2.0  # how much finer than it need be a grid may get
 REFINEMENTS, REFINEMENTS_OF_FEW = 3, 12  # halvings of the steps
 LARGEST_HEAD = 8.0  # times the merged weights, or half that. Beyond that, `survey` loses them in the head's rounding.
 MOST_STEPS = 2**27 - 2
+SMALL_BLOCK_ENTRIES = 1 << 14  # whose float64 temporaries need no place in the memory plan
 FEW = 0.3  # The `chance` of about 200 entries of one size, from which a start's error scatters widely.
 FLOAT32_ROUNDING = 2.0**-24  # of a pulled adapter's B, once it is divided by the site's scale
 
@@ -31,12 +33,13 @@ def for_sites(
 ) -> tuple[Head, Float64Matrix, Shared]:
     """The head and the residual, whose sum stays the same, and the latter as sites get it.
 
-    A head that cancels too much of the rest goes into the residual. Sites then start from its rows and a B of zero.
+    A head that cancels too much of the rest is added to the residual, in place. Sites then start from its rows and a
+    B of zero.
     """
     shared = _shared(original, residual, head, last, dtype, matrix)
     if shared.grid or not head.b.any() or not np.isfinite(shared.base).all():
         return head, residual, shared
-    residual = residual.copy()
+    del shared
     add_product(residual, head.b, head.a)
     head = Head(np.zeros_like(head.b), head.a)
     return head, residual, _shared(original, residual, head, last, dtype, matrix)
@@ -51,9 +54,12 @@ def _shared(
     base = dense_base(original, residual, matrix)
     if not np.isfinite(base).all():
         return Shared(base)
-    # A weight that was rounded up from far below the least float16 would leave a remainder of too many steps.
-    base[np.abs(base.astype(np.float64)) > 2 * np.abs(residual + original)] = 0
-    return Shared(base, share(base, residual + original - base, head, None, dtype, matrix, last_resort=True))
+    remainder = residual + original
+    for rows in row_blocks(base.shape, SMALL_BLOCK_ENTRIES):
+        # A weight that was rounded up from far below the least float16 would leave a remainder of too many steps.
+        base[rows][np.abs(base[rows].astype(np.float64)) > 2 * np.abs(remainder[rows])] = 0
+    remainder -= base
+    return Shared(base, share(base, remainder, head, None, dtype, matrix, last_resort=True))
 
 
 def share(
@@ -76,13 +82,14 @@ def share(
     if float(finfo(dtype).eps) * norm(head.b) > LARGEST_HEAD * math.sqrt(squares):  # type: ignore[no-untyped-call]
         return None
     tries = list(_steps_to_try(best, last, REFINEMENTS_OF_FEW if chance > FEW else REFINEMENTS))
-    if last_resort and (finest := float(np.abs(residual).max()) / MOST_STEPS):
+    if last_resort and (finest := float(max(residual.max(), -residual.min())) / MOST_STEPS):
         tries.append((Steps(finest, np.zeros_like(best.row_scales), np.zeros_like(best.column_scales)), None))
     for steps, old in tries:
         grid, error = place(residual, steps, old, matrix)
         if error <= limit and _are_within_a_unit(original, residual, head, grid, dtype, matrix):
             return grid
-    return grid if last_resort and not head.b.any() else None
+        del grid  # before the next takes as much memory
+    return place(residual, *tries[-1], matrix)[0] if last_resort and not head.b.any() else None
 
 
 def _steps_to_try(best: Steps, last: Grid | None, refinements: int) -> Iterator[tuple[Steps, Array | None]]:

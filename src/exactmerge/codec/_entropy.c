@@ -68,7 +68,7 @@ static PyObject *py_decode_moves(PyObject *module, PyObject *args) {
         PyThreadState *thread = PyEval_SaveThread();
         Outcome outcome = decode_moves(&moves, flags.buf, flags.len, values.buf, values.len);
         PyEval_RestoreThread(thread);
-        result = outcome == DONE      ? PyBytes_FromStringAndSize((char *)moves.positions, 4 * moves.count)
+        result = outcome == DONE      ? PyBytes_FromStringAndSize((char *)moves.positions, old.buf ? 4 * moves.count : 0)
                  : outcome == DAMAGED ? Py_NewRef(Py_None)
                                       : PyErr_NoMemory();
         free_moves(&moves);

@@ -6,7 +6,7 @@ def encode_moves(old: Array | None, new: Array, entries: int, matrix: int, /) ->
 def decode_moves(
     flags: memoryview, values: memoryview, old: Array | None, new: Array, entries: int, matrix: int, /
 ) -> bytes | None:
-    """The positions of the moves as uint32, or None if the streams are not whole."""
+    """The positions of the moves as uint32, or None if the streams are not whole. With no `old`, none are listed."""
 
 def encode_integers(contexts: Array, values: Array, /) -> bytes: ...
 def decode_integers(stream: memoryview, contexts: Array, values: Array, /) -> bool: ...

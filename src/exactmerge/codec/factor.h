@@ -143,7 +143,8 @@ static Outcome encode_factor(Factor *factor, Encoded *out) {
     Sum *sums = malloc(columns * sizeof *sums);
     uint64_t *by_column = calloc(2 * columns, sizeof *by_column);
     Outcome outcome = NO_MEMORY;
-    if (fields && sums && by_column && (start_factor(factor, fields), reserve_stream(out, &factor->model))) {
+    if (fields && sums && by_column &&
+        (start_factor(factor, fields), reserve_stream(out, &factor->model, 16 * (rows + columns)))) {
         for (size_t row = 0; row < rows; row++) survey_component(factor, row, by_column + row % 2 * columns);
         for (size_t i = 0; i < columns; i++) sums[i] = (Sum){{by_column[i], by_column[columns + i]}};
         put_differences(&out->fields, factor->grids, rows);

@@ -16,8 +16,7 @@ WIDE void classify_integers(const Model *model, Span span, uint16_t *restrict co
     for (size_t i = 0; i < span.count; i++) contexts[i] = given[i];
 }
 
-WIDE void split_integers(const Model *model, Span span, uint8_t *restrict symbols, Writer *raw) {
-    const int32_t *values = ((const Integers *)model)->values + span.first;
+WIDE void split_values(const int32_t *values, Span span, uint8_t *restrict symbols, Writer *raw) {
     uint32_t all = 0;
     for (size_t i = 0; i < span.count; i++) symbols[i] = (uint8_t)zigzag(values[i]), all |= zigzag(values[i]);
     for (size_t i = 0; all >= DIRECT && i < span.count; i++) {
@@ -27,6 +26,10 @@ WIDE void split_integers(const Model *model, Span span, uint8_t *restrict symbol
         symbols[i] = (uint8_t)(DIRECT + 4 * (raw_bits - 6) + (code >> raw_bits));
         put_bits(raw, code & ((1u << raw_bits) - 1), raw_bits);
     }
+}
+
+static void split_integers(const Model *model, Span span, uint8_t *symbols, Writer *raw) {
+    split_values(((const Integers *)model)->values + span.first, span, symbols, raw);
 }
 
 WIDE void join_integers(const Model *model, Span span, const uint8_t *symbols, Reader *raw) {
@@ -48,7 +51,7 @@ static Integers integers_of(const uint8_t *contexts, int32_t *values, size_t cou
 /* Both take at least one integer. */
 static Outcome encode_integers(const uint8_t *contexts, int32_t *values, size_t count, Encoded *out) {
     Integers list = integers_of(contexts, values, count);
-    return reserve_stream(out, &list.model) ? encode_stream(&list.model, out) : NO_MEMORY;
+    return reserve_stream(out, &list.model, 0) ? encode_stream(&list.model, out) : NO_MEMORY;
 }
 
 static Outcome decode_integers(const uint8_t *data, size_t size, const uint8_t *contexts, int32_t *values,

@@ -27,7 +27,7 @@ typedef struct {
     Cells old, new; /* With no old cells, a move is the whole of a new cell, history and all. */
     size_t entries, count;
     uint32_t key;
-    uint32_t *positions; /* These four have an item for each move. */
+    uint32_t *positions; /* These four have an item for each move. The encoder keeps only the contexts. */
     uint8_t *contexts;
     int32_t *values, *cells;
     uint16_t frequencies[CONTEXTS]; /* Of a move, in SLOTS. */
@@ -95,14 +95,13 @@ INLINE int32_t mirrored(int32_t cell, uint32_t down) {
 }
 
 /* Both signs are turned so that the likelier is positive, and then 1 becomes 0, since no move is 0. */
-static void measure_moves(const Moves *moves) {
-    for (size_t i = 0; i < moves->count; i++) {
-        int32_t old = moves->cells[i], new;
-        load_cells(moves->new, moves->positions[i], 1, &new);
-        int32_t down = expects_down(moves, moves->positions[i], old);
-        int32_t move = ((count_of(new) - count_of(old)) ^ -down) + down;
-        moves->values[i] = moves->old.values ? move - (move > 0) : mirrored(new, down);
-    }
+INLINE int32_t measure_move(const Moves *moves, uint32_t position) {
+    int32_t old, new;
+    load_cells(moves->old, position, 1, &old);
+    load_cells(moves->new, position, 1, &new);
+    int32_t down = expects_down(moves, position, old);
+    int32_t move = ((count_of(new) - count_of(old)) ^ -down) + down;
+    return moves->old.values ? move - (move > 0) : mirrored(new, down);
 }
 
 WIDE void make_moves(const Moves moves) {
@@ -237,7 +236,7 @@ __attribute__((target("arch=x86-64-v4"))) static size_t pop_in_registers(
 #define POP_FLAGS(count) pop_flags
 #endif
 
-/* Room for so many moves and a stretch more. Pages that are never written cost nothing. */
+/* Room for so many moves and a stretch more. */
 static bool reserve_moves(Moves *moves, size_t count) {
     moves->positions = malloc((count + BLOCK + 4) * sizeof *moves->positions);
     moves->values = malloc((count + BLOCK) * sizeof *moves->values);
@@ -250,12 +249,17 @@ static void free_moves(Moves *moves) {
     free(moves->positions), free(moves->values), free(moves->cells), free(moves->contexts);
 }
 
-/* Lists the moves, and writes how likely one is in each context. */
-static void fit_flags(Moves *moves, Writer *fields) {
+INLINE size_t flag_words(size_t cells) { return (cells + FLAG_LANES - 1) / FLAG_LANES; }
+
+/* Sets a bit for each cell that moved, lists the contexts of those, and writes how likely a move is in each context. */
+static void fit_flags(Moves *moves, uint32_t *bits, Writer *fields) {
     uint32_t totals[8][CONTEXTS] = {{0}}, moved[CONTEXTS] = {0}; /* Eight, or each count would wait for the last. */
     Stretch at;
     for (size_t first = 0; first < moves->entries; first += BLOCK) {
-        classify_cells(moves, first, &at), flag_moves(moves, &at), list_moves(moves, &at);
+        classify_cells(moves, first, &at), flag_moves(moves, &at);
+        for (size_t word = 0; word < flag_words(at.count); word++)
+            for (uint32_t left = *bits++ = at.flags[word]; left; left &= left - 1)
+                moves->contexts[moves->count++] = at.contexts[word * FLAG_LANES + __builtin_ctz(left)];
 #pragma GCC unroll 8
         for (size_t i = 0; i < at.count; i++) totals[i % 8][at.contexts[i]]++;
     }
@@ -271,29 +275,71 @@ static void fit_flags(Moves *moves, Writer *fields) {
     }
 }
 
-/* The caller has set the cells, the entries and the key, and frees both streams. `values` is unused if nothing moved. */
-static Outcome encode_moves(Moves *moves, Encoded *flags, Encoded *values) {
+/* Leaves `out` with no more memory than its bytes take. */
+static bool encode_flags(Moves *moves, uint32_t *bits, Encoded *out) {
     const size_t room = FLAG_FIELD_BYTES + 4 * FLAG_LANES + 2 * (moves->entries + 2 * FLAG_LANES);
-    if (!reserve_moves(moves, moves->entries) || !(flags->memory = malloc(room))) return free_moves(moves), NO_MEMORY;
-    flags->fields = (Writer){.next = flags->memory}, flags->raw = (Writer){.next = flags->raw_start = flags->memory};
-    flags->words = flags->end = flags->memory + room;
-    fit_flags(moves, &flags->fields);
+    uint8_t *const memory = malloc(room);
+    if (!memory) return false;
+    Encoded flags = {memory, {memory}, {memory}, memory, memory + room, memory + room};
+    fit_flags(moves, bits, &flags.fields);
 
     int32_t states[FLAG_LANES];
     for (int lane = 0; lane < FLAG_LANES; lane++) states[lane] = LEAST_STATE;
     Stretch at;
-    for (size_t block = (moves->entries + BLOCK - 1) / BLOCK, left = moves->count; block--;) {
+    for (size_t block = (moves->entries + BLOCK - 1) / BLOCK; block--;) {
         classify_cells(moves, block * BLOCK, &at), look_up_frequencies(moves, &at);
-        memset(at.flags, 0, sizeof at.flags);
-        for (; left && moves->positions[left - 1] >= at.first; left--)
-            at.flags[moves->positions[left - 1] % BLOCK / FLAG_LANES] |= 1u << moves->positions[left - 1] % FLAG_LANES;
-        flags->words = push_flags(states, flags->words, &at);
+        memcpy(at.flags, bits + flag_words(at.first), flag_words(at.count) * sizeof *bits);
+        flags.words = push_flags(states, flags.words, &at);
     }
-    memcpy(flags->words -= sizeof states, states, sizeof states);
+    memcpy(flags.words -= sizeof states, states, sizeof states);
 
-    measure_moves(moves);
-    Outcome outcome = moves->count ? encode_integers(moves->contexts, moves->values, moves->count, values) : DONE;
-    return free_moves(moves), outcome;
+    uint8_t *const kept = malloc(stream_size(&flags));
+    if (kept) {
+        copy_stream(kept, &flags);
+        *out = (Encoded){kept, {kept}, {kept}, kept, kept, kept + stream_size(&flags)};
+    }
+    free(memory);
+    return kept != NULL;
+}
+
+/* Moves that are measured only as the coder asks for them, which it does once and in order. With float32 starts nearly
+   every cell moves, and lists of them would take more memory than the rest of a merge. */
+typedef struct {
+    Integers list;
+    const Moves *moves;
+    uint32_t *bits, **next; /* Each bit is cleared as its move is measured. `next` is the first word that may have one. */
+} Flagged;
+
+static void split_moves(const Model *model, Span span, uint8_t *symbols, Writer *raw) {
+    const Flagged *flagged = (const Flagged *)model;
+    uint32_t *word = *flagged->next;
+    int32_t values[BLOCK];
+    for (size_t i = 0; i < span.count; i++) {
+        while (!*word) word++;
+        values[i] = measure_move(flagged->moves, (word - flagged->bits) * FLAG_LANES + __builtin_ctz(*word));
+        *word &= *word - 1;
+    }
+    *flagged->next = word;
+    split_values(values, span, symbols, raw);
+}
+
+static Outcome encode_values(const Moves *moves, uint32_t *bits, Encoded *out) {
+    uint32_t *next = bits;
+    Flagged flagged = {integers_of(moves->contexts, NULL, moves->count), moves, bits, &next};
+    Model *model = &flagged.list.model;
+    model->split = split_moves;
+    return reserve_stream(out, model, 0) ? encode_stream(model, out) : NO_MEMORY;
+}
+
+/* The caller has set the cells, the entries and the key, and frees both streams. `values` is unused if nothing moved. */
+static Outcome encode_moves(Moves *moves, Encoded *flags, Encoded *values) {
+    uint32_t *bits = malloc(flag_words(moves->entries) * sizeof *bits);
+    moves->contexts = malloc(moves->entries);
+    Outcome outcome = NO_MEMORY;
+    if (bits && moves->contexts && encode_flags(moves, bits, flags))
+        outcome = moves->count ? encode_values(moves, bits, values) : DONE;
+    free(bits), free(moves->contexts);
+    return outcome;
 }
 
 static bool pop_moves(Moves *moves, Reader *reader, size_t size, size_t count) {

@@ -114,10 +114,22 @@ def encode_grid(grid: Grid, matrix: int) -> bytes:
     return b"".join([_WHOLE.pack(VERSION, _bits(steps.size), len(scales)), scales, _encode(None, grid, matrix)])
 
 
-def decode_grid(data: Buffer, rows: int, columns: int, matrix: int) -> Grid:
+def _split_grid(data: Buffer, rows: int, columns: int) -> tuple[Steps, memoryview]:
     (size, scale_bytes), rest = split_header(data, _WHOLE, VERSION, "grid")
-    scales = decode_integers(rest[:scale_bytes], _sides(rows, columns), "grid")
-    return _decode(rest[scale_bytes:], _steps(size, scales, rows), None, matrix).grid
+    return _steps(size, decode_integers(rest[:scale_bytes], _sides(rows, columns), "grid"), rows), rest[scale_bytes:]
+
+
+def decode_grid(data: Buffer, rows: int, columns: int, matrix: int) -> Grid:
+    steps, patch = _split_grid(data, rows, columns)
+    return _decode(patch, steps, None, matrix).grid
+
+
+def reach_of_grid(data: Buffer, rows: int, columns: int) -> float:
+    """No less than the size of any of its values, by its steps and the width of its cells alone."""
+    steps, patch = _split_grid(data, rows, columns)
+    (width, _, _), _ = split_header(patch, _PATCH, VERSION, "patch")
+    most_steps = math.ldexp(1 / 16, 8 * width)  # Twice what a cell can count, which leaves room for the dither.
+    return most_steps * math.prod(float(line.max()) for line in steps.by_line())
 
 
 def plain_grid(grid: Grid) -> list[Buffer]:

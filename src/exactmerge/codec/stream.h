@@ -70,10 +70,10 @@ static void classify_block(const Model *model, Block *block, size_t first) {
     for (size_t i = block->count; i < block->padded; i++) block->contexts[i] = block->contexts[i - 1];
 }
 
-/* Room for the worst case. Pages that are never written cost nothing. */
-static bool reserve_stream(Encoded *out, const Model *model) {
+/* Room for the worst case, with so many bytes of the model's own fields. A limit on data counts all of it. */
+static bool reserve_stream(Encoded *out, const Model *model, size_t own_bytes) {
     size_t entries = model->rows * model->columns + GROUP;
-    size_t field_bytes = 64 + 16 * (model->rows + model->columns) + (size_t)contexts_of(model) * TABLE_BYTES;
+    size_t field_bytes = 64 + own_bytes + (size_t)contexts_of(model) * TABLE_BYTES;
     size_t size = field_bytes + entries * model->entry_bytes + entries * 2 + 2 * STATE_BYTES;
     if (!(out->memory = malloc(size))) return false;
     out->fields = (Writer){.next = out->memory};

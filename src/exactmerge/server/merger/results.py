@@ -1,4 +1,8 @@
-"""From arrays to the pieces of a version. No I/O."""
+"""From arrays to the pieces of a version. No I/O.
+
+To keep to the memory plan, a result uses up the `Weights` and the `SiteState` that it is made of: their residual and
+grids are deleted as soon as it can do without them.
+"""
 
 import logging
 import zlib
@@ -11,7 +15,7 @@ from msgspec.structs import replace
 from exactmerge.arithmetic.accumulate import Accumulator, Mean
 from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.bounds import norm
-from exactmerge.arithmetic.grid import Grid, Shared, typical_step
+from exactmerge.arithmetic.grid import Grid, typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head, norm_bound, residual_step
 from exactmerge.arithmetic.signs import signed
 from exactmerge.arithmetic.starts import for_sites
@@ -35,16 +39,16 @@ class PackedResult:
     parts: list[Buffer]
 
 
-@dataclass(frozen=True)
+@dataclass
 class Weights:
     """One matrix in one version, beside the original."""
 
     head: Head
     residual: Float64Matrix | None
-    grid: Grid | None = None
+    grid: Grid | None
 
 
-@dataclass(frozen=True)
+@dataclass
 class SiteState:
     """One matrix as sites hold it now."""
 
@@ -74,30 +78,32 @@ def first_version(original: Array, rank: int, matrix: int) -> PackedResult:
 
 
 def _packed_result(
-    head: Head, residual: Float64Matrix | None, last: Grid | None, held: SiteState, matrix: int
+    head: Head, residual: Float64Matrix | None, held: SiteState, matrix: int, is_same_grid: bool = True
 ) -> PackedResult:
-    """`last` is the grid whose steps and history this one should go on from."""
-    base, grid = Shared(held.original)
-    if residual is not None:
-        usable = last if held.base_piece == held.original_piece else None
-        head, residual, (base, grid) = for_sites(held.original, residual, head, usable, held.dtype, matrix)
-    stored: dict[Kind, Buffer] = {"head": encode_head(head)}
-    if (patch := encode_head_patch(held.head, head)) and len(patch) < len(stored["head"]):
-        stored["head_patch"] = patch
+    """The new grid goes on from the steps and history of `held.grid`. `is_same_grid` says that sites have that one."""
+    stored: dict[Kind, Buffer] = {}
     facts: dict[str, Any] = {"base": held.original_piece}
+    last = held.grid if held.base_piece == held.original_piece else None
+    del held.grid
     if residual is not None:
+        head, residual, (base, grid) = for_sites(held.original, residual, head, last, held.dtype, matrix)
         if base is not held.original:
             stored["base"] = raw_bytes(base)
             del facts["base"]
+        if is_same_grid and grid and last and grid.steps is last.steps:
+            stored["patch"] = encode_patch(last, grid, matrix)
+        del last
         if grid:
             stored["grid"], facts["grid_hash"] = encode_grid(grid, matrix), digest(*plain_grid(grid))
-            if held.grid and last is held.grid and grid.steps is last.steps:
-                stored["patch"] = encode_patch(last, grid, matrix)
+        del grid
         # The residual is stored packed. The result still describes it as it is served.
         plain, packed = raw_bytes(residual), pack_residual(residual)
         stored["residual"] = packed or plain
         if packed:
             facts |= {"residual": Piece(len(plain), digest(plain)), "packed_bytes": len(packed)}
+    stored["head"] = encode_head(head)
+    if (patch := encode_head_patch(held.head, head)) and len(patch) < len(stored["head"]):
+        stored["head_patch"] = patch
     made = _pack(stored, head)
     result = replace(made.result, **facts)
     update: list[Kind] = ["head_patch" if "head_patch" in stored else "head"]
@@ -108,18 +114,25 @@ def _packed_result(
 
 def same_weights(restored: int, number: int, weights: Weights, held: SiteState, matrix: int) -> PackedResult:
     """For a rollback. The steps are those of the version that it repeats, so the starts are too."""
-    alike = weights.grid and held.grid and weights.grid.steps.equals(held.grid.steps)
-    head = signed(weights.head, matrix, restored, number)
-    return _packed_result(head, weights.residual, held.grid if alike else weights.grid, held, matrix)
+    alike = bool(weights.grid and held.grid and weights.grid.steps.equals(held.grid.steps))
+    if not alike:
+        held.grid = weights.grid
+    residual = None if weights.residual is None else np.require(weights.residual, requirements=["C", "W"])
+    del weights.residual, weights.grid
+    return _packed_result(signed(weights.head, matrix, restored, number), residual, held, matrix, alike)
 
 
 def next_version(previous: Weights, held: SiteState, mean: Mean, number: int, matrix: int) -> PackedResult:
     head, residual = previous.head, previous.residual
+    del previous.residual, previous.grid
     if mean.norm:
         step, entries = residual_step(mean.norm, mean.update.size), mean.update.size
         scale = Scale(mean.norm, typical_step(norm(held.original), entries, held.dtype))
         head, residual = advance(head, residual, mean.update, seed_for(number, matrix), step, scale)
-    made = _packed_result(signed(head, matrix, number - 1, number), residual, held.grid, held, matrix)
+    elif residual is not None:
+        mean.update[:] = residual
+        residual = mean.update
+    made = _packed_result(signed(head, matrix, number - 1, number), residual, held, matrix)
     result = replace(made.result, update_norm=mean.norm, error=mean.error, precise=mean.precise)
     return PackedResult(result, made.header, made.parts)
 
