@@ -7,13 +7,29 @@ publish needs before it. `rounds/room.py` has the rule.
 |---|---|
 | Any | 512 MiB for the ledger and the logs, or an eighth of a smaller file system |
 | A result, a manifest, a copy that a quorum lacks | Nothing more |
-| An upload, a piece of a new or restored model | The node's share of the next version of each round that has begun, and of its own model's |
+| An upload or its staged pieces, a piece of a new or restored model | The node's share of the next version of each round that has begun, and of its own model's |
 | A copy beyond a quorum | That for any one more model, and those rounds' uploads as well |
 
 A round's uploads are taken to be as large as each site's last, and at least a quarter of a version.
 
+## Third copies make way
+
+Second copies may take the reserve, since safety comes first. So a death can leave disks with third copies in the room that a round needs.
+A node gives those up (`store/shedding.py`) only if all of these hold:
+
+| Condition | Without it |
+|---|---|
+| It has turned away a result or a second copy, or an upload while some node is out | Disks that are simply too small would drift to two copies of everything, where they now refuse uploads |
+| Fewer than a quorum of nodes have room | One full node of three would drop its copies, though the other two carry the rounds |
+| Its third copies are enough for what it turned away | Another program that fills the disks would cost every third copy, and gain nothing |
+| The copies that stay have just been read, and lie in two zones if they did | It could delete one of only two good copies |
+
+It frees as much as a third copy must leave, or each of a round's results would wait for its own turn. From the base and the newest version it
+takes only what the refused write lacks.
+
 ## What was weighed
 
+- **Second copies leave the version's room.** Published versions would stay on one disk so that a round can go on.
 - **Third copies leave only the version's room.** The round under way is then published, but the copies take all that
   expires, and no upload fits again. Hence the room for uploads.
 - **One flag for a full disk.** A node that is only too tight for third copies would be ranked last for first copies too, and

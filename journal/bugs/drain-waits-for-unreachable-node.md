@@ -1,4 +1,4 @@
-# A drain waited for a hung disk, and waits for a node that cannot be reached
+# A drain waited for a hung disk, and for a node that cannot be reached
 
 **Found by:** a model-run test of the fixes to the store.
 
@@ -10,11 +10,12 @@ is given up only after each that stays has been read, while the repair counts th
 
 **Fix.** The loop waits 15 s for a removal. While that one hangs it goes on giving up copies, and comes back for the files later.
 
-**Still open:** the node that cannot be reached. Stop it, or mend its network, and the drain ends. Going by the two copies that
-can be read would end the drain with fewer proven copies than it promises. A fix has to make another copy in the silent one's
-place, and keep it from being shed as a fourth. That was not tried.
+A draining node also asks its peers every 10 s, and tells the ledger which have been silent twice. For the blobs that it holds, their copies then do
+not count and they take no new one. So the repair makes another, and the drain ends on three copies that were read. The fourth stays until its holder
+answers again. If under three other nodes are left, as when the draining node is itself cut off, nothing is copied and `status` names the silent ones.
+Going by the two copies that can be read would have ended the drain with fewer proven copies than it promises.
 
-**Test.** `tests/simulation/test_held_up.py`: `test_a_node_whose_disk_hangs_is_drained_and_removes_its_files_later`, and as an
-expected failure `test_a_drain_ends_beside_a_node_that_only_the_ledger_can_reach`.
+**Test.** `tests/simulation/test_held_up.py`: `test_a_node_whose_disk_hangs_is_drained_and_removes_its_files_later`,
+`test_a_drain_ends_beside_a_node_that_only_the_ledger_can_reach` and `test_a_drain_that_needs_the_node_which_it_cannot_reach_names_it`.
 
 **Cost.** While a removal hangs, the copies that stay are read again every 10 s for each file that waits.

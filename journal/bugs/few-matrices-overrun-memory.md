@@ -9,3 +9,6 @@
 **Fix:** The share is taken over the matrices that the upload changes, if that is more.
 
 **Test:** `test_the_bytes_of_a_slice_follow_the_matrices_that_its_upload_changes` in `tests/rounds/test_merger_bounds.py`.
+
+The script that found it called the client's internal `discard_published`, which has since gained the model's id as an argument. With only that call
+corrected, it passes with and without its trigger: the node's peak is 157 MiB of 512.

@@ -11,3 +11,6 @@ blobs.
 **Fix:** The answer is kept for each model until the ledger's revision moves.
 
 **Test:** `test_jobs_that_wait_for_room_share_one_walk_over_the_blobs` in `tests/rounds/test_merger_bounds.py`.
+
+The script that found it called the client's internal `discard_published`, which has since gained the model's id as an argument. With only that call
+corrected, it passes with and without its trigger: no heartbeat fails, and another model's push counts.

@@ -9,8 +9,13 @@
 
 **Fix:** Such a model is refused as it is created, by the tensor's name.
 
-Still open: a matrix that later rounds take beyond float16 cuts the archive in the same way. The client's pull names it. To know
-before the headers, each result would have to note its largest weight at every rank.
+A matrix that later rounds take beyond float16 cut the archive in the same way. So before the headers, each matrix now gets a bound on its weights: from
+the norms of the original and the head, and from its grid's steps and the width of its cells. Only a start that may overflow is made twice.
 
-**Test:** `test_a_model_that_no_site_could_pull_is_not_created` in `tests/ops/test_answers.py`. The open case is the expected
-failure beside it.
+Making all starts first would delay the first byte of a 7B model by a minute or more. Noting the largest weight in each result would change the manifest,
+and not help versions that are already stored.
+
+**Test:** `test_a_model_that_no_site_could_pull_is_not_created` and `test_an_archive_names_a_matrix_that_rounds_have_taken_beyond_float16` in
+`tests/ops/test_answers.py`.
+
+**Cost:** Each matrix's coded grid is read once more, before the first byte.

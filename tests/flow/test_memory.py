@@ -17,6 +17,7 @@ FULL_SIZE = Layout(tensors=(), files=(), matrices=(LARGE,) * 224)
 
 def planned(plan, cache):
     buffers = cache * 3 // 2 + plan.documents + plan.forms + plan.heads + plan.prefetch + 3 * plan.transfers
+    buffers += plan.archives
     return PROCESS_BYTES + buffers + plan.finishing + plan.sums
 
 

@@ -128,14 +128,45 @@ def test_a_model_that_no_site_could_pull_is_not_created(cluster, tmp_path):
         Admin(cluster.url, cluster.admin_token).create_model("masked", base, site_dtype="float16")
 
 
-@pytest.mark.xfail(strict=True, raises=http.client.IncompleteRead, reason="pull.tar is cut, and names nothing")
-def test_an_archive_names_a_matrix_that_rounds_have_taken_beyond_float16(cluster, tmp_path):
+@pytest.mark.parametrize(("scale", "fits"), [(1e5, False), (6e4, True)])
+def test_an_archive_names_a_matrix_that_rounds_have_taken_beyond_float16(cluster, tmp_path, scale, fits):
     federation = Federation(cluster, tmp_path, site_dtype="float16", max_update=1e9)
     site, ones = federation.site("a"), np.ones((96, 1), np.float32)
-    site.push_factors([Factors(ones, ones.T, 1e5, 0), None, None, None], 1, site.fetch().stamp(0))
+    site.push_factors([Factors(ones, ones.T, scale, 0), None, None, None], 1, site.fetch().stamp(0))
     federation.close()
     path = f"/v1/models/{federation.model}/versions/1/pull.tar?rank=0"
-    assert request(cluster.url, "GET", path, federation.tokens["a"]).json["code"] == "overflow"
+    answer = request(cluster.url, "GET", path, federation.tokens["a"])
+    assert answer.status == 200 if fits else answer.json["code"] == "overflow"
+
+
+def test_a_slow_archive_keeps_no_upload_waiting(start_cluster, tmp_path):
+    federation = Federation(start_cluster(nodes=1, settings={"memory_bytes": 1024 * MIB}), tmp_path, width=2944)
+    federation.site("a")
+    link, answer = download(federation, "pull.tar?rank=4")
+    with contextlib.closing(link):
+        assert answer.read(1000)
+        path = f"/v1/staged/{'ab' * 16}?offset=0"
+        assert request(federation.cluster.url, "PUT", path, federation.tokens["a"], b"a piece").status == 204
+        assert len(answer.read()) > 40 * MIB
+
+
+def test_staged_pieces_count_as_used_and_leave_the_next_versions_room(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, settings={"disk_bytes": 8 * MIB})
+    federation = Federation(cluster, tmp_path, width=384)
+    tokens = list(federation.admin.add_sites(federation.model, [f"site {number}" for number in range(100)]).values())
+
+    def stage(token, size):
+        return request(cluster.url, "PUT", f"/v1/staged/{'ab' * 16}?offset=0", token, bytes(size))
+
+    def usage():
+        return federation.admin.status().nodes[0].usage
+
+    before = usage()
+    staged = 64 * 1024 * sum(stage(token, 64 * 1024).status == 204 for token in tokens)
+    assert usage().disk_bytes == before.disk_bytes + staged
+    assert 0 < 2 * staged < before.disk_free_bytes - MIB
+    assert stage(tokens[-1], 64 * 1024).json["code"] == "disk_full"
+    assert stage(cluster.admin_token, 64 * 1024).status == 204  # a command
 
 
 def test_staged_pieces_hold_no_open_file_and_go_with_their_model(start_cluster, tmp_path):

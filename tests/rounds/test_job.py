@@ -23,7 +23,10 @@ class Node:
 
     def __init__(self, toy):
         self.node, self.mirror, self._toy = "a", self, toy
-        self.writer, self.meters = self, Meters()
+        self.writer, self.health, self.meters = self, self, Meters()
+
+    def note_trouble(self, model_id, number, cause):
+        """Nobody asks for a status."""
 
     def signals(self, model):
         return Signals()

@@ -1,7 +1,7 @@
 """What each kind of write leaves free on a disk."""
 
-from exactmerge.rounds import retention, room
-from exactmerge.rounds.facts import BlobId, Presence
+from exactmerge.rounds import placement, retention, room
+from exactmerge.rounds.facts import BlobId, Copies, Presence
 from exactmerge.rounds.room import Need, Reserve
 from tests.rounds.toy import Toy
 
@@ -44,3 +44,25 @@ def test_old_versions_do_not_wait_for_a_copy_that_no_node_has_room_for():
     tell(toy, "c", tight=True)
     assert toy.commit(retention.collect(toy.view(), "m"))
     assert set(toy.model().versions) == {0, 2}
+
+
+def test_a_copy_is_spare_only_if_a_quorum_stays_in_two_zones():
+    view = Toy("abcd", "1123").view()
+    spare = {
+        holders: placement.is_spare(view, Copies("version", 1, tuple(holders)), "c") for holders in ("acd", "abc", "ac")
+    }
+    assert spare == {"acd": True, "abc": False, "ac": False}
+
+
+def test_merged_uploads_make_way_first_and_the_round_under_way_never():
+    toy = Toy()
+    for _ in range(3):
+        toy.round(nodes="abc")
+    assert toy.commit(toy.accepting("x", "new", nodes="abc"))
+    assert toy.commit(retention.set_holding(toy.view(), toy.view().blobs, "c", toy.holders("c")["c"], holds=True))
+    view = toy.view()
+    order = dict.fromkeys((view.blobs[blob].kind, blob.round) for blob in room.spare_copies(view, "a", view.blobs))
+    assert list(order) == [
+        *(("upload", number) for number in (1, 2, 3)),
+        *(("version", number) for number in (1, 2, 0, 3)),
+    ]

@@ -5,6 +5,7 @@ import time
 import pytest
 
 from exactmerge import Admin
+from exactmerge.errors import Unavailable
 from tests.drivers.programs import wait_until
 from tests.simulation.runner import simulate
 from tests.simulation.test_disks import create, fewest_copies, files, limit, most_used, push, state_of
@@ -36,18 +37,30 @@ def test_a_node_whose_disk_hangs_is_drained_and_removes_its_files_later():
     assert simulate(drain_of_a_hung_disk) == ("drained", 3, True)
 
 
-def drain_beside_an_unreachable_node(cluster):
-    *others, unreachable = cluster.add_nodes(5)
+def drain_beside_an_unreachable_node(cluster, count):
+    *staying, leaving, unreachable = cluster.add_nodes(count)
     create(cluster, layers=2)
-    cluster.network.cuts.update((node.machine, unreachable.machine) for node in others)
-    return drain(cluster, others[-1], others[0])
+    held, cuts = set(files(leaving)), {(node.machine, unreachable.machine) for node in (*staying, leaving)}
+    cluster.network.cuts.update(cuts)
+    state = drain(cluster, leaving, staying[0])
+    found = (
+        state,
+        fewest_copies(cluster, staying, held),
+        state_of(Admin(staying[0].url, cluster.token), leaving).problem,
+    )
+    cluster.network.cuts.clear()
+    time.sleep(60)
+    copies = {len(copies.holders) for copies in cluster.ledger.view().blobs.values()}
+    return *found, copies, bool(files(leaving))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no copy replaces one on a live node that cannot be asked"
-)
 def test_a_drain_ends_beside_a_node_that_only_the_ledger_can_reach():
-    assert simulate(drain_beside_an_unreachable_node) == "drained"
+    assert simulate(drain_beside_an_unreachable_node, 5) == ("drained", 3, None, {3}, False)
+
+
+def test_a_drain_that_needs_the_node_which_it_cannot_reach_names_it():
+    state, _, problem, *once_mended = simulate(drain_beside_an_unreachable_node, 4)
+    assert (state, once_mended) == ("draining", [{3}, False]) and "cannot reach 'node3'" in problem
 
 
 def two_nodes_die_on_tight_disks(cluster):
@@ -67,9 +80,115 @@ def two_nodes_die_on_tight_disks(cluster):
         time.sleep(60)
     admin.close_round("notes", 27)
     time.sleep(120)
-    return admin.latest("notes").version
+    return admin.latest("notes").version, fewest_copies(cluster, nodes[:-2])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="third copies never give their room to a new version")
 def test_second_copies_of_old_versions_leave_room_for_the_round():
-    assert simulate(two_nodes_die_on_tight_disks) == 27
+    assert simulate(two_nodes_die_on_tight_disks) == (27, 2)
+
+
+def four_rounds(cluster):
+    nodes = cluster.add_nodes(3)
+    _, (site,) = create(cluster, width=64, keep_versions=9)
+    admin = cluster.admin()
+    for number in range(1, 5):
+        push(site)
+        admin.close_round("notes", number, wait=True, timeout=60)
+    time.sleep(30)
+    return nodes, site, admin
+
+
+def close_on_full_disks(cluster, prepare):
+    """Returns the newest version, and the fewest whole copies of what was there before."""
+    nodes, site, admin = four_rounds(cluster)
+    push(site)
+    time.sleep(10)
+    before = set(files(nodes[0]))
+    prepare(nodes)
+    admin.close_round("notes", 5)
+    time.sleep(30)
+    return admin.latest("notes").version, fewest_copies(cluster, nodes, before)
+
+
+def one_is_full(nodes):
+    limit(nodes[:1], most_used(nodes))
+
+
+def another_program_has_filled_all(nodes):
+    for node in nodes:
+        node.disk.is_full = True
+
+
+@pytest.mark.parametrize(("prepare", "version"), [(one_is_full, 5), (another_program_has_filled_all, 4)])
+def test_third_copies_stay_where_no_round_would_gain_by_their_room(prepare, version):
+    assert simulate(close_on_full_disks, prepare) == (version, 3)
+
+
+def all_are_full_and_one_is_damaged(nodes):
+    limit(nodes, most_used(nodes))
+    for file in files(nodes[0]).values():
+        file.data[-1] ^= 1
+
+
+def test_a_third_copy_makes_way_only_once_the_other_two_have_been_read():
+    assert simulate(close_on_full_disks, all_are_full_and_one_is_damaged)[1] == 2
+
+
+def push_to_full_disks(cluster, is_node_out):
+    nodes, site, _ = four_rounds(cluster)
+    limit(nodes, most_used(nodes) + cluster.ledger.view().models["notes"].round.version_bytes - 1)
+    if is_node_out:
+        (fourth,) = cluster.add_nodes(1)
+        fourth.kill()
+    before = set(files(nodes[0]))
+    return bool(wait_until(lambda: push(site) == "done", 30, 1.0)), fewest_copies(cluster, nodes, before)
+
+
+@pytest.mark.parametrize(("is_node_out", "copies"), [(True, 2), (False, 3)])
+def test_third_copies_make_way_for_uploads_only_while_a_node_is_out(is_node_out, copies):
+    assert simulate(push_to_full_disks, is_node_out) == (is_node_out, copies)
+
+
+def merge_that_keeps_failing(cluster, error):
+    def fail():
+        for node in nodes:
+            node.traps["before_result"] = fail
+        if is_failing:
+            raise error
+
+    nodes, is_failing = cluster.add_nodes(3), False
+    _, (site,) = create(cluster)
+    push(site)
+    fail()
+    is_failing, admin = True, cluster.admin()
+    admin.close_round("notes", 1)
+    time.sleep(30)
+    cause, is_failing = admin.model_status("notes").waiting_for, False
+    time.sleep(10)
+    told = [presence.troubles for presence in cluster.ledger.view().presence.values()]
+    return cause, admin.latest("notes").version, any(told)
+
+
+@pytest.mark.parametrize(
+    ("error", "words"),
+    [(MemoryError(), "runs out of memory"), (KeyError("odd"), "KeyError('odd')"), (Unavailable("no way"), "no way")],
+)
+def test_status_names_why_a_merge_keeps_failing(error, words):
+    cause, *afterwards = simulate(merge_that_keeps_failing, error)
+    assert words in cause and afterwards == [1, False]
+
+
+def nodes_that_reach_only_the_ledger(cluster):
+    nodes = cluster.add_nodes(3)
+    _, (site,) = create(cluster)
+    push(site)
+    time.sleep(10)
+    cluster.network.cuts.update((one.machine, other.machine) for one in nodes for other in nodes if one is not other)
+    cluster.admin().close_round("notes", 1)
+    time.sleep(90)
+    return cluster.admin().model_status("notes").waiting_for
+
+
+def test_status_names_nodes_that_cannot_reach_each_other():
+    cause = simulate(nodes_that_reach_only_the_ledger)
+    assert "cannot be reached" in cause or "stopped answering" in cause

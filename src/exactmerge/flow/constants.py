@@ -59,6 +59,7 @@ SILENCE_S = 15.0  # after which a transfer is given up, well before its connecti
 LAPSED_SILENCE_S = 2.0  # the same once the peer's lease has ended
 MOST_AVOIDED = 1 / 8  # of the peers, or one. If a node finds more at fault, the fault is more likely its own.
 RETURN_S = 10.0  # for a failed node to come back, while it is avoided and its copies wait; by then its lease has told
+REWORD_S = 30.0  # before a node tells the ledger another cause of its merge's failures
 OVERDUE_S = 6.0  # with no new result in a closed round, after which idle nodes repeat the work; twice a lease
 FIRST_OVERDUE_S = 15.0  # the same before the first result, when there is no sign of how long one takes
 BEHIND_S = 8.0  # by which a peer's sums trail this node's before it makes them too. At 4, a fifth were made twice.

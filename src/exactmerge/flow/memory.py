@@ -17,7 +17,7 @@ PROCESS_BYTES = 192 * MIB  # the interpreter, its libraries and the view of the 
 BYTES_PER_WORKER = 1024 * MIB  # of a node's memory. An idle worker process keeps about 14 MiB.
 BUFFER_BYTES = 6144 * MIB  # for caches and transfers, or a third of the memory if that is less
 # Of the buffers. Bases have a cache of their own, half as large as the other.
-SHARES = {"cache": 4, "bases": 2, "documents": 1, "forms": 1, "heads": 3, "prefetch": 7, "transfers": 6}
+SHARES = {"cache": 4, "bases": 2, "documents": 1, "forms": 1, "archives": 2, "heads": 3, "prefetch": 5, "transfers": 6}
 
 
 @dataclass(frozen=True)
@@ -45,6 +45,11 @@ class MemoryPlan:
     def forms(self) -> int:
         """For making uploads of the files that curl pushes."""
         return self._share("forms")
+
+    @property
+    def archives(self) -> int:
+        """For the folds of `pull.tar`, which a slow reader holds for hours."""
+        return self._share("archives")
 
     @property
     def heads(self) -> int:
@@ -96,17 +101,33 @@ def head_bytes(layout: Layout, matrix: int) -> int:
 
 
 def earlier_bytes(layout: Layout, matrix: int) -> int:
-    """What a merge reads of the previous version: the residual, the original, the grid and the head."""
+    """What a merge reads of the previous version: the residual, the original, the widest grid and the head."""
     spec = layout.matrices[matrix]
-    return 8 * spec.rows * spec.columns + 2 * spec.size + head_bytes(layout, matrix)
+    return 12 * spec.rows * spec.columns + spec.size + head_bytes(layout, matrix)
+
+
+def reading_bytes(layout: Layout, matrix: int) -> int:
+    """What that takes besides while it is read: the residual as it is stored, or the lists of the grid's decoder."""
+    return 8 * layout.matrices[matrix].rows * layout.matrices[matrix].columns
+
+
+def start_bytes(layout: Layout, matrix: int) -> int:
+    """For making a site's start. For float32 ones the grid's decoder takes most, since it lists nearly every cell."""
+    spec = layout.matrices[matrix]
+    return spec.size + 21 * spec.rows * spec.columns if layout.start_dtype(matrix) == "F32" else 3 * spec.size
 
 
 def finishing_bytes(layout: Layout, matrix: int) -> int:
-    """The previous version, and the larger of two steps. journal/memory-plan.md has the measurements."""
+    """Beside the sum, whatever the starts' dtype and the updates. journal/memory-plan.md has the measurements.
+
+    That is the previous version and the larger of two steps. The second reuses the room of the old residual.
+    """
     spec, rank = layout.matrices[matrix], layout.head_rank(matrix)
     entries, values = spec.rows * spec.columns, rank * (spec.rows + spec.columns + rank)
     for_head = 80 * values  # float64 copies of both factors and of their Gram matrix, for the SVD or the patch
-    for_grid = 4 * entries + 3 * spec.size + 8 * values  # with either its list of moves or the new residual packed
+    for_grid = (
+        4 * entries + 3 * spec.size + 8 * values
+    )  # with the coder's lists, or a dense base, or the packed residual
     return 8 * entries + 2 * spec.size + max(for_head, for_grid)
 
 

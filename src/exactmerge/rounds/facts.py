@@ -73,6 +73,8 @@ class Presence(Struct, frozen=True):
     failed: bool = False  # its disk cannot be written, so its copies can be read at best and do not count
     volume: str = ""  # the same for nodes whose folders share a file system
     cut_off: bool = False  # it is slow because most of its peers do not answer it
+    unreached: tuple[str, ...] = ()  # while it is drained: the live peers that do not answer it
+    troubles: dict[str, str] = {}  # by `status.round_key`: why its work on a closed round has last failed
 
 
 class Claims(Struct, frozen=True):

@@ -212,8 +212,23 @@ def is_spread(view: View, holders: Collection[str]) -> bool:
     return len(holders) >= view.copies and (zones >= view.copies or zones >= len(_zones(view, view.fit)))
 
 
+def unreached_by(view: View, node: str) -> set[str]:
+    """The serving nodes whose copies a draining node cannot have read."""
+    is_draining = node in view.draining and node in view.live
+    return {other for other in view.presence[node].unreached if is_serving(view, other)} if is_draining else set()
+
+
+def _passed_over(view: View, copies: Copies) -> set[str]:
+    """A drain goes by copies that it can have read. Others are made in place of the rest, if nodes are left."""
+    if view.draining.isdisjoint(copies.holders):
+        return set()
+    unreached = {other for node in copies.holders for other in unreached_by(view, node)}
+    return unreached if unreached and len(serving(view)) - len(unreached) >= view.copies else set()
+
+
 def lasting_holders(view: View, copies: Copies) -> list[str]:
-    return [node for node in copies.holders if is_serving(view, node)]
+    passed_over = _passed_over(view, copies)
+    return [node for node in copies.holders if is_serving(view, node) and node not in passed_over]
 
 
 def unreachable_inputs(view: View, model: Model) -> list[BlobId]:
@@ -229,7 +244,8 @@ def unreachable_inputs(view: View, model: Model) -> list[BlobId]:
 
 
 def _next_takers(view: View, copies: Copies) -> list[list[str]]:
-    return takers(view, lasting_holders(view, copies), is_moving=not view.draining.isdisjoint(copies.holders))
+    is_moving = not view.draining.isdisjoint(copies.holders)
+    return takers(view, lasting_holders(view, copies), is_moving, tried=_passed_over(view, copies))
 
 
 def next_holders(view: View, blob: BlobId) -> list[str]:
@@ -267,6 +283,13 @@ def is_surplus(view: View, copies: Copies, node: str) -> bool:
     zones = [view.members[holder].zone for holder in lasting]
     sharing = [holder for holder, zone in zip(lasting, zones, strict=True) if zones.count(zone) > 1]
     return node == (sharing or lasting)[-1]
+
+
+def is_spare(view: View, copies: Copies, node: str) -> bool:
+    """Whether a quorum of copies stays without this node's, in as many zones as it would have with it."""
+    staying = set(lasting_holders(view, copies)) - {node}
+    zones = min(view.quorum, len(_zones(view, {*staying, node})))
+    return len(staying) >= view.quorum and len(_zones(view, staying)) >= zones
 
 
 def has_no_holder(view: View, copies: Copies) -> bool:

@@ -1,5 +1,6 @@
 """The room that a blob must leave free on a disk, so that what is more needed still fits. See journal/disk-room.md."""
 
+from collections.abc import Iterable
 from enum import Enum, auto
 from typing import NamedTuple
 
@@ -20,6 +21,13 @@ class Need(Enum):
 class Reserve(NamedTuple):
     own_bytes: int = 0  # for this node
     volume_bytes: int = 0  # for all the nodes on its file system
+
+
+class Request(NamedTuple):
+    """For room on a disk."""
+
+    size: int
+    reserve: Reserve
 
 
 def need_of(view: View, blob: BlobId, kind: BlobKind) -> Need:
@@ -53,3 +61,34 @@ def reserve(view: View, node: str, need: Need, model_id: str | None = None) -> R
     neighbours = sum(view.presence[other].volume == told.volume for other in serving) if told and told.volume else 1
     size = begun + max(idle)
     return Reserve(int(share * size), int(min(view.quorum, share * max(1, neighbours)) * size))
+
+
+def is_exhausted(view: View) -> bool:
+    """Whether too few nodes have room for a new blob to get its quorum, so that rounds stand still."""
+    return sum(not view.presence[node].full for node in placement.serving(view)) < view.quorum
+
+
+def goes_before_extras(view: View, need: Need, model_id: str | None) -> bool:
+    """An upload does so only while a node is out, whose copies have filled the others. Else the disks are too small."""
+    is_upload = any(model.round.model_id == model_id and model.version >= 0 for model in view.models.values())
+    is_node_out = any(not placement.is_serving(view, node) for node in view.members.keys() - view.draining)
+    return need is Need.URGENT or (need is Need.NEW and is_upload and is_node_out)
+
+
+class Rank(NamedTuple):
+    """The lowest makes way first."""
+
+    is_vital: bool  # of the base or the newest version, without which no round can follow
+    is_version: bool
+    round: int  # less the newest
+
+
+def spare_copies(view: View, node: str, files: Iterable[BlobId]) -> dict[BlobId, Rank]:
+    """Of this node's, those that may make way for a round, in the order in which they do."""
+    newest, ranks = {model.round.model_id: model.version for model in view.models.values()}, {}
+    for blob in files:
+        copies = view.blobs.get(blob)
+        if copies and blob.round <= (version := newest[blob.model_id]) and placement.is_spare(view, copies, node):
+            is_version = copies.kind == "version"
+            ranks[blob] = Rank(is_version and blob.round in (0, version), is_version, blob.round - version)
+    return dict(sorted(ranks.items(), key=lambda item: item[1]))

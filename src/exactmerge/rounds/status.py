@@ -91,8 +91,22 @@ def _next_step(view: View, model: Model, modules: Sequence[str], lost: list[str]
         return f"an admin's approval of its version: `exactmerge round approve {model.name}`"
     if not model.round.open:
         missing = [matrix for matrix in range(matrices) if not rules.has_result(view, model, matrix)]
-        return f"the merge of {len(missing)} of {matrices} matrices" if missing else "the manifest to be stored"
+        step = f"the merge of {len(missing)} of {matrices} matrices" if missing else "the manifest to be stored"
+        return step + _troubles(view, model)
     return _triggers(model, now) or f"an admin to run `exactmerge round close {model.name}`"
+
+
+def round_key(model_id: str, number: int) -> str:
+    return f"{model_id}/{number}"
+
+
+def _troubles(view: View, model: Model) -> str:
+    key = round_key(model.round.model_id, model.round.number)
+    nodes = sorted(node for node in view.live if key in view.presence[node].troubles)
+    if not nodes:
+        return ""
+    cause = view.presence[nodes[0]].troubles[key]
+    return f". It has failed again and again on {obstacles.listed(nodes)}, on {nodes[0]} because {cause}"
 
 
 def _triggers(model: Model, now: float) -> str:
@@ -197,6 +211,9 @@ def node_problem(view: View, node: str) -> str | None:
         if any(placement.has_no_holder(view, copies) for copies in view.blobs.values()):
             return "its drain waits, since some blobs have no readable copy and its disk may have one; keep that disk"
         held = {frozenset(copies.holders): copies for copies in view.blobs.values() if node in copies.holders}
+        unreached = placement.unreached_by(view, node)
+        if any(unreached.intersection(placement.lasting_holders(view, copies)) for copies in held.values()):
+            return f"its drain waits, since it cannot reach {obstacles.listed(sorted(unreached))}; mend the network"
         short = (copies for copies in held.values() if not placement.is_surplus(view, copies, node))
         if not all(placement.can_be_copied(view, copies) for copies in short):
             return f"its drain waits until {view.copies} other nodes are up and have room"

@@ -6,16 +6,18 @@ from dataclasses import replace
 from typing import Annotated
 
 from aiohttp import web
+from ml_dtypes import finfo
 from msgspec import Meta, Struct
 
 from exactmerge import limits
 from exactmerge.arithmetic.head import starting_factors
-from exactmerge.arithmetic.types import raw_bytes
+from exactmerge.arithmetic.types import FLOATS, raw_bytes
 from exactmerge.checkpoints import starting, writer
 from exactmerge.checkpoints.base import CONFIG
 from exactmerge.checkpoints.own_code import refuse_unasked_code
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import transpose
+from exactmerge.flow.memory import start_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
@@ -78,6 +80,14 @@ async def _plan(call: Call, layout: Layout) -> writer.Plan:
     return replace(plan, files=tuple(config if file.name == CONFIG else file for file in plan.files))
 
 
+async def _check_range(call: Call, layout: Layout, stamp: Stamp) -> None:
+    """Once the headers are out, a refusal could only cut the answer. So a start that may overflow is made before."""
+    for matrix in range(len(layout.matrices)):
+        largest = float(finfo(FLOATS[layout.start_dtype(matrix)]).max)  # type: ignore[no-untyped-call]
+        if not await call.services.catalog.reach(call.model, stamp.version, matrix) < largest / 2:
+            await starting_matrix(call, stamp, matrix)
+
+
 async def _send_base(call: Call, layout: Layout, stamp: Stamp, plan: writer.Plan) -> None:
     services = call.services
     matrices = {spec.key: matrix for matrix, spec in enumerate(layout.matrices)}
@@ -120,7 +130,9 @@ async def pull_archive(call: Call) -> web.StreamResponse:
     adapter_bytes = sum(
         spec.size if spec.whole else 4 * stamp.rank * (spec.rows + spec.columns) for spec in layout.matrices
     )
-    async with call.services.bulk.claim(adapter_bytes + 3 * max(spec.size for spec in layout.matrices), limits.QUEUE_S):
+    folding_bytes = max(start_bytes(layout, matrix) for matrix in range(len(layout.matrices)))
+    async with call.services.archives.claim(adapter_bytes + folding_bytes, limits.QUEUE_S):
+        await _check_range(call, layout, stamp)
         adapter = await _adapter(call, layout, stamp, asked) if stamp.rank else []
         base_bytes = sum(
             len(_entry(f"base/{file.name}", file.size) + _padding(file.size)) + file.size for file in plan.files

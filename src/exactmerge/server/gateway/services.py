@@ -37,6 +37,7 @@ class Services:
     peer_secret_hash: str
     admission: Admission
     bulk: Budget  # of memory, for large requests
+    archives: Budget  # of memory, for `pull.tar`
     forms: Budget  # of memory, for making uploads of forms
     heads: Heads
     summed: Callable[[str, int, int], int]  # uploads, by model, round and matrix

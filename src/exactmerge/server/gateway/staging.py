@@ -13,6 +13,7 @@ from typing import TypeVar
 from exactmerge import limits
 from exactmerge.errors import Unavailable
 from exactmerge.formats.staging import Range, gaps, joined
+from exactmerge.rounds.room import Need
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.disk import FORMS
@@ -64,9 +65,10 @@ class Staging:
         disk, owner = self._store.disk, key.partition(".")[0]
         for other in [other for other in self._bodies if model_id and other.startswith(owner) and other != key]:
             self.discard(other)
-        # The request that uses the pieces needs as much again, and versions need their room.
-        if 2 * (len(data) + sum(pieces.size for pieces in self._bodies.values())) > disk.free_bytes:
-            raise Unavailable(f"a node's disk is too full for {len(data)} more bytes", "disk_full")
+        # The request that uses the pieces needs as much again. An admin's command gets through when uploads do not.
+        is_command = model_id is None and offset + len(data) <= limits.JSON_BYTES
+        need = Need.URGENT if is_command else Need.NEW
+        await self._store.writer.check_room(model_id, 2 * len(data) + disk.staged_bytes, need)
         if key not in self._bodies:
             made = await disk.run(lambda: _Pieces(disk.folder / FORMS, model_id))
             if self._bodies.setdefault(key, made) is made:
@@ -80,6 +82,10 @@ class Staging:
         await self._use(key, lambda: pieces.write(data, offset))
         pieces.ranges = joined([*pieces.ranges, (offset, offset + len(data))])
         pieces.size = sum(end - start for start, end in pieces.ranges)
+        self._count()
+
+    def _count(self) -> None:
+        self._store.disk.staged_bytes = sum(pieces.size for pieces in self._bodies.values())
 
     def held(self, key: str) -> list[Range]:
         return self._bodies[key].ranges if key in self._bodies else []
@@ -87,6 +93,7 @@ class Staging:
     def discard(self, key: str) -> None:
         if pieces := self._bodies.pop(key, None):
             self._delete(pieces)
+            self._count()
 
     def _delete(self, pieces: _Pieces) -> None:
         self._store.disk.threads.submit(pieces.delete)

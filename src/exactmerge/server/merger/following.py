@@ -4,6 +4,7 @@ import asyncio
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Collection, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
@@ -55,11 +56,12 @@ async def follow(
     """
     mirror, signals = store.mirror, store.mirror.signals(name)
     waves: deque[asyncio.Task[list[Slice]]] = deque()
+    note = partial(store.health.note_trouble, mirror.view.model(name).round.model_id, number)
     started, next_wave_at = 0, host.now() + GATHER_S
 
     async def read(receipts: list[Receipt], sizes: dict[BlobId, float]) -> list[Slice]:
         wanted = sorted(matrices)
-        found = await read_slices(store, sizes, [1 + matrix for matrix in wanted])
+        found = await read_slices(store, sizes, [1 + matrix for matrix in wanted], note)
         store.meters.for_sites.bytes += sum(len(record) for records in found for record in records)
         pairs = zip(receipts, found, strict=True)
         return [Slice(receipt, dict(zip(wanted, records, strict=True))) for receipt, records in pairs]

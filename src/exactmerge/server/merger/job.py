@@ -1,20 +1,22 @@
 """One node's work on a few matrices in one round: sum, check, finish, store, record."""
 
 import asyncio
+import logging
 import statistics
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, suppress
 from dataclasses import dataclass, field
 from functools import partial
+from typing import TypeVar
 
 from exactmerge import failpoints
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.types import FLOATS, Head
 from exactmerge.codec.upload import Parsed, decode_to_merge, in_runs
-from exactmerge.errors import Unavailable
-from exactmerge.flow.constants import LANES, SAMPLES, TICK_S
-from exactmerge.flow.memory import MemoryPlan, copy_bytes, earlier_bytes, finishing_bytes
+from exactmerge.errors import ExactMergeError, Unavailable
+from exactmerge.flow.constants import LANES, LONGEST_PAUSE_S, SAMPLES, TICK_S
+from exactmerge.flow.memory import MemoryPlan, copy_bytes, earlier_bytes, finishing_bytes, reading_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.upload import parse_record
@@ -33,11 +35,16 @@ from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.waiting import Budget, all_of, persist, spawn
 from exactmerge.server.workers import Workers
 
+T = TypeVar("T")
+
 # More would only queue for the interpreter and all end at once, with the disk idle until then.
 MOST_FINISHERS = 8
 # Up to this, a matrix is finished in a worker process. From 2048 x 2048 on, its calls are long enough for threads.
 SMALL_BYTES = 128 * MIB
 NICENESS = 5  # Products can catch up in any idle moment, and a link that waits for a core cannot.
+OUT_OF_MEMORY = "the node runs out of memory: raise its limit, or set memory_bytes well below that"
+
+log = logging.getLogger(__name__)
 
 Earlier = tuple[Weights, SiteState]
 Make = Callable[[Weights, SiteState, int], PackedResult | None]
@@ -134,6 +141,21 @@ class Job:
             await self._run()
         except asyncio.CancelledError as cancelled:  # The task keeps it, and its traceback would keep every sum.
             raise cancelled.with_traceback(None) from None
+        except ExactMergeError as error:
+            self._note(f"the merge fails: {error}")
+            raise
+        except Exception as error:
+            log.exception("the merge of model %s failed, and will be begun again", self.name)
+            self._note(OUT_OF_MEMORY if isinstance(error, MemoryError) else f"of an error: {error!r}")
+        else:
+            return
+        await asyncio.sleep(LONGEST_PAUSE_S)  # without its sums
+
+    def _note(self, cause: str) -> None:
+        self._store.health.note_trouble(self.round.model_id, self.round.number, cause)
+
+    async def _persist(self, step: Callable[[], Awaitable[T]], what: str) -> T:
+        return await persist(step, what, self._note)
 
     async def _run(self) -> None:
         if (start := self.round.restores) is not None:
@@ -185,7 +207,8 @@ class Job:
                 self._read_early.popitem()[1].cancel()
 
         async def read(matrix: int) -> Earlier:
-            async with self._tools.reading:
+            decoding = self._tools.finishing.claim(reading_bytes(self._layout, matrix), None, priority=-1)
+            async with self._tools.reading, decoding:
                 return await self._earlier(matrix, self.round.number - 1)
 
         stack.callback(cancel)
@@ -194,7 +217,9 @@ class Job:
                 size = earlier_bytes(self._layout, matrix)
                 if size <= self._tools.memory.prefetch:
                     await stack.enter_async_context(self._tools.early.claim(size, 0))
-                    self._read_early[matrix] = spawn(persist(partial(read, matrix), "reading the previous version"))
+                    self._read_early[matrix] = spawn(
+                        self._persist(partial(read, matrix), "reading the previous version")
+                    )
 
     def _spread(self, matrices: int) -> Spread:
         return self._tools.block_threads.map if matrices < 2 * self._tools.threads.count else map
@@ -207,7 +232,7 @@ class Job:
                 return await self._catalog.head(self._model, number - 1, matrix)
 
         async def start(matrix: int) -> tuple[int, Accumulator]:
-            head = await persist(partial(read_head, matrix), "reading a head")
+            head = await self._persist(partial(read_head, matrix), "reading a head")
             return matrix, Accumulator(head, results.seed_for(number, matrix), precise)
 
         def add(lane: Sequence[tuple[int, Accumulator]], group: Sequence[Slice], spread: Spread) -> None:
@@ -271,21 +296,22 @@ class Job:
                 made = await threads.run(make, *earlier, matrix)
                 del earlier
                 if made:
-                    await persist(lambda: self._record(matrix, made, inputs), "recording a result")
+                    await self._persist(lambda: self._record(matrix, made, inputs), "recording a result")
 
         # Between attempts the room is free, so a model whose data is lost holds up no other.
-        await persist(attempt, "reading the previous version")
+        await self._persist(attempt, "reading the previous version")
 
     async def _earlier(self, matrix: int, version: int) -> Earlier:
         """A version's weights, and what sites hold now."""
         catalog, model, parent = self._catalog, self._model, self.round.number - 1
         head, grid = await catalog.head(model, version, matrix), await catalog.grid(model, version, matrix)
-        weights = Weights(head, await catalog.residual(model, version, matrix), grid)
+        held = (head, grid)
         if version != parent:
-            head, grid = await catalog.head(model, parent, matrix), await catalog.grid(model, parent, matrix)
+            held = await catalog.head(model, parent, matrix), await catalog.grid(model, parent, matrix)
+        weights = Weights(head, await catalog.residual(model, version, matrix), grid)  # A grid takes more to decode.
         first, last = [(await catalog.manifest(model, number)).matrices[matrix].base for number in (0, parent)]
         dtype = FLOATS[self._layout.start_dtype(matrix)]
-        return weights, SiteState(await catalog.base(model, 0, matrix), first, last, head, grid, dtype)
+        return weights, SiteState(await catalog.base(model, 0, matrix), first, last, *held, dtype)
 
     async def _record(self, matrix: int, made: PackedResult, inputs: str) -> None:
         if matrix not in self.matrices:

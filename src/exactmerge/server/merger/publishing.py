@@ -3,6 +3,7 @@
 import logging
 
 from exactmerge import failpoints
+from exactmerge.errors import Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Manifest, Origin
@@ -112,6 +113,10 @@ class Driver:
             last = max(range(count), key=lambda matrix: view.revision_of(f"result/{self._name}/{matrix}"))
             turn = 0 if model.results[last].by == node else 1 + placement.rank_of(view, self._name, node)
             if await self._still(current, PUBLISH_TURN_S * turn):
-                await publish(self._store, self._catalog, self._name)
+                try:
+                    await publish(self._store, self._catalog, self._name)
+                except Unavailable as error:
+                    self._store.health.note_trouble(current.model_id, current.number, f"publishing fails: {error}")
+                    raise
         else:
             await self._mirror.signals(self._name).changed.wait(self._next_look_s(model))

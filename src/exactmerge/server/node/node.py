@@ -85,6 +85,7 @@ class Node:
             peer_secret_hash=token_hash(config.peer_secret),
             admission=admission,
             bulk=Budget(memory.transfers, "large requests", 1000),
+            archives=Budget(memory.archives, "archives", 1000),
             forms=Budget(memory.forms, "forms"),
             heads=Heads(memory.heads),
             summed=self._tools.summed,

@@ -1,6 +1,7 @@
 """Published versions, read through bounded caches. A node fetches each piece once, however many sites want it."""
 
 import asyncio
+import math
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager
@@ -14,7 +15,7 @@ import numpy as np
 from exactmerge.arithmetic.grid import Grid
 from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head, raw_bytes
 from exactmerge.codec.head import decode_head
-from exactmerge.codec.patch import decode_grid
+from exactmerge.codec.patch import decode_grid, reach_of_grid
 from exactmerge.codec.residual import unpack_residual
 from exactmerge.errors import Unavailable
 from exactmerge.flow.recent import Recent
@@ -227,6 +228,18 @@ class Catalog:
         spec = (await self.layout(model)).matrices[matrix]
         data = await _read(self._store, await self._address(model, version, matrix, "grid"), self._largest_bytes)
         return await self._store.disk.run(lambda: decode_grid(data, spec.rows, spec.columns, matrix)) if data else None
+
+    async def reach(self, model: Model, version: int, matrix: int) -> float:
+        """No less than the size of any weight in a start of any rank. It is quick, and may be far too large."""
+        spec, (results, firsts) = (
+            (await self.layout(model)).matrices[matrix],
+            await self._results(model, version, "base"),
+        )
+        if results[matrix].base != firsts[matrix].base:
+            return math.inf
+        data = await _read(self._store, await self._address(model, version, matrix, "grid"), self._largest_bytes)
+        grid = reach_of_grid(data, spec.rows, spec.columns) if data else 0.0
+        return (await self.origin(model)).norms[matrix] + grid + 2 * results[matrix].head_norm
 
     async def residual(self, model: Model, version: int, matrix: int) -> Float64Matrix | None:
         spec = (await self.layout(model)).matrices[matrix]

@@ -15,7 +15,7 @@ from exactmerge.formats import pack
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.limits import MIB
 from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.room import Reserve
+from exactmerge.rounds.room import Request, Reserve
 from exactmerge.server import host
 from exactmerge.server.files import File, Files
 from exactmerge.server.host import Threads
@@ -124,6 +124,7 @@ class Disk:
         self._warm: dict[BlobId, int] = {}  # oldest first
         self._warm_bytes = 0
         self._full_until = self._tight_until = 0.0
+        self.staged_bytes = 0  # of bodies that arrive in pieces
         self.added_at: dict[BlobId, float] = {}
         self._bad_starts: set[Path] = set()
         self._to_look_for: list[BlobId] = []
@@ -274,7 +275,7 @@ class Disk:
     @property
     def used_bytes(self) -> int:
         pending = sum(partial.size for partial in self.arriving) + sum(size for _, size in self.cut.values())
-        return self._stored_bytes + pending
+        return self._stored_bytes + pending + self.staged_bytes
 
     @property
     def awaited_bytes(self) -> int:
@@ -287,11 +288,15 @@ class Disk:
     def room_beside(self, reserve: Reserve) -> int:
         """None on a disk that cannot even say."""
         try:
-            free = self.files.free_bytes(self.folder)
+            return max(0, -self.lack(Request(0, reserve)))
         except OSError:
             return 0
-        free -= self.awaited_bytes + self._keep_free_bytes + reserve.volume_bytes
-        return max(0, free if self._limit is None else min(free, self._limit - self.used_bytes - reserve.own_bytes))
+
+    def lack(self, request: Request) -> int:
+        """The bytes that would have to be freed for it."""
+        size, reserve = request
+        free = self.files.free_bytes(self.folder) - self.awaited_bytes - self._keep_free_bytes - reserve.volume_bytes
+        return size - (free if self._limit is None else min(free, self._limit - self.used_bytes - reserve.own_bytes))
 
     async def check_room(self, size: int, reserve: Reserve, is_extra: bool = False) -> None:
         """Raises unless so many more bytes leave the reserve free."""

@@ -13,7 +13,10 @@ from exactmerge.flow.fitness import Fitness, Retiming, SelfCheck, Standing
 from exactmerge.flow.probes import Probes
 from exactmerge.flow.rates import Rate
 from exactmerge.flow.soundness import Soundness
+from exactmerge.flow.troubles import Troubles
+from exactmerge.rounds import placement
 from exactmerge.rounds.facts import Presence
+from exactmerge.rounds.status import round_key
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.store import stopwatch
@@ -42,7 +45,8 @@ class Health:
         self.hang_up: Callable[[], object] = bool  # on them, from any thread
         self._downloads_by, self._is_aside = 0.0, False
         self._working_as: Standing | None = None  # while it has work to be slow at
-        self._retiming, self._soundness = Retiming(), Soundness()
+        self._retiming, self._soundness, self._troubles = Retiming(), Soundness(), Troubles()
+        self._silent = self._unreached = frozenset[str]()  # at the last look for peers, and at the last two
         self._capacity, self._busy, self._probes, self._check = OwnCapacity(), Rate(), Probes(), SelfCheck()
 
     @property
@@ -73,6 +77,8 @@ class Health:
     def presence(self, incarnation: int, capacity: Capacity) -> Presence:
         disk, is_failed = self._disk, self._soundness.has_failed(host.now())
         is_aside = self.is_failing() or is_failed or self._soundness.is_hung(host.now())
+        rounds = (model.round for model in self._mirror.view.models.values())
+        closed = {round_key(one.model_id, one.number) for one in rounds if not one.open}
         return Presence(
             incarnation,
             slow=is_aside,
@@ -82,7 +88,21 @@ class Health:
             failed=is_failed,
             volume=disk.volume,
             cut_off=self._probes.is_cut_off,
+            unreached=tuple(sorted(self._unreached)),
+            troubles=self._troubles.told(closed),
         )
+
+    def note_trouble(self, model_id: str, number: int, cause: str) -> None:
+        """Of work on this round that has failed, and will be tried again."""
+        self._troubles.note(host.now(), round_key(model_id, number), cause)
+
+    async def look_for_peers(self) -> None:
+        """A drain must have others read their copies, and a lease does not show that they can be asked."""
+        view = self._mirror.view
+        is_leaving = self._node in view.draining and not placement.is_drained(view, self._node)
+        asked = frozenset(placement.serving(view) if is_leaving else ())
+        silent = asked.difference(await self._peers.ask_all("GET", "load?padding=0", Load, asked))
+        self._silent, self._unreached = silent, silent & self._silent
 
     async def try_disk(self) -> None:
         had_failed = self._soundness.has_failed(host.now())

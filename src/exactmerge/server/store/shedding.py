@@ -1,12 +1,15 @@
 """Gives up the copies that blobs can do without, each only once the copies that stay have been read."""
 
 import asyncio
+import logging
+from collections.abc import Callable
 
 from exactmerge.flow.constants import RETURN_S, SILENCE_S
 from exactmerge.limits import MIB
-from exactmerge.rounds import placement, retention
+from exactmerge.rounds import placement, retention, room
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.room import Need, Request
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
@@ -16,6 +19,8 @@ from exactmerge.server.store.waiting import all_of, spawn
 SWEPT_BLOBS_PER_S = 2000  # A large table is looked through less often.
 SLOWEST_BYTES_PER_S = 1 * MIB  # at which a peer may read its copy
 STUCK_FILE_S = 600.0  # before a file that could not be removed is tried again
+
+log = logging.getLogger(__name__)
 
 
 class Shedding:
@@ -43,9 +48,39 @@ class Shedding:
         for blob in [blob for blob in (*self._disk.blobs, *self._disk.aside) if self._is_surplus(view, blob)]:
             await self._store.health.wait_for_room(self._is_pressing)
             if blob not in self._retry_at and self._is_surplus(self._mirror.view, blob):
-                await self._shed(blob, silent)
+                await self._shed(blob, self._is_surplus, silent)
         self._looked_at = revision
         await asyncio.sleep(len(view.blobs) / SWEPT_BLOBS_PER_S)
+
+    def _is_spare(self, view: View, blob: BlobId) -> bool:
+        return bool(room.spare_copies(view, self._node, [blob]))
+
+    async def make_room(self) -> None:
+        """When rounds stand still for want of room, copies beyond a quorum give back what they should have left free.
+
+        A disk that they cannot save keeps them all.
+        """
+        view, disk, writer = self._mirror.view, self._disk, self._store.writer
+        if not disk.is_full:
+            writer.refused = None
+        if not (refused := writer.refused) or self._mirror.problem or not room.is_exhausted(view):
+            return
+        writer.refused, spare = None, room.spare_copies(view, self._node, disk.blobs)
+        sizes, freed, silent = {blob: disk.blobs[blob] for blob in spare}, 0, set[str]()
+        least = disk.lack(refused)
+        enough = disk.lack(Request(refused.size, room.reserve(view, self._node, Need.EXTRA)))
+        if 0 < least <= sum(sizes.values()):
+            log.warning("no quorum of disks has room, so this node gives up copies that blobs can do without")
+            for blob, rank in spare.items():
+                if freed >= (least if rank.is_vital else enough) or self._is_deleting():
+                    break
+                if self._is_spare(self._mirror.view, blob):
+                    await self._shed(blob, self._is_spare, silent)
+                freed += 0 if disk.has_file(blob) else sizes[blob]
+        await asyncio.sleep(len(view.blobs) / SWEPT_BLOBS_PER_S)
+
+    def _is_deleting(self) -> bool:
+        return self._deleting is not None and not self._deleting.done()
 
     def _is_pressing(self) -> bool:
         return self._node in self._mirror.view.draining or self._disk.is_tight
@@ -62,14 +97,14 @@ class Shedding:
         silent.update(node for node, finding in zip(asked, findings, strict=True) if finding == "unknown")
         return all(finding == "good" for finding in findings)
 
-    async def _shed(self, blob: BlobId, silent: set[str]) -> None:
+    async def _shed(self, blob: BlobId, may_go: Callable[[View, BlobId], bool], silent: set[str]) -> None:
         read = self._staying(self._mirror.view, blob)
         if not await self._are_good(blob, read, silent):
             self._retry_at[blob] = host.now() + RETURN_S
             return
 
         def is_safe(view: View) -> bool:
-            return self._is_surplus(view, blob) and self._staying(view, blob) <= read
+            return may_go(view, blob) and self._staying(view, blob) <= read
 
         def decide(view: View) -> Transaction | None:
             blobs = [blob] if is_safe(view) else []
@@ -85,7 +120,7 @@ class Shedding:
                     self._retry_at[blob] = host.now() + STUCK_FILE_S
 
         # A disk that hangs holds up one removal, and no drain.
-        if self._deleting and not self._deleting.done():
+        if self._is_deleting():
             self._retry_at[blob] = host.now() + RETURN_S
         else:
             self._deleting = spawn(delete())

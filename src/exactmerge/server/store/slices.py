@@ -25,10 +25,12 @@ Slices = list[list[memoryview]]
 Read = Callable[[], Awaitable[None]]
 
 
-async def read_slices(store: Store, sizes: Mapping[BlobId, float], parts: Sequence[int]) -> Slices:
+async def read_slices(
+    store: Store, sizes: Mapping[BlobId, float], parts: Sequence[int], note: Callable[[str], object] = str
+) -> Slices:
     """Those parts of each blob, checked, however long its holders are away. `sizes` has about their bytes."""
     reading = _Reading(store, sizes, parts)
-    await persist(reading.read_the_rest, "reading uploads")
+    await persist(reading.read_the_rest, "reading uploads", note)
     return [reading.found[blob] for blob in sizes]
 
 

@@ -31,6 +31,7 @@ class Upkeep:
     def __init__(self, store: Store) -> None:
         self._store, self._mirror, self._disk, self._node = store, store.mirror, store.disk, store.node
         self._repair = Repair(store)
+        self._shedding = Shedding(store, self._repair)
         self._orphans_since: dict[BlobId, float] = {}
         self._swept = self._collected = -1  # revisions
 
@@ -39,7 +40,9 @@ class Upkeep:
             forever(self._repair.step, 0.25, "repair"),
             forever(self._collect, 0.25, "collection"),
             forever(self._sweep, 0.5, "the sweep of the disk"),
-            forever(Shedding(self._store, self._repair).step, 0.5, "giving up surplus copies"),
+            forever(self._shedding.step, 0.5, "giving up surplus copies"),
+            forever(self._shedding.make_room, 0.5, "making room for the rounds"),
+            forever(self._store.health.look_for_peers, RETURN_S, "the look for peers"),
             forever(self._store.health.try_disk, DISK_TRY_S, "the trial of the disk"),
             forever(self._reclaim, 1, "the removal of what a round has dropped"),
             forever(self._purge, 1, "the removal of deleted models"),

@@ -155,14 +155,19 @@ class Blocked(Unavailable):
         self.cleared = cleared
 
 
-async def persist(step: Callable[[], Awaitable[T]], what: str) -> T:
-    """Retry until it works or the caller is cancelled. For work that a round cannot do without."""
+async def persist(step: Callable[[], Awaitable[T]], what: str, note: Callable[[str], object] = str) -> T:
+    """Retry until it works or the caller is cancelled. For work that a round cannot do without.
+
+    `note` is told the cause of each failure that a new try may mend.
+    """
     backoff, told = Backoff(host.random()), ""
     while True:
         try:
             return await step()
         except Unavailable as error:
             message, cleared = str(error), error.cleared if isinstance(error, Blocked) else None
+        if not cleared:
+            note(f"{what} fails: {message}")
         if message != told and (cleared or backoff.is_long):
             log.warning("%s will be tried again: %s", what, told := message)
         await asyncio.sleep(backoff.next_s())

@@ -11,7 +11,7 @@ from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.rounds import placement, room
 from exactmerge.rounds.facts import BlobId, BlobKind, Placed
-from exactmerge.rounds.room import Need
+from exactmerge.rounds.room import Need, Request
 from exactmerge.server.store import intake
 from exactmerge.server.store.disk import STEP_BYTES, Disk, Partial
 from exactmerge.server.store.holdings import Holdings
@@ -31,6 +31,7 @@ class Writer:
         self._node, self._holdings = holdings.node, holdings
         self._mirror, self._disk, self._peers, self._meters = mirror, disk, peers, meters
         self._turns = Counter[tuple[str, int]]()  # results copied so far, in the latest round that had any
+        self.refused: Request | None = None  # the last that copies beyond a quorum should make way for
 
     async def begin(self, blob: BlobId, size: int, kind: BlobKind, need: Need | None = None) -> Partial:
         """By default the blob is one that is written for the first time."""
@@ -38,12 +39,17 @@ class Writer:
             raise Unavailable("the node is still starting", "not_ready")
         if blob.model_id in self._mirror.view.gone:
             raise Unavailable("the blob's model is deleted, as far as this node knows", "behind")
-        await self.check_room(blob, size, need or room.need_of(self._mirror.view, blob, kind))
+        await self.check_room(blob.model_id, size, need or room.need_of(self._mirror.view, blob, kind))
         return self._disk.begin(blob, size, is_cold=kind == "version" and size > COLD_BYTES)
 
-    async def check_room(self, blob: BlobId, size: int, need: Need) -> None:
-        reserve = room.reserve(self._mirror.view, self._node, need, None if need is Need.EXTRA else blob.model_id)
-        await self._disk.check_room(size, reserve, is_extra=need is Need.EXTRA)
+    async def check_room(self, model_id: str | None, size: int, need: Need) -> None:
+        reserve = room.reserve(self._mirror.view, self._node, need, None if need is Need.EXTRA else model_id)
+        try:
+            await self._disk.check_room(size, reserve, is_extra=need is Need.EXTRA)
+        except Unavailable:
+            if room.goes_before_extras(self._mirror.view, need, model_id):
+                self.refused = Request(size, reserve)
+            raise
 
     def room_for_uploads(self, model_id: str | None = None) -> int:
         """To this model, or to whichever has least."""
