@@ -1,13 +1,15 @@
 """A site gets code that a library may run unasked only if it says so."""
 
 import subprocess
+import tarfile
+from contextlib import suppress
 
 import pytest
 
 from exactmerge import Refused, Site
 from exactmerge.cli.main import run
 from tests.train.federation import Federation
-from tests.train.test_companions import embedder
+from tests.train.test_companions import embedder, tiny, write
 from tests.train.test_extras import curl
 
 __all__ = ["embedder"]
@@ -30,3 +32,19 @@ def test_an_archive_needs_consent_to_an_embedders_code(cluster, tmp_path, embedd
         curl(federation, "a", "versions/0/pull.tar?rank=0", "-o", tmp_path / "answer")
     assert "trust_code=true" in (tmp_path / "answer").read_text()
     curl(federation, "a", "versions/0/pull.tar?rank=0&trust_code=true", "-o", tmp_path / "answer")
+
+
+@pytest.mark.parametrize(
+    ("step", "is_code"), [("acme/steps--pool.Own", True), ("sentence_transformers.Pooling", False)]
+)
+def test_code_that_a_step_names_in_another_repository_needs_consent_too(cluster, tmp_path, step, is_code):
+    tiny("DistilBertModel").save_pretrained(folder := tmp_path / "embedder")
+    write(folder, {"modules.json": [{"path": ""}, {"path": "1_Pooling", "type": step}]})
+    federation = Federation(cluster, tmp_path, folder)
+    pull = ["pull", "--rank", "2", "--out", str(tmp_path / "a"), "--url", cluster.url, "--token", federation.token("a")]
+    assert run(pull) == (3 if is_code else 0)
+    assert (tmp_path / "a/base").exists() != is_code
+    with suppress(subprocess.CalledProcessError):
+        curl(federation, "a", "versions/0/pull.tar?rank=0", "-o", tmp_path / "answer")
+    assert tarfile.is_tarfile(tmp_path / "answer") != is_code
+    assert run([*pull, "--trust-code"]) == 0

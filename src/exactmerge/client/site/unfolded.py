@@ -98,12 +98,19 @@ class Unfolded:
 
     def tensor(self, key: str) -> Array:
         """A tensor that no round changes, as the checkpoint stores it. One that is not a float comes as bytes."""
-        chunks = zip(self.layout.fixed_chunks(), fixed_spans(self.origin), strict=True)
-        data = b"".join(self._read(span) for chunk, span in chunks if (chunk.kind, chunk.name) == ("tensor", key))
+        data = self._fixed("tensor", key)
         tensor = next(tensor for tensor in self.layout.tensors if tensor.key == key)
         if tensor.dtype not in FLOATS:
             return np.frombuffer(data, np.uint8)
         return np.frombuffer(data, FLOATS[tensor.dtype]).reshape(tensor.shape)
+
+    def file(self, name: str) -> bytes:
+        """One that travels with the weights. Empty if the model has none of that name."""
+        return self._fixed("file", name)
+
+    def _fixed(self, kind: str, name: str) -> bytes:
+        chunks = zip(self.layout.fixed_chunks(), fixed_spans(self.origin), strict=True)
+        return b"".join(self._read(span) for chunk, span in chunks if (chunk.kind, chunk.name) == (kind, name))
 
     def write_base(self, folder: Path, stamp: Stamp | None = None) -> None:
         """The shared base as a checkpoint: with no part of the head in it, or as a pull with this stamp writes it."""

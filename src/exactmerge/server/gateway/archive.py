@@ -14,6 +14,7 @@ from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.types import FLOATS, raw_bytes
 from exactmerge.checkpoints import starting, writer
 from exactmerge.checkpoints.base import CONFIG
+from exactmerge.checkpoints.companions import MODULES
 from exactmerge.checkpoints.own_code import refuse_unasked_code
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import transpose
@@ -65,15 +66,20 @@ async def _adapter(call: Call, layout: Layout, stamp: Stamp, asked: PullQuery) -
     return buffers
 
 
-async def _plan(call: Call, layout: Layout) -> writer.Plan:
-    """A config that must name another dtype changes its size, so it is made first."""
-    plan, addresses = writer.plan(layout, layout.site_dtype), await call.services.catalog.fixed_addresses(call.model)
-    text = b""
+async def _file(call: Call, layout: Layout, name: str) -> bytes:
+    """Empty if the model has none of that name."""
+    text, addresses = b"", await call.services.catalog.fixed_addresses(call.model)
     for chunk, address in zip(layout.fixed_chunks(), addresses, strict=True):
-        if layout.site_dtype and (chunk.kind, chunk.name) == ("file", CONFIG):
+        if (chunk.kind, chunk.name) == ("file", name):
             async with call.services.catalog.bases.hold(address) as data:
                 text += data
-    if not (layout.site_dtype and text):
+    return text
+
+
+async def _plan(call: Call, layout: Layout) -> writer.Plan:
+    """A config that must name another dtype changes its size, so it is made first."""
+    plan = writer.plan(layout, layout.site_dtype)
+    if not (layout.site_dtype and (text := await _file(call, layout, CONFIG))):
         return plan
     text = writer.config_in(text, layout.site_dtype)
     config = writer.PlannedFile(CONFIG, len(text), text)
@@ -125,7 +131,7 @@ async def pull_archive(call: Call) -> web.StreamResponse:
     (model, version), asked = await kept_version(call), call.query(PullQuery)
     layout = await call.services.catalog.layout(model)
     if not asked.trust_code:
-        refuse_unasked_code(layout, "add trust_code=true to the query")
+        refuse_unasked_code(layout, await _file(call, layout, MODULES), "add trust_code=true to the query")
     stamp, plan = stamp_for(call, layout, version, asked.rank, asked.targets), await _plan(call, layout)
     adapter_bytes = sum(
         spec.size if spec.whole else 4 * stamp.rank * (spec.rows + spec.columns) for spec in layout.matrices
