@@ -119,7 +119,7 @@ were resumed for 15% more, which are refused without it and which 0.5.0 passed t
 
 ## Still open
 
-- At rank 0 without a Learner: a checkpoint whose further steps move B by under 0.15%, or by 3% to 15%, or that is older than the site's last upload.
+- At rank 0 without a Learner: a checkpoint whose further steps move B by under 0.15%, or by 3% to 15%. One that is [older than the site's last upload](bugs/older-checkpoint-at-rank-0.md) needs the workspace to show it.
   And a fresh adapter from the same seed that is trained much longer than the last is refused until it is vouched for.
 - Above rank 0: an adapter of under about 30 components in all, or a checkpoint whose start is gone and whose rows have been turned far.
-- [An extra that was rounded to 16 bits](bugs/extra-cast-erases-rounds.md), where training makes up for the rounding.
+- [An extra that was rounded to 16 bits](rounded-extras.md), where the site's factors do not go onward.

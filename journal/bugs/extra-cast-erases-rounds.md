@@ -13,15 +13,15 @@ bfloat16 or float16: between a half and one and a half times, and five deviation
 Where a tensor began on the 16-bit grid, as a norm of ones does, its rounding is just minus what it has learnt, so a site that trains
 against the others would have its real change altered in silence.
 
-**Test.** `tests/checkpoints/test_rounded_extras.py`.
+That still accepted the very case that showed the bug. Its norm began as ones, so the site began each round at ones again and learnt nearly the
+same step. Such extras are now compared with the factors beside them, and are refused if they go backward by just their rounding while the factors
+go onward. [An extra that went through 16 bits](../rounded-extras.md) has the figures, and why the cause cannot be removed.
+
+**Test.** `tests/checkpoints/test_rounded_extras.py`, and `test_a_norm_of_ones_that_is_loaded_in_16_bits_does_not_undo_the_round_before` in
+`tests/client/test_wrong_starts.py`.
 
 **Cost.** A program that follows the old recipe on a float32 model is now refused, and must load in float32 or be given a model with
-`site_dtype`. The rounding goes unseen when training moves the n entries more than about sqrt(n) / 5 times as far, or when it cancels
-against training that goes on in the direction of earlier rounds.
+`site_dtype`. A push with float32 extras reads their originals and up to 8 heads.
 
-**Still open.** The very case that showed the bug is of that last kind, and is still accepted if the old recipe is followed. Its norm began
-as ones, so the site began each round at ones again and learnt nearly the same step. The change then holds only 0.07 to 0.14 of the
-rounding, and a site that loaded rightly and trained little would send the same bytes. Nothing else in PEFT's folder has been through the
-base's dtype. Pulling the extra already rounded, or with a mark that outlasts training, would break the promise on starts. Comparing with
-the site's last change would refuse sites that lower their rate. `test_a_rounding_that_training_goes_on_to_make_up_for_is_refused` is the
-expected failure.
+**Still open.** The rounding goes unseen when training moves the n entries more than about sqrt(n) / 5 times as far, and in a tensor that began
+on the 16-bit grid when the site's factors do not go onward. `test_a_rounding_is_refused_where_the_factors_do_not_go_onward` is the expected failure.

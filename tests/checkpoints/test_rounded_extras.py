@@ -4,11 +4,12 @@ import numpy as np
 import pytest
 
 from exactmerge.arithmetic.types import BFLOAT16
-from exactmerge.checkpoints.whole import check_not_rounded
+from exactmerge.checkpoints.rounded import Extra, check_not_rounded
 from exactmerge.errors import Refused
-from exactmerge.formats.layout import Matrix
 
-SPEC = Matrix("norm.weight", "norm.weight", "whole", "F32", 32, 32)
+
+def check(trained, start, original, onward=0.0):
+    return check_not_rounded([Extra("norm.weight", trained, start, original)], lambda: onward)
 
 
 def ones():
@@ -25,7 +26,7 @@ def tensors(step, seed=0):
 def test_its_rounding_does_not_count_as_training(half, step):
     start, change = tensors(step)
     with pytest.raises(Refused, match="before it was trained"):
-        check_not_rounded(SPEC, start.astype(half).astype(np.float32) + change, start, start.copy)
+        check(start.astype(half).astype(np.float32) + change, start, start.copy)
 
 
 @pytest.mark.parametrize("step", [0, 1e-6, 1e-4, 1e-3, 1e-2, 1])
@@ -33,27 +34,46 @@ def test_training_in_the_pulled_dtype_passes_and_so_does_a_cast_that_was_saved(s
     for seed in range(100):
         start, change = tensors(step, seed)
         for dtype in (np.float32, BFLOAT16, np.float16):
-            assert check_not_rounded(SPEC, (start + change).astype(dtype), start, start.copy) is None
-            assert check_not_rounded(SPEC, start.astype(dtype) + change.astype(dtype), start, start.copy) is None
+            assert check((start + change).astype(dtype), start, start.copy) is None
+            assert check(start.astype(dtype) + change.astype(dtype), start, start.copy) is None
 
 
 @pytest.mark.parametrize("size", [1e-5, 1e-4, 1e-3, 3e-3, 1e-2])
 @pytest.mark.parametrize("undone", [0.3, 0.6, 1, 1.4, 2])
 def test_a_site_that_trains_against_the_others_is_not_taken_to_have_rounded(size, undone):
     _, learnt = tensors(size)
-    assert check_not_rounded(SPEC, 1 + (1 - undone) * learnt, 1 + learnt, ones) is None
+    assert check(1 + (1 - undone) * learnt, 1 + learnt, ones, -0.1) is None
 
 
 def test_the_rounding_of_a_norm_shows_once_it_has_left_its_ones_behind():
     start, change = tensors(1e-4)
     with pytest.raises(Refused, match="before it was trained"):
-        check_not_rounded(SPEC, start.astype(BFLOAT16).astype(np.float32) + change, start, ones)
+        check(start.astype(BFLOAT16).astype(np.float32) + change, start, ones)
 
 
-@pytest.mark.xfail(strict=True, reason="its values are also those of a site that loaded it rightly and trained little")
-def test_a_rounding_that_training_goes_on_to_make_up_for_is_refused():
-    """A norm began as ones, and has learnt less than half a unit of bfloat16. The site learns just that again."""
-    _, learnt = tensors(5e-4)
+def relearnt(onward, dtype=BFLOAT16, share=0.9, rms=2e-4):
+    """A norm began as ones, and has learnt less than half a unit of bfloat16. The site learns much the same again."""
+    (_, learnt), (_, own) = tensors(5e-4), tensors(rms, seed=1)
     start = 1 + learnt
+    return check(start.astype(dtype).astype(np.float32) + share * learnt + own, start, ones, onward)
+
+
+def test_a_rounding_that_training_goes_on_to_make_up_for_is_refused():
+    with pytest.raises(Refused, match="before it was trained"):
+        relearnt(0.7)
+
+
+@pytest.mark.parametrize(("share", "rms"), [(0.9, 2e-4), (0.01, 2e-6), (0, 0)])
+def test_an_extra_that_goes_onward_as_the_factors_do_or_slowly_or_not_at_all_passes(share, rms):
+    assert relearnt(0.7, np.float32, share, rms) is None
+
+
+def test_weight_decay_against_what_a_norm_has_learnt_is_not_taken_for_rounding():
+    start = 1 + np.abs(list(tensors(5e-4))[1])
+    assert check(start * np.float32(1 - 3e-4), start, ones, 0.7) is None
+
+
+@pytest.mark.xfail(strict=True, reason="its files are also those of a site whose records pull the extra back a little")
+def test_a_rounding_is_refused_where_the_factors_do_not_go_onward():
     with pytest.raises(Refused):
-        check_not_rounded(SPEC, start.astype(BFLOAT16).astype(np.float32) + 0.9 * learnt, start, ones)
+        relearnt(0.0)

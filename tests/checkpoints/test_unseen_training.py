@@ -209,8 +209,34 @@ def test_mlx_names_for_gpt_neox_are_followed(tmp_path):
     assert read(tmp_path) == ["gpt_neox.layers.1.attention.dense"]
 
 
-@pytest.mark.xfail(strict=True, reason="PEFT's fan_in_fan_out tells of the last adapted layer only")
-def test_a_square_conv1d_before_a_linear_layer_is_not_merged_transposed(tmp_path):
+def transposed(folder):
+    return {spec.module: spec.transposed for spec in Checkpoint(folder / "base").layout(None).matrices}
+
+
+def test_a_models_code_shows_which_of_its_square_layers_are_conv1d(tmp_path):
+    layers = {"c_proj": Conv1D(8, 8), "up_proj": torch.nn.Linear(8, 8)}
+    base = own_code(tmp_path, {"auto_map": {"AutoModel": "own.Model"}}, **layers)
+    code = "self.c_proj = Conv1D(8, 8)\nself.up_proj = torch.nn.Linear(8, 8)  # was up_proj = Conv1D(8, 8)\n"
+    (tmp_path / "base/own.py").write_text(code)
+    assert transposed(tmp_path) == {"c_proj": True, "up_proj": False}
+    nudge(get_peft_model(base, LoraConfig(r=2, target_modules=[*layers]))).save_pretrained(tmp_path / "trained")
+    assert read(tmp_path) == [*layers]
+
+
+def test_biases_show_the_kinds_of_layer_and_where_both_occur_a_square_one_is_not_guessed(tmp_path):
+    layers = {"c_fc": Conv1D(16, 8), "c_proj": Conv1D(8, 8)}
+    own_code(tmp_path, {}, **layers)
+    assert transposed(tmp_path) == {"c_fc": True, "c_proj": True}
+    layers |= {"gate": torch.nn.Linear(8, 8, bias=False), "up_proj": torch.nn.Linear(8, 16)}
+    own_code(tmp_path, {}, **layers)
+    assert transposed(tmp_path) == {"c_fc": True, "gate": False, "up_proj": False}
+    assert "could be a Linear or a Conv1D" in Checkpoint(tmp_path / "base").skipped(["c_proj"])[0]
+    own_code(tmp_path, {"fan_in_fan_out": True}, **layers)
+    assert transposed(tmp_path) == {"c_fc": True, "c_proj": True, "gate": False, "up_proj": False}
+
+
+@pytest.mark.xfail(strict=True, reason="with no code in its folder, its files are those of a model of Linear layers")
+def test_a_square_conv1d_that_nothing_shows_is_not_merged_transposed(tmp_path):
     base = own_code(tmp_path, {}, c_proj=Conv1D(8, 8), up_proj=torch.nn.Linear(8, 8))
     model = get_peft_model(base, LoraConfig(r=2, target_modules=["c_proj", "up_proj"]))
     nudge(model).save_pretrained(tmp_path / "trained")

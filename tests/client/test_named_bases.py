@@ -96,10 +96,11 @@ def test_in_the_first_round_a_converted_adapter_may_name_the_residual_that_it_wa
     assert site.push(card(trained, residual(-b[:, 4:] @ a[4:])), examples=1).round == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a quantized copy is judged only by its age")
 def test_a_copy_that_was_quantized_anew_from_the_original_is_refused(federation):
     federation.advance(step=1e-2)
     start = (site := federation.site()).pull(rank=0)
     kept = copy_of(federation.base, federation.folder / "kept", lambda values: (values * 100).astype(np.int8))
-    with pytest.raises(Refused):
+    with pytest.raises(Refused, match="quantized from earlier weights"):
         site.push(card(federation.train(start, fresh_rank=2), kept), examples=1)
+    copy_of(start.base, kept, lambda values: (values * 100).astype(np.int8))
+    assert site.push(card(federation.train(start, fresh_rank=2), kept), examples=1).round == 2

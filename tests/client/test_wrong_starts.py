@@ -8,8 +8,9 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from exactmerge import Factors, Refused
+from exactmerge.arithmetic.types import BFLOAT16
 from exactmerge.client.site.check import check
-from tests.client.federation import CONFIG, WEIGHTS, Federation, distance, weights
+from tests.client.federation import CONFIG, WEIGHTS, Federation, distance, make_base, weights
 from tests.client.test_careless import curl
 
 
@@ -143,3 +144,32 @@ def test_a_site_that_keeps_its_seed_and_trains_longer_from_some_round_on_vouches
         push_fresh(site, 1, times, assume_start=vouched)
         federation.close()
     assert push_fresh(site, 1, 1.5).round == 3
+
+
+@pytest.mark.parametrize("rank", [0, 4])
+def test_a_norm_of_ones_that_is_loaded_in_16_bits_does_not_undo_the_round_before(federation, rank):
+    base, norm = make_base(federation.folder / "wide", dtype=np.float32), "model.norm.weight"
+    save_file(load_file(base / "model.safetensors") | {norm: np.ones(96, "f4")}, base / "model.safetensors")
+    federation.model += "-wide"
+    federation.admin.create_model(federation.model, base=base, extras=["norm"], min_sites=1)
+    site, random = federation.site(), np.random.default_rng(0)
+    gradient, step = random.normal(0, 1e-3, (96, 96)), random.normal(0, 5e-4, 96)
+
+    def trained(start, held_in):
+        """On the same records in each round."""
+        folder = federation.train(start, 0, None) if rank else federation.train(start, 0.1, 4)
+        tensors = load_file(folder / WEIGHTS)
+        for key in [key for key in tensors if "layers.0.self_attn.q_proj.lora_B" in key]:
+            tensors[key] = rank // 4 * tensors[key] + gradient @ tensors[key.replace("lora_B", "lora_A")].T
+        loaded = weights(start.base)[norm].astype(held_in).astype("f8")
+        tensors[f"base_model.model.{norm}"] = loaded + 0.7**start.version * step
+        save_file({key: values.astype("f4") for key, values in tensors.items()}, folder / WEIGHTS)
+        return folder
+
+    site.push(trained(site.pull(rank=rank), BFLOAT16), examples=1)
+    federation.close()
+    start = site.pull(rank=rank)
+    with pytest.raises(Refused, match="through bfloat16"):
+        site.push(wrong := trained(start, BFLOAT16), examples=1)
+    assert rank == 0 or "through bfloat16" in str(curl(federation, wrong))
+    assert site.push(trained(start, np.float32), examples=1).round == 2

@@ -7,7 +7,7 @@ signs.py. Where the rows are too few for that, or the start had no signs, they a
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
 
 import numpy as np
@@ -61,6 +61,25 @@ def multiplies_its_start(factors: Factors, head: Head, pulled_scale: float) -> b
     """Whether the adapter's scale was changed after the pull, with no change to the factors that makes up for it."""
     held, whole = _held(factors, head.b[:, : factors.start_rank], head.a[: factors.start_rank])
     return abs(held - whole * factors.scale / pulled_scale) < abs(held - whole)
+
+
+def onward(pairs: Iterable[tuple[Factors, Head]]) -> float:
+    """The cosine of an adapter's update with the heads: above 0 if it goes on in the direction of earlier rounds."""
+    along = updates = heads = 0.0
+    for factors, head in pairs:
+        b, a, rank = head.b.astype(np.float64), head.a.astype(np.float64), factors.start_rank
+        update = Factors(
+            np.hstack([factors.scale * factors.b.astype(np.float64), -b[:, :rank]]),
+            np.vstack([factors.a.astype(np.float64), a[:rank]]),
+            1.0,
+            0,
+        )
+        if not rank:  # A fresh adapter's update stays within the rows that were drawn for it.
+            span = np.linalg.qr(update.a.T)[0]
+            a = a @ span @ span.T
+        held, whole = _held(update, b, a)
+        along, updates, heads = along + held, updates + _held(update, update.b, update.a)[1], heads + whole
+    return along / math.sqrt(updates * heads) if updates * heads > 0 else 0.0
 
 
 def has_lost_its_start(factors: Factors, head: Head, cosines: Array) -> bool:

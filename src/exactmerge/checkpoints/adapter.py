@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from exactmerge import limits
-from exactmerge.arithmetic.ancestry import multiplies_its_start
+from exactmerge.arithmetic.ancestry import multiplies_its_start, onward
 from exactmerge.arithmetic.borrowing import borrowed_from
 from exactmerge.arithmetic.types import FLOATS, Array, Factors, Head
 from exactmerge.checkpoints import mlx
@@ -19,10 +19,11 @@ from exactmerge.checkpoints.names import Names, parameter_name
 from exactmerge.checkpoints.omissions import check_nothing_dropped, check_steps
 from exactmerge.checkpoints.options import Options, check_orientation, read_mergeable_options, read_options
 from exactmerge.checkpoints.patterns import Patterns
+from exactmerge.checkpoints.rounded import Extra, check_not_rounded
 from exactmerge.checkpoints.stamp import Stamp, check_start
 from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS, KEY_PREFIX, scale
 from exactmerge.checkpoints.tensorfile import TensorFile
-from exactmerge.checkpoints.whole import check_not_rounded, whole_factors
+from exactmerge.checkpoints.whole import whole_factors
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Matrix
 
@@ -33,6 +34,7 @@ WRAPPERS = {"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"}
 LINEAR_FACTOR = re.compile(r"(.+)\.(lora_[AB])(?:\.[^.]+)?\.weight")
 EMBEDDING_FACTOR = re.compile(r"(.+)\.(lora_embedding_[AB])(?:\.[^.]+)?")
 WHOLE_COPIES = 4  # with PEFT's wrappers and a tied twin
+SAMPLED_MATRICES = 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,14 +96,16 @@ def read_adapter(
     stamped = stamp is not None and _check_stamp(found, stamp, records, layout, assume_start, learnt)
     if found and found.scale and head and not assume_start:
         _check_scale(found.scale, {matrix: records[matrix] for matrix in sorted(learnt)}, layout, head)
+    extras = []
     for base_key, keys in copies.items():
         matrix = names.matrices.get(base_key, -1)
         held = base_tensor(base_key) if matrix < 0 else base_matrix(matrix)
         held = (held.T if matrix >= 0 and layout.matrices[matrix].transposed else held).reshape(names.shapes[base_key])
         # PEFT also saves the frozen original of a module that it trains whole.
         if names.is_whole(base_key) and (trained := [key for key in keys if ".original_module." not in key]):
-            first = partial(original or base_matrix, matrix)
-            records[matrix] = _whole_change(file, trained, layout.matrices[matrix], held, first, assume_start)
+            values = _trained_whole(file, trained, spec := layout.matrices[matrix])
+            extras.append(Extra(spec.module, values, held, partial(original or base_matrix, matrix)))
+            records[matrix] = whole_factors(spec, values, held, assume_start)
         elif changed := [key for key in keys if not same_values(file.floats(key), held)]:
             raise Refused(
                 f"{quote(_clean(changed[0]))} differs from the base: the site trained on another base, or changed a "
@@ -110,6 +114,7 @@ def read_adapter(
     saved = {*pairs, *(names.matrices[key] for key in copies if names.is_whole(key))}
     check_nothing_dropped(options, layout, saved, text_only)
     if not assume_start:
+        check_not_rounded(extras, lambda: _onward({at: records[at] for at in pairs if at in learnt}, head))
         _check_began_at_zero(records, layout, base_matrix)
     return Adapter(records, stamped)
 
@@ -119,15 +124,16 @@ def weights_path(folder: Path) -> Path:
     return path if (path := folder / ADAPTER_WEIGHTS).exists() else folder / mlx.WEIGHTS
 
 
-def _whole_change(
-    file: TensorFile, keys: list[str], spec: Matrix, start: Array, original: Callable[[], Array], assume_start: bool
-) -> Factors | None:
+def _trained_whole(file: TensorFile, keys: list[str], spec: Matrix) -> Array:
     trained = file.floats(keys[0])
     if any(file.floats(key).tobytes() != trained.tobytes() for key in keys[1:]):
         raise Refused(f"the file holds {spec.module} twice, with different values; save one adapter only")
-    if not assume_start:
-        check_not_rounded(spec, trained, start, original)
-    return whole_factors(spec, trained, start, assume_start)
+    return trained
+
+
+def _onward(learnt: dict[int, Factors | None], head: Callable[[int], Head] | None) -> float:
+    sample = sorted(learnt)[:: math.ceil(len(learnt) / SAMPLED_MATRICES) or 1]
+    return onward((factors, head(matrix)) for matrix in sample if (factors := learnt[matrix])) if head else 0.0
 
 
 def checked_weights(folder: Path) -> Path:

@@ -7,6 +7,7 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
+from exactmerge.checkpoints.orientation import are_conv1d
 from exactmerge.formats.layout import Matrix, Tensor
 
 Role = Literal["linear", "conv1d", "embedding", "output_head", "other"]
@@ -68,16 +69,25 @@ def in_order(layers: Sequence[Layer]) -> list[Layer]:
 EMBEDDING = re.compile(r"embed_(tokens|in)|(tok_|word_)?embeddings?|shared|wte|wpe")
 OUTPUT_HEAD = re.compile(r"(.+\.)?lm_head|embed_out|output(_projection|_layer)?|head|score|classifier")
 TABLE = re.compile(r".*(norm|_embed|embeddings?|_positions|attention_bias)|ln(_\w+)?|norm_?\w+")
+EITHER = (
+    "could be a Linear or a Conv1D layer, since the model has both, and a wrong guess would merge its change "
+    'transposed. Say which with "fan_in_fan_out" in config.json'
+)
 
 
-def from_keys(tensors: Sequence[Tensor], config: ModelConfig) -> Architecture:
+def from_keys(tensors: Sequence[Tensor], config: ModelConfig, code: str) -> Architecture:
     """For a model that is not one of transformers': each module is named as its weight's key is."""
     weights = {tensor.key.removesuffix(".weight"): tensor for tensor in tensors if tensor.key.endswith(".weight")}
-    # GPT-2's layers store (in, out), as the fused attention weight shows: three outputs for each input.
-    fused = [tensor.shape for module, tensor in weights.items() if ends_in(module, "c_attn")]
-    guess = any(len(shape) == 2 and shape[1] == 3 * shape[0] for shape in fused)
-    conv1d = guess if config.fan_in_fan_out is None else config.fan_in_fan_out
-    layers = [Layer(module, _role(module, tensor, conv1d), tensor) for module, tensor in weights.items()]
+    roles = {module: _role(module, tensor) for module, tensor in weights.items()}
+    products = [module for module, role in roles.items() if role == "linear"]
+    kinds = are_conv1d(products, {tensor.key: tensor.shape for tensor in tensors}, code, config.fan_in_fan_out)
+    roles |= {module: "conv1d" for module, is_conv1d in kinds.items() if is_conv1d}
+    layers = [
+        Layer(module, "other", tensor, EITHER)
+        if kinds.get(module, False) is None
+        else Layer(module, roles[module], tensor)
+        for module, tensor in weights.items()
+    ]
     return Architecture(tensors, in_order(layers), _tied(layers, config.tie_word_embeddings))
 
 
@@ -94,7 +104,7 @@ def _tied(layers: Sequence[Layer], setting: bool | None) -> tuple[str, ...]:
     return (*words, "lm_head") if words and not heads else ()
 
 
-def _role(module: str, tensor: Tensor, conv1d: bool) -> Role:
+def _role(module: str, tensor: Tensor) -> Role:
     name = module.rpartition(".")[2]
     if len(tensor.shape) != 2:
         return "other"
@@ -104,4 +114,4 @@ def _role(module: str, tensor: Tensor, conv1d: bool) -> Role:
         return "embedding"
     if TABLE.fullmatch(name):
         return "other"
-    return "conv1d" if conv1d else "linear"
+    return "linear"

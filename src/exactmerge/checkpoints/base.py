@@ -64,7 +64,7 @@ class Checkpoint:
         # An embedder's pooling would take the place of a task's head.
         self._files = companions.travelling(self.folder, embedder=not task)
         tensors = list(self._tensors.values())
-        self._model = self._inspection.architecture if self._inspection else from_keys(tensors, config)
+        self._model = self._inspection.architecture if self._inspection else from_keys(tensors, config, self._code())
         self._layers, self._tied = self._model.layers, self._model.tied
         self._objections: dict[str, str] = {}  # PEFT's, by module
 
@@ -185,6 +185,9 @@ class Checkpoint:
             if "id2label" in changes:
                 config.pop("num_labels", None)  # It would overrule the labels' names.
             self._made["file", name] = (json.dumps(config | changes, indent=2) + "\n").encode()
+
+    def _code(self) -> str:
+        return "\n".join(companions.source(self.folder / name) for name in companions.code_among(self._files))
 
     def _read_config(self) -> ModelConfig:
         if not (self.folder / CONFIG).exists():

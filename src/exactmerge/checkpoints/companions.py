@@ -60,6 +60,11 @@ def code_among(names: Iterable[str]) -> list[str]:
     return [name for name in names if name.endswith(".py")]
 
 
+def source(path: Path) -> str:
+    with open_file(path) as file:
+        return file.read(limits.JSON_BYTES).decode(errors="replace")
+
+
 def left_behind(folder: Path, sent: Collection[str]) -> list[str]:
     """What is visible and not sent. A folder of which nothing is sent is one entry."""
     left = []
@@ -81,9 +86,7 @@ def _matching(folder: Path, wanted: Collection[str]) -> set[str]:
 def _named_by(folder: Path, name: PurePosixPath) -> Iterator[str]:
     path, here = folder / name, name.parent
     if name.suffix == ".py":
-        with open_file(path) as file:
-            source = file.read(limits.JSON_BYTES).decode(errors="replace")
-        yield from _beside(here, [f"{module or other}.py" for module, other in IMPORT.findall(source)])
+        yield from _beside(here, [f"{module or other}.py" for module, other in IMPORT.findall(source(path))])
     elif name.name in NAMING:
         config = read_json(path, dict[str, Any], limits.JSON_BYTES)
         yield from _beside(here, _texts([value for key, value in config.items() if FILE_KEY.fullmatch(key)]))

@@ -11,6 +11,7 @@ import numpy as np
 from exactmerge.arithmetic.types import FLOATS, Array, Factors
 from exactmerge.checkpoints.copies import same_values
 from exactmerge.checkpoints.options import read_options
+from exactmerge.checkpoints.quantized import codes_in, is_from_before
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.starting import ADAPTER_CONFIG
 from exactmerge.checkpoints.tensorfile import TensorFile
@@ -81,13 +82,18 @@ def _folder_of(name: str, adapter: Path, pulled: Path) -> Path | None:
     return None
 
 
-def _stored(checkpoint: Path, spec: Matrix) -> Array | None:
-    """None if it lacks the matrix, or has it quantized. That may be packed into floats of another shape."""
+def _holder(checkpoint: Path, spec: Matrix) -> TensorFile | None:
     for path in checkpoint.glob("*.safetensors"):
         with suppress(Refused):
-            entry = (file := TensorFile(path)).entries.get(spec.key)
-            if entry and entry.dtype in FLOATS and entry.shape == spec.stored_shape:
-                return file.floats(spec.key).T if spec.transposed else file.floats(spec.key)
+            if spec.key in (file := TensorFile(path)).entries:
+                return file
+    return None
+
+
+def _stored(file: TensorFile, spec: Matrix) -> Array | None:
+    """None if it is quantized. That may be packed into floats of another shape."""
+    if (entry := file.entries[spec.key]).dtype in FLOATS and entry.shape == spec.stored_shape:
+        return file.floats(spec.key).T if spec.transposed else file.floats(spec.key)
     return None
 
 
@@ -132,12 +138,13 @@ def check_loaded_base(
     learnt: Collection[int],
     base_matrix: Callable[[int], Array],
     records: Sequence[Factors | None],
+    original: Callable[[int], Array],
 ) -> None:
     """Refuse an adapter whose base is not the start's: a folder on this machine that differs, or a model of the hub.
 
-    A true copy of `pulled` passes, and so does a folder that is not here. One that cannot be compared, such as a
-    quantized copy, must be no older than the start, which was first pulled at `pulled_ns`. Until a round has counted
-    the start is the original, so only weights that are seen to differ are refused.
+    A true copy of `pulled` passes, and so does a folder that is not here. A quantized copy must not show an earlier
+    source, nor be older than the start, which was first pulled at `pulled_ns`. Until a round has counted the start is
+    the `original`, so only weights that are seen to differ are refused.
     """
     name, source = _named_base(adapter)
     if not name or ((loaded := _folder_of(name, adapter, pulled)) and loaded.resolve() == pulled.resolve()):
@@ -145,13 +152,19 @@ def check_loaded_base(
     specs = {matrix: spec for matrix, spec in enumerate(layout.matrices) if not spec.whole}
     changed = [matrix for matrix in specs if matrix in learnt]
     telling = changed or list(specs)
-    held = {}
+    held, stale = {}, []
     for matrix in sorted({telling[0], telling[-1]}):
-        if loaded and (found := _stored(loaded, specs[matrix])) is not None:
-            start, module = base_matrix(matrix), specs[matrix].module
+        if not (file := loaded and _holder(loaded, specs[matrix])):
+            continue
+        start, module = base_matrix(matrix), specs[matrix].module
+        if (found := _stored(file, specs[matrix])) is not None:
             held[module] = same_values(found, start) if changed else _is_the_original(found, start, records[matrix])
+        elif changed and (codes := codes_in(file, specs[matrix])) is not None:
+            stale += [module] if is_from_before(codes, start, original(matrix)) else []
     if other := [module for module, holds in held.items() if not holds]:
         problem = f"whose {other[0]} is not the pulled one"
+    elif stale:
+        problem = f"whose {stale[0]} was quantized from earlier weights than the pulled ones"
     elif held or not changed:
         return
     elif _is_on_the_hub(name, adapter, pulled):

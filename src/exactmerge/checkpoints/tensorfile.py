@@ -134,6 +134,10 @@ class TensorFile:
             self.entries = read_header(file, path.name)
             self._memory = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
 
+    def raw(self, key: str) -> Array:
+        entry = self.entries[key]
+        return np.frombuffer(self._memory, np.uint8, entry.size, entry.offset)
+
     def floats(self, key: str) -> Array:
         entry = self.entries[key]
         view = np.frombuffer(self._memory, FLOATS[entry.dtype], math.prod(entry.shape), entry.offset)

@@ -1,18 +1,16 @@
 """Tensors that are trained whole. Their change is written as factors, so it is merged as any other update is."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
-from exactmerge.arithmetic.types import FLOATS, Array, Factors
+from exactmerge.arithmetic.types import Array, Factors
 from exactmerge.checkpoints.architecture import MATRIX_DTYPES, Architecture
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import WHOLE_COLUMNS, Matrix, Tensor
 
 BIAS = "bias"  # As an extra, it means every bias.
-ROUNDING_DEVIATIONS = 5.0  # from chance, at which a change is taken to hold the start's rounding
-MOVED_UNITS = 2  # in the last place, from which an entry's rounding is unrelated to what it has learnt
 
 
 def within(name: str, extras: Sequence[str]) -> bool:
@@ -56,43 +54,6 @@ def _was_drawn_anew(trained: Array, start: Array) -> bool:
     after, before = (values.astype(np.float64).reshape(-1) for values in (trained, start))
     size = float(before @ before)
     return before.size >= 256 and size / 4 < float(after @ after) < 4 * size and abs(float(after @ before)) < size / 4
-
-
-def _holds(change: Array, rounding: Array) -> bool:
-    """Whether the change holds the rounding about once, and not by chance."""
-    square = rounding @ rounding
-    share = change @ rounding / square
-    # Each entry's own scatter, since large weights are rounded most and may also be trained most.
-    scatter = np.linalg.norm((change - share * rounding) * rounding) / square
-    return bool(np.count_nonzero(rounding) >= 32 and abs(share - 1) < 0.5 and share > ROUNDING_DEVIATIONS * scatter)
-
-
-@np.errstate(all="ignore")
-def check_not_rounded(spec: Matrix, trained: Array, start: Array, original: Callable[[], Array]) -> None:
-    """Refuse a tensor that was loaded in 16 bits and then widened, whose rounding would count as training.
-
-    An entry has no say if its `original` was a 16-bit value that it is still close to. Its rounding is then just minus
-    what it has learnt, which a site that trains against the others also sends.
-    """
-    if trained.dtype.itemsize < 4:  # It is saved as it was held, and `whole_factors` allows for that.
-        return
-    after, before = (values.astype(np.float64).reshape(-1) for values in (trained, start))
-    change = after - before
-    for half in (FLOATS["BF16"], FLOATS["F16"]):
-        rounding = start.astype(half).astype(np.float64).reshape(-1) - before
-        if not _holds(change, rounding):
-            continue
-        first = original().astype(np.float64).reshape(-1)
-        unit = np.abs(np.spacing(before.astype(half)).astype(np.float64))
-        telling = (first.astype(half).astype(np.float64) != first) | (np.abs(before - first) > MOVED_UNITS * unit)
-        if _holds(change[telling], rounding[telling]):
-            raise Refused(
-                f"{spec.module} was pulled in {start.dtype}, and has been through {half} before it was trained. That "
-                "rounding would count as training, and undo what earlier rounds taught it. Load the base in the "
-                'dtype that it was pulled in (dtype="auto"), train under autocast, or use a Learner. Only if it was '
-                "never held in 16 bits, push with --assume-start (assume_start=True)",
-                "wrong_start",
-            )
 
 
 @np.errstate(all="ignore")  # Values that are not finite are refused with the rest of the upload's.

@@ -27,4 +27,6 @@ def check_saved_model(
     manifest, start = version.published.manifest, (stamp.version, stamp.rank)
     times = (pull.at_ns for pull in space.history(manifest.origin).pulls if (pull.version, pull.rank) == start)
     folded = functools.partial(version.folded, stamp=stamp)
-    check_loaded_base(adapter, space.base, next(times, 0), version.layout, manifest.learnt, folded, records)
+    check_loaded_base(
+        adapter, space.base, next(times, 0), version.layout, manifest.learnt, folded, records, version.original
+    )
