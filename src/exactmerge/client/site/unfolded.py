@@ -65,8 +65,12 @@ class Unfolded:
 
     def original(self, matrix: int) -> Array:
         """The matrix as version 0 has it, which the cluster always keeps."""
+        return self._first.base(matrix)
+
+    @cached_property
+    def _first(self) -> "Unfolded":
         first = self._client.run(get_version(self._client.transport, self.origin.model, 0))
-        return Unfolded(self._client, self._pieces, self.origin, first).base(matrix)
+        return Unfolded(self._client, self._pieces, self.origin, first)
 
     def head(self, matrix: int) -> Head:
         return as_head(self._read(self.published.spans("head")[matrix]), self.layout, matrix)
