@@ -35,7 +35,7 @@ def codes_in(file: TensorFile, spec: Matrix) -> Array | None:
         codes = np.packbits(digits, axis=1, bitorder="little")
     else:
         return None
-    return codes.astype(np.float32).reshape(rows, spec.columns)
+    return np.reshape(codes, (rows, spec.columns)).astype(np.float32)
 
 
 def _in_runs(values: Array, rows: int) -> Array:
