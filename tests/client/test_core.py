@@ -199,6 +199,25 @@ async def test_an_upload_leaves_lost_nodes_on_the_clusters_word_while_buffers_st
     assert 0 < cluster.lost_bytes < len(FILE) and cluster.resumed_at_dead == 0
 
 
+async def test_an_upload_that_has_ended_leaves_no_task_that_could_open_a_closed_client_again(serve, monkeypatch):
+    monkeypatch.setattr(transporting, "QUIET_S", 1.0)
+    is_doubted = asyncio.Event()
+
+    async def node(request):
+        if "/uploads/" in request.path and request.method == "PUT":
+            request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            await is_doubted.wait()
+            return web.Response(body=encode(RECEIPT))
+        if request.path.endswith("/latest"):
+            is_doubted.set()
+        await asyncio.Future()
+
+    async with Transport([await serve(node), await serve(node)], "token") as transport:
+        assert await send_upload(transport, "m", 1, "0", [b"small"]) == RECEIPT
+        files = [task.get_coro().cr_code.co_filename for task in asyncio.all_tasks()]
+        assert [file for file in files if "/client/http/" in file] == []
+
+
 def spans_of(sizes):
     offsets = [sum(sizes[:item]) for item in range(len(sizes))]
     return [

@@ -132,6 +132,8 @@ class Attempt:
         finally:
             self._timeout = None
             self._watcher.cancel()
+            if isinstance(self._watcher, asyncio.Task):  # Left to end by itself, it could open a closed client again.
+                await asyncio.gather(self._watcher, return_exceptions=True)
 
     async def read(self, method: str, path: str, headers: Mapping[str, str] | None = None, **options: Any) -> bytes:
         """The answer's body. A slow request is followed by short ones for its answer, so no proxy sees it as idle."""
@@ -194,6 +196,7 @@ class Attempt:
             return False
         finally:
             doubting.cancel()
+            await asyncio.gather(doubting, return_exceptions=True)
 
     async def _doubt(self) -> None:
         """While a probe waits. The cluster often knows that a node has failed before the probe's time is up."""
