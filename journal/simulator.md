@@ -56,7 +56,7 @@ The seeds that were run for 0.5.0 found two more:
 
 With both mended, seed 7988 alone of 10,000 fails, and the fault is the harness's. Its recorder reads each version with plain requests that it does not repeat, and lost replies
 made it fall behind. Sites wait for it, but the admin who rolls back does not. With no push after second 28, that admin alone made the versions up to 14, and version 8 expired as
-`keep_versions` says. So that seed's versions from 8 on are unchecked. Making the admin wait too would change many seeds' workloads, and we have not done it.
+`keep_versions` says. That admin [now waits too](bugs/rollbacks-outran-the-record.md), and the seed passes to its end.
 
 One weakness stays. If a machine loses power with a request in hand and is back within 2.5 s, the client's probe finds it alive, and
 the client waits 20 to 40 s on the dead connection. No real machine boots so quickly.
@@ -96,5 +96,5 @@ The spread was first run with 500 sites of rank 64, which send as much as the us
 to a rush. With the usual ranks it added 23 s, and 118 s on clinic links, with four times the ledger's writes. Small scenarios hide this. The node took about a minute to [find itself slow](slow-nodes.md).
 
 One timed seed with 2,000 sites gave 27.3 s on one machine and 27.8 s on another. We suspected the real memory that nodes report, but
-a timed round never asks for it. The cause is not known; a set that is ordered by addresses is the next suspect. Runs of 150 sites
+a timed round never asks for it. The cause was [aiohttp's own reference to the real clock](bugs/simulator-read-the-real-clock.md). Runs of 150 sites
 repeated exactly, and every failing seed that we replayed failed again, two of them on another machine.

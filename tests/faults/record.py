@@ -179,6 +179,7 @@ class Record:
 
     base: Weights
     min_sites: int
+    keep_versions: int = 1
     calls: list[Call] = field(default_factory=list)
     uploads: list[Upload] = field(default_factory=list)
     pushes: list[Push] = field(default_factory=list)

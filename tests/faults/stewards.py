@@ -190,6 +190,8 @@ class Undoer(Steward):
     def act(self) -> None:
         self.pause(4.0)
         round = self.load.newest + 1
+        if round > self.load.exported + self.load.record.keep_versions:
+            return  # One more version would expire one that is not yet in the record.
         for _ in range(self.rng.choice([1, 1, 2]) if self.load.steering else 0):
             self.roll_back(round, max(0, round - self.rng.randint(1, 3)), discard=self.rng.random() < 0.8)
 

@@ -41,7 +41,7 @@ def record():
     """Round r runs from time 10r. Sites a and b count in each, and c is refused."""
     rng = np.random.default_rng(0)
     weights = rng.standard_normal((6, 5))
-    record = Record({"w": weights}, min_sites=2, versions=[version_of(0, [], weights)])
+    record = Record({"w": weights}, min_sites=2, keep_versions=2, versions=[version_of(0, [], weights)])
     for number in (1, 2, 3):
         now, receipts, total = 10.0 * number, [], 0.0
         for site, examples in (("a", 10 + number), ("b", 20 + number), ("c", 30 + number)):

@@ -81,7 +81,7 @@ class Workload:
         self.target, self.folder, self.shape = target, folder, shape
         numbers = np.random.default_rng(shape.seed)
         base = model.write_base(folder / "base", numbers, shape.layers, shape.width, shape.long_side)
-        self.record = Record(base, MIN_SITES)
+        self.record = Record(base, MIN_SITES, shape.policy.get("keep_versions", LEAD + 4))
         self.last_round = shape.last_round or float("inf")
         self.newest = 0
         self.closing = True  # whether the admin closes rounds
@@ -98,7 +98,7 @@ class Workload:
     def create(self) -> dict[str, str]:
         """Make the model and its sites. Returns their tokens."""
         shape, admin = self.shape, self.admin(DEADLINE_S)
-        policy = {"min_sites": MIN_SITES, "keep_versions": LEAD + 4, "max_update": 1.0} | shape.policy
+        policy = {"min_sites": MIN_SITES, "keep_versions": self.record.keep_versions, "max_update": 1.0} | shape.policy
         admin.create_model(shape.model, base=self.folder / "base", max_rank=model.MAX_RANK, **policy)
         self.tokens = admin.add_sites(shape.model, [f"site{n}" for n in range(shape.sites)])
         return dict(self.tokens)

@@ -42,6 +42,7 @@ UNSCALED = ("exactmerge.server.ledger", "PROBLEM_BYTES", "FACTS_BYTES")  # They 
 
 def substitute(world: World, network: Network) -> None:
     time.monotonic, time.sleep = lambda: world.running.time(), world.sleep
+    aiohttp.connector.monotonic = time.monotonic  # It took its own reference, and ends idle connections by it.
     time.time = lambda: EPOCH_S + world.now + world.running.machine.skew_s
     time.thread_time = time.process_time = lambda: world.running.spent_s
     random.seed(f"{world.seed} shared")

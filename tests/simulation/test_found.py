@@ -9,6 +9,8 @@ from exactmerge import Admin
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.http import blocking
 from exactmerge.client.http.transport import Transport
+from tests.faults.checker import Traffic, check
+from tests.faults.stewards import Undoer
 from tests.faults.workload import Shape, Trainer
 from tests.simulation.nemesis import BLOBS
 from tests.simulation.runner import simulate
@@ -269,3 +271,35 @@ def silences_that_end_past_a_power_of_two(cluster):
 
 def test_a_silence_ends_although_its_deadline_is_rounded_down():
     assert simulate(silences_that_end_past_a_power_of_two) == []
+
+
+def rollbacks_while_the_record_is_behind(cluster):
+    cluster.add_nodes(3)
+    load = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16, admins=("undoer",)))
+    load.create()
+    undoer, admin = Undoer(load, "undoer"), load.admin()
+    for _ in range(2 * load.record.keep_versions):
+        undoer.act()
+        time.sleep(2)
+        load.newest = admin.latest("notes").version
+    for _ in range(load.newest + 1):
+        load.export_next(admin)
+    return 0 < load.newest == load.exported, check(load.record, Traffic(0, 0, 0, 0))
+
+
+def test_an_admin_who_rolls_back_lets_no_version_expire_unchecked():
+    assert simulate(rollbacks_while_the_record_is_behind) == (True, [])
+
+
+def connections_for_calls(cluster, pauses_s):
+    cluster.add_nodes(1, copies=1)
+    admin, machine = cluster.admin(), cluster.world.running.machine
+    for seconds in pauses_s:
+        time.sleep(seconds)
+        admin.whoami()
+    return machine.connections
+
+
+def test_an_idle_connection_ends_by_the_virtual_clock():
+    """By the real one, a seed's history would depend on the machine's speed."""
+    assert [simulate(connections_for_calls, pauses_s) for pauses_s in ([0, 14], [0, 16])] == [1, 2]
