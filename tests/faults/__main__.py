@@ -72,6 +72,8 @@ def load(args: argparse.Namespace) -> bool:
 def one_schedule(args: argparse.Namespace) -> bool:
     if args.lasting:
         record, counts = schedule.lasting(args.dir, args.seed, args.long_side)
+    elif args.rejoining:
+        record, counts = schedule.rejoining(args.dir, args.seed, args.long_side)
     elif args.alone:
         record, counts = schedule.alone(args.dir, args.seed, args.long_side)
     else:
@@ -85,7 +87,7 @@ def schedules(args: argparse.Namespace) -> bool:
     def run(seed: int) -> tuple[bool, dict]:
         (folder := args.dir / f"seed{seed}").mkdir()
         options = [f"--dir={folder}", f"--seed={seed}", f"--faults={args.faults}", f"--long-side={args.long_side}"]
-        flags = [f"--{flag}" for flag in ("lasting", "alone", "admins") if getattr(args, flag)]
+        flags = [f"--{flag}" for flag in ("lasting", "rejoining", "alone", "admins") if getattr(args, flag)]
         command = isolated(["one-schedule", *options, *flags])
         with (folder / "schedule.log").open("w") as log:
             passed = subprocess.run(command, stdout=log, stderr=log, cwd=ROOT).returncode == 0
@@ -142,6 +144,7 @@ def main() -> int:
     shared = {"seed": 0, "faults": 42, "long_side": 64}
     for command in (add(schedules, **shared, seeds=1, parallel=1), add(one_schedule, **shared)):
         command.add_argument("--lasting", action="store_true", help="single faults that rounds must go on under")
+        command.add_argument("--rejoining", action="store_true", help="second faults while a ledger member rejoins")
         command.add_argument("--alone", action="store_true", help="one by one, the faults that others can forestall")
         command.add_argument("--admins", action="store_true", help="make admins' changes, backups and restores too")
     add(rounds, seed=0, rounds=500)

@@ -14,7 +14,6 @@ from tests.faults.record import Change, Record, Saved, Violation
 def check(record: Record) -> Iterator[Violation]:
     yield from _readings(record)
     yield from _set_aside(record)
-    yield from _refusals(record)
     for number in range(1, len(record.versions)):
         yield from _version(record, number)
     yield from _backups(record)
@@ -35,10 +34,11 @@ def possible(record: Record, subject: tuple, start: float, end: float) -> list:
     return [change.value for change in changes if change is last or (change.start <= end and change.end > last.start)]
 
 
-def may_be_set_aside(record: Record, site: str, round: int) -> bool:
-    excluded = any(site in change.value for change in tried(record, "exclude", round))
-    discarded = any(discard for _, discard in (change.value for change in tried(record, "restores", round)))
-    return excluded or discarded or (site, round) in record.drops
+def may_be_set_aside(record: Record, site: str, round: int, by: float = math.inf) -> bool:
+    excluded = any(site in change.value and change.start <= by for change in tried(record, "exclude", round))
+    discarded = any(change.value[1] and change.start <= by for change in tried(record, "restores", round))
+    is_merged = round < len(record.versions) and record.versions[round].manifest.restores is None
+    return excluded or (discarded and not is_merged) or (site, round) in record.drops
 
 
 def _readings(record: Record) -> Iterator[Violation]:
@@ -61,28 +61,13 @@ def _set_aside(record: Record) -> Iterator[Violation]:
                     yield Violation("set aside but accepted", f"{push.receipt} at {push.end:.1f}")
 
 
-def _refusals(record: Record) -> Iterator[Violation]:
-    uploads = {(upload.site, upload.examples): upload for upload in record.uploads}
-    for push in record.pushes:
-        if push.outcome == "refused" and push.code in ("invalid", "refused_before", "set_aside"):
-            upload = uploads[push.site, push.examples]
-            caps = possible(record, ("cap", push.site), upload.time, push.end)
-            is_fair = {
-                "invalid": any(cap and cap < push.examples for cap in caps),
-                "refused_before": bool(tried(record, "cap", push.site) or tried(record, "token", push.site)),
-                "set_aside": may_be_set_aside(record, push.site, upload.round),
-            }[push.code]
-            if not is_fair:
-                yield Violation("unfair refusal", f"{push}")
-
-
-def _published_between(record: Record, number: int) -> tuple[float, float]:
+def published_between(record: Record, number: int) -> tuple[float, float]:
     before = max((seen.start for seen in record.newest if seen.version < number), default=0.0)
     return before, min((seen.end for seen in record.newest if seen.version >= number), default=math.inf)
 
 
 def _version(record: Record, number: int) -> Iterator[Violation]:
-    version, span = record.versions[number], _published_between(record, number)
+    version, span = record.versions[number], published_between(record, number)
     restores = [value and value[0] for value in possible(record, ("restores", number), math.inf, math.inf)]
     if version.manifest.restores not in restores:
         yield Violation(
@@ -103,7 +88,7 @@ def _version(record: Record, number: int) -> Iterator[Violation]:
     for receipt in version.counted:
         if all(cap and cap < receipt.examples for cap in possible(record, ("cap", receipt.site), *span)):
             yield Violation("over its cap", f"{receipt} counts")
-    least = min(possible(record, ("min_sites",), _published_between(record, number - 1)[0], span[1]))
+    least = min(possible(record, ("min_sites",), published_between(record, number - 1)[0], span[1]))
     uploads = [upload for upload in record.uploads if upload.round == number]
     claims = {(receipt.site, receipt.examples) for receipt in version.counted}
     changers = [sum(m in u.delta for u in uploads if (u.site, u.examples) in claims) for m in record.base]
@@ -150,6 +135,8 @@ def _restores(record: Record) -> Iterator[Violation]:
     for restore in record.restores:
         if lacks := _lacks(restore.saved, restore.found):
             yield Violation("not restored", f"{restore.saved.name} lacks {lacks}")
+        elif restore.found.version != restore.saved.version:
+            yield Violation("not restored", f"{restore.saved.name} came back at version {restore.found.version}")
     manifests: dict[tuple, str] = {}
     for pull in record.pulled:
         if manifests.setdefault((pull.model_id, pull.folder, pull.version), pull.manifest) != pull.manifest:

@@ -131,7 +131,8 @@ class Archivist:
                 back_up(self.admin, self.folder / "backup")
                 outcome = "done"
             finally:
-                self.load.record.backups.append(Backup(NAME, start, outcome, read_backup(self.folder / "backup")))
+                models = read_backup(self.folder / "backup")
+                self.load.record.backups.append(Backup(NAME, start, time.monotonic(), outcome, models))
 
         self.insist("backup", attempt)
 

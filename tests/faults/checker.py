@@ -8,7 +8,7 @@ from itertools import accumulate
 
 import numpy as np
 
-from tests.faults import admin_checker
+from tests.faults import admin_checker, excuse_checker
 from tests.faults.record import Record, Violation, Weights
 
 TOLERANCE = 1e-6
@@ -49,6 +49,7 @@ def check(record: Record, least: Traffic) -> list[Violation]:
         *_outages(record),
         *_deadlines(record),
         *admin_checker.check(record),
+        *excuse_checker.check(record),
         *_traffic(record, least),
     ]
 
@@ -203,12 +204,22 @@ def _outages(record: Record) -> Iterator[Violation]:
         for push in record.pushes:
             if push.outcome == "done" and outage.start < made[push.site, push.examples] and push.end < outage.end:
                 yield Violation("acknowledged without a quorum", f"{push.receipt} at {push.end:.1f}")
+    for number in range(1, len(record.versions)) if record.outages else ():
+        released = excuse_checker.released_after(record, number)
+        approvals = [
+            change.end for change in admin_checker.tried(record, "approve", number) if change.outcome == "done"
+        ]
+        seen = min([admin_checker.published_between(record, number)[1], *approvals])
+        if any(outage.start < released and seen < outage.end for outage in record.outages):
+            yield Violation("published without a quorum", f"version {number}, from {released:.1f} to {seen:.1f}")
 
 
 def _deadlines(record: Record) -> Iterator[Violation]:
     for healed, took in zip(record.healed, recovery_times(record), strict=True):
         if healed.time + took > healed.deadline:
             yield Violation("stalled", f"no new round from the healing at {healed.time:.1f} to {healed.deadline:.1f}")
+        elif healed.sites and (missing := sorted(healed.sites - record.served(healed))):
+            yield Violation("shut out", f"no upload of {missing} from {healed.time:.1f} to {healed.deadline:.1f}")
 
 
 def _traffic(record: Record, least: Traffic) -> Iterator[Violation]:

@@ -173,10 +173,16 @@ class Cluster:
                     return member
         raise TimeoutError("the ledger has no leader")
 
+    def _roll(self, member: Server) -> list[dict]:
+        return json.loads(fetch(f"{member.url}/v3/cluster/member/list", {}) or "{}").get("members", [])
+
+    def is_learner(self, joiner: Server) -> bool:
+        other = next(member for member in self.members if member is not joiner)
+        return any(entry.get("isLearner") for entry in self._roll(other))
+
     def ledger_is_whole(self) -> bool:
         for member in self.members:
-            listed = json.loads(fetch(f"{member.url}/v3/cluster/member/list", {}) or "{}").get("members", [])
-            voters = [entry for entry in listed if not entry.get("isLearner")]
+            voters = [entry for entry in self._roll(member) if not entry.get("isLearner")]
             if len(voters) != len(self.members) or not self.ledger_revision(member):
                 return False
         return True

@@ -1,24 +1,28 @@
 """Starts a real node that a test can interfere with: `python -m tests.faults.launcher [--patch NAME] NODE_TOML`.
 
-It reads two files beside NODE_TOML, whenever they exist:
+It reads three files beside NODE_TOML, whenever they exist:
 
     trap    "STEP COUNT kill" or "STEP COUNT hold". The COUNT-th time that the node reaches the step, it writes
             the file `sprung`, then kills itself, or stands still until `trap` is removed. With "STEP COUNT stall",
             only that step fails, each time from then on, and the node goes on answering.
     skew    seconds to add to the wall clock
+    ailment "unreadable": every read of a blob fails with EIO. "hung": every read, write and sync of one stands still.
 """
 
 import argparse
+import errno
 import os
 import signal
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from aiohttp import web
 
 from exactmerge import failpoints
 from exactmerge.errors import Unavailable
+from exactmerge.server.files import File
 from exactmerge.server.node.tuning import exec_with_tunables
 
 DURABLE_STEPS = ("blob_sync", "accept", "reply", "close", "result", "record", "manifest", "publish", "collect")
@@ -75,6 +79,20 @@ def skew_clock(path: Path) -> None:
     time.time = lambda: true_time() + offset
 
 
+def ail_disk(path: Path) -> None:
+    def ailing(call: Callable, can_fail: bool) -> Callable:
+        def call_when_well(*args: object):
+            while (ailment := read(path)) == "hung":
+                time.sleep(0.05)
+            if can_fail and ailment == "unreadable":
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+            return call(*args)
+
+        return call_when_well
+
+    File.read, File.append, File.sync = ailing(File.read, True), ailing(File.append, False), ailing(File.sync, False)
+
+
 def mention_transfers() -> None:
     """Write a line for each patch served and each upload resumed, so that a run can show that it had some."""
     prepare = web.StreamResponse.prepare
@@ -102,6 +120,7 @@ def main(config: Path, patch: str | None, accept_ledger: bool) -> None:
         from tests.faults import patches
 
         getattr(patches, patch)()
+    ail_disk(folder / "ailment")
     mention_transfers()
     run(config, accept_ledger)
 

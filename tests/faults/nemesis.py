@@ -7,7 +7,6 @@ disk and one member's disk may lose data until the cluster has repaired them.
 import random
 import shutil
 import threading
-import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -17,7 +16,7 @@ from tests.faults import network
 from tests.faults.cluster import Cluster, Server, fetch, is_whole
 from tests.faults.launcher import STEPS
 from tests.faults.network import CLIENTS, Endpoint, Network
-from tests.faults.record import Outage, Record
+from tests.faults.record import Record
 
 Fault = Iterator[str | None]  # yields what it did, or None if another fault had left it nothing to do
 
@@ -70,12 +69,6 @@ class Nemesis:
             if not self._held_down[server]:
                 server.start()
 
-    @contextmanager
-    def outage(self) -> Iterator[None]:
-        start = time.monotonic()
-        yield
-        self.record.outages.append(Outage(start, time.monotonic()))
-
     def note_exits(self) -> None:
         for server in self.cluster.servers:
             if server.process and not server.running and not server.sprung:
@@ -96,11 +89,16 @@ class Nemesis:
         self.harmed_member = self.harmed_member or drawn
         return self.harmed_member
 
+    def suspect_every_blob(self) -> None:
+        self.harmed_blobs |= self.cluster.blob_names() | (self.cluster.listed_blobs() or set())
+
     def repaired(self) -> bool:
-        """Judged from the disks and from etcd, not from what the nodes say. A blob with no copy was collected."""
-        if (listed := self.cluster.listed_blobs()) is not None:  # A creation that was given up leaves others behind.
+        """Judged from the disks and from etcd, not from what the nodes say. Each blob that it lists needs 3 copies."""
+        if (
+            listed := self.cluster.listed_blobs()
+        ) is not None:  # The others were collected, or their creation given up.
             self.harmed_blobs &= listed
-        self.harmed_blobs = {blob for blob in self.harmed_blobs if 0 < self.cluster.whole_copies(blob) < 3}
+        self.harmed_blobs = {blob for blob in self.harmed_blobs if self.cluster.whole_copies(blob) < 3}
         if not self.harmed_blobs:
             self.harmed_node = None
         if self.harmed_member and self.cluster.ledger_is_whole():
@@ -180,12 +178,12 @@ class Nemesis:
         return self._pause(self.rng.choice(self.cluster.members))
 
     def lose_ledger_quorum(self) -> Fault:
-        with self.down(members := self.rng.sample(self.cluster.members, 2)), self.outage():
+        with self.down(members := self.rng.sample(self.cluster.members, 2)), self.record.outage():
             yield names(members)
 
     def lose_storage_quorum(self) -> Fault:
         nodes = self.rng.sample(self.cluster.nodes, len(self.cluster.nodes) - 1)
-        with self.down(nodes), self.outage():
+        with self.down(nodes), self.record.outage():
             yield names(nodes)
 
     def skew_clock(self) -> Fault:
@@ -271,6 +269,20 @@ class Nemesis:
         self.harmed_blobs.update(blob.name for blob in flipped)
         yield f"{len(flipped)} blobs of {node.name}" if flipped else None
 
+    def _ail(self, nodes: list[Server], ailment: str) -> Fault:
+        """It passes, and loses nothing. So any number of disks may have it."""
+        for node in nodes:
+            node.order("ailment", ailment)
+        yield names(nodes)
+        for node in nodes:
+            node.order("ailment", None)
+
+    def fail_reads(self) -> Fault:
+        return self._ail(self.rng.choice([self.cluster.nodes, self.some(self.cluster.nodes)]), "unreadable")
+
+    def hang_disk(self) -> Fault:
+        return self._ail(self.some(self.cluster.nodes), "hung")
+
     def fill_disk(self) -> Fault:
         return self._fill(self.some(self.cluster.nodes))
 
@@ -317,6 +329,19 @@ class Nemesis:
             "a node that its peers do not hear": lambda: self._cut([node], peers, network.one_way),
             "a node with a slow link": slow_link,
             "a node with a full disk": lambda: self._fill([node]),
+            "a node whose disk hangs": lambda: self._ail([node], "hung"),
+            "a node whose disk cannot be read": lambda: self._ail([node], "unreadable"),
+        }
+
+    def second_faults(self, joiner: Server) -> dict[str, Callable[[], Fault]]:
+        """For while a member that has lost its data is on its way back."""
+        others = [member for member in self.cluster.members if member is not joiner]
+        return {
+            "it is killed": lambda: self._kill(joiner),
+            "it is cut off": lambda: self._cut([joiner], others, network.two_way),
+            "another member is killed": lambda: self._kill(self.rng.choice(others)),
+            "another member is paused": lambda: self._pause(self.rng.choice(others)),
+            "everything is killed": self.kill_everything,
         }
 
 
@@ -346,5 +371,7 @@ FAULTS = {
         Nemesis.roll_back_member_disk,
         Nemesis.flip_bits,
         Nemesis.fill_disk,
+        Nemesis.fail_reads,
+        Nemesis.hang_disk,
     )
 }

@@ -5,10 +5,11 @@ import time
 
 from msgspec.structs import replace
 
-from exactmerge.errors import Refused
-from exactmerge.rounds import intents, placement, refusals, rules
+from exactmerge.errors import Refused, Unavailable
+from exactmerge.formats.review import Obstacle
+from exactmerge.rounds import backup, intents, obstacles, placement, refusals, rules
 from exactmerge.rounds.ledger import Is
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.view import Model, View
 from exactmerge.server.gateway import downloads
 from exactmerge.server.merger import job
 from exactmerge.server.store.waiting import spawn
@@ -118,6 +119,61 @@ def publish_held_versions() -> None:
     """The hold is ignored after an exclusion."""
     is_to_hold = rules._is_to_hold
     rules._is_to_hold = lambda model: is_to_hold(model) and not model.round.dropped
+
+
+def quorum_of_the_living() -> None:
+    """A node that is left alone takes itself for a quorum."""
+    View.quorum = property(lambda view: min(2, max(1, len(view.live))))
+
+
+def _refuse_a_third(code: str) -> None:
+    earlier_receipt = rules.earlier_receipt
+
+    def picky(model, site, number, name):
+        receipt = earlier_receipt(model, site, number, name)
+        if receipt is None and int(name, 16) % 3 == 0:
+            raise Refused("not this one", code)
+        return receipt
+
+    rules.earlier_receipt = picky
+
+
+def call_an_open_round_closed() -> None:
+    _refuse_a_third("round_closed")
+
+
+def call_a_first_upload_a_duplicate() -> None:
+    _refuse_a_third("duplicate")
+
+
+def shut_a_site_out() -> None:
+    """Once the model has two versions, one site's uploads are put off for ever. Rounds go on without it."""
+    earlier_receipt = rules.earlier_receipt
+
+    def putting_off(model, site, number, name):
+        if site == "site2" and number > 2:
+            raise Unavailable("not now")
+        return earlier_receipt(model, site, number, name)
+
+    rules.earlier_receipt = putting_off
+
+
+def see_an_obstacle_in_a_full_round() -> None:
+    """The workload discards such a round, with its uploads."""
+    of = obstacles.of
+    obstacles.of = lambda model: of(model) or [Obstacle("exposed_update", "so it is said")] * (model.round.number == 2)
+
+
+def back_up_no_uploads() -> None:
+    """A backup lists each upload of the round under way as lost."""
+    saved = backup._saved
+
+    def giving_up(view, model):
+        whole = saved(view, model)
+        blobs = [blob for blob in whole.blobs if blob.kind != "upload"]
+        return replace(whole, blobs=blobs, lost=[receipt.site for receipt in model.counted])
+
+    backup._saved = giving_up
 
 
 def one_merger() -> None:

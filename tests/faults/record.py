@@ -3,6 +3,8 @@
 import math
 import pickle
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -134,6 +136,7 @@ class Backup:
 
     folder: str
     start: float
+    end: float
     outcome: Outcome
     models: dict[str, Saved]  # by id
 
@@ -153,9 +156,18 @@ class Pulled:
 
 
 @dataclass(frozen=True)
-class Outage:
-    """A time during which the ledger or the storage certainly had no quorum."""
+class Standing:
+    """What the cluster said of a round: in its status, or in refusing to close it."""
 
+    round: int
+    start: float
+    end: float
+    obstacles: tuple[str, ...] = ()  # their codes
+    open: bool = False  # False where the answer does not say
+
+
+@dataclass(frozen=True)
+class Span:
     start: float
     end: float
 
@@ -166,6 +178,7 @@ class Healed:
 
     time: float
     deadline: float
+    sites: frozenset[str] = frozenset()  # each of which must have a new upload acknowledged by then
 
 
 class Violation(NamedTuple):
@@ -187,7 +200,11 @@ class Record:
     starts: list[Start] = field(default_factory=list)
     downloads: list[Download] = field(default_factory=list)
     versions: list[Version] = field(default_factory=list)  # from version 0, with no gap
-    outages: list[Outage] = field(default_factory=list)
+    outages: list[Span] = field(default_factory=list)  # in which the ledger or the storage certainly had no quorum
+    storms: list[Span] = field(default_factory=list)  # in which more than one machine may have been failing
+    calm_until: float = -math.inf  # the first fault, where nothing else can delay a call
+    closes: dict[int, float] | None = None  # when each round's close was first asked for, if nothing else closes one
+    standings: list[Standing] = field(default_factory=list)
     healed: list[Healed] = field(default_factory=list)
     drops: list[tuple[str, int]] = field(default_factory=list)  # (site, round) that the admin set aside as lost
     changes: list[Change] = field(default_factory=list)
@@ -200,6 +217,24 @@ class Record:
         """Write down something wrong that the harness saw on the servers, where no client could."""
         now = time.monotonic()
         self.calls.append(Call("harness", subject, now, now, "unknown", detail, unexpected=True))
+
+    @contextmanager
+    def outage(self) -> Iterator[None]:
+        start = time.monotonic()
+        yield
+        self.outages.append(Span(start, time.monotonic()))
+
+    @contextmanager
+    def storm(self) -> Iterator[None]:
+        start = time.monotonic()
+        yield
+        self.storms.append(Span(start, time.monotonic()))
+
+    def served(self, healed: Healed) -> set[str]:
+        """The sites that have had an upload acknowledged which they made after the healing."""
+        made = {(upload.site, upload.examples) for upload in self.uploads if upload.time >= healed.time}
+        pushes = (push for push in self.pushes if push.outcome == "done" and push.end <= healed.deadline)
+        return {push.site for push in pushes if (push.site, push.examples) in made}
 
     def save(self, path: Path) -> None:
         path.write_bytes(pickle.dumps(self))

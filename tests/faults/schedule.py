@@ -5,6 +5,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 from tests.drivers.disks import mount_in_memory
@@ -17,7 +18,7 @@ from tests.faults.record import Record
 from tests.faults.workload import DEADLINE_S, Shape, Target, Workload
 
 PAST_THE_LEASE_S = 7.0
-LONG_FAULTS = {"pause_node", "freeze_node", "pause_member", "compact_under_watch"}
+LONG_FAULTS = {"pause_node", "freeze_node", "pause_member", "compact_under_watch", "hang_disk"}
 # These count only if they find something to act on, which another fault may have taken away.
 CONDITIONAL = ("crash_at_step", "flip_bits", "kill_node", "kill_member", "pause_node", "freeze_node", "pause_member")
 CHANGES = {"cap", "min_sites", "token", "restores", "exclude", "hold", "approve"}  # that admins make
@@ -53,14 +54,15 @@ def combined(folder: Path, seed: int, faults: int, long_side: int, admins: tuple
         for kinds in episodes(seed, faults):
             if not well:
                 break
-            injected.update(_episode(nemesis, kinds, rng))
+            with load.record.storm():
+                injected.update(_episode(nemesis, kinds, rng))
             if rng.random() < 0.75:  # Otherwise the next faults strike a cluster that is still recovering.
                 well = load.expect_round() and _repair(nemesis)
                 say(f"{'recovered' if well else 'NOT RECOVERED'} at version {load.newest}")
                 nemesis.remember_disk(rng.choice(nemesis.cluster.servers))
         if admins and well and _unmade(load.record):
             well = _repair(nemesis) and _make_up(load, nemesis)
-        _end(load, well and _repair(nemesis))
+        _end(load, nemesis, well and _repair(nemesis))
     return _outcome(nemesis, injected)
 
 
@@ -100,7 +102,7 @@ def alone(folder: Path, seed: int, long_side: int) -> Outcome:
             cluster.revive()
             cluster.wait_until_ready()
             well = load.expect_round() and _repair(nemesis)
-        _end(load, well)
+        _end(load, nemesis, well)
     return _outcome(nemesis, injected)
 
 
@@ -114,12 +116,38 @@ def lasting(folder: Path, seed: int, long_side: int) -> Outcome:
                 break
             with contextmanager(fault)() as detail:
                 say(f"{kind}: {detail}")
-                well = load.expect_round()
+                well = load.expect_round(every_site=True)
                 say(f"{'went on' if well else 'STOPPED'} at version {load.newest}")
             injected[kind] += 1
             nemesis.cluster.wait_until_ready()
             well = well and wait_until(nemesis.cluster.ledger_is_whole, DEADLINE_S)
-        _end(load, well)
+        _end(load, nemesis, well)
+    return _outcome(nemesis, injected)
+
+
+def rejoining(folder: Path, seed: int, long_side: int) -> Outcome:
+    """A member loses its data, and a second fault strikes before it votes again."""
+    rng, injected = random.Random(seed), Counter[str]()
+    with _under_load(folder, seed, rng, long_side) as (load, nemesis):
+        cluster, well, joiner = nemesis.cluster, load.expect_round(), nemesis.harm_member()
+        for kind, fault in nemesis.second_faults(joiner).items():
+            if not well:
+                break
+            nemesis.harmed_member = joiner
+            nemesis.remember_disk(joiner)
+            well = load.expect_round()
+            with FAULTS[loss := rng.choice(["empty_member_disk", "roll_back_member_disk"])](nemesis):
+                pass
+            # Either as it asks the others what to do, or once they have taken it in.
+            is_learner = wait_until(partial(cluster.is_learner, joiner), rng.choice([rng.uniform(0, 2), 15, 15]), 0.01)
+            with contextmanager(fault)() as detail:
+                say(f"{loss} {joiner.name}, and {'as a learner ' * is_learner}{kind}: {detail}")
+                time.sleep(rng.uniform(1, PAST_THE_LEASE_S))
+            injected[kind] += 1
+            nemesis.note_exits()
+            well = well and load.expect_round() and _repair(nemesis)
+            say(f"{'recovered' if well else 'NOT RECOVERED'} at version {load.newest}")
+        _end(load, nemesis, well)
     return _outcome(nemesis, injected)
 
 
@@ -168,9 +196,12 @@ def _repair(nemesis: Nemesis) -> bool:
     return False
 
 
-def _end(load: Workload, well: bool) -> None:
+def _end(load: Workload, nemesis: Nemesis, well: bool) -> None:
     if well:
         load.finish()
+        nemesis.suspect_every_blob()
+        _repair(nemesis)
+        load.read_kept_versions()  # only now, since a read has a bad copy repaired
     else:
         load.record.complain("schedule", f"ended early: {load.call('operator', 'status', load.admin().status)[1]}")
 

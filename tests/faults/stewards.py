@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 from exactmerge import Unavailable
 from exactmerge.formats.api import ModelStatus
 from exactmerge.formats.pack import digest
-from tests.faults.record import Call, Reading
+from tests.faults.record import Call, Reading, Standing
 
 if TYPE_CHECKING:
     from tests.faults.workload import Workload
@@ -54,6 +54,8 @@ class Steward:
     def status(self) -> ModelStatus | None:
         call, status = self.load.call(self.name, "status", self.admin.model_status, self.model)
         if status:
+            codes = tuple(obstacle.code for obstacle in status.obstacles)
+            self.load.record.standings.append(Standing(status.round, call.start, call.end, codes, status.open))
             for field in ("min_sites", "hold"):
                 self.note((field,), getattr(status.policy, field), call)
         return status

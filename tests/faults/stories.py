@@ -120,6 +120,18 @@ class Story(Script):
             self.steward.change(("exclude", 1), frozenset(["site0"]), self.admin.exclude, ["site0"], 1)
         self.publish(1)
 
+    def approval_without_a_quorum(self) -> None:
+        self.steward.change(("hold",), True, self.admin.set_policy, hold=True)
+        self.upload()
+        self.admin.close_round(self.model, 1, wait=True, timeout=DEADLINE_S)
+        alone = Steward(self.load, "alone")
+        alone.admin = self.load.admin(urls=[self.first.url])
+        with self.nemesis.down(self.cluster.nodes[1:]), self.record.outage():
+            alone.change(("approve", 1), None, alone.admin.approve, 1)
+        self.cluster.wait_until_ready()
+        self.steward.change(("approve", 1), None, self.admin.approve, 1)
+        self.publish(1)
+
     def data_folder_emptied_under_a_node(self) -> None:
         self.round(1)
         with FAULTS["empty_running_disk"](self.nemesis):
@@ -132,7 +144,8 @@ class Story(Script):
         blob = next(name for name in self.cluster.blob_names() if name.endswith(self.record.pushes[-1].receipt.upload))
         assert wait_until(lambda: self.cluster.whole_copies(blob) == 3, DEADLINE_S)
         self.archivist.back_up()
-        with self.nemesis.down([node for node in self.cluster.nodes if (node.data / "blobs" / blob).exists()]):
+        holders = [node for node in self.cluster.nodes if (node.data / "blobs" / blob).exists()]
+        with self.record.storm(), self.nemesis.down(holders):
             time.sleep(LEASE_OVER_S)
             self.archivist.back_up()
         self.cluster.wait_until_ready()
@@ -207,6 +220,7 @@ STORIES = {
         Story.enrolment_left_at_a_frozen_node,
         Story.push_after_a_discard,
         Story.cap_after_the_upload,
+        Story.approval_without_a_quorum,
         Story.data_folder_emptied_under_a_node,
         Story.backup_while_the_holders_are_down,
         Story.backup_after_a_deletion,

@@ -14,13 +14,14 @@ from tests.faults.record import (
     Download,
     Healed,
     Newest,
-    Outage,
     Pulled,
     Push,
     Reading,
     Record,
     Restore,
     Saved,
+    Span,
+    Standing,
     Start,
     Upload,
     Version,
@@ -59,7 +60,7 @@ def record():
         record.starts.append(Start("a", number, "rank 4", "bytes", {"w": f"base{number}"}, {"w": weights * 1.001}))
         record.downloads.append(Download("reader", number, f"digest{number}", "patch", (f"patch{number}",)))
     record.healed.append(Healed(14.0, 40.0))
-    record.outages.append(Outage(14.0, 19.0))
+    record.outages.append(Span(14.0, 19.0))
     return record
 
 
@@ -94,7 +95,7 @@ def saved(version, *sites):
 
 
 def back_up(record, at, model):
-    record.backups.append(Backup("folder", at, "done", {"id": model} if model else {}))
+    record.backups.append(Backup("folder", at, at + 0.1, "done", {"id": model} if model else {}))
 
 
 def replay_a_cap(record, outcome):
@@ -103,7 +104,79 @@ def replay_a_cap(record, outcome):
     record.readings.append(Reading(("cap", "c"), 5, 3.0, 3.1))
 
 
+def refuse_c(record, code, made_at=10.0):
+    """In round 1, which a and b join at 10.0 and 10.5."""
+    change(record.uploads, 1, time=10.5)
+    change(record.uploads, 2, time=made_at)
+    change(record.pushes, 2, code=code, end=made_at + 0.1)
+
+
+def refuse_c_unasked(record):
+    refuse_c(record, "round_closed", 11.0)
+    record.closes = {1: 11.5, 2: 21.5, 3: 31.5}
+
+
+def refuse_c_for_an_exclusion_that_failed(record):
+    done(record, ("exclude", 1), {"c"}, 5.0, "unknown")
+    refuse_c(record, "set_aside")
+
+
+def cap_c_for_a_while(record):
+    done(record, ("cap", "c"), 5, 1.0)
+    done(record, ("cap", "c"), None, 2.0)
+    refuse_c(record, "refused_before")
+
+
+def forget_c(record, at):
+    record.pushes.append(Push("c", 31, at, "unknown", code="forgotten"))
+
+
+def obstruct(record, code, at=21.5):
+    record.standings.append(Standing(2, at, at + 0.1, (code,)))
+
+
+def approve_in_an_outage(record):
+    done(record, ("hold",), True, 21.0)
+    done(record, ("approve", 3), None, 31.6)
+    record.outages.append(Span(31.5, 31.8))
+
+
+def close_in_an_outage(record):
+    record.closes = {1: 11.5, 2: 21.6, 3: 31.5}
+    record.outages.append(Span(21.5, 24.0))
+
+
+def back_up_without_b(record, **excuse):
+    back_up(record, 21.5, replace(saved(1, "a"), **{name: frozenset(sites) for name, sites in excuse.items()}))
+
+
 SPOILT = [
+    ("unfair refusal", lambda r: refuse_c(r, "round_closed")),
+    ("unfair refusal", refuse_c_unasked),
+    (
+        "unfair refusal",
+        lambda r: (refuse_c(r, "round_closed", 11), r.standings.append(Standing(1, 11.5, 12, open=True))),
+    ),
+    ("unfair refusal", lambda r: refuse_c(r, "duplicate")),
+    ("unfair refusal", refuse_c_for_an_exclusion_that_failed),
+    ("unfair refusal", cap_c_for_a_while),
+    ("acknowledged but lost", lambda r: (done(r, ("restores", 3), (2, True), 31.5, "unknown"), drop_b(r))),
+    ("false obstacle", lambda r: obstruct(r, "too_few_sites")),
+    ("false obstacle", lambda r: obstruct(r, "exposed_update")),
+    ("false obstacle", lambda r: obstruct(r, "over_cap")),
+    ("false obstacle", lambda r: obstruct(r, "dominant_site")),
+    ("forgotten too soon", lambda r: forget_c(r, 15.0)),
+    (
+        "unavailable without a fault",
+        lambda r: (r.calls.append(Call("a", "push", 1, 2, "unknown")), vars(r).update(calm_until=3)),
+    ),
+    ("shut out", lambda r: r.healed.append(Healed(14.0, 40.0, frozenset("abc")))),
+    ("published without a quorum", approve_in_an_outage),
+    ("published without a quorum", close_in_an_outage),
+    ("backup gave up", lambda r: back_up_without_b(r, lost="b")),
+    ("backup gave up", lambda r: (r.storms.append(Span(1.0, 2.0)), back_up_without_b(r, lost="b"))),
+    ("backup gave up", lambda r: back_up_without_b(r, set_aside="b")),
+    ("not restored", lambda r: r.restores.append(Restore(saved(1, "a"), saved(2)))),
     ("change out of its time", lambda r: replay_a_cap(r, "done")),
     ("change out of its time", lambda r: replay_a_cap(r, "unknown")),
     ("change out of its time", lambda r: done(r, ("restores", 2), (0, True), 25.0)),
@@ -144,7 +217,7 @@ SPOILT = [
     ("wrong start", lambda r: change(r.starts, 2, weights=scaled(r, 1.01))),
     ("wrong start", lambda r: change(r.starts, 2, weights=r.versions[2].weights)),
     ("sites differ", lambda r: r.starts.append(replace(r.starts[0], client="b", digest="other"))),
-    ("acknowledged without a quorum", lambda r: r.outages.append(Outage(19.0, 22.0))),
+    ("acknowledged without a quorum", lambda r: r.outages.append(Span(19.0, 22.0))),
     ("stalled", lambda r: r.healed.append(Healed(14.0, 30.0))),
     ("stalled", lambda r: r.healed.append(Healed(35.0, 99.0))),
     ("too little traffic", lambda r: r.downloads.pop()),
@@ -174,6 +247,16 @@ def test_an_approved_version_and_whole_backups_pass(record):
     done(record, ("approve", 3), "digest3", 32.0)
     back_up(record, 21.5, saved(1, "a", "b"))
     back_up(record, 24.0, saved(2))
+    assert check(record, LEAST) == []
+
+
+def test_true_excuses_pass(record):
+    refuse_c(record, "round_closed", 11.0)
+    obstruct(record, "too_few_sites", at=20.5)
+    forget_c(record, 25.0)
+    record.healed.append(Healed(14.0, 40.0, frozenset("ab")))
+    record.storms.append(Span(21.0, 21.4))
+    back_up_without_b(record, lost="b")
     assert check(record, LEAST) == []
 
 

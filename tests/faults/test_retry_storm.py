@@ -38,7 +38,7 @@ async def test_2000_sites_retrying_across_the_close_count_once_or_not_at_all(tmp
                         receipt = await send_upload(transport, run.model, 1, name, buffers)
                     except Refused as refusal:
                         assert refusal.code == "round_closed"
-                        record.pushes.append(Push(site, examples, time.monotonic(), "refused"))
+                        record.pushes.append(Push(site, examples, time.monotonic(), "refused", code=refusal.code))
                     except Unavailable:
                         record.pushes.append(Push(site, examples, time.monotonic(), "unknown"))
                         settled = False

@@ -43,4 +43,8 @@ def test_each_fault_that_another_can_forestall_acts_when_alone(tmp_path):
 
 
 def test_rounds_go_on_around_one_failed_machine(tmp_path):
-    assert len(passed(tmp_path, "--seed=1", "--lasting")["faults"]) == 9
+    assert len(passed(tmp_path, "--seed=1", "--lasting")["faults"]) == 11
+
+
+def test_a_member_rejoins_through_a_second_fault(tmp_path):
+    assert len(passed(tmp_path, "--seed=1", "--rejoining")["faults"]) == 5

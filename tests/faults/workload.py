@@ -11,7 +11,8 @@ import urllib.error
 import urllib.request
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
-from itertools import accumulate, pairwise
+from functools import partial
+from itertools import accumulate, pairwise, product
 from pathlib import Path
 
 import numpy as np
@@ -21,10 +22,24 @@ from exactmerge import Admin, Refused, Site, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.formats.pack import digest
+from tests.drivers.programs import wait_until
 from tests.faults import model, stewards
 from tests.faults.archivist import Archivist
 from tests.faults.model import Adapter
-from tests.faults.record import Call, Change, Download, Healed, Newest, Push, Reading, Record, Start, Upload, Version
+from tests.faults.record import (
+    Call,
+    Change,
+    Download,
+    Healed,
+    Newest,
+    Push,
+    Reading,
+    Record,
+    Standing,
+    Start,
+    Upload,
+    Version,
+)
 
 DEADLINE_S = 90.0  # for a whole new round, once nothing is failing
 PATIENCE_S = 3.0  # short, so that many calls end as unknown
@@ -46,6 +61,7 @@ FAIR_REFUSALS = {
     "restores": {"conflict", "not_found", "unknown"},
 }
 ADMINS = (*stewards.ROLES, "archivist")
+ROLL_CALL_S = 10.0  # for which a round is left open for the sites that have not got through since a healing
 NEWS_S = 0.5  # the longest that a thread which has missed a wake-up sleeps on
 
 
@@ -105,6 +121,8 @@ class Workload:
 
     def __enter__(self) -> "Workload":
         tokens = self.create()
+        if not self.shape.policy.keys() & {"close_at", "round_every_s"}:
+            self.record.closes = {}
         workers = [Trainer(self, site, token) for site, token in tokens.items()]
         if self.shape.has_twin:
             workers.append(Trainer(self, "site0", tokens["site0"], 1))
@@ -176,21 +194,27 @@ class Workload:
     def acknowledged(self, round: int) -> set[str]:
         return {push.site for push in self.record.pushes[-200:] if push.receipt and push.receipt.round == round}
 
-    def expect_round(self, deadline_s: float = DEADLINE_S) -> bool:
+    def expect_round(self, deadline_s: float = DEADLINE_S, every_site: bool = False) -> bool:
         """Nothing is failing now. Wait for a round that begins from here on, and let the checker judge the wait."""
         now, wanted = time.monotonic(), self.newest + 2
-        self.record.healed.append(Healed(now, now + deadline_s))
+        sites = frozenset(f"site{n}" for n in range(self.shape.sites) if every_site)
+        self.record.healed.append(Healed(now, now + deadline_s, sites))
         steering, self.steering = self.steering, False  # A rollback would pass for a round.
-        came = self.until(lambda: self.newest >= wanted, deadline_s)
+        came = self.until(lambda: self.newest >= wanted and not self._awaited(), deadline_s)
         self.steering = steering
         return came
 
+    def _awaited(self) -> frozenset[str]:
+        healed = self.record.healed[-1] if self.record.healed else None
+        return healed.sites - self.record.served(healed) if healed and healed.sites else frozenset()
+
     def finish(self, deadline_s: float = DEADLINE_S, rounds: int = 3) -> Record:
-        """Let every upload's round publish, and read each version."""
+        """Have every site get through once more, let every upload's round publish, and read each version."""
         self.steering = False
         if self.last_round == float("inf"):
-            self.last_round = self.newest + rounds
-            self.expect_round(deadline_s)
+            least = self.newest + rounds
+            self.expect_round(deadline_s, every_site=True)
+            self.last_round = max(least, self.newest + 1)
         self.until(lambda: self.exported >= self.last_round, deadline_s)
         if self.record.changes:
             steward = stewards.Steward(self, "operator")
@@ -198,6 +222,18 @@ class Workload:
             steward.read_sites()
         self.__exit__()
         return self.record
+
+    def read_kept_versions(self) -> None:
+        """Each file of each version that must still be kept. Most have not been asked for since the faults."""
+
+        def read(version: int, kind: str) -> bool:
+            return self._download("operator", random.choice(self.target.urls), version, kind)
+
+        newest = self.exported
+        for version, kind in product({0, *range(max(0, newest + 1 - self.record.keep_versions), newest + 1)}, KINDS):
+            if not wait_until(partial(read, version, kind), DEADLINE_S, 0.25):
+                self.record.complain("kept version", f"{kind} of {version}: {self.record.calls[-1].detail}")
+                return
 
     def call(self, client: str, action: str, function: Callable, *args, **options):
         """The call as it was written down, and its result if it was done."""
@@ -276,10 +312,15 @@ class Workload:
         """Closes while other sites are still uploading."""
         round, enough = self.newest + 1, steward.rng.randint(MIN_SITES, self.shape.sites - 1)
         self.until(lambda: len(self.acknowledged(round)) >= enough or self.newest >= round, 1.0)
+        self.until(lambda: not self._awaited() or self.newest >= round, ROLL_CALL_S)
         if not self.closing or round > self.last_round:
             self.stopped.wait(self.shape.pause_s / 6)
             return
+        if self.record.closes is not None:
+            self.record.closes.setdefault(round, time.monotonic())
         call, closed = self.call("closer", "close", steward.admin.close_round, self.shape.model, round=round)
+        if call.outcome == "refused":
+            self.record.standings.append(Standing(round, call.start, call.end, (call.detail.partition(":")[0],)))
         if closed and closed.published:
             # It shows that this version exists, and not that it is the newest.
             self.saw(Call("closer", "close", 0.0, call.end, "done"), round, None)
@@ -290,23 +331,26 @@ class Workload:
         if self.until(lambda: self.exported < self.newest, DEADLINE_S):
             self.export_next(admin)
 
-    def _read(self, name: str, url: str, rng: random.Random) -> None:
-        """Asks one node only, and never tells it what it has seen, so no client logic covers for the node."""
-
-        def download(version: int, kind: str) -> Download:
+    def _download(self, name: str, url: str, version: int, kind: str) -> bool:
+        def download() -> Download:
             manifest = self.get(url, f"versions/{version}/manifest")
             data = self.get(url, f"versions/{version}/{kind}")
             sizes = [result.piece(kind).size for result in json.decode(manifest, type=Manifest).matrices]
             cuts = [*accumulate(sizes[:-1], initial=0), len(data)]
             return Download(name, version, digest(manifest), kind, tuple(digest(data[a:b]) for a, b in pairwise(cuts)))
 
+        if found := self.call(name, "download", download)[1]:
+            self.record.downloads.append(found)
+        return found is not None
+
+    def _read(self, name: str, url: str, rng: random.Random) -> None:
+        """Asks one node only, and never tells it what it has seen, so no client logic covers for the node."""
         call, answer = self.call(name, "latest", self.get, url, "latest")
         if answer:
             latest = json.decode(answer, type=Latest)
             self.saw(call, latest.version, latest.manifest)
             version = max(0, latest.version - rng.choice([0, 0, 1, 2]))
-            if found := self.call(name, "download", download, version, rng.choice(KINDS))[1]:
-                self.record.downloads.append(found)
+            self._download(name, url, version, rng.choice(KINDS))
         self.stopped.wait(rng.uniform(0.05, self.shape.pause_s))
 
 

@@ -88,3 +88,8 @@ def disagreements(pairs):
     for key, value in pairs:
         values[key].add(value)
     return [f"{key} was given as {sorted(seen)}" for key, seen in values.items() if len(seen) > 1]
+
+
+def unanswered(workers, events):
+    """Those that have had no push done or refused."""
+    return sorted(set(workers) - {e["who"] for e in events if e["kind"] == "push" and e["outcome"] != "unknown"})

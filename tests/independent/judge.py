@@ -5,7 +5,7 @@ from collections import Counter
 import numpy as np
 
 from tests.independent import decisions, oracle, rounding
-from tests.independent.evidence import MIN_SITES, RECOVERY_S, Evidence, disagreements
+from tests.independent.evidence import MIN_SITES, RECOVERY_S, Evidence, disagreements, unanswered
 from tests.independent.tensors import FIXED
 
 CLOSES = ("close", "conditional", "rollback")
@@ -107,7 +107,8 @@ def quorum(seen):
         tried += len(fresh)
         acknowledged = [e for e in seen.done("push") if e["examples"] in fresh and e["ended"] < end]
         faults += [f"{fault['name']}: acknowledged {e['receipt']}" for e in acknowledged]
-        asked = [e["round"] for e in seen.events if e["kind"] in CLOSES and e["began"] < start and not e.get("false")]
+        closes = [e for e in seen.events if e["kind"] in CLOSES and e["outcome"] != "refused" and not e.get("false")]
+        asked = [e["round"] for e in closes if e["began"] < start]
         for round in {e["round"] for e in seen.calls("approve")}:
             if start < min(e["began"] for e in seen.calls("approve", round=round)) < end:
                 tried += 1
@@ -142,14 +143,30 @@ def whole_start(seen):
     return faults, len(errors), f"distinct pulls, worst {max(errors, default=0):.2f}"
 
 
+def _was_too_late(seen, push):
+    """Whether the round can have been closed by then, or can have had another upload of that site."""
+    upload = seen.uploads[push["examples"]]
+    round = upload["round"]
+    receipts = seen.counted.get(round, []) + seen.dropped.get(round, [])
+    accepted = seen.sent(r for r in receipts if r["examples"] in seen.uploads)
+    if push["code"] == "round_closed":
+        closes = (e for kind in CLOSES for e in seen.calls(kind, round=round) if e["outcome"] != "refused")
+        is_final = all(other["began"] < push["ended"] for other in accepted)
+        return is_final and any(e["began"] < push["ended"] for e in closes)
+    rivals = accepted if round in seen.counted else seen.done("trained", round=round)
+    return push["code"] == "duplicate" and any(
+        other["site"] == upload["site"] and other is not upload and other["began"] < push["ended"] for other in rivals
+    )
+
+
 def guarded(seen):
     """Bad uploads are never accepted, and good ones are refused only as late, as duplicate or by an admin's rule"""
     bad = {key: e["flaw"] for key, e in seen.uploads.items() if e["flaw"]}
     taken = {e["examples"] for e in seen.done("push")} | set(seen.counts)
     faults = [f"accepted upload {key}: {flaw}" for key, flaw in bad.items() if key in taken]
     for push in seen.pushes:
-        usual = push["examples"] in bad or push.get("code") in ("round_closed", "duplicate")
-        if push["outcome"] == "refused" and not usual and not decisions.explains(seen, push):
+        is_good = push["outcome"] == "refused" and push["examples"] not in bad
+        if is_good and not _was_too_late(seen, push) and not decisions.explains(seen, push):
             faults.append(f"{push['who']} was refused: {push['error']}")
     return faults, len(bad), f"bad uploads {dict(Counter(bad.values()))}"
 
@@ -165,6 +182,9 @@ def honest_errors(seen):
 def live(seen):
     """7 Rounds go on around one failure, and within 90 s of each healing, however many nodes were away"""
     faults = [e["why"] for e in seen.done("stuck")]
+    for at, event in enumerate(seen.events):
+        if event["kind"] == "roll call":
+            faults += [f"{who} is shut out" for who in unanswered(event["workers"], seen.events[at:])]
     for fault in seen.done("fault"):
         if seen.newest_by(fault["ended"] + RECOVERY_S) < seen.newest_by(fault["ended"]) + 2:
             faults.append(f"no whole round after {fault['name']}")

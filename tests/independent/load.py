@@ -15,7 +15,7 @@ import numpy as np
 
 from exactmerge import Admin, ExactMergeError, Refused, Site
 from tests.independent import bystanders, sent, tensors
-from tests.independent.evidence import MIN_SITES, RECOVERY_S
+from tests.independent.evidence import MIN_SITES, RECOVERY_S, unanswered
 from tests.independent.line import Denied, Line, NoAnswer
 from tests.independent.spilling import Spill
 
@@ -113,12 +113,16 @@ class Load:
             job(*arguments)
 
     def finish(self):
-        """Let two more rounds pass, count what is still open, wait for the repairs, and save the record."""
+        """Let each site push and two more rounds pass, count what is open, wait for repairs, and save the record."""
         goal = self.newest + 2
 
         def patience(seconds):  # A run that is stuck has failed, and waiting would only delay the verdict.
             return 0 if any(e["kind"] == "stuck" for e in self.events) else seconds
 
+        workers = [f"worker-{number}" for number in range(self.sites)]
+        self.note("roll call", workers=workers)
+        since = len(self.events)
+        self.until(lambda: not unanswered(workers, self.events[since:]), patience(RECOVERY_S))
         if not self.until(lambda: self.examined >= goal, patience(RECOVERY_S)):
             self.stuck("the last rounds were not published")
         self.stopping.set()

@@ -140,6 +140,20 @@ def accept_a_bad_upload(events):
     find(events, "trained", examples=first_push(events)["examples"])["flaw"] = "nan"
 
 
+def refuse_a_good_upload(events, code, after_s):
+    upload = {**find(events, "trained", examples=first_push(events)["examples"]), "site": "newcomer", "examples": 1}
+    refusal = {"outcome": "refused", "code": code, "error": "", "ended": upload["began"] + after_s}
+    events += [upload, {**first_push(events), "examples": 1, **refusal}]
+
+
+def call_an_open_round_closed(events):
+    refuse_a_good_upload(events, "round_closed", 0)
+
+
+def call_a_first_upload_a_duplicate(events):
+    refuse_a_good_upload(events, "duplicate", 1e6)
+
+
 def refuse_a_pull(events):
     events.append({**find(events, "pull"), "outcome": "refused", "code": "not_found", "error": "", "crashed": False})
 
@@ -150,6 +164,11 @@ def never_recover(events):
 
 def stall_around_one_failure(events):
     events.append(fault(0, 1e-6, tolerated=True))
+
+
+def shut_a_site_out(events):
+    for push in (e for e in events if e["kind"] == "push" and e["who"] == "worker-3"):
+        push["outcome"] = "unknown"
 
 
 def damage_a_copy(events):
@@ -168,9 +187,9 @@ CORRUPTIONS = {
     judge.identical: [serve_other_bytes, hold_other_bytes],
     judge.whole_start: [pull_one_old_matrix],
     judge.repaired: [damage_a_copy],
-    judge.guarded: [accept_a_bad_upload],
+    judge.guarded: [accept_a_bad_upload, call_an_open_round_closed, call_a_first_upload_a_duplicate],
     judge.honest_errors: [refuse_a_pull],
-    judge.live: [never_recover, stall_around_one_failure],
+    judge.live: [never_recover, stall_around_one_failure, shut_a_site_out],
 }
 
 

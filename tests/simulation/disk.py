@@ -37,6 +37,8 @@ class OpenFile(File):
 
     def read(self, offset: int, size: int) -> bytes:
         inode = self._inode
+        while self._disk.hangs_reads:
+            self._disk.world.sleep(1.0)
         fail_with(self._disk.read_error or inode.error)
         data = bytes(memoryview(inode.data)[offset : offset + size])
         modelled_bytes = len(data) * inode.modelled_bytes / max(1, len(inode.data)) if offset else len(data)
@@ -75,7 +77,7 @@ class Disk(Files):
         self.machine, self.world, self.lane = machine, machine.world, Lane()
         self.random = self.world.random_for(f"disk of {machine.name}")
         self.folders: dict[Path, dict[str, Inode]] = {}
-        self.is_full = self.is_hung = False
+        self.is_full = self.is_hung = self.hangs_reads = False
         self.read_error = self.write_error = 0  # an errno
         self._synced_names: dict[Path, dict[str, Inode]] = {}
 

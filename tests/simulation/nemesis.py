@@ -4,6 +4,7 @@ They stay within what the promises assume. Any number of processes and links may
 lose power, but only one node's disk loses synced data until the cluster has repaired it.
 """
 
+import errno
 import random
 import time
 from collections import Counter
@@ -13,7 +14,6 @@ from functools import partial
 
 from tests.faults.cluster import is_whole_pack
 from tests.faults.launcher import STEPS
-from tests.faults.record import Outage
 from tests.faults.stewards import FAIR_REFUSALS, Steward
 from tests.faults.workload import Workload
 from tests.simulation.cluster import DATA, Cluster, Server
@@ -49,6 +49,9 @@ class Nemesis:
         self.harmed = self.harmed or self.rng.choice(self.nodes)
         self._harmed_blobs.update(self.harmed.disk.folders.get(BLOBS, ()))
         return self.harmed
+
+    def suspect_every_blob(self) -> None:
+        self._harmed_blobs.update(map(str, self.ledger.view().blobs))
 
     def repaired(self) -> bool:
         """Judged from the disks, for the blobs that the ledger still names."""
@@ -86,12 +89,6 @@ class Nemesis:
         for node in nodes:
             if not self._held_down[node]:
                 node.start()
-
-    @contextmanager
-    def outage(self) -> Iterator[None]:
-        start = time.monotonic()
-        yield
-        self.record.outages.append(Outage(start, time.monotonic()))
 
     def cut(self, left: list[Machine], right: list[Machine], both_ways: bool = True) -> Fault:
         pairs = [(one, other) for one in left for other in right]
@@ -215,7 +212,10 @@ class Nemesis:
         node.slow_down()
 
     def lose_storage_quorum(self) -> Fault:
-        with self.down(nodes := self.rng.sample(self.nodes, len(self.nodes) - 1), loses_power=False), self.outage():
+        with (
+            self.down(nodes := self.rng.sample(self.nodes, len(self.nodes) - 1), loses_power=False),
+            self.record.outage(),
+        ):
             yield names(nodes)
 
     def skew_clock(self) -> Fault:
@@ -229,7 +229,7 @@ class Nemesis:
 
     def lose_ledger_quorum(self) -> Fault:
         self.ledger.lose_quorum()
-        with self.outage():
+        with self.record.outage():
             yield ""
         self.ledger.regain_quorum()
 
@@ -307,15 +307,25 @@ class Nemesis:
             file.data[self.rng.randrange(len(file.data))] ^= 1 << self.rng.randrange(8)
         yield f"{len(files)} blobs of {node.name}" if files else None
 
-    def _fill(self, nodes: list[Server]) -> Fault:
+    def _ail(self, nodes: list[Server], **ailments: int) -> Fault:
+        """These pass, and lose nothing. So any number of disks may have them."""
         for node in nodes:
-            node.disk.is_full = True
-        yield names(nodes)
+            vars(node.disk).update(ailments)
+        yield f"{names(nodes)}: {ailments}"
         for node in nodes:
-            node.disk.is_full = False
+            vars(node.disk).update(dict.fromkeys(ailments, 0))
 
     def fill_disk(self) -> Fault:
-        return self._fill(self.some(self.nodes))
+        return self._ail(self.some(self.nodes), is_full=True)
+
+    def fail_reads(self) -> Fault:
+        return self._ail(self.rng.choice([self.nodes, self.some(self.nodes)]), read_error=errno.EIO)
+
+    def fail_writes(self) -> Fault:
+        return self._ail(self.some(self.nodes), write_error=self.rng.choice([errno.EIO, errno.EROFS]))
+
+    def hang_disk(self) -> Fault:
+        return self._ail(self.some(self.nodes), is_hung=True, hangs_reads=self.rng.random() < 0.5)
 
     def tolerable(self) -> dict[str, Callable[[], Fault]]:
         """Faults that rounds must go on under, however long they last."""
@@ -328,7 +338,10 @@ class Nemesis:
             "a node cut off from the ledger": lambda: self.cut(here, [self.ledger.machine]),
             "a node cut off from its peers": lambda: self.cut(here, others),
             "a node that its peers do not hear": lambda: self.cut(here, others, both_ways=False),
-            "a node with a full disk": lambda: self._fill([node]),
+            "a node with a full disk": lambda: self._ail([node], is_full=True),
+            "a node whose disk hangs": lambda: self._ail([node], is_hung=True, hangs_reads=True),
+            "a node whose disk cannot be read": lambda: self._ail([node], read_error=errno.EIO),
+            "a node whose disk cannot be written": lambda: self._ail([node], write_error=errno.EROFS),
             "a slow node": self.slow_node,
         }
 
@@ -365,5 +378,8 @@ FAULTS = {
         Nemesis.empty_running_disk,
         Nemesis.flip_bits,
         Nemesis.fill_disk,
+        Nemesis.fail_reads,
+        Nemesis.fail_writes,
+        Nemesis.hang_disk,
     )
 }

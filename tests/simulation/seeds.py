@@ -110,21 +110,25 @@ def combined(
         nemesis = Nemesis(cluster, load, rng)
         load.until(lambda: load.newest, rng.uniform(0, 4))
         nemesis.remember_disks()
+        load.record.calm_until = time.monotonic()
         if rng.random() < (0.3 if is_large else 0.1):
             kind, fault = rng.choice(list(nemesis.tolerable().items()))
             with contextmanager(fault)() as detail:
                 say(f"{kind}: {detail}")
-                load.expect_round()
+                load.expect_round(every_site=True)
             injected[kind] += 1
         for _ in range(rng.choice([1, 1, 1, 2])):
             time.sleep(rng.uniform(0, 2))
             load.closing = rng.random() < 0.6  # What a frozen node holds matters most while its round stays open.
             drawn = [*rng.sample(list(FAULTS), rng.randint(2, 4)), *["lose_many_nodes"] * is_large]
-            injected.update(episode(nemesis, faults or drawn, rng))
+            with load.record.storm():
+                injected.update(episode(nemesis, faults or drawn, rng))
         time.sleep(rng.uniform(0, 2))
         load.closing = True
         load.finish(rounds=2)
+    nemesis.suspect_every_blob()
     is_repaired = wait_until(nemesis.repaired, DEADLINE_S, 1.0)
+    load.read_kept_versions()  # only now, since a read has a bad copy repaired
     outcome = judge(cluster, load, injected)
     if not is_repaired:
         outcome.violations.append(Violation("copies lost", f"{nemesis.unrepaired()[:5]} are still short of copies"))

@@ -5,10 +5,12 @@ import logging
 import math
 import os
 import random
+import shutil
 import socket
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import aiohttp
 from aiohttp.http_writer import StreamWriter
@@ -65,6 +67,7 @@ def substitute(world: World, network: Network) -> None:
     ThreadPoolExecutor.map = Threads.map = staticmethod(map)
     blas.threadpool_limits = lambda *_: contextlib.nullcontext()  # It has one thread already.
     os.fsync = lambda _: None
+    shutil.disk_usage = lambda _: SimpleNamespace(free=1 << 40)
 
     usage = Services.usage  # The real memory would set the length of an answer, and so its time.
     Services.usage = lambda self: replace(usage(self), memory_bytes=0, peak_memory_bytes=0, idle_s=0, stolen_s=0)

@@ -35,6 +35,12 @@ def test_a_seed_gives_the_same_history_again_and_another_seed_does_not():
         ("forget_refusals", "refused but counted", ["freeze_under_an_upload"], ["legislator"]),
         ("replay_late_changes", "change out of its time", ["freeze_under_a_change"], ["legislator"]),
         ("publish_held_versions", "held but seen", [], ["reviewer", "excluder"]),
+        ("quorum_of_the_living", "published without a quorum", ["lose_storage_quorum"], ["undoer"]),
+        ("call_an_open_round_closed", "unfair refusal", [], []),
+        ("call_a_first_upload_a_duplicate", "unfair refusal", [], []),
+        ("shut_a_site_out", "shut out", [], []),
+        ("see_an_obstacle_in_a_full_round", "false obstacle", [], []),
+        ("back_up_no_uploads", "backup gave up", ["skew_clock"], ["archivist"]),
     ],
 )
 def test_a_planted_bug_breaks_the_rule_that_it_should(bug, rule, faults, admins):

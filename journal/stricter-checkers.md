@@ -1,0 +1,38 @@
+# What the checkers excused
+
+The checkers passed 0.5.0 with about 170 bugs in it. A reading of their history listed what they took on trust. These rules close the gaps
+that could hide a broken promise. No rule was loosened. Each new one has a spoilt record in `tests/faults/test_checker.py`, or a corruption
+in `tests/independent/test_judge.py`, and most have a bug that `tests/simulation/test_seeds.py` plants in the nodes.
+
+| They excused | Now |
+|---|---|
+| A listed blob with no copy, as collected | It is unrepaired. At the end every listed blob needs three whole copies, harmed or not, and every file of every kept version is read. |
+| Any `round_closed` | The round must have been closable: no upload made later is in its receipts, no later status calls it open, and, without a policy that closes rounds, somebody had asked. |
+| Any `duplicate` | Another upload of the site, made before the refusal, is in the round's receipts. |
+| `set_aside` or a dropped upload after any try at an exclusion or a discard | The version must show it. |
+| Any obstacle, after which the workload discards the round | Some set between the acknowledged and the accepted uploads must have it. |
+| `forgotten` at any time | The version that expires the start must have been possible by then. |
+| A site that never gets through | Each needs a new upload acknowledged at the end, and under each lasting fault. The independent check asks for a definite answer. |
+| `Unavailable` with no fault in force | Not before a seed's first fault. Only in the simulator, since a busy machine is a fault too. |
+| A publish without a quorum | No version may be seen in an outage if its close, rollback or approval began in it. |
+| A backup's own `lost` and `dropped` | An admin must have set the upload aside, or several machines must have been failing since it was made. |
+
+## Options that were dropped
+
+- Judging a publish by the simulated ledger's own time of commit. A node may rightly finish a publish whose blobs had their copies before the others
+  died, and a frozen node may do so much later. So the rule goes by when the version's last cause began.
+- Asking for each site's receipt in the usual rounds. A close takes 2 to 6 of 7 sites, so on a busy machine one site could miss all rounds of 90 s by chance.
+  The closer leaves a round open for up to 10 s for the sites that are still awaited.
+- Reading the kept versions before the count of copies. A read has a bad copy repaired, and would hide a scrub that does not.
+
+## New faults
+
+Reads that fail for a while, on any number of disks, and hung disks, in both harnesses; writes that fail for a while, in the simulator; each of them as a
+lasting fault of one node; an approval at the last node; and five second faults during a member's rejoin. A longer deck changes what each seed draws.
+
+## Still excused
+
+- Admins' changes that no episode let through are made up under an easy fault, and a fault that another forestalls need only act when alone.
+- The merger that is killed after 100 of 224 matrices runs without heirs.
+- With rounded uploads the independent oracle goes on from the export, and growth is judged only by the run of 500 rounds.
+- On real processes, a disk hangs or fails in the node's own calls, not in its worker processes or in the kernel. No schedule fills or hangs a member's disk.
