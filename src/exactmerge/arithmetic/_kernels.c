@@ -418,8 +418,10 @@ PyMODINIT_FUNC PyInit__kernels(void) {
     available_count = 0;
     available[available_count++] = &kernels_portable;
 #ifdef __x86_64__
-    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) available[available_count++] = &kernels_avx2;
-    if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl"))
+    const int has_avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma");
+    if (has_avx2) available[available_count++] = &kernels_avx2;
+    if (has_avx2 && __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512bw") &&
+        __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl"))
         available[available_count++] = &kernels_avx512;
 #endif
     kernels = available[available_count - 1];

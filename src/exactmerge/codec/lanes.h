@@ -179,8 +179,10 @@ static void choose_lanes(int most) {
             if (mask >> lane & 1)
                 givers[mask][8 - __builtin_popcount(mask) + taken] = lane, takers[mask][lane] = taken++;
     push_tile = push_portably, pop_tile = pop_portably;
+    if (!__builtin_cpu_supports("popcnt")) return;
     if (most >= 8 && __builtin_cpu_supports("avx2")) push_tile = push_by_8, pop_tile = pop_by_8;
-    if (most >= 16 && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl"))
+    if (most >= 16 && __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512bw") &&
+        __builtin_cpu_supports("avx512vl"))
         push_tile = push_by_16, pop_tile = pop_by_16;
 }
 #else

@@ -4,6 +4,8 @@ from collections.abc import Container
 
 from exactmerge.flow.constants import RETURN_S, REWORD_S
 
+MOST_CHARACTERS = 400  # A heartbeat carries the cause, and must never be too large for the ledger.
+
 
 class Troubles:
     """By round. A trouble is told once it has outlasted a failover, and for as long as its round is closed."""
@@ -14,7 +16,7 @@ class Troubles:
 
     def note(self, now: float, round: str, cause: str) -> None:
         if now >= self._quiet_until.setdefault(round, now + RETURN_S):
-            self._quiet_until[round], self._told[round] = now + REWORD_S, cause
+            self._quiet_until[round], self._told[round] = now + REWORD_S, cause[:MOST_CHARACTERS]
 
     def told(self, closed: Container[str]) -> dict[str, str]:
         """Forgets those of all other rounds."""
