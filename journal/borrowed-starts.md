@@ -31,11 +31,34 @@ The cosine is the median over an adapter's matrices. CorDA and Astra were not ru
 
 No single matrix of a right adapter was above 0.31.
 
+## After long training
+
+Training turns the product away from its source, but it only adds to each component. So component i still leans to the source's i-th singular vectors,
+or for OLoRA to its i-th of a QR decomposition, in both factors. The leaning is the product of those two cosines, less the mean of the other components' for the same
+vectors. Right training may learn a source, but has no reason to learn it in order, so the signs are random. An adapter is refused if the sum over about 48 components
+is 4.5 times their norm. That takes 21 components at least.
+
+A decomposition is dear. It is made only of the smallest matrices, with a side of at most 1,024, and only if the product leans to that source by 3 deviations. For the base
+it must also have a cosine of 0.2, which spares a converted adapter, whose first half is in order too.
+
+A random Llama of width 128 and three layers of MiniLM were trained at 2e-3 for 60 steps and at 1e-2 for 20 and 60. One kind of right training does nothing but repair the quantized model.
+
+| Refused before, and now | Rank 1 | Ranks 4 and 16 |
+|---|---|---|
+| WRONG: LoftQ | 2, **2** of 6 | 2, **12** of 12 |
+| WRONG: PiSSA | 3, **3** of 6 | 12, **12** of 12 |
+| WRONG: OLoRA | 3, **3** of 6 | 9, **12** of 12 |
+| Right: the default start, MiCA, QLoRA, QLoRA that repairs | 0, **0** of 24 | 0, **0** of 48 |
+| Right: PiSSA and OLoRA, converted | 0, **0** of 12 | 0, **0** of 24 |
+
+Over nine matrices, right adapters reached 2.1 times the norm, and wrong ones of rank 4 had 5.4 to 6, which is the most possible. On matrices of 1,024 by 4,096, LoftQ at rank 16
+was found under noise of 0.03 an entry, also with double quantization. A right push took 0.9 s of CPU for 0.6, and one that is decomposed took 3 to 4 s.
+
 ## What was tried or weighed
 
 - A threshold of 0.5, with 5 / sqrt(columns), refused no right adapter either, and fewer wrong ones at a rate of 2e-3.
 - `<P, W> = |P|^2` holds for PiSSA, but OLoRA's product is the scale times that, and it says nothing of LoftQ. Not run.
 - The fear that QLoRA learns the rounding, and so looks like LoftQ, was wrong: its cosine with E stayed at 0.03 or less in 600 steps.
 - A lower threshold cannot catch the rest. Long right training reaches 0.14 along the base, and a single matrix of a right adapter reaches 0.2 along
-  E, which is where LoftQ ends up after hard training. Training turns B, and nothing in the folder keeps the first one.
+  E, which is where LoftQ ends up after hard training.
 - LoRA-GA starts from a gradient on the site's records, which cannot be worked out again. Only its flag shows it.

@@ -117,6 +117,12 @@ These figures leave out the row of 15% more.
 than in 0.5.0: those resumed for 10% more gain up to 1.2%, and a step added to 60 gains 1.5%. It spares 4 right ones, and passes 21 of the 64 that
 were resumed for 15% more, which are refused without it and which 0.5.0 passed too. It was dropped: a refusal can be overridden, and a wrong merge cannot be seen.
 
+## Eight signs
+
+An adapter of 8 components, resumed from the version before, has the very bytes of a right one whose trainer negated those components. So the threshold only
+trades one error for the other. In 3,000 trials each, a bound of 4% on the chance, for 1%, refused 99% of such checkpoints where none is now. It also refused 0.2%, 0.5% and 0.6%
+of right adapters of 8, 14 and 28 components that were negated at random, against 0, 0.07% and 0.13%. The bound stays.
+
 ## Still open
 
 - At rank 0 without a Learner: a checkpoint whose further steps move B by under 0.15%, or by 3% to 15%. One that is [older than the site's last upload](bugs/older-checkpoint-at-rank-0.md) needs the workspace to show it.

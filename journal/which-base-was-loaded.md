@@ -1,7 +1,7 @@
 # Which base was loaded
 
 The adapter's stamp shows which adapter a trainer loaded. Of the base, PEFT saves only the path that it was given, in
-`README.md`, and the manual's `work/base` is the same for every version. Only the last option was built.
+`README.md`, and the manual's `work/base` is the same for every version. Only access times were built.
 
 | Option | Why not |
 |---|---|
@@ -28,4 +28,26 @@ right. It does not: the head's rounding goes into the base. On a matrix of 96 by
 0.3% of the norm, a tenth of what it had taught. A stale copy of the folder was already refused for that, and now this is too.
 
 A wrong refusal needs a trainer whose reads are not noted, and another reader of an earlier base whose reads are.
- `--assume-start` overrides it.
+`--assume-start` overrides it, and the workspace then forgets the earlier reads.
+
+## Looking again for better evidence
+
+**Something that travels with the model.** A mark was put under seven keys of `config.json`, in the generation config, in the weights' metadata and in the base's
+card. With transformers 5.27 and PEFT 0.22, none reached any file that PEFT saved. One way does work: an `attribute_map` in `config.json` can send the loaded path to
+another attribute, so that `_name_or_path` keeps our mark and the card shows it. It lost for two reasons. It replaces the class's own map, which 234 of 849 configs have:
+Llama loaded, and GPT-2 and BLOOM raised AttributeError. And any mark outside the weights refuses a trainer that keeps its model and loads each new base's weights into it,
+which is right. A mark inside the weights is never saved.
+
+**The page cache.** The pull would drop 2 MiB of the base from the cache, and a push would ask `cachestat` whether they have come back, with the next 2 MiB as a control.
+That needs no access times. On ext4 under Linux 7.3:
+
+| Since the pull | Pages cached, of 512 | In the control | Verdict |
+|---|---|---|---|
+| Nothing read it | 0 | 512 | Unread |
+| It was read | 512 | 512 | Read |
+| It was read, and then dropped from the cache | 0 | 0 | Unknown |
+| It was read with `O_DIRECT` | 0 | 512 | Unread, wrongly |
+| Nothing read it, on tmpfs | 512 | | Read, wrongly |
+
+So it moves the wrong refusal to `noatime`, where there is none today: one backup on the host would bar a trainer that reads directly or from another machine. It is as blind
+as access times once something else has read the base, and needs Linux 6.5. It was not built.

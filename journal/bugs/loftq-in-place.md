@@ -14,5 +14,8 @@ See [borrowed-starts.md](../borrowed-starts.md).
 
 **Cost.** As for [PiSSA](unconverted-pissa-accepted.md).
 
-**Still open.** Training that outweighs the correction hides it: `test_loftq_is_refused_after_training_that_outweighs_it` is expected to
-fail.
+Training that outweighs the correction hid it at first. It now shows in [the order of the components](../borrowed-starts.md#after-long-training):
+`test_loftq_is_refused_after_training_that_outweighs_it`.
+
+**Still open.** After such training, an adapter with under 21 components on small enough matrices.
+`test_a_borrowed_start_of_few_components_is_refused_after_training_that_outweighs_it` is expected to fail.

@@ -8,9 +8,12 @@ later round's push needed `--assume-start`.
 **Cause:** The files then look as they do when a trainer keeps that first base in memory, which must be refused in every later
 round.
 
-**Fix:** Open. The refusal now names the mount. Counting only a read of the base just before would let the stale trainer through
-from its third round, so that was not done. Forgetting the read once a push has been vouched for is left to try. A new workspace
-also ends it.
+**Fix:** Once the site has vouched for a base that shows no read, the workspace forgets the earlier reads. So one push needs the option, and
+no script need carry it for good, which would switch off the other checks too. Counting only a read of the base just before would let the stale
+trainer through from its third round. [Which base was loaded](../which-base-was-loaded.md) has two other kinds of evidence that were tried.
 
-**Test:** `tests/client/test_loaded_base.py::test_one_read_on_the_host_does_not_bar_a_trainer_whose_reads_are_not_noted`, expected
-to fail
+**Test:** `tests/client/test_loaded_base.py`: `test_a_trainer_whose_reads_are_not_noted_vouches_once_after_a_read_on_the_host`, and the one after it.
+
+**Cost:** A site that vouches wrongly for such a base is not asked again until something reads a later one.
+
+**Still open:** The first refusal. `test_one_read_on_the_host_does_not_bar_a_trainer_whose_reads_are_not_noted` is expected to fail.

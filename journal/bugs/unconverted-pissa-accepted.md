@@ -20,4 +20,4 @@ folder and then converted. Its second half is minus what PiSSA took out, so the 
 **Cost.** A push at rank 0 reads two or three small matrices of the base. With curl the node does, so that push needs those pieces to be
 readable.
 
-**Still open.** LoRA-GA with the flag reset, and a start that training has outweighed.
+**Still open.** LoRA-GA with the flag reset, and a start that training has outweighed if [too few components](../borrowed-starts.md#after-long-training) can be judged.

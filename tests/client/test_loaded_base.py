@@ -101,6 +101,25 @@ def test_weights_that_were_removed_to_make_room_may_have_been_loaded(federation,
     assert site.push(trained, examples=1).round == 2
 
 
+def test_a_trainer_whose_reads_are_not_noted_vouches_once_after_a_read_on_the_host(federation):
+    site = federation.site()
+    weights(site.pull(rank=0).base)
+    for vouched in (True, False, False):
+        federation.advance()
+        assert site.push(trained_through_the_path(federation, site.pull(rank=0)), examples=1, assume_start=vouched)
+
+
+def test_vouching_for_a_base_that_was_read_does_not_excuse_keeping_it(federation):
+    site = federation.site()
+    for vouched in (False, True):
+        federation.advance()
+        weights((start := site.pull(rank=0)).base)
+        site.push(trained_through_the_path(federation, start), examples=1, assume_start=vouched)
+    federation.close()
+    with pytest.raises(Refused, match="earlier base"):
+        site.push(trained_through_the_path(federation, site.pull(rank=0)), examples=1)
+
+
 @pytest.mark.xfail(strict=True, raises=Refused, reason="it looks like a trainer that keeps the first base in memory")
 def test_one_read_on_the_host_does_not_bar_a_trainer_whose_reads_are_not_noted(federation):
     site = federation.site()

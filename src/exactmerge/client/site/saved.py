@@ -20,10 +20,13 @@ def check_saved_model(
     for folder in dict.fromkeys([adapter, folder_of_save(adapter)]):
         check_tokenizer(folder, space.base)
         check_saved_config(folder, space.base)
+    if space.base_was_never_loaded(stamp):
+        if vouched:
+            space.forget_reads()
+        else:
+            check_not_loaded_from(adapter, space.base)
     if vouched:
         return
-    if space.base_was_never_loaded(stamp):
-        check_not_loaded_from(adapter, space.base)
     manifest, start = version.published.manifest, (stamp.version, stamp.rank)
     times = (pull.at_ns for pull in space.history(manifest.origin).pulls if (pull.version, pull.rank) == start)
     folded = functools.partial(version.folded, stamp=stamp)

@@ -119,6 +119,13 @@ class Workspace:
         record = self._record()
         return bool(record and record.stamp == stamp and record.reads.show_unloaded(self._current))
 
+    def forget_reads(self) -> None:
+        """The site says that its trainer loaded a base which shows no read, so the earlier reads were another's."""
+        start = self._current.resolve()  # A pull may replace it meanwhile.
+        if record := files.read_document(start / RECORD, StartRecord):
+            with contextlib.suppress(FileNotFoundError):
+                files.write_whole(start / RECORD, [encode(replace(record, reads=Reads(record.reads.base)))])
+
     def _record(self) -> StartRecord | None:
         return files.read_document(self._current / RECORD, StartRecord)
 
