@@ -114,6 +114,8 @@ def test_data_that_cannot_be_read_is_neither_missing_nor_damaged(tmp_path, monke
     (data.live / "member/snap/1.snap").touch()
     monkeypatch.setattr(Path, call, failing)
     assert "bad sector" in LogReader(data.live).read().read_error and "bad sector" in data.hindrance()
+    with pytest.raises(OSError, match="bad sector"):  # A recovery would otherwise check its result against no log.
+        member_log.read_log(data.live)
 
 
 @pytest.mark.parametrize("seed", range(10))

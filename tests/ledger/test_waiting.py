@@ -79,7 +79,7 @@ def test_a_member_whose_log_cannot_be_read_keeps_its_vote(scene):
     scene.write(1, 2)
     (failing := scene.folder / "failing").touch()
     scene.start(0, program=("-c", UNREADABLE, str(failing)))
-    eventually(lambda: scene.said(0, "cannot be read") or scene.said(0, "rejoin:"))
+    eventually(lambda: scene.said(0, "if that lasts") or scene.said(0, "rejoin:"))
     scene.kill(1)
     failing.unlink()
     scene.write(0, 2)
@@ -214,6 +214,20 @@ def test_a_recovery_from_such_a_database_is_refused(scene):
     scene.start(2, options=["--recover"])
     eventually(lambda: not scene.supervisor(2))
     assert scene.said(2, "does not follow its log") and not (scene.data(2) / "set-aside").exists()
+
+
+def test_a_recovery_from_a_log_with_a_blank_sector_in_its_middle_is_refused(scene):
+    """It looks torn there, and the writes after that were acknowledged."""
+    scene.write(size=2000)
+    scene.write()
+    stop_cleanly(scene, 2)
+    scene.kill(0, 1)
+    with max(scene.data(2).glob("etcd/member/wal/*.wal")).open("r+b") as log:
+        log.seek(log.read().index(b"/exactmerge/k21") // 512 * 512)
+        log.write(bytes(1024))
+    scene.start(2, options=["--recover"])
+    eventually(lambda: not scene.supervisor(2) or scene.serves(2))
+    assert scene.said(2, "which is unchanged")
 
 
 # As a release of etcd would, that does not read the mark which a recovery appends.

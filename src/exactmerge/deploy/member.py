@@ -208,7 +208,8 @@ class _Supervisor:
                 Start.WAIT, f"another machine answers at {config.seat.supervisor_url}, so this was replaced"
             )
         if error := survey.own.log.read_error:
-            return Decision(Start.WAIT, f"its log cannot be read ({error}); if that lasts, move its data folder away")
+            advice = "if that lasts, move its data folder away" if quorum else "it may have writes that no other has"
+            return Decision(Start.WAIT, f"its log cannot be read ({error}); {advice}")
         if self._recover:
             return self._recovery(survey, quorum)
         # Its settings may have been rolled back with its log. Hearing nobody proves nothing, but no more can be done.

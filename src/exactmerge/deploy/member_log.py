@@ -139,7 +139,10 @@ class LogReader:
 
 
 def read_log(data: Path) -> Log:
-    return LogReader(data).read()
+    """Raises OSError if it cannot be read."""
+    if (log := LogReader(data).read()).read_error:
+        raise OSError(log.read_error)
+    return log
 
 
 def _telling(records: Sequence[bytes]) -> list[bytes]:

@@ -42,6 +42,7 @@ async def recover(config: MemberConfig, data: Data) -> None:
     try:
         data.scratch.mkdir(mode=0o700)
         await asyncio.to_thread(shutil.copytree, data.live, copy := data.scratch / "copy")
+        partings = partings_after_recovery(await asyncio.to_thread(read_log, copy), data.partings())
         await asyncio.to_thread(commit_all, copy)
         (_, last), end = read_log(copy).position, end_of_log(copy)
         await _save_snapshot(config, data.scratch)
@@ -61,7 +62,7 @@ async def recover(config: MemberConfig, data: Data) -> None:
     except (ExactMergeError, OSError) as error:
         data.settle()
         raise ExactMergeError(f"cannot recover from {data.live}, which is unchanged: {error}") from error
-    data.replace_with(data.scratch / "rebuilt", partings_after_recovery(read_log(data.live), data.partings()))
+    data.replace_with(data.scratch / "rebuilt", partings)
 
 
 async def _save_snapshot(config: MemberConfig, scratch: Path) -> None:
