@@ -31,6 +31,13 @@ Once most seats hold the recovered ledger, the old one can never elect again, so
 the recovery rejoin by itself. Blank seats count towards that only while the recovered ledger is serving. Otherwise a recovery that was given up
 would win as soon as one of the live members lost its disk.
 
+## On real members
+
+A random run made 65 episodes with three or five members. One was recovered, sometimes from a log that lagged. Either ledger, both or neither then
+took a write, and they met while one or neither ran, after kills or reboots. No write left the members' live data. The 40 episodes in which nothing was at
+stake on one side healed by themselves. The other 25 healed once either side's data was moved away. In those both sides had writes, or the old
+members had one and came back beside a recovered ledger that was serving.
+
 ## Marks
 
 Each member copies the marks of the others of its ledger. At first only the recovered member had them, and they went with its disk.

@@ -213,7 +213,8 @@ def test_a_recovery_from_such_a_database_is_refused(scene):
     flip_applied_index(scene, 2)
     scene.start(2, options=["--recover"])
     eventually(lambda: not scene.supervisor(2))
-    assert scene.said(2, "does not follow its log") and not (scene.data(2) / "set-aside").exists()
+    assert scene.said(2, "does not follow its log") or scene.said(2, "is out of range")  # 3.5 stops by itself.
+    assert scene.said(2, "which is unchanged") and not (scene.data(2) / "set-aside").exists()
 
 
 def test_a_recovery_from_a_log_with_a_blank_sector_in_its_middle_is_refused(scene):
@@ -247,7 +248,9 @@ main()
 
 def test_a_recovery_that_would_lose_the_last_write_is_refused(scene):
     leader = scene.leader()
-    scene.kill(0, 1, 2)
+    scene.kill(*{0, 1, 2} - {leader})
+    scene.etcdctl(leader, "put", "any", "value")  # Later releases keep whatever has reached the database.
+    scene.kill(leader)
     scene.start(leader, program=("-c", UNMARKED), options=["--recover"])
     eventually(lambda: not scene.supervisor(leader))
     assert scene.said(leader, "did not keep the log's last write")
