@@ -54,8 +54,9 @@ fault that merely slows every round passes. The runs with one lasting fault were
 - The first 500-round plot showed the ledger growing in a straight line, from 18 to 62 kB. It was the admin log, which
   gains a line for each close by command and is cut at 10,000 lines. The plot now shows it apart.
 - A paused ledger member once died of SIGHUP. Nothing in the product sends that signal, and it fell within the seconds
-  in which the shell that had started the run exited. We did not prove the link. It has not come back, with that seed
-  or any other, since long runs have had a session of their own.
+  in which the shell that had started the run exited. That is enough: the exit orphans the run's process group, and the kernel
+  hangs up on an orphaned group that has a stopped process. A paused child died so in a small trial, and neither a running
+  one nor a paused one with its own session did. It has not come back since long runs have had a session of their own.
 - One of the last twelve seeds stopped in the harness itself: it rolled back a disk that another fault was keeping full,
   and its own copy ran out of room. The copy now lifts the limit first, and the seed was run again.
 - To make one node merge all 224 matrices, we tried draining the other two. The cluster rightly refuses a drain that

@@ -30,6 +30,10 @@ in `tests/independent/test_judge.py`, and most have a bug that `tests/simulation
 Reads that fail for a while, on any number of disks, and hung disks, in both harnesses; writes that fail for a while, in the simulator; each of them as a
 lasting fault of one node; an approval at the last node; and five second faults during a member's rejoin. A longer deck changes what each seed draws.
 
+## What they found
+
+No fault of the product, in 1,300 seeds of the simulator, the suite's schedules on real processes, and 20 second faults during a rejoin.
+
 ## Still excused
 
 - Admins' changes that no episode let through are made up under an easy fault, and a fault that another forestalls need only act when alone.
