@@ -83,6 +83,17 @@ def test_a_budget_from_before_they_had_ids_keeps_what_was_spent(tmp_path):
     assert opened.id
 
 
+def test_a_copy_from_before_budgets_had_ids_gives_no_round_back(tmp_path):
+    path = tmp_path / "privacy.json"
+    privacy.open_budget(path, GOAL, 500)
+    saved = json.dumps({name: value for name, value in json.loads(path.read_text()).items() if name != "id"})
+    path.write_text(saved)
+    privacy.charge(path, privacy.open_budget(path, GOAL, 500))
+    path.write_text(saved)
+    with pytest.raises(Refused, match="an old copy"):
+        privacy.open_budget(path, GOAL, 500)
+
+
 @pytest.mark.xfail(strict=True, reason="nothing remembers a round if all the site's disks go back and the cluster lies")
 def test_a_machine_that_is_put_back_gives_no_round_back_whatever_the_cluster_says(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(machine := tmp_path / "machine"))

@@ -22,6 +22,7 @@ from opacus.optimizers import DPOptimizer
 from exactmerge.client.files import disk_errors, locked, write_whole
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, decode, encode
+from exactmerge.formats.pack import digest
 from exactmerge.train import steps
 from exactmerge.train.group import Group
 from exactmerge.train.tokens import Piece
@@ -99,11 +100,12 @@ def open_budget(path: Path, goal: Goal, records: int, charged: int = 0, most_ste
                 f"{path} has a hard link, whose copy would not show what is spent; use a symbolic link or --budget"
             )
         old = decode(path.read_bytes(), Budget, f"the privacy budget in {path}")
+        # A file from before 0.6.0 is named by what all its copies share. Two that agree in it by chance count as one.
+        old = replace(old, id=old.id or digest(encode((old.records, old.count)))[:32])
         check_newest(path, old, charged)
-        name = old.id or secrets.token_hex(16)
         if old.goal == goal:
-            return _keep(path, replace(old, id=name))
-        known, count, rounds = old.records, old.count, old.rounds
+            return _keep(path, old)
+        known, count, rounds, name = old.records, old.count, old.rounds, old.id
     else:
         count = Release(math.sqrt(2 * math.log(1.25 / goal.delta)) / (COUNT_SHARE * goal.epsilon), 1.0, 1)
         known, rounds = max(1, round(random.SystemRandom().normalvariate(records, count.noise))), ()
