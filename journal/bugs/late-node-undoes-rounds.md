@@ -12,8 +12,13 @@ the same.
 **Fix:** Every acceptance leaves its line. A note that is ahead changes nothing once an upload has come after such a line, or once
 the ledger has an upload that the note's history cannot have had.
 
-Still open: if no node was started with the option, as the manual says to, and only sites that also took part in the lost rounds
-have uploaded, nothing marks the recovery. Comparing the members' incarnations with the note is left to try.
+That left the case where no node was started with the option, and only sites that also took part in the lost rounds had uploaded.
+A note now lists each node's last start. A later start in an older ledger is not of the noted history, so neither is an upload that
+follows it. The uploads' times would show more, but a wrong clock would then keep a model from resuming, and its files would be deleted.
 
-**Test:** `test_a_late_node_does_not_undo_what_nodes_that_lacked_nothing_have_done` in `tests/rounds/test_resuming.py`. The open
-case is the expected failure after it.
+Still open: the ledger keeps only each node's last start, so nothing shows if all those nodes were started again after the upload.
+Taking any unknown start for a recovery would cover that. It was not done: one node that boots by itself before step 5 would then cost
+a model every version since the copy.
+
+**Test:** `test_a_late_node_does_not_undo_what_nodes_that_lacked_nothing_have_done` in `tests/rounds/test_resuming.py`, and the four
+after it. The open case is the expected failure among them.

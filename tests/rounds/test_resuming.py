@@ -5,8 +5,9 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
-from exactmerge.rounds import admin, resuming, retention
+from exactmerge.rounds import admin, resuming, retention, tokens
 from exactmerge.rounds.facts import Cluster, Enrolment
+from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.witness import Witness
 from tests.rounds.toy import Toy
 
@@ -168,12 +169,97 @@ def test_a_late_node_does_not_undo_what_nodes_that_lacked_nothing_have_done(site
     assert toy.keys == before
 
 
-@pytest.mark.xfail(strict=True, reason="nothing marks the recovery, and the note no longer has that round")
-def test_a_late_node_does_not_undo_an_upload_where_no_node_had_accepted():
+def recovered_without_the_option():
+    """Nodes a and b have been down since the copy, so they lack nothing. Returns the note of node c, too."""
     toy = Toy(keep_versions=3)
-    copy = dict(toy.keys)
+    assert toy.commit(toy.accepting("y", "before"))
+    copy, revision = dict(toy.keys), toy.revision
     advance(toy, 12)
-    late, toy.keys = note(toy), copy
+    late, toy.keys, toy.revision = note(toy), copy, revision
+    toy.start("a")
+    toy.start("b")
+    return toy, late
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+def test_a_late_node_does_not_undo_an_upload_where_no_node_had_accepted(is_published):
+    toy, late = recovered_without_the_option()
     assert toy.commit(toy.accepting("x", "since"))
+    if is_published:
+        assert toy.commit(toy.closing())
+        toy.finish()
+    before = dict(toy.keys)
     accept(toy, late)
-    assert [receipt.upload for receipt in toy.model().accepted] == ["since"]
+    assert toy.keys == before
+
+
+def test_nodes_that_have_only_started_do_not_keep_a_model_from_resuming():
+    toy, late = recovered_without_the_option()
+    accept(toy, late)
+    assert toy.model().version == 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger keeps only each node's last start")
+def test_a_late_node_does_not_undo_an_upload_whose_nodes_have_all_started_again():
+    toy, late = recovered_without_the_option()
+    assert toy.commit(toy.accepting("x", "since"))
+    toy.start("a")
+    toy.start("b")
+    accept(toy, late)
+    assert toy.model().version == 0
+
+
+def test_a_start_that_only_the_wrong_copy_lacked_is_not_taken_for_a_recovery():
+    toy = Toy(keep_versions=3)
+    wrong = dict(toy.keys)
+    toy.start("a")
+    advance(toy, 1)
+    right = dict(toy.keys)
+    advance(toy, 8)
+    noted, toy.keys = note(toy), wrong
+    noted, toy.keys = accept(toy, noted), right
+    accept(toy, noted)
+    assert toy.model().version == 9
+
+
+def delete(toy):
+    if notes := tokens.before_deletion(toy.view(), "m", "m1"):
+        assert toy.commit(notes)
+    assert toy.commit(admin.delete_model(toy.view(), "m", "m1", 0))
+
+
+@pytest.mark.parametrize("copy_lacks", ["the token", "the site", "the model"])
+def test_a_restore_revives_no_token_whose_end_an_accepted_ledger_had_lost(copy_lacks):
+    toy = Toy()
+    copy = {key: toy.keys[key] for key in toy.keys if copy_lacks != "the model" or key.startswith(("cluster", "node"))}
+    assert toy.commit(admin.add_sites(toy.view(), "m", {"new": Enrolment("first")}, 0))
+    set_token(toy, "x", "second")
+    saved, site = toy.model().sites, "x" if copy_lacks == "the token" else "new"
+    set_token(toy, site, None)
+    noted, toy.keys = note(toy), copy
+    accept(toy, noted)
+    restored = tokens.after_restore(toy.view(), "m", "m1", saved, None)
+    assert [name for name in saved if not restored[name].token_hash] == [site]
+
+
+def test_a_revocation_that_only_a_later_restore_needs_outlives_an_accepted_ledger():
+    """The backup's token was not in the ledger when its site was revoked, as after a restore of an older backup."""
+    toy = Toy()
+    set_token(toy, "x", "second")
+    toy.commit(Transaction((), (tokens.given("m1", "x", "third"),)))
+    copy = dict(toy.keys)
+    set_token(toy, "x", None)
+    noted, toy.keys = note(toy), copy
+    accept(toy, noted)
+    assert tokens.after_restore(toy.view(), "m", "m1", {"x": Enrolment("third")}, None)["x"].token_hash is None
+
+
+def test_a_token_stays_dead_in_a_copy_from_before_its_model_was_deleted():
+    toy = Toy()
+    copy = dict(toy.keys)
+    set_token(toy, "x", None)
+    noted = note(toy)
+    delete(toy)
+    noted, toy.keys = note(toy, noted), copy
+    accept(toy, noted)
+    assert token_of(toy, "x") is None

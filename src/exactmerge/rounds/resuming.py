@@ -14,7 +14,7 @@ from msgspec.structs import asdict, replace
 
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import admin, backup
+from exactmerge.rounds import admin, backup, tokens
 from exactmerge.rounds.backup import Backup, SavedModel
 from exactmerge.rounds.facts import Copies, Round, blob_prefix
 from exactmerge.rounds.ledger import Delete, Guard, NotWritten, Put, Transaction
@@ -49,6 +49,8 @@ class Note(Backup, frozen=True):
     left: tuple[SavedModel, ...] = ()  # as they were before a ledger was accepted that lacks them or their versions
     ended: tuple[tuple[Ended, bool], ...] = ()  # each with whether its site may have used a token
     homes: dict[str, Home] = {}  # noqa: RUF012 - of the furthest, by id; msgspec copies the default
+    marks: dict[str, bytes] = {}  # noqa: RUF012 - by key; see tokens.py
+    starts: dict[str, int] = {}  # noqa: RUF012 - each node's highest incarnation, in any ledger
 
     @property
     def furthest(self) -> list[SavedModel]:
@@ -75,7 +77,7 @@ def _is_left_behind(view: View, saved: SavedModel) -> bool:
 
 def _ended(view: View, before: Note | None) -> dict[Ended, bool]:
     """A token that the ledger has as valid is left out: a restore, or the admin, has brought it back."""
-    ended = {token: used for token, used in (before.ended if before else ()) if token.model_id not in view.gone}
+    ended = dict(before.ended if before else ())
     for model in view.models.values():
         for site, enrolment in model.sites.items():
             for token_hash in enrolment.ended:
@@ -94,19 +96,29 @@ def note(view: View, now: float, before: Note | None = None) -> Note:
         homes |= {saved.round.model_id: before.homes[saved.round.model_id] for saved in left}
     # Also those that this ledger lacks, since the next copy to be tried may have them.
     acceptances = dict.fromkeys(line for line in (*(before.log if before else ()), *whole.log) if line.action == ACTION)
+    starts = before.starts if before else {}
     return Note(
         **asdict(replace(whole, log=list(acceptances))),
         left=left,
         homes=homes,
         ended=tuple(_ended(view, before).items()),
+        marks=(before.marks if before else {}) | tokens.marks(view),
+        starts=starts | {node: max(view.incarnation(node), starts.get(node, 0)) for node in view.members},
     )
 
 
 def steps(noted: Note, now: float) -> Iterator[Rule]:
     """In order. Each may be repeated, and by several nodes at once."""
     yield from (partial(_end_token, token=token, was_used=used, now=now) for token, used in noted.ended)
+    marks = {tokens.ended(token.model_id, token.token_hash) for token, _ in noted.ended}
+    marks |= {Put(*mark) for mark in noted.marks.items()}
+    yield from (partial(_put_back, marks=some) for some in backup.batches(sorted(marks, key=lambda mark: mark.key)))
     for seen in noted.furthest:
-        yield from _Mending(seen, noted.homes[seen.round.model_id], frozenset(noted.log), now).steps()
+        yield from _Mending(seen, noted.homes[seen.round.model_id], frozenset(noted.log), noted.starts, now).steps()
+
+
+def _put_back(view: View, marks: Sequence[Put]) -> Transaction | None:
+    return backup.put_new(view, [mark for mark in marks if tokens.is_lost(view, mark)])
 
 
 def _end_token(view: View, token: Ended, was_used: bool, now: float) -> Transaction | None:
@@ -122,6 +134,7 @@ class _Mending:
     seen: SavedModel
     home: Home
     known: frozenset[Action]  # earlier acceptances
+    starts: dict[str, int]
     now: float
 
     def steps(self) -> Iterator[Rule]:
@@ -156,10 +169,16 @@ class _Mending:
         return None if model.version < self.seen.version and self._has_new_upload(view, model) else model
 
     def _has_new_upload(self, view: View, model: Model) -> bool:
-        """One from after the recovery: it came after an acceptance, or the history in the note cannot have had it."""
-        lines = (name for name, line in view.log.items() if self._is_decision(line))
-        since = min((view.revision_of(f"log/{name}") for name in lines), default=view.revision)
-        if any(view.revision_of(f"entry/{model.name}/{receipt.site}") > since for receipt in model.accepted):
+        """One from after the recovery: it came after an acceptance, or the history in the note cannot have had it.
+
+        That history has no later start of a node than the note lists, and so nothing that followed one.
+        """
+        lines = [view.revision_of(f"log/{name}") for name, line in view.log.items() if self._is_decision(line)]
+        starts = [view.incarnation(node) for node, last in self.starts.items() if view.incarnation(node) > last]
+        since = min(lines + starts, default=view.revision)
+        # An acceptance itself writes the entries of past rounds.
+        sites = [receipt.site for receipt in model.accepted] if lines else model.entries
+        if any(view.revision_of(f"entry/{model.name}/{site}") > since for site in sites):
             return True
         noted = self.seen.entries
         return not all(

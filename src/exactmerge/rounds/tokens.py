@@ -39,6 +39,15 @@ def _contradicts(view: View, note: Put) -> bool:
     return note.key in view.raw and view.raw[note.key].value != note.value
 
 
+def marks(view: View) -> dict[str, bytes]:
+    return {key: fact.value for key, fact in view.raw.items() if key.startswith("token/")}
+
+
+def is_lost(view: View, mark: Put) -> bool:
+    """Of one that a node has noted. Which of two is newer cannot be told, so only "no token" replaces another."""
+    return mark.key not in view.raw or mark.value == encode(None)
+
+
 def with_token(enrolment: Enrolment, token_hash: str | None) -> Enrolment:
     if enrolment.token_hash in (None, token_hash):
         return replace(enrolment, token_hash=token_hash)
