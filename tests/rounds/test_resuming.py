@@ -234,7 +234,8 @@ def test_a_restore_revives_no_token_whose_end_an_accepted_ledger_had_lost(copy_l
     copy = {key: toy.keys[key] for key in toy.keys if copy_lacks != "the model" or key.startswith(("cluster", "node"))}
     assert toy.commit(admin.add_sites(toy.view(), "m", {"new": Enrolment("first")}, 0))
     set_token(toy, "x", "second")
-    saved, site = toy.model().sites, "x" if copy_lacks == "the token" else "new"
+    saved = {name: toy.model().sites[name] for name in ("x", "new")}
+    site = "x" if copy_lacks == "the token" else "new"
     set_token(toy, site, None)
     noted, toy.keys = note(toy), copy
     accept(toy, noted)
@@ -263,3 +264,14 @@ def test_a_token_stays_dead_in_a_copy_from_before_its_model_was_deleted():
     noted, toy.keys = note(toy, noted), copy
     accept(toy, noted)
     assert token_of(toy, "x") is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only versions that the disks have let go are struck")
+def test_uploads_that_expired_after_the_copy_are_not_listed_again():
+    toy = Toy(keep_versions=8)
+    advance(toy, 1)
+    copy = dict(toy.keys)
+    advance(toy, 3)
+    noted, expired, toy.keys = note(toy), {key for key in copy if "/upload/" in key} - toy.keys.keys(), copy
+    accept(toy, noted)
+    assert expired and not expired & toy.keys.keys()

@@ -40,7 +40,7 @@ def _contradicts(view: View, note: Put) -> bool:
 
 
 def marks(view: View) -> dict[str, bytes]:
-    return {key: fact.value for key, fact in view.raw.items() if key.startswith("token/")}
+    return {key: fact.value for key, fact in view.raw.items() if key.startswith("token/") and fact.value}
 
 
 def is_lost(view: View, mark: Put) -> bool:
