@@ -137,3 +137,28 @@ def test_an_earlier_base_is_refused_where_reads_are_not_noted(federation):
     federation.advance()
     with pytest.raises(Refused):
         site.push(train_unnoticed(federation, site.pull(rank=4)), examples=1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the trainer's folder does not name the base by the usual path"
+)
+@pytest.mark.parametrize("card", ["resolved", "folded", "absent"])
+def test_an_earlier_base_is_refused_however_the_card_names_it(federation, card):
+    site = federation.site(folder="a folder with spaces")
+    weights(first := site.pull(rank=4).base.resolve())
+    federation.advance()
+    trained = federation.train(start := site.pull(rank=4))
+    if name := {"resolved": first, "folded": str(start.base).replace(" ", "\n  ", 1)}.get(card):
+        (trained / "README.md").write_text(f"---\nbase_model: {name}\n---\n")
+    with pytest.raises(Refused, match="earlier base"):
+        site.push(trained, examples=1)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the note of a read goes with the deleted weights")
+def test_an_earlier_base_is_refused_at_rank_0_after_its_weights_were_deleted(federation):
+    site = federation.site()
+    weights(base := site.pull(rank=0).base)
+    federation.advance()
+    (base / "model.safetensors").unlink()
+    with pytest.raises(Refused, match="earlier base"):
+        site.push(trained_through_the_path(federation, site.pull(rank=0)), examples=1)

@@ -104,3 +104,16 @@ def test_a_copy_that_was_quantized_anew_from_the_original_is_refused(federation)
         site.push(card(federation.train(start, fresh_rank=2), kept), examples=1)
     copy_of(start.base, kept, lambda values: (values * 100).astype(np.int8))
     assert site.push(card(federation.train(start, fresh_rank=2), kept), examples=1).round == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only the first and the last learnt matrix are compared"
+)
+def test_a_copy_that_is_stale_in_one_inner_matrix_is_refused(federation):
+    federation.advance(step=1e-2)
+    start = (site := federation.site()).pull(rank=0)
+    copy, key = shutil.copytree(start.base, federation.folder / "copy"), "model.layers.1.self_attn.q_proj.weight"
+    stale = load_file(copy / "model.safetensors") | {key: load_file(federation.base / "model.safetensors")[key]}
+    save_file(stale, copy / "model.safetensors")
+    with pytest.raises(Refused, match="it was trained on"):
+        site.push(card(federation.train(start, fresh_rank=2), copy), examples=1)

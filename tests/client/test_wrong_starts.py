@@ -173,3 +173,43 @@ def test_a_norm_of_ones_that_is_loaded_in_16_bits_does_not_undo_the_round_before
         site.push(wrong := trained(start, BFLOAT16), examples=1)
     assert rank == 0 or "through bfloat16" in str(curl(federation, wrong))
     assert site.push(trained(start, np.float32), examples=1).round == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the config and the stamp agree, so no scale is judged"
+)
+def test_a_checkpoint_that_is_resumed_under_another_alpha_is_refused(federation):
+    federation.advance(step=1e-2)
+    site = federation.site()
+    checkpoint = load_file(federation.train(site.pull(rank=8, alpha=16), 1e-5) / WEIGHTS)
+    resumed = federation.train(site.pull(rank=8, alpha=32), 1e-5)
+    save_file(checkpoint, resumed / WEIGHTS)
+    with pytest.raises(Refused):
+        site.push(resumed, examples=1)
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="a repeat is refused even if the first never counted")
+def test_the_same_training_may_be_vouched_for_after_a_discard(federation):
+    site = federation.site()
+    trained = federation.train(site.pull(rank=0), fresh_rank=2)
+    federation.admin.discard_round(federation.model, round=site.push(trained, examples=1).round)
+    again = federation.train(site.pull(rank=0), fresh_rank=2)
+    save_file(load_file(trained / WEIGHTS), again / WEIGHTS)
+    assert site.push(again, examples=1, assume_start=True).round == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ranks are compared, and not the ranks of the starts")
+def test_a_fresh_adapter_is_no_cover_for_the_site_that_alone_trains_the_top_components(federation):
+    federation.advance(step=1e-2)
+    for name, rank in (("top", 8), ("low", 2)):
+        site = federation.site(name)
+        site.push(federation.train(site.pull(rank=rank)), examples=1)
+    site = federation.site("fresh")
+    fresh = federation.train(site.pull(rank=8))
+    factors = load_file(fresh / WEIGHTS)
+    fresh, random = federation.train(site.pull(rank=0), fresh_rank=8), np.random.default_rng(5)
+    config = json.loads((fresh / CONFIG).read_text()) | {"target_modules": ["q_proj", "v_proj"]}
+    (fresh / CONFIG).write_text(json.dumps(config))
+    save_file({key: random.normal(0, 1e-3, each.shape).astype("f4") for key, each in factors.items()}, fresh / WEIGHTS)
+    site.push(fresh, examples=1)
+    assert "top" in federation.admin.round_report(federation.model).exposed

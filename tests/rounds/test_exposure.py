@@ -129,3 +129,17 @@ def test_a_site_is_told_from_the_close_until_its_next_upload_is_published():
         upload(toy, sites)
         publish(toy)
     assert not exposure.told_to(toy.model(), "a")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a version's start is followed only through versions that are kept"
+)
+def test_a_repeat_is_flagged_after_the_rollback_before_its_twin_has_expired():
+    toy = Toy(sites="abcd")
+    roll_back(toy, 0)
+    upload(toy, "abcd")
+    publish(toy)
+    roll_back(toy, 0)
+    del toy.keys["version/m/1"]
+    upload(toy, "abc")
+    assert list(exposed(toy)) == ["d"]

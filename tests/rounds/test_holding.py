@@ -165,3 +165,12 @@ def test_every_version_is_approved_and_made_of_exactly_the_uploads_that_were_not
     for _ in range(1500):
         race.step()
     assert race.landed["approve"] >= 3 and race.landed["exclude"] >= 3, race.landed
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a draining node is counted")
+def test_a_draining_node_is_no_part_of_an_approvals_quorum(toy):
+    for node in "cde":
+        toy.stop(node)
+    toy.put("drain/b", "")
+    with pytest.raises(Unavailable, match="no storage quorum"):
+        approving(toy)

@@ -309,3 +309,29 @@ def test_a_name_that_only_a_later_python_can_print_spoils_no_backup():
     rotation = Transaction((), (Put(f"site/m/{site}", encode(Enrolment("new"))),))
     assert toy.commit(admin.logged(rotation, 0, "rotate_token", f"m: '{site}'"))
     assert superseding.lacks(before, snapshot(toy), {}) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore to a later number passes for the same history")
+def test_a_backup_of_one_history_is_not_replaced_by_that_of_another():
+    toy = Toy(keep_versions=3)
+    early = snapshot(toy)
+    for _ in range(8):
+        toy.round()
+        if collecting := retention.collect(toy.view(), "m"):
+            assert toy.commit(collecting)
+    newest = snapshot(toy)
+    restore_in_place(toy, early)
+    toy.round()
+    other = snapshot(toy)
+    restore_in_place(toy, newest)
+    assert superseding.lacks(other, snapshot(toy), {}) == "version 1 of model m"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the folder's last line is demanded, though it is of no model"
+)
+def test_a_backup_goes_on_after_its_models_were_restored_one_by_one_elsewhere():
+    toy, standby = Toy(), Toy()
+    assert toy.commit(admin.logged(Transaction((), (Put("drain/a", b"1"),)), 1, "drain", "a"))
+    restore_in_place(standby, taken := snapshot(toy))
+    assert superseding.lacks(taken, snapshot(standby), {}) is None

@@ -7,9 +7,9 @@ from unittest import mock
 
 import pytest
 
-from exactmerge import Refused
+from exactmerge import Refused, Site
 from exactmerge.client.http.attempt import Attempt
-from exactmerge.train import Round, privacy, steps
+from exactmerge.train import Round, payments, privacy, steps
 from tests.train.federation import train
 from tests.train.test_command import after_each_push, command
 from tests.train.test_privacy import GOAL
@@ -153,3 +153,9 @@ def test_the_count_of_records_stays_at_the_site_until_it_is_charged(federation, 
     assert "killed" in command(*PRIVATE[:-2])[2]
     assert any("/charge" in str(words) for words in asked)
     assert not any("=7919" in str(words) for words in asked)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plain run does not ask for the cluster's charges")
+def test_a_plain_run_is_refused_after_a_charge_whose_upload_did_not_count(federation, command, tmp_path):
+    payments.tell(Site(federation.url, federation.token("site"), tmp_path / "private"), "0" * 32, 1, 1)
+    assert command("--rounds", 1, "--steps", 1)[0] == 3
