@@ -7,6 +7,9 @@ the callback.
 
 **Cause:** `on_train_begin` sets one seed, which undoes the trainer's seed for each process.
 
-**Fix:** Open, and not yet tried. Mix the round into each process's own seed, and give the shared one only to the sampler.
+**Fix:** The round is mixed into the seed that each process has, `torch.initial_seed()`. So processes that were seeded apart stay
+apart, and those that must agree, as under tensor parallelism, still do. Only the sampler gets the seed that all share.
 
-**Test:** `test_processes_that_were_seeded_apart_stay_apart` in `tests/train/test_callback.py`, expected to fail.
+**Test:** `test_processes_that_were_seeded_apart_stay_apart` in `tests/train/test_callback.py`.
+
+**Cost:** Where `data_seed` is set, dropout from round 2 on follows `seed`, as it does in round 1, so such a run draws other masks than before.

@@ -5,35 +5,53 @@ from types import SimpleNamespace
 import pytest
 import torch
 from torch.utils.data import DataLoader
-from transformers import TrainerControl, TrainerState, set_seed
+from transformers import Trainer, TrainerControl, TrainerState, TrainingArguments, set_seed
 
+from exactmerge.train import Round
 from exactmerge.train.callback import RoundCallback
+from tests.train.federation import TOKENS
 
-ARGUMENTS = SimpleNamespace(seed=42, data_seed=None, load_best_model_at_end=False)
-
-
-def begun(number, is_over=False):
-    round = SimpleNamespace(number=number, share=1.0, time_is_up=lambda: is_over)
-    callback = RoundCallback(round, lambda: None, lambda _: None)
-    callback.on_train_begin(ARGUMENTS, TrainerState(), TrainerControl(), train_dataloader=DataLoader([0]))
-    return round, callback
+pytestmark = pytest.mark.filterwarnings("ignore")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the last round's callback stops the Trainer, and cuts its own claim"
-)
-def test_a_trainer_that_is_kept_over_rounds_claims_only_what_it_trained():
-    (_, old), (round, new), control = begun(1, is_over=True), begun(2), TrainerControl()
-    for callback in (old, new):
-        callback.on_step_end(ARGUMENTS, TrainerState(global_step=1, max_steps=40), control)
-    assert not control.should_training_stop or round.share < 1
+@pytest.mark.parametrize("adds", [False, True], ids=["one callback", "one more in each round"])
+def test_a_trainer_that_is_kept_over_rounds_claims_only_what_it_trained(federation, tmp_path, monkeypatch, adds):
+    steps_that_fit, asked, seen = {1: 1, 2: 8, 3: 2}, [], []
+
+    def time_is_up(round):
+        asked.append(round.number)
+        return asked.count(round.number) >= steps_that_fit[round.number]
+
+    monkeypatch.setattr(Round, "time_is_up", time_is_up)
+    learner, data = federation.learner("site", rank=2), [{"input_ids": TOKENS[0], "labels": TOKENS[0]}] * 8
+    options = {"per_device_train_batch_size": 1, "num_train_epochs": 1, "use_cpu": True, "save_strategy": "no"}
+    trainer = Trainer(learner.model, TrainingArguments(tmp_path, **options), train_dataset=data)
+    for round in learner.rounds(3):
+        if adds or round.number == 1:
+            trainer.add_callback(round.callback())
+        trainer.optimizer = trainer.lr_scheduler = None
+        seen.append((trainer.train().global_step, round.push(len(data)).examples))
+        federation.close()
+    assert seen == [(1, 1), (8, 8), (2, 2)]
+    assert trainer.train().global_step == 8  # No deadline holds once the rounds have ended.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every process is given the same seed")
+def draws(seed, number):
+    """What a process with this seed of its own samples, and the order of its records."""
+    set_seed(seed)
+    loader = DataLoader(range(20), shuffle=True, generator=torch.Generator().manual_seed(42))
+    callback = RoundCallback(lambda: SimpleNamespace(number=number), lambda: None, lambda _: None)
+    arguments = SimpleNamespace(seed=42, data_seed=None)
+    callback.on_train_begin(arguments, TrainerState(), TrainerControl(), train_dataloader=loader)
+    return float(torch.rand(())), tuple(loader.sampler)
+
+
 def test_processes_that_were_seeded_apart_stay_apart():
-    drawn = set()
-    for process in range(2):
-        set_seed(42 + process)
-        begun(2)
-        drawn.add(float(torch.rand(())))
-    assert len(drawn) == 2
+    sampled, orders = zip(*(draws(seed, number) for number in (1, 2, 3) for seed in (42, 43)), strict=True)
+    assert len(set(sampled)) == 6
+    assert orders[::2] == orders[1::2]
+    assert len(set(orders)) == 3
+
+
+def test_processes_that_were_seeded_alike_stay_alike():
+    assert draws(42, 2) == draws(42, 2)

@@ -1,4 +1,4 @@
-"""Takes a transformers Trainer through one round: in an order of that round's own, and in time for the deadline."""
+"""Takes a transformers Trainer through each round: in an order of that round's own, and in time for the deadline."""
 
 import logging
 from collections.abc import Callable
@@ -18,13 +18,18 @@ class Timed(Protocol):
 
     number: int
     share: float  # of its examples that the Trainer got through
+    timed_step: int | None  # the Trainer's last, so that one with several callbacks asks once in a step
 
     def time_is_up(self) -> bool: ...
 
 
 class RoundCallback(TrainerCallback):
-    def __init__(self, round: Timed, undo_casts: Callable[[], None], check_setup: Callable[[Any], None]) -> None:
-        self._round, self._undo_casts, self._check_setup = round, undo_casts, check_setup
+    """A Trainer may outlive the round that made this, so it serves whichever is under way."""
+
+    def __init__(
+        self, under_way: Callable[[], Timed | None], undo_casts: Callable[[], None], check_setup: Callable[[Any], None]
+    ) -> None:
+        self._under_way, self._undo_casts, self._check_setup = under_way, undo_casts, check_setup
         self._shuffled, self._late, self._training = True, False, False
 
     def on_init_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
@@ -43,27 +48,32 @@ class RoundCallback(TrainerCallback):
 
     def on_train_begin(self, args: Any, state: TrainerState, control: TrainerControl, **given: Any) -> None:
         """Each round's Trainer has the same seed, so one that stops early would always see the same records."""
-        self._training = True
+        self._training, self._late = True, False
+        if (round := self._under_way()) is None:
+            return
+        round.timed_step = None
         self._check_setup(given.get("processing_class"))
-        seed = args.seed if args.data_seed is None else args.data_seed
-        seed = (seed + (self._round.number - 1) * SEEDS_A_ROUND) % 2**32
         sampler = _sampler(given["train_dataloader"])
         self._shuffled = hasattr(sampler, "__len__") and not isinstance(sampler, SequentialSampler)
-        if self._round.number == 1:
+        if round.number == 1:
             return
-        set_seed(seed)  # for dropout, and for a sampler that has no generator
+        # For dropout, sampled text and a sampler with no generator. A trainer may have given each process its own.
+        set_seed(_mixed(torch.initial_seed(), round.number))
+        seed = _mixed(args.seed if args.data_seed is None else args.data_seed, round.number)
         if isinstance(generator := getattr(sampler, "generator", None), torch.Generator):
             generator.manual_seed(seed)
         for name in {"seed", "initial_seed"} & vars(sampler).keys():
             setattr(sampler, name, seed)
 
     def on_step_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
-        self._late = self._round.time_is_up()
+        if (round := self._under_way()) is None or round.timed_step == state.global_step:
+            return
+        round.timed_step, self._late = state.global_step, round.time_is_up()
         self._skip_evaluation(args, control)
         if self._late and state.global_step < state.max_steps:
             control.should_training_stop = True
             # After one pass every example has been trained on, and a plan of under one pass is the site's own choice.
-            self._round.share = share = min(1.0, max(state.epoch or 0.0, state.global_step / state.max_steps))
+            round.share = share = min(1.0, max(state.epoch or 0.0, state.global_step / state.max_steps))
             if share < 1 and not self._shuffled and state.is_world_process_zero:
                 log.warning(
                     "the deadline stopped a Trainer that does not shuffle its records, so every round may see the "
@@ -77,6 +87,10 @@ class RoundCallback(TrainerCallback):
         """Only the push has time left. But a Trainer that goes back to its best checkpoint must judge the last one."""
         if self._late and not args.load_best_model_at_end:
             control.should_evaluate = False
+
+
+def _mixed(seed: int, number: int) -> int:
+    return (seed + (number - 1) * SEEDS_A_ROUND) % 2**32
 
 
 def _sampler(loader: Any) -> Any:

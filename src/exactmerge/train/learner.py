@@ -116,6 +116,10 @@ class Learner:
             raise Refused("the last load did not finish; call load_newest, and train again", "wrong_start")
         return self._stamp
 
+    @property
+    def newest_round(self) -> Round | None:
+        return self._round() if self._round else None
+
     @functools.cached_property
     def tokenizer(self) -> Any:
         if not any(path.name.startswith(("tokenizer", "vocab", "spiece")) for path in self._files.iterdir()):
@@ -224,7 +228,7 @@ class Learner:
         self._saved_base = SavedBase(self._stamp, self._loaded.write_base if self._loaded else None, self._files)
         save_with_base(self.live.model, self._saved_base)
         self._ready = True
-        if round := self._round and self._round():
+        if round := self.newest_round:
             round.start_again()
         return self._stamp
 

@@ -52,6 +52,9 @@ class Member(Protocol):
     @property
     def start(self) -> Stamp: ...
 
+    @property
+    def newest_round(self) -> "Round | None": ...
+
     def check(self) -> None: ...
 
     def check_setup(self, tokenizer: Any) -> None: ...
@@ -70,6 +73,7 @@ class Round:
         self.receipt: Receipt | None = None
         self.counted = False  # whether the round has an upload from this site
         self.share = 1.0  # of its examples that the site got through, where the deadline stopped it
+        self.timed_step: int | None = None
         self._learner, self._stamp, self._deadline, self._size = learner, stamp, deadline, size
         self._losses = LossMeter(self.model, learner.live.trained())
         self._untrained = frozen.fingerprint(learner.live.trained())
@@ -102,7 +106,7 @@ class Round:
 
     def callback(self) -> RoundCallback:
         """For a transformers Trainer. It shuffles anew and stops in time, and `push` scales the weight to match."""
-        return RoundCallback(self, self._learner.live.undo_casts, self._learner.check_setup)
+        return RoundCallback(self._under_way, self._learner.live.undo_casts, self._learner.check_setup)
 
     def push(self, examples: int, metrics: Mapping[str, float] | None = None) -> Receipt | None:
         """Upload the adapter with this weight. Returns None if the round went on without it."""
@@ -166,6 +170,10 @@ class Round:
         self._over = True
         self._deadline.end()
         self._losses.remove()
+
+    def _under_way(self) -> "Round | None":
+        newest = self._learner.newest_round or self
+        return None if newest._over else newest
 
     def _has_receipt(self) -> bool:
         return last_pushed(patiently(self._learner.site.latest)) >= self.number
