@@ -8,6 +8,7 @@ import pytest
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.manifest import Manifest
 from exactmerge.rounds import admin, rules
+from exactmerge.rounds.facts import Presence
 from tests.rounds.toy import Toy
 
 SITES = "stuvw"
@@ -167,10 +168,25 @@ def test_every_version_is_approved_and_made_of_exactly_the_uploads_that_were_not
     assert race.landed["approve"] >= 3 and race.landed["exclude"] >= 3, race.landed
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a draining node is counted")
 def test_a_draining_node_is_no_part_of_an_approvals_quorum(toy):
     for node in "cde":
         toy.stop(node)
     toy.put("drain/b", "")
     with pytest.raises(Unavailable, match="no storage quorum"):
         approving(toy)
+
+
+def test_nor_is_a_node_whose_disk_has_failed(toy):
+    for node in "cde":
+        toy.stop(node)
+    toy.put("alive/b", Presence(toy.view().incarnation("b"), failed=True))
+    with pytest.raises(Unavailable, match="no storage quorum"):
+        approving(toy)
+
+
+def test_an_approval_does_not_land_after_a_drain_that_it_did_not_see(toy):
+    for node in "cde":
+        toy.stop(node)
+    approval = approving(toy)
+    toy.put("drain/b", "")
+    assert not toy.commit(approval)

@@ -161,6 +161,13 @@ def serving(view: View) -> list[str]:
     return sorted(node for node in view.live if is_serving(view, node))
 
 
+def lack_of_quorum(view: View, present: Collection[str]) -> str | None:
+    """Why these nodes, of those that are `serving`, are no storage quorum."""
+    if len(present) >= view.quorum:
+        return None
+    return f"no storage quorum: fewer than {view.quorum} nodes are up, with a working disk and not draining"
+
+
 def _lacks_room(view: View, node: str, copies: int) -> bool:
     """For one more copy of a blob that has so many."""
     return view.presence[node].full or (view.presence[node].tight and copies >= view.quorum)

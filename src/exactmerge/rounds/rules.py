@@ -14,7 +14,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.review import Measures
 from exactmerge.formats.upload import Cover, adapter_name
-from exactmerge.rounds import exposure, going_back, obstacles, outliers, refusals, report
+from exactmerge.rounds import exposure, going_back, obstacles, outliers, placement, refusals, report
 from exactmerge.rounds.facts import (
     BlobId,
     BlobKind,
@@ -228,10 +228,10 @@ def record(view: View, name: str, number: int, recorded: Recorded, placed: Place
 
 def with_quorum(view: View, nodes: Collection[str]) -> tuple[Guard, ...]:
     """For a write that stores nothing, and so has no copies to show that a quorum is there."""
-    present = sorted(view.live.intersection(nodes))
-    if len(present) < view.quorum:
-        raise Unavailable(f"no storage quorum: fewer than {view.quorum} nodes are up", "no_quorum")
-    return tuple(view.unchanged(f"alive/{node}") for node in present[: view.quorum])
+    present = [node for node in placement.serving(view) if node in nodes]
+    if lack := placement.lack_of_quorum(view, present):
+        raise Unavailable(lack, "no_quorum")
+    return NotWritten("drain/", view.revision), *(view.unchanged(f"alive/{node}") for node in present[: view.quorum])
 
 
 def is_durable(view: View, blob: BlobId) -> bool:

@@ -14,7 +14,7 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.pack import Buffer
-from exactmerge.rounds import exposure, rules, status
+from exactmerge.rounds import exposure, placement, rules, status
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway.access import check_site_token
@@ -87,8 +87,8 @@ async def latest(call: Call) -> Latest:
             "behind",
         )
     waiting_for, stalled = status.told_to_sites(model, host.wall())
-    if len(services.view.live) < services.view.quorum:
-        waiting_for, stalled = f"the cluster's own nodes, of which fewer than {services.view.quorum} are up", True
+    if placement.lack_of_quorum(services.view, placement.serving(services.view)):
+        waiting_for, stalled = f"the cluster's own nodes, of which fewer than {services.view.quorum} can store", True
     return Latest(
         version=model.version,
         manifest=model.versions[model.version].manifest,

@@ -11,7 +11,7 @@ from exactmerge.formats.charges import Charge, Standing
 from exactmerge.formats.manifest import Receipts
 from exactmerge.formats.names import SiteName, check_site_name
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, metrics_csv
-from exactmerge.rounds import admin, charges, intents, refusals, report, rules
+from exactmerge.rounds import admin, charges, intents, placement, refusals, report, rules
 from exactmerge.rounds.expecting import Expected, as_expected
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.retention import CLOSING
@@ -118,10 +118,12 @@ async def exclude_uploads(call: Call) -> None:
 
 
 async def _answering(store: Store) -> set[str]:
-    """A quorum of the nodes, if so many answer."""
-    others = store.mirror.view.quorum - 1
-    heard = await store.peers.ask_all("GET", "usage", api.Usage, is_enough=lambda answers: len(answers) >= others)
-    return {store.node, *heard}
+    """A storage quorum, if so many nodes answer."""
+    serving = set(placement.serving(store.mirror.view))
+    own = serving & {store.node}
+    others = store.mirror.view.quorum - len(own)
+    heard = await store.peers.ask_all("GET", "usage", api.Usage, serving - own, lambda answers: len(answers) >= others)
+    return {*own, *heard}
 
 
 @routes.add("POST", A_ROUND + "/approve", Access.ADMIN, query=ChangeQuery, body=api.Approval, answer=api.Closed)

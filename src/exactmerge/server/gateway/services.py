@@ -12,6 +12,7 @@ from aiohttp import web
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import Usage
+from exactmerge.rounds import placement
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.admission import Admission
@@ -70,8 +71,8 @@ class Services:
             return "the node has not joined the cluster yet"
         if host.now() - self.mirror.confirmed_at > 5:
             return "the node cannot reach a quorum of the ledger"
-        if len(self.view.live) < self.view.quorum:
-            return f"no storage quorum: fewer than {self.view.quorum} nodes are up"
+        if lack := placement.lack_of_quorum(self.view, placement.serving(self.view)):
+            return lack
         if self.unsaved:
             return f"the node cannot save {min(self.unsaved)}, so it could not tell an old ledger from the newest"
         return None

@@ -57,8 +57,9 @@ class Writer:
 
     def check_quorum(self) -> None:
         view = self._mirror.view
-        if len((view.live | {self._node}) - view.draining) < view.quorum:
-            raise Unavailable(f"no storage quorum: fewer than {view.quorum} nodes are up and not draining", "no_quorum")
+        # Its own write will show whether this node counts, whatever the ledger says of its lease or its disk.
+        if lack := placement.lack_of_quorum(view, {*placement.serving(view), self._node} - view.draining):
+            raise Unavailable(lack, "no_quorum")
 
     async def copy_out(
         self, blob: BlobId, size: int, kind: BlobKind, chunks: Callable[[], AsyncIterator[Buffer]], here: bool = True
