@@ -6,7 +6,9 @@
 
 **Cause:** A version's start is followed only through versions that are kept.
 
-**Fix:** Open, and not yet tried. Note each version's start in the version.
+**Fix:** Each version notes its start when it is published, and a rollback notes where its weights first appeared. For a version of an earlier release the
+chain is followed as before, and also through the lasting record of rollbacks. Those releases kept no record of a discard.
 
-**Test:** `test_a_repeat_is_flagged_after_the_rollback_before_its_twin_has_expired` in `tests/rounds/test_exposure.py`, expected
-to fail.
+**Test:** `test_a_repeat_is_flagged_after_the_rollback_before_its_twin_has_expired` and the two after it in `tests/rounds/test_exposure.py`.
+
+**Cost:** One more field in a version's entry, which earlier releases pass over.

@@ -198,7 +198,6 @@ def test_the_same_training_may_be_vouched_for_after_a_discard(federation):
     assert site.push(again, examples=1, assume_start=True).round == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ranks are compared, and not the ranks of the starts")
 def test_a_fresh_adapter_is_no_cover_for_the_site_that_alone_trains_the_top_components(federation):
     federation.advance(step=1e-2)
     for name, rank in (("top", 8), ("low", 2)):

@@ -1,6 +1,7 @@
 """Whose update a version gives away, and when that site hears of it."""
 
 import pytest
+from msgspec.structs import replace
 
 from exactmerge.formats.review import PRIVATE_ROUNDS
 from exactmerge.rounds import admin, exposure, report
@@ -131,9 +132,6 @@ def test_a_site_is_told_from_the_close_until_its_next_upload_is_published():
     assert not exposure.told_to(toy.model(), "a")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a version's start is followed only through versions that are kept"
-)
 def test_a_repeat_is_flagged_after_the_rollback_before_its_twin_has_expired():
     toy = Toy(sites="abcd")
     roll_back(toy, 0)
@@ -143,3 +141,69 @@ def test_a_repeat_is_flagged_after_the_rollback_before_its_twin_has_expired():
     del toy.keys["version/m/1"]
     upload(toy, "abc")
     assert list(exposed(toy)) == ["d"]
+
+
+def test_a_rollback_to_a_kept_discard_has_the_weights_of_what_expired_before_it():
+    toy = Toy(sites="abcd")
+    upload(toy, "abcd")
+    publish(toy)
+    for version in (0, 2, 3):
+        roll_back(toy, version)
+    del toy.keys["version/m/2"], toy.keys["version/m/3"]
+    roll_back(toy, 4)
+    upload(toy, "abc")
+    assert list(exposed(toy)) == ["d"]
+
+
+def as_of_an_earlier_release(toy):
+    for number, version in toy.model().versions.items():
+        toy.put(f"version/m/{number}", replace(version, start=None, private=""))
+
+
+def test_the_start_of_an_earlier_releases_version_is_found_by_the_record_of_the_rollback():
+    toy = Toy(sites="abcd")
+    upload(toy, "a")
+    publish(toy)
+    roll_back(toy, 0)
+    upload(toy, "abcd")
+    publish(toy)
+    as_of_an_earlier_release(toy)
+    del toy.keys["version/m/2"]
+    roll_back(toy, 0)
+    upload(toy, "abc")
+    assert "version 3 has the same start" in exposed(toy)["d"]
+
+
+@pytest.mark.parametrize("is_excluded", [False, True])
+@pytest.mark.parametrize(("in_twin", "later"), [({}, {PRIVATE_ROUNDS: 1}), ({PRIVATE_ROUNDS: 1}, {})])
+def test_an_absent_site_is_judged_by_its_upload_in_the_twin(in_twin, later, is_excluded):
+    toy = Toy(sites="abcd")
+    for metrics in (in_twin, later):
+        upload(toy, "abc")
+        upload(toy, "d", metrics=metrics)
+        publish(toy)
+    roll_back(toy, 0)
+    upload(toy, "abc")
+    if is_excluded:
+        upload(toy, "d", metrics=later)
+        exclude(toy, "d")
+    assert list(exposed(toy)) == ([] if in_twin else ["d"])
+    as_of_an_earlier_release(toy)
+    assert list(exposed(toy)) == ["d"]
+
+
+@pytest.mark.parametrize(
+    ("starts", "causes"),
+    [
+        ((8, 2, 0, 0), {"a": "it alone trained an adapter that was pulled at a rank over 2"}),
+        ((8, 8, 8, 0), {"d": "it alone sent a fresh adapter"}),
+        ((8, 8, 0, 0), {}),
+        ((0, 0, 0, 0), {}),
+        ((8, None, None, None), {}),
+    ],
+)
+def test_fresh_adapters_and_pulled_ones_are_no_cover_for_each_other(starts, causes):
+    toy = Toy(sites="abcd")
+    for site, start in zip("abcd", starts, strict=True):
+        upload(toy, site, start_rank=start)
+    assert exposed(toy) == causes

@@ -32,6 +32,7 @@ class Measures(Struct, frozen=True, omit_defaults=True):
     rounding_error: float = 0.0  # these two as in the upload's cover
     rounding_norm: float = 0.0
     factors: str = ""  # the digest of the exact factors, by which a repeat is known
+    start_rank: int | None = None  # the most of a head's components that it trained, from 0.6.0; 0 if it is fresh
 
 
 class Obstacle(Struct, frozen=True):

@@ -9,12 +9,13 @@ from functools import reduce
 from operator import xor
 
 import numpy as np
+from msgspec.structs import replace
 
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import PRIVATE_ROUNDS, Measures
 from exactmerge.rounds import obstacles
-from exactmerge.rounds.facts import Exposure
+from exactmerge.rounds.facts import Exposure, Version
 from exactmerge.rounds.view import Model
 
 NEARLY_ALL = 0.8  # of the weight: at equal norms, the others' part of the step is then at most a quarter of its own
@@ -29,15 +30,59 @@ def fingerprint(uploads: Iterable[Receipt]) -> str:
     return f"{reduce(xor, (_mark(receipt.site) for receipt in uploads), 0):016x}"
 
 
+def _is_private(measures: Measures) -> bool:
+    return PRIVATE_ROUNDS in measures.metrics
+
+
+def _private(receipts: Receipts) -> list[Receipt]:
+    return [item for item in receipts.counted if _is_private(receipts.measures.get(item.site, Measures()))]
+
+
+def _first_with_weights(model: Model, number: int) -> int:
+    """Of this version. A rollback has its weights from an earlier one."""
+    while True:
+        kept = model.versions.get(number)
+        if kept and kept.restores is not None and kept.start is not None:
+            return kept.start
+        record = kept or model.means.get(number)
+        if record is None or record.restores is None:
+            return number
+        number = record.restores
+
+
 def _start(model: Model, number: int) -> int:
     """The first version that had the weights from which this round was trained."""
-    version = number - 1
-    while version in model.versions and (earlier := model.versions[version].restores) is not None:
-        version = earlier
-    return version
+    if (kept := model.versions.get(number)) and kept.start is not None:
+        return kept.start
+    return _first_with_weights(model, number - 1)
 
 
-def _by_difference(model: Model, number: int, uploads: Sequence[Receipt]) -> Iterator[tuple[str, str]]:
+def noted(model: Model, version: Version) -> Version:
+    """The version of the round under way, with all that a later one is compared by: those around it may expire."""
+    receipts = model.receipts
+    start = _first_with_weights(model, model.version if version.restores is None else version.restores)
+    if not receipts.counted:
+        return replace(version, start=start if model.round.number else None)
+    return replace(version, start=start, members=fingerprint(receipts.counted), private=fingerprint(_private(receipts)))
+
+
+def _differing(one: str, other: str, sites: Mapping[int, str]) -> list[str]:
+    """The sites that two fingerprints differ by, if they are one or two."""
+    difference = int(one, 16) ^ int(other, 16)
+    if difference in sites:
+        return [sites[difference]]
+    return [site for mark, site in sites.items() if difference and difference ^ mark in sites]
+
+
+def _was_private(model: Model, number: int, site: str, receipts: Receipts, sites: Mapping[int, str]) -> bool:
+    """In that version, for a site that these receipts lack. Where that cannot be told, it was not."""
+    if (entry := model.entries.get(site)) and entry.round == number:
+        return _is_private(entry.measures)
+    private = model.versions[number].private
+    return bool(private) and site in _differing(private, fingerprint(_private(receipts)), sites)
+
+
+def _by_difference(model: Model, number: int, receipts: Receipts) -> Iterator[tuple[str, str]]:
     """After a rollback the others train the same start again, so their updates cancel between the two versions."""
     start = _start(model, number)
     twins = {
@@ -46,22 +91,39 @@ def _by_difference(model: Model, number: int, uploads: Sequence[Receipt]) -> Ite
         if earlier < number and version.members and _start(model, earlier) == start
     }
     if twins:
-        own, sites = int(fingerprint(uploads), 16), {_mark(site): site for site in model.sites}
+        own, sites = fingerprint(receipts.counted), {_mark(site): site for site in model.sites}
+        counted = {receipt.site for receipt in receipts.counted}
         for earlier, members in twins.items():
-            difference, alike = own ^ int(members, 16), f"version {earlier} has the same start, and the same sites"
-            if site := sites.get(difference):
-                yield site, f"{alike} but for this one"
-            # Of two, each knows its own update, and so has the other's.
-            for site in (site for mark, site in sites.items() if difference and difference ^ mark in sites):
-                yield site, f"{alike} but for this one and one other"
+            odd = _differing(own, members, sites)  # Of two, each knows its own update, and so has the other's.
+            but_for = "this one" if len(odd) == 1 else "this one and one other"
+            for site in odd:
+                if site in counted or not _was_private(model, earlier, site, receipts, sites):
+                    yield site, f"version {earlier} has the same start, and the same sites but for {but_for}"
 
 
-def _by_rank(ranks: dict[str, int]) -> Iterator[tuple[str, str]]:
-    """A site trains only the head's first components, so past the second highest rank one site stands alone."""
+def _alone_on_top(ranks: dict[str, int]) -> Iterator[tuple[str, int]]:
+    """The site, and the second highest rank."""
     if len(ranks) > 1:
         top, second = sorted(ranks, key=ranks.__getitem__, reverse=True)[:2]
         if ranks[top] > ranks[second]:
-            yield top, f"it alone has a rank over {ranks[second]}"
+            yield top, ranks[second]
+
+
+def _by_rank(measures: Mapping[str, Measures]) -> Iterator[tuple[str, str]]:
+    """A site trains only the head's first components, so past the second highest rank one site stands alone.
+
+    A fresh adapter trains none of them, so it is no cover for those that do, and they are none for it.
+    """
+    ranks = {site: item.rank for site, item in measures.items() if item.rank is not None}
+    if len(ranks) < len(measures):
+        return
+    starts = {site: ranks[site] if item.start_rank is None else item.start_rank for site, item in measures.items()}
+    for site, second in _alone_on_top(ranks):
+        yield site, f"it alone has a rank over {second}"
+    for site, second in _alone_on_top(starts):
+        yield site, f"it alone trained an adapter that was pulled at a rank over {second}"
+    for site, _ in _alone_on_top({site: ranks[site] > 0 and not starts[site] for site in ranks}):
+        yield site, "it alone sent a fresh adapter"
 
 
 def _by_weight(claims: dict[str, int]) -> Iterator[tuple[str, str]]:
@@ -84,8 +146,7 @@ def _changers(moved: Sequence[Receipt], measures: Mapping[str, Measures]) -> Ite
 
 def _by_standing_out(uploads: Sequence[Receipt], measures: Mapping[str, Measures]) -> Iterator[tuple[str, str, str]]:
     """The site, the kind of cause, and the cause."""
-    ranks = {receipt.site: rank for receipt in uploads if (rank := measures[receipt.site].rank) is not None}
-    yield from ((site, "rank", cause) for site, cause in _by_rank(ranks if len(ranks) == len(uploads) else {}))
+    yield from ((site, "rank", cause) for site, cause in _by_rank({item.site: measures[item.site] for item in uploads}))
     yield from ((site, "weight", cause) for site, cause in _by_weight({item.site: item.examples for item in uploads}))
 
 
@@ -99,15 +160,10 @@ def find(model: Model, number: int, receipts: Receipts) -> dict[str, str]:
     for uploads in (moved, *_changers(moved, measures)):
         for site, kind, cause in _by_standing_out(uploads, measures):
             causes[site].setdefault(kind, cause if uploads is moved else f"{cause} in some matrices")
-    for site, cause in _by_difference(model, number, receipts.counted):
+    for site, cause in _by_difference(model, number, receipts):
         causes[site][cause] = cause
-
-    def is_private(site: str) -> bool:
-        """One that is exposed by its absence is judged by its last upload."""
-        entry = model.entries.get(site)
-        return PRIVATE_ROUNDS in receipts.measures.get(site, entry.measures if entry else Measures()).metrics
-
-    return {site: ", and ".join(found.values()) for site, found in causes.items() if not is_private(site)}
+    private = {receipt.site for receipt in _private(receipts)}
+    return {site: ", and ".join(found.values()) for site, found in causes.items() if site not in private}
 
 
 def under_way(model: Model) -> dict[str, str]:

@@ -204,6 +204,8 @@ class Version(Struct, frozen=True):
     restores: int | None
     rounding_error: float = 0.0
     members: str = ""  # the fingerprint of the sites that counted, if any did and the release noted it
+    private: str = ""  # likewise, of those among them that trained privately, from 0.6.0
+    start: int | None = None  # the first version with the weights that it was trained from or restores, from 0.6.0
 
 
 class Copies(Struct, frozen=True):

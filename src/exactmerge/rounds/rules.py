@@ -274,7 +274,6 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
     if receipts.counted:
         norms = outliers.usual_norms(receipts.measures[receipt.site] for receipt in receipts.counted)
         precedent: Precedent | None = Precedent(current.number, obstacles.claims_of(receipts.counted), norms)
-        version = replace(version, members=exposure.fingerprint(receipts.counted))
     else:
         precedent = obstacles.precedent_after_discard(model)
     set_aside = {site: entry.round for site, entry in sorted(model.entries.items()) if model.is_set_aside(site)}
@@ -290,7 +289,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
     )
     writes: list[Write] = [
         Put(f"model/{name}", encode(following)),
-        Put(f"version/{name}/{current.number}", encode(version)),
+        Put(f"version/{name}/{current.number}", encode(exposure.noted(model, version))),
         Delete(f"result/{name}/", prefix=True),
         Delete(f"held/{name}"),
     ]

@@ -37,7 +37,7 @@ class Inspection:
         self._ancestry = Ancestry(start.version, offer.cover.vouched, start.restores)
         self.sketch, self._learnt = Sketch(), start.learnt
         self._rank, self._square, self._changes = 0, 0.0, [False] * len(origin.layout.matrices)
-        self._rounded_square = 0.0
+        self._start_rank, self._rounded_square = 0, 0.0
         self._to_compare: list[tuple[int, Factors, Head]] = []
         # A checkpoint that a trainer resumes is from the last round, or from the last that the site took part in.
         entry = self._last = call.model.entries.get(offer.cover.site)
@@ -80,7 +80,8 @@ class Inspection:
         self._ancestry.add(matrix, factors, head, module, spec.whole, movement)
         if not spec.whole:
             self.sketch.add(factors)
-        self._rank = max(self._rank, 0 if spec.whole else factors.rank)
+            self._rank = max(self._rank, factors.rank)
+            self._start_rank = max(self._start_rank, min(factors.rank, factors.start_rank))
         if has_moved(factors, head):
             self._changes[matrix] = True
             self._square += norm**2
@@ -118,5 +119,7 @@ class Inspection:
             self.sketch.check(self._last.sketch, self._last.round)
 
     def measures(self) -> Measures:
-        changes = np.packbits(self._changes).tobytes()
-        return replace(self._offer.measures, rank=self._rank, update_norm=math.sqrt(self._square), changes=changes)
+        changes, norm = np.packbits(self._changes).tobytes(), math.sqrt(self._square)
+        return replace(
+            self._offer.measures, rank=self._rank, start_rank=self._start_rank, update_norm=norm, changes=changes
+        )
