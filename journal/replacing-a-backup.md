@@ -21,9 +21,13 @@ the same bytes again after a restore clears the refusal too.
 
 Once that version has expired nothing is left to compare, and that is the usual case: 8 versions are four hours of
 half-hour rounds. Refusing there would stop every nightly job after an ordinary restore. So the restore's log line states
-the round's counts of uploads and of exclusions, which only grow, and a digest of them. Every restore at that version must
-have at least the folder's counts, except those before a restore of the very same state. That lets a wrong restore be
+the round's counts of uploads and of exclusions, which only grow, and a digest of them. The restore that the round was
+published after must be of the very same state, or of a later one in the same life of the model. That lets a wrong restore be
 followed by the right one.
+
+Versions were first judged by the log's restores too: any to a lower number had made the folder's anew. That missed a restore to
+a higher number of another history. They are now judged by the model's own `forks`. A digest of every version would also show a cluster whose disks
+were all put back, at any age, but the ledger would grow with the rounds.
 
 The first version of this knew of a restore only from the log, and so was blind once 10,000 later actions had pushed that
 line out. A saved model now names its cluster and its count of deletions. If those have changed and the log does not say

@@ -7,6 +7,17 @@ restored. The next run into that folder deleted the last copies of two versions,
 
 **Cause:** Once the folder's version is no longer kept, any restore to a number as high passes for the same history.
 
-**Fix:** Open, and not yet tried. Compare the rounds' `forks`, and the manifests of all versions that both keep.
+The same held for the uploads of the folder's open round, and after every disk of a cluster had been put back at once.
 
-**Test:** `test_a_backup_of_one_history_is_not_replaced_by_that_of_another` in `tests/rounds/test_restoring.py`, expected to fail.
+**Fix:** The order of the restores was the wrong thing to ask. A model's `forks` travel with it through every backup, so the
+cluster builds on the folder's version if it has the same forks below that number. The open round went on from the folder's
+if it was published after the same restore, or after one of a backup that had all of it; the restore's line now names that
+backup's life, since counts compare only within one. Where no fork was listed, the hashes of all versions that both keep
+and the figures of the last 200 rounds must agree too. It also ends a false refusal, after a wrong restore and then a right one.
+
+**Cost:** Once a round's version has expired, a folder with uploads to it can be refused though nothing is lacking, if the
+round was restored and the restored one was backed up too. If every disk is put back and over 200 rounds then run with no backup
+between, only a pinned version or a lost line of the log shows it.
+
+**Test:** `test_a_backup_of_one_history_is_not_replaced_by_that_of_another` in `tests/rounds/test_restoring.py`, and the three
+after it. One runs random sequences of uploads, rounds, backups and restores against the true ancestry.

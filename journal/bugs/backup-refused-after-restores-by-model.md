@@ -6,7 +6,11 @@
 
 **Cause:** The folder's last line of the admin log is demanded, and such a restore brings only the chosen models' lines.
 
-**Fix:** Open, and not yet tried. Demand only lines that are of a model.
+For the same reason, making a lacking change again ended no refusal on a new cluster.
+
+**Fix:** No line is demanded for its own sake. A lost line of a model means that the model has gone back, and its state is then
+compared as after a restore in place. The folder keeps the lines that the cluster lacks. Only a rotation that an older ledger
+lost must be in the log again, since the acceptance's own revocation would explain the site's state.
 
 **Test:** `test_a_backup_goes_on_after_its_models_were_restored_one_by_one_elsewhere` in `tests/rounds/test_restoring.py`,
-expected to fail.
+and the one after it.

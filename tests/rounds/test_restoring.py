@@ -1,5 +1,7 @@
 """The rules by which a backup is put back, and by which a newer one may replace it."""
 
+import random
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,7 +10,9 @@ from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import check_site_name
 from exactmerge.rounds import admin, backup, retention, superseding, tokens
-from exactmerge.rounds.facts import Enrolment, Placed
+from exactmerge.rounds.facts import Cluster, Enrolment, Placed
+from exactmerge.rounds.going_back import went_back_to
+from exactmerge.rounds.history import Point
 from exactmerge.rounds.ledger import Put, Transaction
 from tests.rounds.toy import Toy
 
@@ -311,14 +315,17 @@ def test_a_name_that_only_a_later_python_can_print_spoils_no_backup():
     assert superseding.lacks(before, snapshot(toy), {}) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore to a later number passes for the same history")
-def test_a_backup_of_one_history_is_not_replaced_by_that_of_another():
-    toy = Toy(keep_versions=3)
-    early = snapshot(toy)
-    for _ in range(8):
+def advance(toy, rounds):
+    for _ in range(rounds):
         toy.round()
         if collecting := retention.collect(toy.view(), "m"):
             assert toy.commit(collecting)
+
+
+def test_a_backup_of_one_history_is_not_replaced_by_that_of_another():
+    toy = Toy(keep_versions=3)
+    early = snapshot(toy)
+    advance(toy, 8)
     newest = snapshot(toy)
     restore_in_place(toy, early)
     toy.round()
@@ -327,11 +334,90 @@ def test_a_backup_of_one_history_is_not_replaced_by_that_of_another():
     assert superseding.lacks(other, snapshot(toy), {}) == "version 1 of model m"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the folder's last line is demanded, though it is of no model"
-)
+@pytest.mark.parametrize("seed", range(60))
+def test_after_any_restores_a_backup_is_replaced_only_by_what_builds_on_it(seed):
+    """`story` is every upload and version that led to the model as it is. No receipts can be read."""
+    rng, toy = random.Random(seed), Toy(sites="xyzw", keep_versions=1, keep_uploads=0)
+    story, folders = [], []
+    for step in range(45):
+        free = sorted(set("xyzw") - {receipt.site for receipt in toy.model().accepted})
+        match rng.choice(["push", "push", "publish", "publish", "back up", "restore"]):
+            case "push" if free:
+                assert toy.commit(toy.accepting(rng.choice(free), f"upload{step}"))
+                story = [*story, step]
+            case "publish" if len(free) < 4:
+                assert toy.commit(toy.closing())
+                toy.finish()
+                assert toy.commit(retention.collect(toy.view(), "m"))
+                story = [*story, step]
+            case "back up":
+                folders.append((snapshot(toy), story))
+            case "restore" if folders:
+                taken, story = rng.choice(folders)
+                restore_in_place(toy, taken)
+        now = snapshot(toy)
+        for taken, told in folders:
+            missing = superseding.lacks(taken, now, {})
+            if story[: len(told)] != told:
+                assert missing, step
+            elif missing:  # The log does not trace a round's uploads from one restore of it through the next.
+                assert missing.startswith("an upload") and taken.models[0].version in went_back_to(now.log, "m")
+
+
+@pytest.mark.parametrize("evidence", ["a pinned version", "the figures"])
+def test_a_backup_is_not_replaced_after_every_disk_was_put_back(evidence):
+    toy = Toy(keep_versions=1, keep_uploads=0)
+    disks = dict(toy.keys)
+
+    def go_on(rounds):
+        advance(toy, 1)
+        if evidence == "a pinned version":
+            toy.put("pin/m/1", 1)
+        advance(toy, 1)
+        if evidence == "the figures":
+            toy.put("history/m", [Point(2, 1, 0.25, 0.0, 1000 + rounds)])
+        advance(toy, rounds)
+        return snapshot(toy)
+
+    taken, toy.keys = go_on(0), disks
+    assert superseding.lacks(taken, go_on(3), {}) == "version 2 of model m"
+
+
+@pytest.mark.parametrize("folder_has", ["the fork", "the original"])
+def test_nor_where_an_earlier_release_made_the_fork_and_listed_none(folder_has):
+    toy, taken = Toy(keep_versions=1, keep_uploads=0), {}
+    start = dict(toy.keys)
+    for history in ("the original", "the fork"):
+        toy.keys = dict(start)
+        advance(toy, 1 if history == folder_has else 5)
+        if history == "the fork":
+            toy.put("log/old", Action(0.5, "restore", "m: version 0"))
+        taken[history] = snapshot(toy)
+    folder = taken.pop(folder_has)
+    restore_in_place(toy, *taken.values())
+    assert superseding.lacks(folder, snapshot(toy), {}) == "version 1 of model m"
+
+
 def test_a_backup_goes_on_after_its_models_were_restored_one_by_one_elsewhere():
     toy, standby = Toy(), Toy()
     assert toy.commit(admin.logged(Transaction((), (Put("drain/a", b"1"),)), 1, "drain", "a"))
     restore_in_place(standby, taken := snapshot(toy))
     assert superseding.lacks(taken, snapshot(standby), {}) is None
+    following = superseding.carried_over(taken, snapshot(standby))
+    assert set(following.log) == {*taken.log, *snapshot(standby).log}
+    assert superseding.lacks(following, snapshot(standby), {}) is None
+
+
+@pytest.mark.parametrize("lost_by", ["a restore on a new cluster", "disks that were put back"])
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_change_whose_line_is_lost_too_can_be_made_again(change, lost_by):
+    toy = with_uploads()
+    early, disks = snapshot(toy), dict(toy.keys)
+    assert toy.commit(CHANGES[change](toy.view(), 1))
+    nightly, toy.keys = snapshot(toy), disks
+    if lost_by == "a restore on a new cluster":
+        toy.put("cluster", Cluster("new", 3))
+        restore_in_place(toy, early)
+    assert superseding.lacks(nightly, snapshot(toy), {}).startswith(change)
+    assert toy.commit(CHANGES[change](toy.view(), 2))
+    assert superseding.lacks(nightly, snapshot(toy), {}) is None

@@ -19,9 +19,8 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.review import RoundMetrics
 from exactmerge.rounds import admin, history, rules, tokens
 from exactmerge.rounds.facts import BlobId, BlobKind, Cluster, Enrolment, Entry, Placed, Round, Version
-from exactmerge.rounds.going_back import Position as Position
+from exactmerge.rounds.going_back import Position, at_position
 from exactmerge.rounds.going_back import at_version as at_version
-from exactmerge.rounds.going_back import put_back_at as put_back_at
 from exactmerge.rounds.going_back import went_back_to as went_back_to
 from exactmerge.rounds.history import Point
 from exactmerge.rounds.ledger import Is, Put, Transaction
@@ -72,7 +71,7 @@ class SavedModel(Document, frozen=True):
     def position(self) -> Position:
         uploads = [(site, entry.upload, self.sets_aside(site)) for site, entry in self.uploads.items()]
         mark = digest(encode([self.versions[self.version].manifest, self.round.restores, uploads]))[:16]
-        return Position(self.version, len(uploads), sum(set_aside for *_, set_aside in uploads), mark)
+        return Position(self.version, len(uploads), sum(set_aside for *_, set_aside in uploads), mark, self.life)
 
     def id_of(self, blob: SavedBlob) -> BlobId:
         return BlobId(self.round.model_id, blob.round, blob.hash)
@@ -99,10 +98,6 @@ class Backup(Document, frozen=True):
     @property
     def every_model(self) -> list[SavedModel]:
         return [*self.models, *self.deleted_models]
-
-
-def _at_position(name: str, at: Position) -> str:
-    return f"{at_version(name, at.version)}, then {at.uploads} uploads with {at.set_aside} set aside ({at.mark})"
 
 
 def _saved(view: View, model: Model) -> SavedModel:
@@ -244,7 +239,7 @@ class Finishing:
             raise Unavailable(f"{len(short)} blobs of model {saved.name} are short of copies; run the restore again")
         if any(fact.key not in view.raw for facts in self.batches for fact in facts):
             raise Unavailable(f"some facts of model {saved.name} are not written yet; run the restore again")
-        return admin.logged(transaction, now, "restore", _at_position(saved.name, saved.position))
+        return admin.logged(transaction, now, "restore", at_position(saved.name, saved.position))
 
 
 def log_batches(view: View, log: Sequence[Action]) -> Iterator[Sequence[Put]]:

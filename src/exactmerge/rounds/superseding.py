@@ -1,13 +1,15 @@
 """When a new backup may take the place of an old one, and what it must take over from it."""
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
+from itertools import takewhile
 
 from msgspec.structs import asdict, replace
 
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.api import Action
 from exactmerge.formats.manifest import Receipts
-from exactmerge.rounds.backup import Backup, Position, SavedModel, put_back_at
+from exactmerge.rounds.backup import Backup, SavedModel
+from exactmerge.rounds.descent import Descent
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.retention import LOG_LINES
 from exactmerge.rounds.tokens import ENDINGS
@@ -18,29 +20,9 @@ def _escaped(text: str) -> str:
     return text.encode("ascii", "backslashreplace").decode()
 
 
-def _put_back(was: SavedModel, now: SavedModel, news: Sequence[Action]) -> list[Position]:
-    """Where the model has been put since. A restore that the log no longer has may have gone back to the start."""
-    return put_back_at(news, was.name) or ([Position(0)] if was.life not in ("", now.life) else [])
-
-
-def _since_own(positions: Sequence[Position], own: Position) -> Sequence[Position]:
-    """A restore of this very position makes up for all before it."""
-    last = max((at for at, position in enumerate(positions) if position == own), default=-1)
-    return positions[last + 1 :]
-
-
-def _has_version(was: SavedModel, now: SavedModel, positions: Sequence[Position]) -> bool:
-    if was.version in now.versions:
-        return now.versions[was.version].manifest == was.versions[was.version].manifest
-    # The cluster may have made that number anew, and let it go.
-    return now.version > was.version and all(position.version >= was.version for position in positions)
-
-
-def _lacks_of_round(
-    was: SavedModel, now: SavedModel, receipts: Receipts | None, positions: Sequence[Position]
-) -> Iterator[str]:
+def _lacks_of_round(descent: Descent, receipts: Receipts | None) -> Iterator[str]:
     """Of the round that was under way. `receipts` are those of its version, if they can still be read."""
-    number, own = was.round.number, was.position
+    was, now, number = descent.was, descent.now, descent.was.round.number
     where = f"round {number} of model {was.name}"
     if now.version == was.version:
         accepted = {site: entry.upload for site, entry in now.uploads.items()}
@@ -48,12 +30,9 @@ def _lacks_of_round(
     elif receipts and number in now.versions:
         accepted = {receipt.site: receipt.upload for receipt in (*receipts.counted, *receipts.dropped)}
         set_aside, restores = {receipt.site for receipt in receipts.dropped}, now.versions[number].restores
-    else:  # Only the log can still tell whether the round went on from all that the old backup has of it.
-        for position in positions:
-            if position.version == own.version and position.uploads < own.uploads:
-                yield f"an upload to {where}"
-            if position.version == own.version and position.set_aside < own.set_aside:
-                yield f"the exclusion of an upload from {where}"
+    else:
+        if not descent.has_round():
+            yield f"an upload to {where}, or an admin's change to that round"
         return
     if was.round.restores is not None and restores is None:
         yield f"the discard or rollback of {where}"
@@ -97,22 +76,31 @@ def _lacks_of_settings(was: SavedModel, now: SavedModel, news: Sequence[Action])
             yield f"another cap of site {quote(site)} of model {was.name}"
 
 
-def _lacks_of(
-    was: SavedModel, now: SavedModel | None, news: Sequence[Action], receipts: Receipts | None
-) -> Iterator[str]:
-    """`news` is what the admin log has gained since `was`."""
-    put_back = _put_back(was, now, news) if now else []
-    positions, went_back = _since_own(put_back, was.position), bool(put_back)
-    if now is None or now.version < was.version or not _has_version(was, now, positions):
+def _lacks_of(descent: Descent, receipts: Receipts | None) -> Iterator[str]:
+    was, now, news, went_back = descent.was, descent.now, descent.news, bool(descent.put_back)
+    if not descent.has_version():
         yield f"version {was.version} of model {was.name}"
         return
-    yield from _lacks_of_round(was, now, receipts, positions)
+    yield from _lacks_of_round(descent, receipts)
     if missing := was.sites.keys() - now.sites.keys():
         yield f"site {quote(min(missing))} of model {was.name}"
     elif went_back or len(news) < LOG_LINES:
         yield from _lacks_of_tokens(was, now, news, went_back)
         if went_back:  # A deletion leaves the log in place, so its old lines no longer show that they are in force.
             yield from _lacks_of_settings(was, now, news)
+
+
+def _lost_lines(old: Backup, new: Backup) -> list[Action]:
+    """Those after the last that both have. Any before it were left out by a restore, or carried over."""
+    kept = set(new.log)
+    return list(takewhile(lambda line: line not in kept, reversed(old.log)))
+
+
+def _lost_rotation(lost: Sequence[Action], news: Sequence[Action]) -> Action | None:
+    """One that was not made again. An accepted ledger revokes the token before it, which explains the site's state."""
+    again = {_escaped(line.detail) for line in news if line.action == "rotate_token"}
+    last = {line.detail: line for line in reversed(lost) if line.action in ENDINGS}.values()
+    return next((line for line in last if line.action == "rotate_token" and _escaped(line.detail) not in again), None)
 
 
 def ended_rounds(old: Backup, new: Backup) -> Iterator[tuple[SavedModel, int]]:
@@ -130,13 +118,16 @@ def lacks(old: Backup, new: Backup, receipts: Mapping[str, Receipts]) -> str | N
     """
     known, models = set(old.log), {model.round.model_id: model for model in new.models}
     news = [line for line in new.log if line not in known]
+    lost = _lost_lines(old, new) if len(news) < LOG_LINES else []  # Otherwise they were pushed out.
     expected = [was for was in old.models if was.round.model_id not in new.deleted]
     for was in (*expected, *(was for was in old.deleted_models if was.round.model_id in models)):
-        for missing in _lacks_of(was, models.get(was.round.model_id), news, receipts.get(was.round.model_id)):
+        if (now := models.get(was.round.model_id)) is None:
+            return f"version {was.version} of model {was.name}"
+        own = [line for line in lost if line.detail.startswith(f"{was.name}: ")]
+        for missing in _lacks_of(Descent(was, now, old.log, news, bool(own)), receipts.get(was.round.model_id)):
             return missing
-    trimmed = len(news) >= LOG_LINES
-    if old.log and old.log[-1] not in new.log and not trimmed:
-        return f"the admin's action {old.log[-1].action} ({old.log[-1].detail})"
+        if was.life in ("", now.life) and (rotation := _lost_rotation(own, news)):
+            return f"the admin's action {rotation.action} ({rotation.detail})"
     return None
 
 
@@ -154,7 +145,9 @@ def carried_over(old: Backup, new: Backup, forget: Collection[str] = ()) -> Back
     if unknown := set(forget) - earlier.keys() - set(new.deleted):
         raise Refused(f"no deleted model has the id {quote(min(unknown))}; nothing was changed", "not_found")
     deleted = tuple(model for model_id, model in earlier.items() if model_id not in forget)
-    return replace(new, models=models, deleted_models=deleted)
+    kept = set(new.log)
+    log = [*(line for line in old.log if line not in kept), *new.log][-max(LOG_LINES, len(new.log)) :]
+    return replace(new, models=models, log=log, deleted_models=deleted)
 
 
 def _unreadable_versions(model: SavedModel, unreadable: Collection[BlobId]) -> set[int]:

@@ -1,0 +1,78 @@
+"""Whether a model as it is now builds on the model as a backup has it, once the versions between have expired.
+
+Two histories part only where one of them was put back, and `Round.forks` lists those places for the model's life.
+It travels with the model through every backup and restore, so the order of the restores does not matter. Releases
+before 0.6.0 listed none, and nor does a cluster whose disks were all put back at once. For those there are the hashes
+and the figures that both still have, and the log.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+from exactmerge.formats.api import Action
+from exactmerge.rounds.backup import SavedModel
+from exactmerge.rounds.going_back import Position, forks_at, put_back_at
+
+
+def _figures(model: SavedModel) -> dict[int, tuple[int, float, int]]:
+    return {point.version: (point.sites, point.merge_s, point.download_bytes) for point in model.history}
+
+
+@dataclass(frozen=True)
+class Descent:
+    was: SavedModel
+    now: SavedModel
+    old_log: Sequence[Action]
+    news: Sequence[Action]  # what the log has gained since
+    has_lost_lines: bool  # of this model, which the old log has
+
+    @cached_property
+    def put_back(self) -> list[Position]:
+        """Where the model has been put since. If the log does not say, it may have gone back to the start."""
+        has_gone_back = self.has_lost_lines or self.was.life not in ("", self.now.life)
+        return put_back_at(self.news, self.was.name) or ([Position(0)] if has_gone_back else [])
+
+    @cached_property
+    def _since_own(self) -> list[Position]:
+        """A restore of the backup's very position makes up for all before it."""
+        mark = self.was.position.mark
+        last = max((at for at, position in enumerate(self.put_back) if position.mark == mark), default=-1)
+        return self.put_back[last + 1 :]
+
+    def _unlisted(self) -> list[Position]:
+        """Those that `forks` may lack. A line with a mark is from a release that lists them."""
+        return [position for position in self._since_own if not position.mark]
+
+    def has_version(self) -> bool:
+        was, now = self.was, self.now
+        if any(kept.manifest != now.versions.get(number, kept).manifest for number, kept in was.versions.items()):
+            return False
+        if now.version <= was.version or was.version in now.versions:
+            return now.version >= was.version
+        if tuple(fork for fork in now.round.forks if fork[0] < was.version) != was.round.forks:
+            return False
+        if any(position.version < was.version for position in self._unlisted()):
+            return False
+        if (figures := _figures(now).get(was.version)) and (own := _figures(was).get(was.version)):
+            return figures == own
+        return not (self._since_own and self._has_unlisted_fork())
+
+    def _has_unlisted_fork(self) -> bool:
+        """Whether the backup's own history may have parted from another where its `forks` does not show it."""
+        listed = {version for version, _ in self.was.round.forks}
+        positions = put_back_at(self.old_log, self.was.name)
+        return any(not at.mark and at.version < self.was.version and at.version not in listed for at in positions)
+
+    def has_round(self) -> bool:
+        """Whether the round that was under way went on from all that the backup has of it."""
+        was, own = self.was, self.was.position
+        if not self._since_own or (not was.uploads and was.round.restores is None):
+            return True
+        if any(position.version == own.version for position in self._unlisted()):
+            return False
+        forks = tuple(fork for fork in self.now.round.forks if fork[0] == own.version)
+        if forks == forks_at(self.old_log, was.name, own.version):
+            return True
+        lines = (line for line in (*self.old_log, *self.news) if (own.version, line.time) in forks)
+        return any(position.follows(own) for position in put_back_at(lines, was.name))
