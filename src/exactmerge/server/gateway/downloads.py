@@ -88,7 +88,8 @@ async def latest(call: Call) -> Latest:
         )
     waiting_for, stalled = status.told_to_sites(model, host.wall())
     if placement.lack_of_quorum(services.view, placement.serving(services.view)):
-        waiting_for, stalled = f"the cluster's own nodes, of which fewer than {services.view.quorum} can store", True
+        waiting_for = f"the cluster's own nodes, of which fewer than {services.view.quorum} are up and can take uploads"
+        stalled = True
     return Latest(
         version=model.version,
         manifest=model.versions[model.version].manifest,
