@@ -1,10 +1,19 @@
-"""Making files outlast a power cut."""
+"""Making files outlast a power cut, and telling a file that is gone from one that cannot be looked at."""
 
 import os
 from contextlib import suppress
 from pathlib import Path
 
 LEAST_ROOM_BYTES = 16 << 10
+
+
+def exists(path: Path) -> bool:
+    """Raises if that cannot be told. From Python 3.14, `Path.exists` takes every error for a no."""
+    try:
+        os.stat(path)
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    return True
 
 
 def sync(path: Path) -> None:
