@@ -54,6 +54,21 @@ A random Llama of width 128 and three layers of MiniLM were trained at 2e-3 for 
 Over nine matrices, right adapters reached 2.1 times the norm, and wrong ones of rank 4 had 5.4 to 6, which is the most possible. On matrices of 1,024 by 4,096, LoftQ at rank 16
 was found under noise of 0.03 an entry, also with double quantization. A right push took 0.9 s of CPU for 0.6, and one that is decomposed took 3 to 4 s.
 
+## After earlier rounds
+
+The figures above are from a first round. Later the base at rank 0 is `W + D`, where D is what the rounds have taught. A site that keeps its seed has the
+rows of A that D grew from, and goes on along D, so its product came to lie along the base. A borrowed start holds W and D alike, and training holds D alone. So the direction of
+`Q^T D` is taken out of the product and of the base, and the smaller of the two cosines counts. At rank 1 that also decides whether to test the order, since a lone component is always in order.
+
+From `python journal/code/same_seed.py RANK [pretrained]`: six rounds of 30 steps from one seed, at 3e-4, 2e-3 and 6e-3, with PiSSA and OLoRA on the bases of rounds 3 and 6.
+
+| Refused before, and now | Random Llama, rank 1 | Rank 2 | Rank 8 | Four layers of MiniLM, rank 4 |
+|---|---|---|---|---|
+| Right, of 18 | 12, **0** | 10, **0** | 4, **0** | 0, **0** |
+| WRONG: PiSSA and OLoRA, of 12 | 12, **12** | 12, **12** | 12, **12** | 12, **12** |
+
+Comparing with W alone was the first idea, and was not run. Where D outweighs W's strongest components, PiSSA takes mostly D, and its cosine with W is low too.
+
 ## What was tried or weighed
 
 - A threshold of 0.5, with 5 / sqrt(columns), refused no right adapter either, and fewer wrong ones at a rate of 2e-3.

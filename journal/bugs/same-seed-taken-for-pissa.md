@@ -8,6 +8,9 @@ check for borrowed starts caused this.
 **Cause:** The factors are compared with the pulled base, which at rank 0 holds the earlier rounds. Training that goes on in their
 direction lies along it.
 
-**Fix:** Open, and not yet tried. Compare with version 0 as well.
+**Fix:** Where the product leans to the pulled base, what lies along the earlier rounds is taken out of both, and the rest must lean too.
+[borrowed-starts.md](../borrowed-starts.md#after-earlier-rounds) has the figures.
 
-**Test:** `test_it_is_not_taken_for_a_borrowed_start` in `tests/train/test_same_seed.py`, expected to fail.
+**Test:** `test_it_is_not_taken_for_a_borrowed_start_and_one_from_the_same_base_is_refused` in `tests/train/test_same_seed.py`.
+
+**Cost:** Such a push fetches a few small matrices of version 0.

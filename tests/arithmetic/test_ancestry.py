@@ -90,3 +90,19 @@ def test_training_may_retrace_what_a_rollback_undid_and_a_checkpoint_from_there_
 def test_the_tail_is_not_repeated_under_another_versions_signs(start_rank):
     (b, a), signs = trained(step=1e-5), np.float32([1, -1, -1, 1, 1, 1, -1, 1])
     assert verdict(b * signs, a * signs[:, None], start_rank) == "wrong_start"
+
+
+def test_a_start_with_a_negated_component_did_not_move_and_one_with_a_negated_factor_did():
+    (b, a), signs = trained(step=0), np.float32([-1, *[1] * (RANK - 1)])
+    assert verdict(b * signs, a * signs[:, None]) == "untrained"
+    assert verdict(b * signs, a) == "accepted"
+
+
+@pytest.mark.parametrize("rank, start_rank, is_sure", [(1, 0, False), (3, 0, False), (4, 0, True), (3, 2, True)])
+def test_only_a_fresh_adapter_of_few_rows_may_be_vouched_for_if_it_repeats_the_tail(rank, start_rank, is_sure):
+    factors = Factors(*trained(rank=rank, step=1e-5), SCALE, start_rank)
+    with pytest.raises(Refused, match="higher rank") as refusal:
+        Ancestry(2, vouched=is_sure).add(0, factors, NEW, "layer")
+    assert ("--assume-start" in str(refusal.value)) != is_sure
+    if not is_sure:
+        Ancestry(2, vouched=True).add(0, factors, NEW, "layer")

@@ -9,30 +9,39 @@ from exactmerge import Refused, Site
 from tests.train.federation import TOKENS
 
 
-def five_rounds(federation, rank, **options):
+def trained(site, folder, rank, rate=1e-3, steps=40, start=True):
+    base = AutoModelForCausalLM.from_pretrained(site.pull(rank=0).base)
+    torch.manual_seed(42)
+    config = LoraConfig(r=rank, lora_alpha=2 * rank, target_modules="all-linear", init_lora_weights=start)
+    model = get_peft_model(base, config)
+    model.peft_config["default"].init_lora_weights = True  # as in PEFT's recipe for PiSSA
+    optimizer = torch.optim.AdamW([each for each in model.parameters() if each.requires_grad], rate)
+    for _ in range(steps):
+        optimizer.zero_grad()
+        model(input_ids=TOKENS, labels=TOKENS).loss.backward()
+        optimizer.step()
+    model.save_pretrained(folder / "trained")
+    return folder / "trained"
+
+
+def five_rounds(federation, rank, rate=1e-3, **options):
     site = Site(federation.url, federation.token("site"), federation.folder / "site")
-    for _ in range(5):
-        base = AutoModelForCausalLM.from_pretrained(site.pull(rank=0).base)
-        torch.manual_seed(42)
-        model = get_peft_model(base, LoraConfig(r=rank, lora_alpha=2 * rank, target_modules="all-linear"))
-        optimizer = torch.optim.AdamW([each for each in model.parameters() if each.requires_grad], 1e-3)
-        for _ in range(40):
-            optimizer.zero_grad()
-            model(input_ids=TOKENS, labels=TOKENS).loss.backward()
-            optimizer.step()
-        model.save_pretrained(federation.folder / "trained")
-        site.push(federation.folder / "trained", examples=1, **options)
+    for number in range(1, 6):
+        assert site.push(trained(site, federation.folder, rank, rate), examples=1, **options).round == number
         federation.close()
-    return site.latest().version
+    return site
 
 
-@pytest.mark.xfail(
-    strict=True, raises=Refused, reason="training that goes on as before looks like PiSSA of the pulled base"
-)
-def test_it_is_not_taken_for_a_borrowed_start(federation):
-    assert five_rounds(federation, 8) == 5
+def test_it_is_not_taken_for_a_borrowed_start_and_one_from_the_same_base_is_refused(federation):
+    site = five_rounds(federation, 8)
+    for start in ("pissa", "olora"):
+        with pytest.raises(Refused, match="a part of the base itself"):
+            site.push(trained(site, federation.folder, 8, steps=10, start=start), examples=1)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="a lone row near the head's passes for a pull at a higher rank")
+def test_at_rank_1_rows_that_are_as_short_as_drawn_ones_pass(federation):
+    five_rounds(federation, 1, 1e-4)
+
+
 def test_at_rank_1_it_can_be_vouched_for(federation):
-    assert five_rounds(federation, 1, assume_start=True) == 5
+    five_rounds(federation, 1, assume_start=True)

@@ -14,6 +14,7 @@ import numpy as np
 
 from exactmerge.arithmetic.differences import NEAR
 from exactmerge.arithmetic.movement import FIRST_ROWS, Movement, movement_of
+from exactmerge.arithmetic.pulled import pulled_b
 from exactmerge.arithmetic.signs import Signs
 from exactmerge.arithmetic.types import BFLOAT16, Array, Factors, Head
 from exactmerge.errors import Refused
@@ -21,7 +22,8 @@ from exactmerge.errors import Refused
 # Unrelated rows of length n have a cosine of about 1 / sqrt(n). A row counts as kept from this many times that.
 KEPT_DEVIATIONS = 4.0
 KEPT_COSINE = 0.6  # which is enough however short the rows are
-QUICK_COMPONENTS = 4
+QUICK_COMPONENTS = 4  # The SVD of a round can leave fewer than these as they were, in one matrix of many.
+SHORT_ROW = 0.8  # A pulled row of A has length 1, and one that PEFT draws has 0.58.
 CORNER = 4  # rows of B and columns of A, which nearly always show that training has moved them
 # On a scale from -1, for the claimed start, to 1 for an older one.
 RESUMED_LEANING = 1 / 3
@@ -114,6 +116,8 @@ def repeats_the_tail(factors: Factors, head: Head) -> bool:
     if not len(a):
         return False
     rows, own = a.astype(np.float64), factors.a[first].astype(np.float64)
+    if not factors.start_rank and _dots(own, own).max() < SHORT_ROW**2:
+        return False  # The same seed draws the rows again that the head has grown from.
     moved = own - np.copysign(1, _dots(own, rows))[:, None] * rows  # A checkpoint has another version's signs.
     if _dots(moved, moved).max() > NEAR**2 or not b.any():
         return False
@@ -121,10 +125,11 @@ def repeats_the_tail(factors: Factors, head: Head) -> bool:
 
 
 def has_moved(factors: Factors, head: Head) -> bool:
-    """False if the adapter is its start, in any dtype that it may have passed through."""
+    """False if the adapter is its start, with any components negated, in any dtype that it may have passed through."""
     if min(factors.rank, factors.start_rank):  # No cast moves a value so far, and this takes a tenth of the time.
+        scale = abs(factors.scale)
         pairs = zip(factors.b[:CORNER, 0].tolist(), head.b[:CORNER, 0].tolist(), strict=True)
-        if any(abs(new * factors.scale - old) > 2**-7 * abs(old) + 2**-23 * abs(factors.scale) for new, old in pairs):
+        if any(abs(abs(new) * scale - abs(old)) > 2**-7 * abs(old) + 2**-23 * scale for new, old in pairs):
             return True
     corner = replace(factors, b=factors.b[:CORNER], a=factors.a[:, :CORNER])
     return _differs(corner, Head(head.b[:CORNER], head.a[:, :CORNER])) or _differs(factors, head)
@@ -136,9 +141,11 @@ def _differs(factors: Factors, head: Head) -> bool:
         return bool(factors.start_rank)
     if (factors.b[:, shared:].any(axis=0) & factors.a[shared:].any(axis=1)).any():
         return True
-    b, a = (head.b[:, :shared].astype(np.float64) / factors.scale).astype(np.float32), head.a[:shared]
-    used = b.any(axis=0)
-    with np.errstate(over="ignore"):
+    with np.errstate(all="ignore"):
+        a = head.a[:shared].astype(np.float32)
+        signs = np.where(_dots(factors.a[:shared].astype(np.float32), a) < 0, np.float32(-1), np.float32(1))
+        b, a = pulled_b(head, shared, factors.scale) * signs, a * signs[:, None]
+        used = b.any(axis=0)
         return not any(
             np.array_equal(factors.b[:, :shared], b.astype(dtype).astype(factors.b.dtype))
             and np.array_equal(factors.a[:shared][used], a[used].astype(dtype).astype(factors.a.dtype))
@@ -249,12 +256,19 @@ class Ancestry:
                 "wrong_start",
             )
         if not whole and repeats_the_tail(factors, head):
+            self._check_tail(factors, module)
+        self._moved = self._moved or has_moved(factors, head)
+
+    def _check_tail(self, factors: Factors, module: str) -> None:
+        is_sure = factors.start_rank > 0 or factors.rank >= QUICK_COMPONENTS
+        if is_sure or not self.vouched:
+            doubt = ". At so low a rank a fresh adapter from an earlier round's seed can look the same: then change "
             raise Refused(
                 f"{module}: the factors come from a pull at a higher rank or with more targets, so earlier rounds "
-                "would count twice. Push them with the start that they were trained from",
+                "would count twice. Push them with the start that they were trained from"
+                + ("" if is_sure else f"{doubt}the seed, or push with --assume-start"),
                 "wrong_start",
             )
-        self._moved = self._moved or has_moved(factors, head)
 
     def _add_rows(self, matrix: int, factors: Factors, head: Head, module: str, movement: Movement) -> None:
         shared = min(factors.rank, factors.start_rank)

@@ -4,6 +4,9 @@ PiSSA, OLoRA, CorDA and Astra start the product as a projection of the base, whi
 LoftQ starts it as a projection of what quantizing lost. Merged, either would be added to a base that never lost it.
 Within the span of B, such a product is parallel to its source, and training's is not. After long training it no longer
 is, but each component still leans to the one that it began as. journal/borrowed-starts.md has the margins.
+
+A pulled base also holds earlier rounds, and training may rightly go on along those. Only a borrowed start brings the
+original weights with them.
 """
 
 import math
@@ -40,20 +43,37 @@ LEANING_DEVIATIONS, LEANING_TO_BASE = 3.0, 0.2  # The second is a cosine, above 
 ORDER_DEVIATIONS = 4.5
 
 
-def borrowed_from(fresh: Mapping[int, Factors], base_matrix: Callable[[int], Array]) -> tuple[int, Source] | None:
+def borrowed_from(
+    fresh: Mapping[int, Factors], base_matrix: Callable[[int], Array], original: Callable[[int], Array]
+) -> tuple[int, Source] | None:
     """A matrix and its source, if a few matrices show that source. Small ones are read, since that is cheap."""
     sides = {matrix: (len(factors.b), factors.a.shape[1]) for matrix, factors in fresh.items()}
     by_size = sorted((at for at in fresh if min(sides[at]) >= SHORTEST_SIDE), key=lambda at: math.prod(sides[at]))
     small = by_size[: max(SAMPLES, len(by_size) // 2)]
     likeness_of = cache(lambda matrix: likeness(fresh[matrix], base_matrix(matrix)))
-    if found := _parallel_source(small[:: max(1, len(small) // SAMPLES)][:SAMPLES], fresh, likeness_of):
+
+    @cache
+    def beyond_rounds(matrix: int) -> Likeness:
+        """The original may have to be fetched, so it is read only for a product that leans to the base."""
+        found = likeness_of(matrix)
+        if not found["base"][0] >= LEANING_TO_BASE:
+            return found
+        return found | {
+            "base": min(found["base"], _beyond_rounds(fresh[matrix], base_matrix(matrix), original(matrix)))
+        }
+
+    if found := _parallel_source(small[:: max(1, len(small) // SAMPLES)][:SAMPLES], fresh, beyond_rounds):
         return found
     sample, entries, components = [], 0, 0
     for matrix in (at for at in by_size if min(sides[at]) <= WIDEST_SIDE):
         if components < ENOUGH_COMPONENTS and (entries := entries + math.prod(sides[matrix])) <= MOST_ENTRIES:
             sample.append(matrix)
             components += min(fresh[matrix].rank, FIRST_COMPONENTS)
-    return _ordered_source(sample, fresh, likeness_of, base_matrix) if components > ORDER_DEVIATIONS**2 else None
+    if components <= ORDER_DEVIATIONS**2:
+        return None
+    # A lone component is in order whatever it has learnt.
+    has_order = all(fresh[matrix].rank > 1 for matrix in sample)
+    return _ordered_source(sample, fresh, likeness_of if has_order else beyond_rounds, base_matrix)
 
 
 def _parallel_source(
@@ -130,8 +150,7 @@ def _cosines(rows: Array, others: Array) -> Array:
 @np.errstate(all="ignore")  # Values that are not finite are refused with the rest of the upload's.
 def likeness(factors: Factors, base: Array) -> Likeness:
     """Within the span of B: the product's cosine with each source, and how many times it holds that source."""
-    span, mixing = np.linalg.qr(factors.b.astype(np.float32))
-    product = factors.scale * mixing.astype(np.float64) @ factors.a.astype(np.float64)
+    span, product = _within_span(factors)
     sources: tuple[Source, ...] = ("base", *LEVELS)
     seen = {source: np.zeros_like(product) for source in sources}
     for row in range(0, len(base), BLOCK):  # So many rows are whole blocks.
@@ -139,11 +158,28 @@ def likeness(factors: Factors, base: Array) -> Likeness:
         seen["base"] += part @ strip
         for source, levels in LEVELS.items():
             seen[source] += part @ _lost(strip, levels)
-    found = {}
-    for source, values in seen.items():
-        along, size = np.vdot(product, values), np.linalg.norm(values)
-        found[source] = (float(along / size / np.linalg.norm(product)), float(along / size**2))
-    return found
+    return {source: _cosine_and_share(product, values) for source, values in seen.items()}
+
+
+@np.errstate(all="ignore")
+def _beyond_rounds(factors: Factors, base: Array, original: Array) -> tuple[float, float]:
+    """The likeness to the base, once all that lies along the earlier rounds is taken out of both."""
+    span, product = _within_span(factors)
+    seen, first = (span.T @ each.astype(np.float32) for each in (base, original))
+    rounds = seen.astype(np.float64) - first
+    rounds /= np.linalg.norm(rounds) or 1
+    return _cosine_and_share(product - np.vdot(product, rounds) * rounds, seen - np.vdot(seen, rounds) * rounds)
+
+
+def _within_span(factors: Factors) -> tuple[Array, Array]:
+    """An orthonormal basis of B's columns, and the product in that basis."""
+    span, mixing = np.linalg.qr(factors.b.astype(np.float32))
+    return span, factors.scale * mixing.astype(np.float64) @ factors.a.astype(np.float64)
+
+
+def _cosine_and_share(product: Array, source: Array) -> tuple[float, float]:
+    along, size = np.vdot(product, source), np.linalg.norm(source)
+    return float(along / size / np.linalg.norm(product)), float(along / size**2)
 
 
 def _lost(values: Array, levels: Array) -> Array:

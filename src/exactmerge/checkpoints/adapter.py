@@ -115,7 +115,7 @@ def read_adapter(
     check_nothing_dropped(options, layout, saved, text_only)
     if not assume_start:
         check_not_rounded(extras, lambda: _onward({at: records[at] for at in pairs if at in learnt}, head))
-        _check_began_at_zero(records, layout, base_matrix)
+        _check_began_at_zero(records, layout, base_matrix, original or base_matrix)
     return Adapter(records, stamped)
 
 
@@ -298,14 +298,16 @@ def _check_stamp(
     return found == start and not vouched
 
 
-def _check_began_at_zero(records: list[Factors | None], layout: Layout, base_matrix: Callable[[int], Array]) -> None:
+def _check_began_at_zero(
+    records: list[Factors | None], layout: Layout, base_matrix: Callable[[int], Array], original: Callable[[int], Array]
+) -> None:
     """The config need not show the initialisation, since PEFT's own recipes reset or bypass `init_lora_weights`."""
     fresh = {
         matrix: factors
         for matrix, factors in enumerate(records)
         if factors and not factors.start_rank and layout.matrices[matrix].kind in ("linear", "conv1d")
     }
-    if not (found := borrowed_from(fresh, base_matrix)):
+    if not (found := borrowed_from(fresh, base_matrix, original)):
         return
     matrix, source = found
     cause = (
