@@ -1,7 +1,8 @@
 # Which base was loaded
 
 The adapter's stamp shows which adapter a trainer loaded. Of the base, PEFT saves only the path that it was given, in
-`README.md`, and the manual's `work/base` is the same for every version. Only access times were built.
+`README.md`, and the manual's `work/base` is the same for every version. Only access times were built. A trainer that
+resolves the path needs none, since a start's folder is named for its version and its matrices.
 
 | Option | Why not |
 |---|---|
@@ -18,8 +19,9 @@ map moves that date. A copy that keeps no times looks read, and so passes.
 An unread base alone proves nothing, since a trainer may see the folder through a read-only mount, which notes no reads. So
 the push is refused only if all of these hold:
 
-- Its `README.md` or MLX config names the workspace's base.
-- No base with the same matrices was read before. The pull hashes them, so that a repeated pull changes nothing.
+- Its folder names no base that could be compared and found right.
+- One of the files is unread, and held other matrices when it was last read. The pull hashes them file by file, so that a repeated
+  pull changes nothing, and a pull between two shards shows.
 - An earlier base was read, and so was the pulled adapter if there is one. At first the adapter was enough, which
   [refused a trainer with a read-only base](bugs/read-only-base-refused.md).
 

@@ -1,11 +1,17 @@
 """Every base has the same path, and an adapter that was trained on an earlier one is still refused."""
 
+import json
 import os
+import shutil
 from unittest import mock
 
+import numpy as np
 import pytest
+from safetensors.numpy import load_file, save_file
 
 from exactmerge import Refused
+from exactmerge.checkpoints.whole import whole_factors
+from exactmerge.client.site import loaded
 from exactmerge.client.site.check import check
 from tests.client.federation import weights
 
@@ -139,22 +145,19 @@ def test_an_earlier_base_is_refused_where_reads_are_not_noted(federation):
         site.push(train_unnoticed(federation, site.pull(rank=4)), examples=1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the trainer's folder does not name the base by the usual path"
-)
-@pytest.mark.parametrize("card", ["resolved", "folded", "absent"])
+@pytest.mark.parametrize("card", ["resolved", "folded", "absent", "in a container"])
 def test_an_earlier_base_is_refused_however_the_card_names_it(federation, card):
     site = federation.site(folder="a folder with spaces")
     weights(first := site.pull(rank=4).base.resolve())
     federation.advance()
     trained = federation.train(start := site.pull(rank=4))
-    if name := {"resolved": first, "folded": str(start.base).replace(" ", "\n  ", 1)}.get(card):
+    names = {"resolved": first, "folded": str(start.base).replace(" ", "\n  ", 1), "in a container": "/mounted/base"}
+    if name := names.get(card):
         (trained / "README.md").write_text(f"---\nbase_model: {name}\n---\n")
     with pytest.raises(Refused, match="earlier base"):
         site.push(trained, examples=1)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the note of a read goes with the deleted weights")
 def test_an_earlier_base_is_refused_at_rank_0_after_its_weights_were_deleted(federation):
     site = federation.site()
     weights(base := site.pull(rank=0).base)
@@ -162,3 +165,118 @@ def test_an_earlier_base_is_refused_at_rank_0_after_its_weights_were_deleted(fed
     (base / "model.safetensors").unlink()
     with pytest.raises(Refused, match="earlier base"):
         site.push(trained_through_the_path(federation, site.pull(rank=0)), examples=1)
+
+
+def naming(trained, base):
+    (trained / "README.md").write_text(f"---\nbase_model: {base}\n---\n")
+    return trained
+
+
+def test_a_resolved_path_shows_its_base_whatever_was_read(federation):
+    federation.advance()
+    site = federation.site()
+    weights(earlier := site.pull(rank=4).base.resolve())
+    federation.advance()
+    other_rank, right = (site.pull(rank=rank).base.resolve() for rank in (2, 4))
+    start = site.pull(rank=4)
+    unmarked = earlier.parent.with_name("version-1-0123abcd") / "base"  # as 0.5.0 names a start
+    for name in (earlier, other_rank, unmarked):
+        with pytest.raises(Refused, match="another pull wrote"):
+            site.push(naming(federation.train(start), name), examples=1)
+    assert site.push(naming(federation.train(start), right), examples=1).round == 3
+
+
+@pytest.mark.parametrize("rank", [0, 4])
+@pytest.mark.parametrize("mount", ["read-only", "noatime"])
+def test_deleting_the_weights_does_not_bar_a_trainer_whose_reads_are_not_noted(federation, monkeypatch, mount, rank):
+    def pull():
+        for path in site.workspace.base.glob("*.safetensors"):
+            path.unlink()
+        return site.pull(rank=rank)
+
+    site = federation.site()
+    if mount == "noatime":
+        monkeypatch.setattr(loaded, "_was_read", lambda path: False if path.exists() else None)
+        pull()
+    for _ in range(2):
+        federation.advance()
+        assert site.push(trained_through_the_path(federation, pull()), examples=1)
+
+
+def test_a_base_that_was_read_before_the_last_one_must_be_read_again(federation):
+    federation.advance()
+    site = federation.site()
+    for rank in (8, 0):
+        weights(site.pull(rank=rank).base)
+    trained = trained_through_the_path(federation, start := site.pull(rank=8))
+    with pytest.raises(Refused, match="earlier base"):
+        site.push(trained, examples=1)
+    weights(start.base)
+    assert site.push(trained_through_the_path(federation, start), examples=1).round == 2
+
+
+def create_anew(federation, **options):
+    federation.model += "-anew"
+    federation.admin.create_model(federation.model, base=federation.base, min_sites=1, max_rank=16, **options)
+
+
+def test_a_pull_between_two_shards_is_seen_and_a_shard_that_no_round_changes_need_not_be_read(federation):
+    tensors = load_file(federation.base / "model.safetensors")
+    (federation.base / "model.safetensors").unlink()
+    shards = {key: f"{key.split('.')[2] if 'layers' in key else 'rest'}.safetensors" for key in tensors}
+    for name in set(shards.values()):
+        save_file({key: tensors[key] for key in shards if shards[key] == name}, federation.base / name)
+    (federation.base / "model.safetensors.index.json").write_text(json.dumps({"weight_map": shards}))
+    create_anew(federation)
+    site = federation.site()
+    load_file(site.pull(rank=4).base / "0.safetensors")
+    federation.advance()
+    load_file(site.pull(rank=4).base / "1.safetensors")
+    for _ in range(2):
+        with pytest.raises(Refused, match="earlier base"):
+            site.push(trained_through_the_path(federation, start := site.pull(rank=4)), examples=1)
+    load_file(start.base / "0.safetensors")
+    assert site.push(trained_through_the_path(federation, start), examples=1).round == 2
+
+
+@pytest.mark.parametrize("held", ["in memory", "as a copy"])
+def test_a_base_whose_biases_alone_are_stale_is_refused(federation, held):
+    key = "model.layers.0.self_attn.q_proj.bias"
+    tensors = load_file(federation.base / "model.safetensors") | {key: (zero := np.zeros(96, np.float32))}
+    save_file(tensors, federation.base / "model.safetensors")
+    create_anew(federation, extras=["bias"])
+    site, other = federation.site(), federation.site("other")
+    copy = shutil.copytree(site.pull(rank=4).base, federation.folder / "copy")
+    weights(site.workspace.base)
+    version = other.fetch()
+    records = [whole_factors(spec, zero + 0.01, zero) if spec.whole else None for spec in version.layout.matrices]
+    other.push_factors(records, 1, version.stamp(0))
+    federation.close()
+    trained = naming(federation.train(start := site.pull(rank=4)), start.base if held == "in memory" else copy)
+    factors = load_file(trained / "adapter_model.safetensors") | {f"base_model.model.{key}": zero + 0.001}
+    save_file(factors, trained / "adapter_model.safetensors")
+    with pytest.raises(Refused, match="earlier base" if held == "in memory" else "bias is not the pulled one"):
+        site.push(trained, examples=1)
+
+
+def test_a_copy_that_cannot_be_compared_is_refused_if_nothing_has_read_the_base(federation):
+    site = federation.site()
+    weights(site.pull(rank=4).base)
+    federation.advance()
+    start = site.pull(rank=4)
+    (copy := federation.folder / "copy").mkdir()
+    (copy / "model.gguf").write_bytes(b"GGUF")
+    with pytest.raises(Refused, match="earlier base"):
+        site.push(naming(federation.train(start), copy), examples=1)
+    weights(start.base)
+    assert site.push(naming(federation.train(start), copy), examples=1).round == 2
+
+
+def test_a_start_that_has_one_digest_for_its_whole_base_can_be_pushed_from_and_followed(federation):
+    site = federation.site()
+    record = (start := site.pull(rank=4)).base.resolve().parent / "start.json"
+    record.write_text(json.dumps(json.loads(record.read_text()) | {"reads": {"base": "ab", "loaded": ["cd"]}}))
+    assert site.push(trained_through_the_path(federation, start), examples=1).round == 1
+    federation.close()
+    assert site.pull(rank=4).version == 1
+    assert not (site.workspace.folder / "set-aside").exists()

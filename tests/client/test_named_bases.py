@@ -106,9 +106,6 @@ def test_a_copy_that_was_quantized_anew_from_the_original_is_refused(federation)
     assert site.push(card(federation.train(start, fresh_rank=2), kept), examples=1).round == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only the first and the last learnt matrix are compared"
-)
 def test_a_copy_that_is_stale_in_one_inner_matrix_is_refused(federation):
     federation.advance(step=1e-2)
     start = (site := federation.site()).pull(rank=0)

@@ -31,8 +31,8 @@ def test_rounds_of_mixed_ranks_merge_to_the_mean_of_the_sites_updates(federation
         for rank, site in sites.items():
             start = site.pull(rank=rank)
             trained = federation.train(start, fresh_rank=None if rank else 2)
-            assert site.push(trained, examples=rank + 1).round == round
             before, after = with_adapter(start.base, start.adapter), with_adapter(start.base, trained)
+            assert site.push(trained, examples=rank + 1).round == round
             mean = {key: mean[key] + (rank + 1) / 23 * (after[key] - before[key]) for key in mean}
         assert federation.close().sites == 3
         expected = {key: expected[key] + mean[key] for key in mean}

@@ -2,6 +2,7 @@
 
 import copy
 import functools
+import itertools
 import shutil
 
 import pytest
@@ -162,6 +163,24 @@ def test_one_unit_in_one_entry_of_a_large_tensor_is_a_change(cast):
     assert watching.changes({"weight": tensor.to(cast)}) == ({"weight": ROUNDED} if cast == torch.float16 else {})
     tensor[1090, 7] = 1 + 2**-7
     assert watching.changes({"weight": tensor.to(cast)}) == {"weight": CHANGED}
+
+
+@pytest.mark.parametrize("own", [torch.float32, torch.bfloat16, torch.float16])
+def test_no_chain_of_casts_is_a_change(own):
+    tensor = (torch.randn(100, 100) * torch.logspace(-8, 2, 100)).to(own)
+    watching = Watch({"weight": tensor})
+    for casts in itertools.product([torch.float32, torch.bfloat16, torch.float16], repeat=4):
+        assert watching.changes({"weight": functools.reduce(torch.Tensor.to, casts, tensor)}).get("weight") != CHANGED
+
+
+def test_a_base_that_was_cast_twice_trains(federation):
+    def load(folder):
+        return AutoModelForCausalLM.from_pretrained(folder, dtype=torch.bfloat16).half()
+
+    learner = federation.learner("site", load=load)
+    for round in learner.rounds(1):
+        train(learner, round, count=1)
+        assert round.push(5)
 
 
 def test_a_base_that_is_one_unit_off_the_checkpoint_is_refused(cluster, tiny_model, tmp_path):

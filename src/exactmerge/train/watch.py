@@ -13,6 +13,8 @@ State = Mapping[str, torch.Tensor]
 NEW, GONE, RESIZED, CHANGED = "is not in the checkpoint", "was removed", "has another shape", "has changed"
 ROUNDED = "was cast to a narrower dtype"
 CASTS = (torch.float32, torch.bfloat16, torch.float16)
+# Each half can lose what the other keeps. A third cast loses nothing more, and so neither does a second from a half.
+TWO_CASTS = ((torch.bfloat16, torch.float16), (torch.float16, torch.bfloat16))
 STEP_ENTRIES = 1 << 20  # that are cast or leave their device at once
 
 
@@ -21,13 +23,14 @@ class Seen(NamedTuple):
 
     shape: tuple[int, ...]
     dtype: torch.dtype
-    hashes: Mapping[torch.dtype, bytes]
+    hashes: Mapping[tuple[torch.dtype, ...], bytes]  # by the dtypes that it goes through
 
     @classmethod
     def of(cls, tensor: torch.Tensor) -> "Seen":
         casts = CASTS if tensor.is_floating_point() and not quantized_bits(tensor) else ()
         dtypes = dict.fromkeys([tensor.dtype, *(cast for cast in casts if cast.itemsize <= tensor.dtype.itemsize)])
-        hashes = {} if tensor.is_meta else {dtype: hash_of(tensor, dtype) for dtype in dtypes}
+        ways = [*((dtype,) for dtype in dtypes), *(TWO_CASTS if casts and tensor.dtype.itemsize > 2 else ())]
+        hashes = {} if tensor.is_meta else {way: hash_of(tensor, *way) for way in ways}
         return cls(shape_of(tensor), tensor.dtype, hashes)
 
     def change(self, tensor: torch.Tensor) -> str | None:
@@ -36,9 +39,9 @@ class Seen(NamedTuple):
         if tensor.is_meta or not self.hashes:  # An offloaded tensor has no values here, and cannot be trained.
             return None
         # A cast may have been widened since: QLoRA loads in half precision, and then widens what it does not quantize.
-        for dtype, known in self.hashes.items():
-            if hash_of(tensor, dtype) == known and _fits(tensor, dtype):
-                return None if dtype == self.dtype else ROUNDED
+        for way, known in self.hashes.items():
+            if hash_of(tensor, way[-1]) == known and _fits(tensor, way[-1]):
+                return None if way == (self.dtype,) else ROUNDED
         return CHANGED
 
 
@@ -61,10 +64,12 @@ class Watch:
         return {name: GONE for name in self._seen if name not in state} | found
 
 
-def hash_of(tensor: torch.Tensor, dtype: torch.dtype) -> bytes:
+def hash_of(tensor: torch.Tensor, *casts: torch.dtype) -> bytes:
     hasher = blake3()
     for step in _steps(tensor):
-        hasher.update(step.to(dtype).cpu().view(torch.uint8).numpy().data)
+        for dtype in casts:
+            step = step.to(dtype)
+        hasher.update(step.cpu().view(torch.uint8).numpy().data)
     return hasher.digest()
 
 

@@ -66,7 +66,7 @@ class Folding:
 
     def __init__(self, folder: Path, base: Path, layout: Layout, stamp: Stamp, scaling: Scaling) -> None:
         self._folder, self._base, self._layout, self._stamp = folder, base, layout, stamp
-        self._hashes: dict[int, str] = {}
+        self._hashes = dict.fromkeys(starting.from_the_base(layout, stamp.rank), "")
         self._chunks, self._scratch = layout.fixed_chunks(), Scratch()
         self._writer = CheckpointWriter(folder / BASE, layout, layout.site_dtype)
         self._adapter = AdapterWriter(layout, stamp, scaling) if stamp.rank else None
@@ -80,7 +80,7 @@ class Folding:
         position = self._writer.plan.positions[self._layout.matrices[matrix].key]
         uncache(self._base / position.file, position.offset, values.nbytes)
         self._writer.write_matrix(matrix, values)
-        if not (self._adapter and self._layout.matrices[matrix].whole):  # The adapter has its own copy of those.
+        if matrix in self._hashes:
             self._hashes[matrix] = digest(raw_bytes(values))
         if self._adapter:
             self._adapter.add(matrix, head, values)
@@ -88,9 +88,13 @@ class Folding:
     def fixed(self, chunk: int, read: Callable[[], Buffer]) -> None:
         self._writer.write_fixed(self._chunks[chunk], read())
 
-    def finish(self) -> str:
-        """Gives the digest of the base's matrices."""
+    def finish(self) -> dict[str, str]:
+        """Gives, for each file of the base, the digest of the matrices that a trainer takes from it."""
         self._writer.close(sync=False)
         if self._adapter:
             self._adapter.write(self._folder / ADAPTER, self._base)
-        return digest(*(self._hashes[matrix].encode() for matrix in sorted(self._hashes)))
+        by_file: dict[str, list[bytes]] = {}
+        for matrix, hashed in self._hashes.items():
+            position = self._writer.plan.positions[self._layout.matrices[matrix].key]
+            by_file.setdefault(position.file, []).append(hashed.encode())
+        return {name: digest(*hashes) for name, hashes in by_file.items()}

@@ -1,7 +1,7 @@
-"""Tells whether a start's base was ever loaded. Every base has the same path, so no adapter names its version.
+"""Tells which base was loaded last. Every base has the same path, so an adapter seldom names its version.
 
 A pull dates the last access to each file of weights before its last change, and the kernel moves that date at the first
-read. Not every mount does, so an unread base counts against a push only if an earlier one did show a read.
+read. Not every mount does, so an unread file counts against a push only if an earlier one did show a read.
 """
 
 import contextlib
@@ -9,47 +9,67 @@ import os
 from pathlib import Path
 
 from msgspec import Struct
+from msgspec.structs import replace
 
+from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS
 from exactmerge.client.site.folding import ADAPTER, BASE
 
 UNREAD_NS = 2 * 10**9  # before the last change. No file system's clock is coarser.
-BASES_KEPT = 16
+Digests = dict[str, str]  # by file of a base, of the matrices that a trainer takes from it
 
 
-def _weights(folder: Path) -> list[Path]:
-    return list(folder.glob("*.safetensors"))
+def _mark_unread(path: Path) -> None:
+    with contextlib.suppress(OSError):  # Some shares let no one set times. Without the mark it counts as read.
+        changed_ns = path.stat().st_mtime_ns
+        os.utime(path, ns=(changed_ns - UNREAD_NS, changed_ns))
 
 
-def _was_read(folder: Path) -> bool | None:
-    """None if its weights are gone."""
+def _was_read(path: Path) -> bool | None:
+    """None if it is gone."""
     try:
-        states = [path.stat() for path in _weights(folder)]
+        state = path.stat()
     except OSError:
         return None
-    return any(state.st_atime_ns != state.st_mtime_ns - UNREAD_NS for state in states) if states else None
+    return state.st_atime_ns != state.st_mtime_ns - UNREAD_NS
+
+
+def _notes_reads(path: Path) -> bool:
+    _mark_unread(path)
+    with path.open("rb", buffering=0) as file:
+        file.read(1)
+    return bool(_was_read(path))
 
 
 class Reads(Struct, frozen=True):
-    """Of one start. Earlier releases noted none."""
+    """Of one start. Each file stands alone, since a pull can come between two of them."""
 
-    base: str = ""  # the digest of its matrices
-    loaded: tuple[str, ...] = ()  # the digests of the earlier bases that were read
+    held: Digests = {}
+    last_read: Digests = {}  # of the earlier bases
+    unnoted: bool = False  # whether the last push followed no read, as from a read-only mount
 
-    def followed_by(self, start: Path, following: Path, base: str) -> "Reads":
-        """Marks the files of the following start, whose base has this digest."""
-        if (was_read := _was_read(start / BASE)) is None:  # It was deleted to make room.
-            was_read = base == self.base or _was_read(start / ADAPTER)
-        is_loaded = self.base and was_read and self.base not in self.loaded
+    def followed_by(self, start: Path, following: Path, held: Digests) -> "Reads":
+        """Marks the files of the following start, whose base has these digests."""
+        adapter_was_read, is_same = _was_read(start / ADAPTER / ADAPTER_WEIGHTS), held == self.held
+        # A file that was deleted to make room took its note with it. It counts as read where it would have shown that.
+        presumed = not self.unnoted and (is_same or adapter_was_read is not False)
+        read = {}
+        for name in held:
+            if name in self.held:
+                was_read = _was_read(start / BASE / name)
+                if was_read or (was_read is None and presumed and _notes_reads(following / BASE / name)):
+                    read[name] = self.held[name]
+            _mark_unread(following / BASE / name)
         # A pull that brings the same base again must not hide that the adapter was loaded without it.
-        shows_read = base == self.base and _was_read(start / ADAPTER)
-        for path in (*_weights(following / BASE), *(() if shows_read else _weights(following / ADAPTER))):
-            changed_ns = path.stat().st_mtime_ns
-            with contextlib.suppress(OSError):  # Some shares let no one set times. Without the mark it counts as read.
-                os.utime(path, ns=(changed_ns - UNREAD_NS, changed_ns))
-        return Reads(base, (*self.loaded, self.base)[-BASES_KEPT:] if is_loaded else self.loaded)
+        if not (is_same and adapter_was_read):
+            _mark_unread(following / ADAPTER / ADAPTER_WEIGHTS)
+        return replace(self, held=held, last_read=self.last_read | read)
+
+    def at_push(self, start: Path) -> "Reads":
+        shown = {_was_read(start / BASE / name) for name in self.held} - {None}
+        return replace(self, unnoted=not any(shown)) if shown else self
 
     def show_unloaded(self, start: Path) -> bool:
-        """Whether a model that was loaded through the workspace's path must have had another base."""
-        if not self.base or self.base in self.loaded or _was_read(start / BASE) is not False:
-            return False
-        return bool(self.loaded) and _was_read(start / ADAPTER) is not False
+        """Whether a model that was loaded from this workspace must hold a part of another base."""
+        changed = [name for name, digest in self.held.items() if self.last_read.get(name, digest) != digest]
+        is_unread = any(_was_read(start / BASE / name) is False for name in changed)
+        return is_unread and _was_read(start / ADAPTER / ADAPTER_WEIGHTS) is not False

@@ -124,7 +124,7 @@ class Site(Client):
             with self.workspace.new_start(stamp) as new:
                 folding = Folding(new.folder, self.workspace.base, version.layout, stamp, scaling)
                 downloaded_bytes = self._update(version, latest.kept, folding)
-                new.base_digest = folding.finish()
+                new.digests = folding.finish()
                 self.workspace.earlier.note(version, stamp)
             adapter = self.workspace.adapter if rank else None
             return Start(version.version, self.workspace.base, adapter, stamp, downloaded_bytes, latest.settings)

@@ -12,10 +12,11 @@ A start's files are never written again, so a trainer that has mapped them keeps
 import contextlib
 import logging
 import os
+import re
 import secrets
 import shutil
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -26,19 +27,22 @@ from exactmerge.client.files import Listing
 from exactmerge.client.site.earlier import EarlierStarts
 from exactmerge.client.site.folding import ADAPTER, BASE
 from exactmerge.client.site.history import History
-from exactmerge.client.site.loaded import Reads
+from exactmerge.client.site.loaded import Digests, Reads
 from exactmerge.client.site.outbox import Outbox
 from exactmerge.client.site.pieces import Pieces
 from exactmerge.client.site.pushes import Pushes
 from exactmerge.client.site.sketches import Sketches
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, encode
+from exactmerge.formats.pack import digest
 
 log = logging.getLogger(__name__)
 
 PRIVATE = ".exactmerge"
 RECORD = "start.json"
 UNUSED = ".unused"  # ends the name of a start that no user can have reached
+# A start's name has its version, a mark of its base's matrices, which earlier releases left out, and a random part.
+RESOLVED_BASE = re.compile(r"\.exactmerge/starts/version-(\d{1,18})-(?:([0-9a-f]{12})-)?[0-9a-f]{8}/base/?$")
 
 
 class StartRecord(Document, frozen=True):
@@ -50,7 +54,7 @@ class StartRecord(Document, frozen=True):
 @dataclass
 class NewStart:
     folder: Path
-    base_digest: str = ""  # for whoever fills the folder to give
+    digests: Digests = field(default_factory=dict)  # for whoever fills the folder to give
 
 
 class Workspace:
@@ -114,17 +118,33 @@ class Workspace:
         """Of what `base` and `adapter` now hold."""
         return record.stamp if (record := self._record()) else None
 
-    def base_was_never_loaded(self, stamp: Stamp) -> bool:
-        """False if that is unknown, as it is once the start has been replaced."""
-        record = self._record()
-        return bool(record and record.stamp == stamp and record.reads.show_unloaded(self._current))
+    def look_at_reads(self, stamp: Stamp, vouched: bool) -> bool:
+        """Whether this start's base was never loaded. False if that is unknown, as once the start has been replaced.
 
-    def forget_reads(self) -> None:
-        """The site says that its trainer loaded a base which shows no read, so the earlier reads were another's."""
+        If the site has `vouched` for such a base, the earlier reads were not its trainer's, and are forgotten.
+        """
         start = self._current.resolve()  # A pull may replace it meanwhile.
-        if record := files.read_document(start / RECORD, StartRecord):
-            with contextlib.suppress(FileNotFoundError):
-                files.write_whole(start / RECORD, [encode(replace(record, reads=Reads(record.reads.base)))])
+        record = files.read_document(start / RECORD, StartRecord)
+        if not record or record.stamp != stamp:
+            return False
+        reads, is_unloaded = record.reads.at_push(start), record.reads.show_unloaded(start)
+        if is_unloaded and vouched:
+            reads = replace(reads, last_read={})
+        if reads != record.reads:
+            with contextlib.suppress(OSError):  # A full disk must not stop the repeat of a push.
+                files.write_whole(start / RECORD, [encode(replace(record, reads=reads))])
+        return is_unloaded
+
+    def fits(self, path: str, stamp: Stamp, has_learnt: bool) -> bool | None:
+        """Whether a resolved path, in any workspace, led to this start's base. None if the path does not tell."""
+        if not (match := RESOLVED_BASE.search(path)):
+            return None
+        version, mark, record = int(match[1]), match[2], self._record()
+        if version == stamp.version and not has_learnt:  # Then every rank has the same base.
+            return True
+        if mark and record and record.stamp == stamp and record.reads.held:
+            return mark == _mark(record.reads.held)
+        return False if has_learnt and version != stamp.version else None
 
     def _record(self) -> StartRecord | None:
         return files.read_document(self._current / RECORD, StartRecord)
@@ -145,15 +165,15 @@ class Workspace:
         if (taken := self._taken()) and self.stamp() is None:
             raise Refused(f"{taken[0]} was not made by a pull and would be lost; move it, or pull into another folder")
         self._sweep()
-        start = self._starts / f"version-{stamp.version}-{secrets.token_hex(4)}"
-        draft = start.with_suffix(UNUSED)
+        draft = self._starts / f"version-{stamp.version}-{secrets.token_hex(4)}{UNUSED}"
         draft.mkdir()
         try:
             with files.syncing(draft):
                 yield (new := NewStart(draft))
                 last = self._record()
-                reads = (last.reads if last else Reads()).followed_by(self._current, draft, new.base_digest)
+                reads = (last.reads if last else Reads()).followed_by(self._current, draft, new.digests)
                 (draft / RECORD).write_bytes(encode(StartRecord(stamp=stamp, files=files.listing(draft), reads=reads)))
+            start = self._starts / f"version-{stamp.version}-{_mark(new.digests)}-{secrets.token_hex(4)}"
             draft.rename(start)
             files.sync(self._starts)
             with files.freed_afterwards(self.base.glob("*.safetensors")):
@@ -210,6 +230,10 @@ class Workspace:
             (parent / name).rename(target / name)
         if names:
             log.warning("%s was not as the last pull left it, so it is now in %s", ", ".join(names[:3]), target)
+
+
+def _mark(digests: Digests) -> str:
+    return digest(encode(sorted(digests.items())))[:12]
 
 
 def _target(link: Path) -> Path:
