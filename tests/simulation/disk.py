@@ -200,6 +200,10 @@ class Disk(Files):
             self.world.sleep(1.0)
         fail_with(self.write_error)
 
+    def try_read(self, folder: Path) -> None:
+        while self.hangs_reads:
+            self.world.sleep(1.0)
+
     def holds_lock(self, folder: Path) -> bool:
         return folder in self.folders
 

@@ -255,17 +255,18 @@ def test_a_start_that_cannot_be_read_does_not_block_a_push(spoil):
     assert simulate(push_after_a_cut, spoil) == "done"
 
 
-def disk_hangs(cluster):
+def disk_hangs(cluster, fault):
     bad, other, *_ = cluster.add_nodes(5)
     load, _ = create(cluster)
-    bad.disk.is_hung = True
+    setattr(bad.disk, fault, True)
     time.sleep(15)
     return state_of(Admin(other.url, cluster.token), bad).state, load.fetch(f"{bad.url}/ready", "")[0]
 
 
-def test_a_node_whose_disk_hangs_steps_aside_before_a_site_gives_up():
+@pytest.mark.parametrize("fault", ["is_hung", "hangs_reads"])
+def test_a_node_whose_disk_hangs_steps_aside_before_a_site_gives_up(fault):
     """Its peers then ask it for no start of an upload."""
-    assert simulate(disk_hangs) == ("slow", 503)
+    assert simulate(disk_hangs, fault) == ("slow", 503)
 
 
 def limit(nodes, size):

@@ -1,6 +1,7 @@
 """A node's own folder, among other programs and on disks that fill up, come and go."""
 
 import errno
+import os
 import shutil
 from contextlib import closing
 
@@ -12,6 +13,7 @@ from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.room import Reserve
 from exactmerge.server.files import Files
 from exactmerge.server.host import Threads
+from exactmerge.server.node.folder import load_witness
 from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.meter import Meter
 
@@ -92,3 +94,55 @@ def test_a_disk_that_has_gone_has_no_room_and_raises_nothing(tmp_path, files):
     disk = disk_in(tmp_path / "data", files)
     shutil.rmtree(tmp_path / "data")
     assert disk.free_bytes == 0
+
+
+def fail(*_):
+    raise OSError(errno.EIO, "Input/output error")
+
+
+def stored_bytes(folder):
+    return sum(path.stat().st_size for name in ("blobs", "partial") for path in (folder / name).iterdir())
+
+
+async def written(disk):
+    partial = disk.begin(BLOB, 4)
+    await partial.extend([b"data"])
+    return partial
+
+
+@pytest.mark.parametrize("keep", [False, True])
+async def test_a_file_whose_removal_failed_is_counted_until_it_is_gone(tmp_path, files, monkeypatch, keep):
+    disk = Disk(tmp_path, None, Meter(), files, *[Threads(1, "disk")] * 2)
+    partial = await written(disk)
+    with monkeypatch.context() as patch:
+        patch.setattr(files, "remove", fail)
+        partial.abandon(keep)
+        await disk.discard_cut(lambda _: True)
+        await disk.wait_for(bool)
+        assert disk.used_bytes == stored_bytes(tmp_path) == 4
+    await disk.discard_litter()
+    assert disk.used_bytes == stored_bytes(tmp_path) == 0
+
+
+async def test_a_blob_whose_name_could_not_be_synced_takes_room_and_is_no_copy(tmp_path, files, monkeypatch):
+    partial = await written(disk := disk_in(tmp_path, files))
+    monkeypatch.setattr(files, "sync_folder", fail)
+    with pytest.raises(Unavailable):
+        await partial.commit()
+    partial.abandon(keep=False)
+    assert not disk.blobs and disk.used_bytes == stored_bytes(tmp_path) == 4
+    await disk.delete(BLOB)
+    assert disk.used_bytes == stored_bytes(tmp_path) == 0
+
+
+def test_the_trial_of_a_disk_reads_from_it_and_does_not_fail_of_a_read_error(tmp_path, files, monkeypatch):
+    disk, reads = disk_in(tmp_path, files), []
+    monkeypatch.setattr(os, "pread", lambda *args: reads.append(args) or fail())
+    assert disk.takes_writes() and reads
+
+
+def test_a_witness_that_cannot_be_read_stops_the_start_and_is_named(tmp_path, files, monkeypatch):
+    disk = disk_in(tmp_path, files)
+    monkeypatch.setattr(files, "read_whole", fail)
+    with pytest.raises(Unavailable, match=r"cannot read .*witness.json \(Input/output error\)"):
+        load_witness(disk)

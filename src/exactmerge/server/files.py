@@ -79,7 +79,7 @@ class Files:
         return path.stat().st_size
 
     def exists(self, path: Path) -> bool:
-        return path.exists()
+        return durable.exists(path)
 
     def names(self, folder: Path) -> list[str]:
         return os.listdir(folder)
@@ -109,10 +109,16 @@ class Files:
         file.append([b"\n"])
         file.sync()
 
+    def try_read(self, folder: Path) -> None:
+        """Reads that byte back from the disk itself."""
+        file = self.open(folder / "lock")
+        file.uncache()
+        file.read(0, 1)
+
     def holds_lock(self, folder: Path) -> bool:
         """No longer once the folder has been emptied, or another has been mounted in its place."""
         path, held = folder / "lock", self._locks.get(folder)
-        return held is not None and path.exists() and os.path.samestat(path.stat(), os.fstat(held.fileno()))
+        return held is not None and durable.exists(path) and os.path.samestat(path.stat(), os.fstat(held.fileno()))
 
     def lock(self, folder: Path) -> None:
         """Keep other nodes out until `close`. Call it again if the folder may have been emptied."""

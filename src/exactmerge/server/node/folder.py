@@ -51,7 +51,14 @@ async def _save(store: Store, name: str, value: object, unsaved: set[str]) -> No
 
 
 def load_witness(disk: Disk) -> Witness:
-    return _load(disk, WITNESS, Witness) or Witness()
+    """One that cannot be read may be whole, and the last memory of what the ledger had, so the node must not start."""
+    try:
+        return _load(disk, WITNESS, Witness) or Witness()
+    except OSError as error:
+        raise Unavailable(
+            f"cannot read {disk.folder / WITNESS} ({error.strerror}), so this node could not tell an old ledger from "
+            "the newest. Mend the disk or, if the other nodes are serving, remove that file"
+        ) from error
 
 
 async def _load_note(disk: Disk) -> Note | None:

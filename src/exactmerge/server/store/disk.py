@@ -129,6 +129,7 @@ class Disk:
         self._bad_starts: set[Path] = set()
         self._to_look_for: list[BlobId] = []
         self.cut: dict[Path, tuple[BlobId, int]] = {}
+        self._litter: dict[Path, int] = {}  # unwanted files in `partial/` whose removal failed. Threads add to it.
         self.make_folders()
         with suppress(OSError):
             for name in files.names(folder / FORMS):
@@ -169,7 +170,12 @@ class Disk:
         self._keep_free_bytes = min(KEEP_FREE_BYTES, int(KEEP_FREE_SHARE * self.files.total_bytes(self.folder)))
 
     def takes_writes(self) -> bool:
-        """Tries one, so it blocks. A disk that is only full has not failed, nor has one whose folder was emptied."""
+        """Tries one, so it blocks. A disk that is only full has not failed, nor has one whose folder was emptied.
+
+        It also reads, so as to hang if reads do. Their errors are for the checks of each copy to judge.
+        """
+        with suppress(OSError):
+            self.files.try_read(self.folder)
         try:
             self.files.try_write(self.folder)
             self.files.make_folder(self.folder / FORMS)
@@ -275,7 +281,7 @@ class Disk:
     @property
     def used_bytes(self) -> int:
         pending = sum(partial.size for partial in self.arriving) + sum(size for _, size in self.cut.values())
-        return self._stored_bytes + pending + self.staged_bytes
+        return self._stored_bytes + pending + self.staged_bytes + sum(self._litter.copy().values())
 
     @property
     def awaited_bytes(self) -> int:
@@ -360,12 +366,25 @@ class Disk:
             await asyncio.wait([self._removals[blob]])
 
     async def discard_cut(self, unwanted: Callable[[BlobId], bool]) -> None:
-        paths = [path for path, (blob, _) in self.cut.items() if unwanted(blob)]
-        for path in paths:
+        sizes = {path: size for path, (blob, size) in self.cut.items() if unwanted(blob)}
+        for path in sizes:
             del self.cut[path]
-        for path in paths:
-            with suppress(Unavailable):  # The next start lists it again.
-                await self.wait_for(functools.partial(self.files.remove, path))
+        await self._discard_all(sizes)
+
+    async def discard_litter(self) -> None:
+        await self._discard_all(self._litter.copy())
+
+    async def _discard_all(self, sizes: Mapping[Path, int]) -> None:
+        for path, size in sizes.items():
+            await self.waiters.run(self.discard, path, size)
+
+    def discard(self, path: Path, size: int) -> None:
+        """A file in `partial/`. It blocks. One that will not go keeps its room until `discard_litter` succeeds."""
+        try:
+            self.files.remove(path)
+            self._litter.pop(path, None)
+        except OSError:
+            self._litter[path] = size
 
     def longest_start(self, blob: BlobId) -> tuple[int, Path | None]:
         """The most that this disk has of a blob, checked or not."""
@@ -418,7 +437,7 @@ class Partial:
             buffers = prepare()
             file = self._file or self._disk.files.create(self.path)
             if self._file is None and self not in self._disk.arriving:  # Abandoned before there was a file to remove.
-                self._disk.files.remove(self.path)
+                self._disk.discard(self.path, sum(map(len, buffers)))
             file.append(buffers)
             return file, buffers
 
@@ -458,16 +477,24 @@ class Partial:
         await asyncio.shield(spawn(self._commit()))
 
     async def _commit(self) -> None:
-        target = self._disk.path(self.blob)
+        target, is_renamed = self._disk.path(self.blob), False
 
         def rename() -> None:
+            nonlocal is_renamed
             self._disk.files.rename(self.path, target)
+            is_renamed = True
             self._disk.files.sync_folder(target.parent)
 
         self.is_committing = True
         await self._disk.removal_of(self.blob)
         failpoints.reach("before_blob_sync")
-        await self._sync(rename)
+        try:
+            await self._sync(rename)
+        except Unavailable:
+            if is_renamed and not self._disk.has_file(self.blob):  # It takes room, though its name may not last.
+                self._disk.add(self.blob, self.size, is_cold=True)
+                self._disk.set_aside(self.blob)
+            raise
         failpoints.reach("after_blob_sync")
         self._disk.arriving.discard(self)
         self._disk.add(self.blob, self.size, self._is_cold)
@@ -480,7 +507,7 @@ class Partial:
         if keep:
             self._disk.cut[self.path] = (self.blob, self.written)
         else:
-            self._disk.waiters.submit(self._disk.files.remove, self.path)
+            self._disk.waiters.submit(self._disk.discard, self.path, self.written)
 
     async def follow(self) -> AsyncIterator[Buffer]:
         """The whole blob, as fast as it arrives. Only a reader that has fallen behind needs the file."""

@@ -45,7 +45,7 @@ class Upkeep:
             forever(self._store.health.look_for_peers, RETURN_S, "the look for peers"),
             forever(self._store.health.try_disk, DISK_TRY_S, "the trial of the disk"),
             forever(self._reclaim, 1, "the removal of what a round has dropped"),
-            forever(self._purge, 1, "the removal of deleted models"),
+            forever(self._purge, 1, "the removal of deleted models and litter"),
             forever(self._scrub, 10, "the scrub"),
             forever(self._store.holdings.recheck, 0.5, "the reading of copies in doubt"),
             forever(self._compact, 0, "compaction"),
@@ -91,6 +91,7 @@ class Upkeep:
 
     async def _purge(self) -> None:
         """Apart from the sweep, since a write that began before the deletion can end with no change in the ledger."""
+        await self._disk.discard_litter()
         if self._mirror.problem or not self._mirror.view.gone:
             return
 
