@@ -25,6 +25,14 @@ def sync(path: Path) -> None:
         os.close(descriptor)
 
 
+def sync_tree(folder: Path) -> None:
+    """All that is in it. `rglob` would pass over a folder that cannot be listed."""
+    with os.scandir(folder) as entries:
+        for entry in entries:
+            (sync_tree if entry.is_dir(follow_symlinks=False) else sync)(Path(entry))
+    sync(folder)
+
+
 def write_private(path: Path, content: str | bytes) -> None:
     """Whole or not at all, durable, and readable by the owner alone."""
     path.parent.mkdir(parents=True, exist_ok=True)

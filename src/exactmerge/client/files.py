@@ -19,6 +19,7 @@ import numpy as np
 from exactmerge.client.threads import Threads
 from exactmerge.client.units import size_text
 from exactmerge.durable import sync as sync
+from exactmerge.durable import sync_tree as sync_tree
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.documents import Document, decode
 from exactmerge.formats.pack import Buffer
@@ -34,8 +35,16 @@ _forking = threading.Lock()  # No fork comes between opening a lock and noting i
 
 
 def listing(folder: Path) -> Listing:
+    """A folder inside that cannot be listed stands for all that it may hold."""
     found = {}
-    for parent, folders, names in os.walk(folder):
+
+    def note_unlisted(error: OSError) -> None:
+        if not isinstance(error, FileNotFoundError | NotADirectoryError):
+            if Path(error.filename) == folder:
+                raise error
+            found[Path(error.filename).relative_to(folder).as_posix()] = (0, 0)
+
+    for parent, folders, names in os.walk(folder, onerror=note_unlisted):
         for path in (Path(parent, name) for name in folders + names):
             if path.is_symlink() or not path.is_dir():
                 status = path.lstat()
@@ -71,11 +80,6 @@ def freed_afterwards(paths: Iterable[Path]) -> Iterator[None]:
     finally:
         if holder:
             threading.Thread(target=holder.communicate, name="freeing", daemon=True).start()
-
-
-def sync_tree(folder: Path) -> None:
-    for path in (*folder.rglob("*"), folder):
-        sync(path)
 
 
 @contextlib.contextmanager

@@ -15,7 +15,7 @@ from exactmerge.deploy.certificates import Authority
 from exactmerge.deploy.files import TLS_FILES, admin_hash_in, read_settings, update_settings
 from exactmerge.deploy.hosts import Host
 from exactmerge.deploy.member_config import Seat, url_of
-from exactmerge.durable import sync, write_private
+from exactmerge.durable import exists, sync, write_private
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.names import new_secret, token_hash
 
@@ -82,7 +82,7 @@ def init(
         retired=[],
     )
     hosts.check_apart(record.nodes, record.members)
-    if dir.exists() and any(dir.iterdir()):
+    if exists(dir) and any(dir.iterdir()):
         raise Refused(f"{dir} is not empty; use a new folder, or `exactmerge cluster add` to grow the cluster in it")
     dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     write_private(dir / TOKEN_FILE, f"{token}\n")
@@ -142,8 +142,8 @@ def rotate(dir: Path) -> Written:
     """
     with _reading(dir):
         before, both, kept = _record(dir), dir / BOTH_AUTHORITIES, dir / OLD_AUTHORITY
-        old = (kept if kept.exists() else dir / TLS_FILES["ca"]).read_bytes()
-    if both.exists() and not kept.exists():  # A repeat would drop the CA that the hosts still use from it.
+        old = (kept if exists(kept) else dir / TLS_FILES["ca"]).read_bytes()
+    if exists(both) and not exists(kept):  # A repeat would drop the CA that the hosts still use from it.
         raise Refused(
             f"the secrets were rotated already, so nothing was changed. Once every host runs from its new folder, "
             f"delete {both}; then they can be rotated again",
@@ -170,8 +170,8 @@ def _record(dir: Path) -> Record:
 def _admin_hash(dir: Path, record: Record) -> str:
     """Of the token that is in force. Writing an earlier one into any folder would let its holder back in."""
     files = (dir / "hosts" / node.name / "node.toml" for node in record.nodes)
-    in_folders, token_file = admin_hash_in(filter(Path.exists, files)), dir / TOKEN_FILE
-    of_token = token_hash(token_file.read_text().strip()) if token_file.exists() else record.admin_token_hash
+    in_folders, token_file = admin_hash_in(filter(exists, files)), dir / TOKEN_FILE
+    of_token = token_hash(token_file.read_text().strip()) if exists(token_file) else record.admin_token_hash
     if in_folders and of_token not in (in_folders, record.admin_token_hash):
         raise Refused(
             f"{token_file} is not the token that the folders in {dir / 'hosts'} have. Put the admin's current token "
@@ -181,7 +181,7 @@ def _admin_hash(dir: Path, record: Record) -> str:
 
 
 def _read(dir: Path) -> tuple[Record, Authority]:
-    if (dir / OLD_AUTHORITY).exists():
+    if exists(dir / OLD_AUTHORITY):
         raise Refused(f"a rotation was cut short in {dir}; run `exactmerge cluster rotate` again first", "conflict")
     with _reading(dir):
         return _record(dir), Authority.load(dir)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from exactmerge.durable import write_private
+from exactmerge.durable import exists, write_private
 from exactmerge.errors import Refused
 
 TLS_FILES = {"ca": "ca.pem", "certificate": "certificate.pem", "key": "key.pem"}  # as the settings name them
@@ -22,7 +22,7 @@ def read_settings(path: Path) -> dict[str, object]:
 
 def update_settings(path: Path, old: Mapping[str, object] | None, new: Mapping[str, object]) -> bool:
     """Changes only the settings that must change, so that an operator's own stay. Returns whether any did."""
-    if old is not None and path.exists():
+    if old is not None and exists(path):
         if old == new:
             return False
         new = read_settings(path) | {key: value for key, value in new.items() if value != old.get(key)}

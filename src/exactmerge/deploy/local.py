@@ -34,6 +34,7 @@ from exactmerge.deploy.local_plan import (
 )
 from exactmerge.deploy.member_config import require_etcd
 from exactmerge.deploy.ports import is_listening
+from exactmerge.durable import exists
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Problem
 from exactmerge.formats.names import token_hash
@@ -125,7 +126,7 @@ def up(
 
             Authority.create(dir / "tls").issue(dir / "tls", [HOST, "localhost"])
         services = _services(dir, plan)
-        unwritten = [service for service in services if not service.config.exists()]
+        unwritten = [service for service in services if not exists(service.config)]
         admin_hash = _admin_hash(services) if any(service.is_node for service in unwritten) else None
         if before:
             _require_own_ports(_services(dir, before))
@@ -202,7 +203,7 @@ def _services(dir: Path, plan: Plan) -> list[_Service]:
 
 
 def _admin_hash(services: list[_Service]) -> str | None:
-    return admin_hash_in(service.config for service in services if service.is_node and service.config.exists())
+    return admin_hash_in(service.config for service in services if service.is_node and exists(service.config))
 
 
 def _stop(services: list[_Service]) -> None:

@@ -2,7 +2,9 @@
 
 import logging
 import os
+import re
 import shutil
+import stat
 import tempfile
 from collections.abc import Mapping
 from pathlib import Path
@@ -12,7 +14,7 @@ import msgspec
 from exactmerge import failpoints
 from exactmerge.deploy.member_log import files_in
 from exactmerge.deploy.member_standing import Parting
-from exactmerge.durable import sync, write_private
+from exactmerge.durable import exists, sync, sync_tree, write_private
 from exactmerge.limits import MIB
 
 KEPT_ASIDE = 3
@@ -54,7 +56,7 @@ class Data:
     def hindrance(self) -> str | None:
         """What keeps etcd from running, though its data may be sound."""
         try:
-            for path in filter(Path.is_file, self._files()):
+            for path in (path for path in self._files() if exists(path) and stat.S_ISREG(path.stat().st_mode)):
                 with path.open("rb") as file:
                     while file.read(MIB):
                         pass
@@ -73,7 +75,7 @@ class Data:
 
     def clear_for_rejoin(self, is_learner: bool) -> None:
         """A learner has only what the leader sent it, and a rejoin that keeps failing must not push out older data."""
-        if self.live.exists() and (is_learner or self._joining.exists() or not self._files()):
+        if exists(self.live) and (is_learner or exists(self._joining) or not self._files()):
             shutil.rmtree(self.live)
         self.set_aside()
         self.live.mkdir(mode=0o700, parents=True)
@@ -83,26 +85,25 @@ class Data:
 
     def joined(self) -> None:
         """Before it may vote, since its data then counts."""
-        if self._joining.exists():
+        if exists(self._joining):
             self._joining.unlink()
             sync(self.live)
 
     def settle(self) -> None:
         """Finish or undo a recovery that was cut short. Left without data, the member might found an empty ledger."""
-        if self._successor.exists():
-            if self.live.exists():
+        if exists(self._successor):
+            if exists(self.live):
                 self._successor.rename(self.scratch / "abandoned")
             else:
                 self._successor.rename(self.live)
             sync(self.live.parent)
-        if self.scratch.exists():
+        if exists(self.scratch):
             shutil.rmtree(self.scratch)
 
     def replace_with(self, rebuilt: Path, partings: Mapping[int, Parting]) -> None:
         """`rebuilt` was recovered from the live data."""
         _write_partings(rebuilt, partings)
-        for path in (*rebuilt.rglob("*"), rebuilt):
-            sync(path)
+        sync_tree(rebuilt)
         rebuilt.rename(self._successor)
         sync(self.live.parent)
         failpoints.reach("after_recovery_rebuilt")
@@ -111,11 +112,11 @@ class Data:
         self.settle()
 
     def set_aside(self) -> None:
-        if not self.live.exists():
+        if not exists(self.live):
             return
         self._aside.mkdir(mode=0o700, exist_ok=True)
         # Numbered, since a clock may be wrong.
-        earlier = sorted(int(path.name) for path in self._aside.glob("[1-9]*") if path.name.isdecimal())
+        earlier = sorted(int(path.name) for path in files_in(self._aside) if re.fullmatch("[1-9][0-9]*", path.name))
         place = self.live.rename(self._aside / str(max(earlier, default=0) + 1))
         sync(self._aside)
         sync(self.live.parent)

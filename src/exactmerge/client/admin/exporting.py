@@ -26,6 +26,7 @@ from exactmerge.client.http.versions import Version, fixed_spans, get_version
 from exactmerge.client.site.folding import ADAPTER, BASE, AdapterWriter, Scaling
 from exactmerge.client.site.rebuilding import as_head, as_matrix
 from exactmerge.client.workers import workers
+from exactmerge.durable import exists
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.formats.layout import Matrix
@@ -50,7 +51,7 @@ def dtype_code(dtype: object) -> str | None:
 
 
 def check_replaceable(out: Path) -> None:
-    if not out.exists():
+    if not exists(out):
         return
     if not out.is_dir():
         raise Refused(f"{out} is a file; export to a new folder")
@@ -84,7 +85,7 @@ def replacing(out: Path, version: Version) -> Iterator[Path]:
             record = ExportRecord(model=model, version=version.number, manifest=version.digest, files=listing)
             (new / RECORD).write_bytes(encode(record))
         check_replaceable(out)
-        if out.exists():
+        if exists(out):
             shutil.copymode(out, new)
             os.rename(out, old)
         os.rename(new, out)
