@@ -139,3 +139,25 @@ def test_any_site_that_can_be_enrolled_can_be_capped_rotated_and_revoked(federat
     assert Site(federation.urls, admin.rotate_token(model, name)).whoami().site == name
     admin.revoke_token(model, name)
     assert [(site.name, site.max_examples, site.revoked) for site in admin.sites(model)] == [(name, 5, True)]
+
+
+@pytest.mark.parametrize("since", ["enrolled otherwise", "rotated", "revoked"])
+def test_a_repeated_import_leaves_no_dead_token_in_its_file(federation, command, tmp_path, monkeypatch, since):
+    admin, model, out = federation.admin, federation.model, tmp_path / "tokens.csv"
+    (tmp_path / "sites.csv").write_text("site\na\nb\n")
+
+    async def cut(*_):
+        raise Unavailable("the link broke")
+
+    if since == "enrolled otherwise":
+        with monkeypatch.context() as patch, pytest.raises(Unavailable):
+            patch.setattr("exactmerge.client.roster.enrol_all", cut)
+            enrol(admin, model, {"a": None, "b": None}, out)
+        admin.add_site(model, "a")
+    else:
+        enrol(admin, model, {"a": None, "b": None}, out)
+        (admin.rotate_token if since == "rotated" else admin.revoke_token)(model, "a")
+    dead = tokens_in(out)["a"]
+    said = command(federation.cluster, "site", "import", model, tmp_path / "sites.csv", "--out", out)
+    assert list(tokens_in(out)) == ["b"] and Site(federation.urls, tokens_in(out)["b"]).whoami().site == "b"
+    assert "'a'" in said and dead in (tmp_path / "tokens.csv.dead").read_text()

@@ -20,7 +20,8 @@ def register(commands: Commands) -> None:
 
 
 def _import(args: argparse.Namespace) -> None:
-    from exactmerge.client.roster import enrol, read_roster
+    from exactmerge.client.roster import DEAD, enrol, read_roster
+    from exactmerge.rounds.obstacles import listed
 
     sites = read_roster(args.file, args.column, args.encoding, args.cap_column)
     done = enrol(open_admin(args), args.model, sites, args.out)
@@ -29,4 +30,9 @@ def _import(args: argparse.Namespace) -> None:
         text += f" {done.capped:,} of them have a cap. Their tokens are in {done.tokens}."
     if done.already:
         text += f" {done.already:,} were enrolled already, and keep their tokens and caps."
+    if done.dead:
+        text += (
+            f" The file's tokens of {listed(done.dead, 100)} are not in force, and were moved to {done.tokens}{DEAD};"
+            " `site rotate` gives a site a new one."
+        )
     show(args, done, text)

@@ -17,9 +17,11 @@ from exactmerge import limits
 from exactmerge.client import files
 from exactmerge.client.admin.admin import Admin
 from exactmerge.client.admin.changing import end_enrolments, enrol_all
+from exactmerge.client.http.transport import route
 from exactmerge.errors import Refused, quote
 from exactmerge.formats import api
 from exactmerge.formats.names import check_name, check_site_name, named_in, new_site_token, token_hash
+from exactmerge.rounds.backup import Backup
 
 FILE_BYTES = 32 * limits.MIB
 NAME_HEADINGS = ("site", "sitename", "name", "clinic", "clinicname", "hospital", "hospitalname")  # best first
@@ -48,6 +50,7 @@ REMARK = re.compile(
 HEADER_WITHIN_ROWS = 20
 FOOTER_ROWS = 3
 TOKEN_HEADER = ["site", "token"]
+DEAD = ".dead"  # ends the name of the file beside it, for tokens that are not in force
 
 
 class Row(NamedTuple):
@@ -62,6 +65,7 @@ class Enrolment(Struct, frozen=True):
     already: int  # enrolled before, and left as they are
     tokens: Path
     capped: int  # of those enrolled by this run
+    dead: tuple[str, ...] = ()  # sites whose token in the file was not the one in force, and was moved out of it
 
 
 def _text(path: Path, encoding: str | None) -> str:
@@ -238,6 +242,13 @@ def _write_tokens(path: Path, tokens: dict[str, str]) -> None:
     files.write_whole(path, [text.getvalue().encode("utf-8-sig")], mode=0o600)
 
 
+def _dead(admin: Admin, model: str, tokens: dict[str, str]) -> dict[str, str]:
+    """Of sites that were enrolled otherwise, or whose token has ended. Only a backup's facts have the hashes."""
+    models = admin.run(admin.transport.get(route("backup"), Backup)).models if tokens else []
+    known = {name: site.token_hash for saved in models if saved.name == model for name, site in saved.sites.items()}
+    return {name: token for name, token in tokens.items() if name in known and known[name] != token_hash(token)}
+
+
 def enrol(admin: Admin, model: str, sites: dict[str, int | None], token_file: str | Path) -> Enrolment:
     """Enrol those that are new, and add their tokens to the file. Repeating it, even after a crash, is safe.
 
@@ -255,9 +266,14 @@ def enrol(admin: Admin, model: str, sites: dict[str, int | None], token_file: st
         if tokens.keys() & fresh:  # Or an earlier run's request could still land, with a token that the file has lost.
             admin.run(end_enrolments(admin.transport, model))
             fresh = not_enrolled()
+        if dead := _dead(admin, model, tokens):  # They are kept, since this may be the wrong cluster.
+            aside = path.with_name(path.name + DEAD)
+            _write_tokens(aside, _read_tokens(aside, model) | dead)
+        tokens = {name: token for name, token in tokens.items() if name not in dead}
         tokens |= {name: new_site_token(model, name) for name in fresh}
-        if fresh:
+        if fresh or dead:
             _write_tokens(path, tokens)
         new = [api.NewSite(name=name, max_examples=sites[name], token_hash=token_hash(tokens[name])) for name in fresh]
         admin.run(enrol_all(admin.transport, model, new))
-    return Enrolment(model, len(fresh), len(sites) - len(fresh), path, sum(bool(sites[name]) for name in fresh))
+    capped = sum(bool(sites[name]) for name in fresh)
+    return Enrolment(model, len(fresh), len(sites) - len(fresh), path, capped, tuple(dead))
