@@ -6,6 +6,7 @@
 
 **Cause:** An acceptance strikes the versions that the disks have let go, and not the uploads.
 
-**Fix:** Open, and not yet tried. Strike those too.
+**Fix:** It strikes those too: the published rounds that the note's policy has let expire, or before the first that the note still
+had, since `keep_uploads` may have been raised meanwhile. The copy's open round stays listed, and its sites send again.
 
-**Test:** `test_uploads_that_expired_after_the_copy_are_not_listed_again` in `tests/rounds/test_resuming.py`, expected to fail.
+**Test:** `test_uploads_that_expired_after_the_copy_are_not_listed_again` in `tests/rounds/test_resuming.py`.

@@ -16,9 +16,15 @@ That left the case where no node was started with the option, and only sites tha
 A note now lists each node's last start. A later start in an older ledger is not of the noted history, so neither is an upload that
 follows it. The uploads' times would show more, but a wrong clock would then keep a model from resuming, and its files would be deleted.
 
-Still open: the ledger keeps only each node's last start, so nothing shows if all those nodes were started again after the upload.
-Taking any unknown start for a recovery would cover that. It was not done: one node that boots by itself before step 5 would then cost
-a model every version since the copy.
+The ledger keeps only each node's last start, so nothing showed if all those nodes were started again after the upload. Taking any
+unknown start for a recovery would cover that, but one node that boots by itself before step 5 would then cost a model every version
+since the copy. So the evidence goes on the upload: its entry names the starts of the nodes that took it. A backup leaves them out, as
+they mean nothing in another ledger. Revisions are given anew after a copy, so a new start can also be lower than one in the lost
+history. Each start therefore lists the 16 before it, and one that lies between two that followed each other is unknown too.
+Knowing a start by its revision alone failed on real nodes now and then: the first starts after a copy often get the very same
+revisions in both histories. So a start also has its time, which is only compared for equality.
 
-**Test:** `test_a_late_node_does_not_undo_what_nodes_that_lacked_nothing_have_done` in `tests/rounds/test_resuming.py`, and the four
-after it. The open case is the expected failure among them.
+**Cost:** About 100 bytes of the ledger for each site. The fields are optional, so the format stays.
+
+**Test:** `test_a_late_node_does_not_undo_what_nodes_that_lacked_nothing_have_done` in `tests/rounds/test_resuming.py`, and the six
+after it.

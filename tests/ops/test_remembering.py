@@ -7,6 +7,7 @@ import sqlite3
 import subprocess
 import sys
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -40,8 +41,8 @@ def ready(cluster):
 
 
 @contextmanager
-def only_node(cluster, *program):
-    command = [sys.executable, *program, "node", "--config", Path(cluster.nodes[0].dir, "node.toml")]
+def only_node(cluster, *program, number=0, options=()):
+    command = [sys.executable, *program, "node", "--config", Path(cluster.nodes[number].dir, "node.toml"), *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as node:
         try:
             yield node
@@ -148,3 +149,34 @@ def test_no_event_loop_outlives_a_node_that_is_stopped(start_cluster):
         node.send_signal(signal.SIGTERM)
         threads = node.communicate(timeout=60)[0]
     assert node.returncode == 0 and "MainThread" in threads and "aside" not in threads
+
+
+def test_a_late_acceptance_leaves_an_upload_whose_nodes_were_put_back_and_started_twice(start_cluster, tmp_path):
+    federation = Federation(start_cluster(nodes=3), tmp_path, min_sites=1, keep_versions=2, keep_uploads=0)
+    cluster, admin, model = federation.cluster, federation.admin, federation.model
+    federation.site("other")
+    down(cluster.dir)
+    copy_ledger(federation)
+    for node in cluster.nodes[:2]:
+        shutil.copytree(node.dir, tmp_path / node.name)
+    up(cluster.dir)
+    federation.advance(4)
+    until(lambda: 1 not in admin.latest(model).kept, "version 1 to expire")
+    put_ledger_back(federation)
+    for node in cluster.nodes[:2]:
+        shutil.rmtree(node.dir)
+        shutil.move(tmp_path / node.name, node.dir)
+    site, start = federation.site("other", folder="anew"), partial(only_node, cluster, "-m", "exactmerge")
+
+    def is_ready(number):
+        with suppress(OSError):
+            return request(cluster.nodes[number].url, "GET", "/ready").status == 200
+
+    with start(number=0), start(number=1):
+        until(lambda: is_ready(0) and is_ready(1), "two nodes")
+        receipt = site.push(federation.train(site.pull(rank=4)), examples=1)
+    with start(number=0), start(number=1):
+        until(lambda: is_ready(0) and is_ready(1), "two nodes again")
+        with start(number=2, options=["--accept-ledger"]):
+            until(lambda: is_ready(2), "the late node")
+            assert (site.latest().version, site.latest().receipt) == (0, receipt)

@@ -9,6 +9,7 @@ from exactmerge.rounds import admin, resuming, retention, tokens
 from exactmerge.rounds.facts import Cluster, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.witness import Witness
+from tests.rounds.test_restoring import restore_in_place, snapshot
 from tests.rounds.toy import Toy
 
 
@@ -169,12 +170,14 @@ def test_a_late_node_does_not_undo_what_nodes_that_lacked_nothing_have_done(site
     assert toy.keys == before
 
 
-def recovered_without_the_option():
-    """Nodes a and b have been down since the copy, so they lack nothing. Returns the note of node c, too."""
+def recovered_without_the_option(lost_starts=""):
+    """Nodes a and b lack nothing: they were down since the copy, or were put back with it. Returns c's note, too."""
     toy = Toy(keep_versions=3)
     assert toy.commit(toy.accepting("y", "before"))
     copy, revision = dict(toy.keys), toy.revision
     advance(toy, 12)
+    for node in lost_starts:
+        toy.start(node)
     late, toy.keys, toy.revision = note(toy), copy, revision
     toy.start("a")
     toy.start("b")
@@ -193,20 +196,48 @@ def test_a_late_node_does_not_undo_an_upload_where_no_node_had_accepted(is_publi
     assert toy.keys == before
 
 
-def test_nodes_that_have_only_started_do_not_keep_a_model_from_resuming():
-    toy, late = recovered_without_the_option()
+@pytest.mark.parametrize("lost_starts", ["", "abab", "ab" * 20])
+def test_nodes_that_have_only_started_do_not_keep_a_model_from_resuming(lost_starts):
+    toy, late = recovered_without_the_option(lost_starts)
     accept(toy, late)
     assert toy.model().version == 12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger keeps only each node's last start")
-def test_a_late_node_does_not_undo_an_upload_whose_nodes_have_all_started_again():
-    toy, late = recovered_without_the_option()
+@pytest.mark.parametrize("lost_starts", ["", "abab"])
+def test_a_late_node_does_not_undo_an_upload_whose_nodes_have_all_started_again(lost_starts):
+    toy, late = recovered_without_the_option(lost_starts)
     assert toy.commit(toy.accepting("x", "since"))
     toy.start("a")
     toy.start("b")
     accept(toy, late)
     assert toy.model().version == 0
+
+
+def test_a_late_node_does_not_undo_an_upload_whose_nodes_started_at_the_same_revisions_in_both_histories():
+    toy = Toy(keep_versions=3)
+    copy, revision = dict(toy.keys), toy.revision
+    for node in "ab":
+        toy.start(node, now=1)
+    advance(toy, 12)
+    late, toy.keys, toy.revision = note(toy), copy, revision
+    for node in "ab":
+        toy.start(node, now=2)
+    assert toy.commit(toy.accepting("x", "since"))
+    accept(toy, late)
+    assert toy.model().version == 0
+
+
+def test_the_starts_of_another_cluster_do_not_keep_a_restored_model_from_resuming():
+    first, toy = Toy(keep_versions=3), Toy()
+    for node in "abab":
+        first.start(node)
+    assert first.commit(first.accepting("y", "before"))
+    restore_in_place(toy, snapshot(first))
+    copy = dict(toy.keys)
+    advance(toy, 9)
+    noted, toy.keys = note(toy), copy
+    accept(toy, noted)
+    assert toy.model().version == 9
 
 
 def test_a_start_that_only_the_wrong_copy_lacked_is_not_taken_for_a_recovery():
@@ -266,12 +297,32 @@ def test_a_token_stays_dead_in_a_copy_from_before_its_model_was_deleted():
     assert token_of(toy, "x") is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only versions that the disks have let go are struck")
-def test_uploads_that_expired_after_the_copy_are_not_listed_again():
-    toy = Toy(keep_versions=8)
+def uploads(toy):
+    return {blob.round for blob, copies in toy.view().blobs.items() if copies.kind == "upload"}
+
+
+@pytest.mark.parametrize("note_is_from", ["later", "before they were deleted", "after keep_uploads was raised"])
+def test_uploads_that_expired_after_the_copy_are_not_listed_again(note_is_from):
+    toy = Toy(keep_versions=8, keep_uploads=3)
+    advance(toy, 3)
+    assert toy.commit(toy.accepting("y", "open"))
+    copy = dict(toy.keys)
+    toy.round()
+    if note_is_from != "before they were deleted":
+        assert toy.commit(retention.collect(toy.view(), "m"))
+    if note_is_from == "after keep_uploads was raised":
+        assert toy.commit(admin.set_policy(toy.view(), "m", {"keep_uploads": 6}, 0))
+    noted, toy.keys = note(toy), copy
+    accept(toy, noted)
+    assert uploads(toy) == {2, 3, 4}
+
+
+def test_the_uploads_of_the_copys_open_round_stay_listed():
+    toy = Toy(keep_versions=8, keep_uploads=1)
     advance(toy, 1)
+    assert toy.commit(toy.accepting("y", "open"))
     copy = dict(toy.keys)
     advance(toy, 3)
-    noted, expired, toy.keys = note(toy), {key for key in copy if "/upload/" in key} - toy.keys.keys(), copy
+    noted, toy.keys = note(toy), copy
     accept(toy, noted)
-    assert expired and not expired & toy.keys.keys()
+    assert uploads(toy) == {2}

@@ -6,7 +6,7 @@ from exactmerge.formats.layout import Layout, Matrix, Tensor
 from exactmerge.formats.manifest import Manifest, Piece, Result
 from exactmerge.formats.review import Measures
 from exactmerge.formats.upload import Cover
-from exactmerge.rounds import admin, rules
+from exactmerge.rounds import admin, rules, starts
 from exactmerge.rounds.facts import BlobId, Cluster, Enrolment, Member, Placed, Presence, Recorded
 from exactmerge.rounds.ledger import Change, Is, Put, Snapshot, Transaction
 from exactmerge.rounds.view import View
@@ -58,8 +58,8 @@ class Toy:
     def put(self, key, value):
         self.commit(Transaction((), (Put(key, encode(value)),)))
 
-    def start(self, node, zone=None):
-        self.put(f"node/{node}", Member(f"http://{node}", zone or node))
+    def start(self, node, zone=None, now=0):
+        assert self.commit(starts.start(self.view(), node, Member(f"http://{node}", zone or node), now))
         self.put(f"alive/{node}", Presence(self.revision))
 
     def stop(self, node):

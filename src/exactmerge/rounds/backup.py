@@ -24,7 +24,7 @@ from exactmerge.rounds.going_back import at_version as at_version
 from exactmerge.rounds.going_back import went_back_to as went_back_to
 from exactmerge.rounds.history import Point
 from exactmerge.rounds.ledger import Is, Put, Transaction
-from exactmerge.rounds.retention import LOG_LINES
+from exactmerge.rounds.retention import LOG_LINES, rounds_with_uploads
 from exactmerge.rounds.view import Model, View
 
 T = TypeVar("T")
@@ -54,6 +54,7 @@ class SavedModel(Document, frozen=True):
     lost: list[str]  # sites whose accepted upload had no reachable copy, and will be asked for again
     metrics: tuple[RoundMetrics, ...] = ()
     life: str = ""  # changes with every restore; releases before 0.6.0 did not note it
+    uploads_from: int = 0  # the cluster had let go of the uploads to earlier rounds
 
     @property
     def version(self) -> int:
@@ -119,7 +120,7 @@ def _saved(view: View, model: Model) -> SavedModel:
         policy=model.policy,
         # A valid token may be used after the backup, and a restore cannot tell.
         sites={site: replace(item, unused=False) if item.token_hash else item for site, item in model.sites.items()},
-        entries={site: model.entries[site] for site in order},
+        entries={site: replace(model.entries[site], taken_by={}) for site in order},
         versions=dict(model.versions),
         pins=sorted(model.pins),
         history=list(history.points(view, model.name).values()),
@@ -127,6 +128,7 @@ def _saved(view: View, model: Model) -> SavedModel:
         lost=lost,
         metrics=tuple(item for _, item in sorted(model.means.items())),
         life=f"{view.cluster.id if view.cluster else ''}.{view.generation(model).deletions}",
+        uploads_from=min(rounds_with_uploads(view, model), default=model.round.number),
     )
 
 

@@ -58,10 +58,17 @@ class Cluster(Document, frozen=True):
     copies: int  # the fewest that it keeps; with more nodes than that it keeps more, up to COPIES
 
 
+class Start(NamedTuple):
+    incarnation: int
+    time: float  # only to tell it from a start with that revision in another history of the ledger
+
+
 class Member(Struct, frozen=True):
     url: str
     zone: str
     memory_bytes: int | None = None  # None if it last ran a release that did not say
+    started_at: float = 0.0
+    earlier: tuple[Start, ...] = ()  # its last few; see starts.py
 
 
 class Presence(Struct, frozen=True):
@@ -162,6 +169,7 @@ class Entry(Struct, frozen=True):
     recent: tuple[str, ...]  # digests of its last few adapters, to spot one that comes again
     measures: Measures = Measures()
     sketch: bytes = b""  # of a fresh adapter, to spot one that is resumed from it
+    taken_by: dict[str, Start] = {}  # its first holders, in this ledger; see starts.py
 
 
 class Refusals(Struct, frozen=True):

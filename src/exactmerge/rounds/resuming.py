@@ -14,10 +14,11 @@ from msgspec.structs import asdict, replace
 
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import admin, backup, tokens
+from exactmerge.rounds import admin, backup, retention, starts, tokens
 from exactmerge.rounds.backup import Backup, SavedModel
 from exactmerge.rounds.facts import Copies, Round, blob_prefix
 from exactmerge.rounds.ledger import Delete, Guard, NotWritten, Put, Transaction
+from exactmerge.rounds.starts import Runs
 from exactmerge.rounds.view import Model, View
 from exactmerge.rounds.witness import Witness
 
@@ -51,6 +52,7 @@ class Note(Backup, frozen=True):
     homes: dict[str, Home] = {}  # noqa: RUF012 - of the furthest, by id; msgspec copies the default
     marks: dict[str, bytes] = {}  # noqa: RUF012 - by key; see tokens.py
     starts: dict[str, int] = {}  # noqa: RUF012 - each node's highest incarnation, in any ledger
+    runs: Runs = {}  # noqa: RUF012
 
     @property
     def furthest(self) -> list[SavedModel]:
@@ -96,14 +98,15 @@ def note(view: View, now: float, before: Note | None = None) -> Note:
         homes |= {saved.round.model_id: before.homes[saved.round.model_id] for saved in left}
     # Also those that this ledger lacks, since the next copy to be tried may have them.
     acceptances = dict.fromkeys(line for line in (*(before.log if before else ()), *whole.log) if line.action == ACTION)
-    starts = before.starts if before else {}
+    highest = before.starts if before else {}
     return Note(
         **asdict(replace(whole, log=list(acceptances))),
         left=left,
         homes=homes,
         ended=tuple(_ended(view, before).items()),
         marks=(before.marks if before else {}) | tokens.marks(view),
-        starts=starts | {node: max(view.incarnation(node), starts.get(node, 0)) for node in view.members},
+        starts=highest | {node: max(view.incarnation(node), highest.get(node, 0)) for node in view.members},
+        runs=starts.runs(view, before.runs if before else {}),
     )
 
 
@@ -114,7 +117,7 @@ def steps(noted: Note, now: float) -> Iterator[Rule]:
     marks |= {Put(*mark) for mark in noted.marks.items()}
     yield from (partial(_put_back, marks=some) for some in backup.batches(sorted(marks, key=lambda mark: mark.key)))
     for seen in noted.furthest:
-        yield from _Mending(seen, noted.homes[seen.round.model_id], frozenset(noted.log), noted.starts, now).steps()
+        yield from _Mending(seen, noted, frozenset(noted.log), now).steps()
 
 
 def _put_back(view: View, marks: Sequence[Put]) -> Transaction | None:
@@ -132,9 +135,8 @@ def _end_token(view: View, token: Ended, was_used: bool, now: float) -> Transact
 @dataclass(frozen=True)
 class _Mending:
     seen: SavedModel
-    home: Home
+    noted: Note
     known: frozenset[Action]  # earlier acceptances
-    starts: dict[str, int]
     now: float
 
     def steps(self) -> Iterator[Rule]:
@@ -145,12 +147,15 @@ class _Mending:
         yield self._decide
         yield from (partial(self._recall, sites=sites) for sites in backup.batches(list(seen.entries)))
         yield from (partial(self._forget, number=number) for number in range(seen.version))
+        # The note may be from just before the last uploads expired.
+        expired = range(1, max(seen.uploads_from, seen.round.number - seen.policy.keep_uploads))
+        yield from (partial(self._forget_uploads, numbers=numbers) for numbers in backup.batches(expired))
 
     def _model(self, view: View) -> Model | None:
         """None also if it was restored after this node saw it, here or on another cluster."""
         model, model_id = view.models.get(self.seen.name), self.seen.round.model_id
-        home = Home.of(view, model_id)
-        if self.home.cluster not in (None, home.cluster) or self.home.deletions < home.deletions:
+        was, home = self.noted.homes[model_id], Home.of(view, model_id)
+        if was.cluster not in (None, home.cluster) or was.deletions < home.deletions:
             return None
         return model if model and model.round.model_id == model_id and model.version >= 0 else None
 
@@ -171,11 +176,15 @@ class _Mending:
     def _has_new_upload(self, view: View, model: Model) -> bool:
         """One from after the recovery: it came after an acceptance, or the history in the note cannot have had it.
 
-        That history has no later start of a node than the note lists, and so nothing that followed one.
+        That history has no start of a node that the note rules out, and so nothing that followed one.
         """
+        is_unknown = partial(starts.is_unknown, highest=self.noted.starts, noted=self.noted.runs)
+        takers = {taker for entry in model.entries.values() for taker in entry.taken_by.items()}
+        if any(is_unknown(*taker) for taker in takers):
+            return True
         lines = [view.revision_of(f"log/{name}") for name, line in view.log.items() if self._is_decision(line)]
-        starts = [view.incarnation(node) for node, last in self.starts.items() if view.incarnation(node) > last]
-        since = min(lines + starts, default=view.revision)
+        unknown = [view.incarnation(node) for node in view.members if is_unknown(node, starts.last(view, node))]
+        since = min(lines + unknown, default=view.revision)
         # An acceptance itself writes the entries of past rounds.
         sites = [receipt.site for receipt in model.accepted] if lines else model.entries
         if any(view.revision_of(f"entry/{model.name}/{site}") > since for site in sites):
@@ -279,3 +288,14 @@ class _Mending:
         blobs = Delete(blob_prefix(model.round.model_id, number, "version"), prefix=True)
         transaction = Transaction((view.unchanged(f"model/{model.name}"),), (*map(Delete, keys), blobs))
         return transaction if self._untouched(view) else None
+
+    def _forget_uploads(self, view: View, numbers: Sequence[int]) -> Transaction | None:
+        """Likewise. Those of the ledger's own open round stay listed, so that their sites are asked for them again."""
+        if not (model := self._model(view)):
+            return None
+        listed = sorted(retention.rounds_with_uploads(view, model).intersection(numbers))
+        prefixes = [blob_prefix(model.round.model_id, number, "upload") for number in listed if number <= model.version]
+        if not prefixes or not self._untouched(view):
+            return None
+        deletes = tuple(Delete(prefix, prefix=True) for prefix in prefixes)
+        return Transaction((view.unchanged(f"model/{model.name}"),), deletes)

@@ -14,7 +14,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.review import Measures
 from exactmerge.formats.upload import Cover, adapter_name
-from exactmerge.rounds import exposure, going_back, obstacles, outliers, placement, refusals, report
+from exactmerge.rounds import exposure, going_back, obstacles, outliers, placement, refusals, report, starts
 from exactmerge.rounds.facts import (
     BlobId,
     BlobKind,
@@ -157,6 +157,7 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
     previous = model.entries.get(site)
     recent = (offer.factors, *(previous.recent if previous else ()))[:RECENT_ADAPTERS]
     entry = Entry(model.round.number, offer.name, offer.cover.examples, now, recent, offer.measures, offer.sketch)
+    entry = replace(entry, taken_by=starts.of_holders(view, placed.holders))
     entry_key = f"entry/{model.name}/{site}"
     relied_on = (f"model/{model.name}", f"policy/{model.name}", f"site/{model.name}/{site}", entry_key)
     guards = (view.unchanged(refusals.key(model, site)), *guards)

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import admin
+from exactmerge.rounds import admin, starts
 from exactmerge.rounds.facts import Cluster, Member
 from exactmerge.rounds.ledger import Delete, Is, Ledger, Put, Transaction
 from exactmerge.server import host
@@ -38,10 +38,10 @@ class Membership:
 
     async def join(self) -> None:
         """Take a new incarnation, then own up to what the disk has lost. Only then does this node count."""
-        config, key = self._config, f"node/{self._name}"
-        member = Put(key, encode(Member(config.url.rstrip("/"), config.zone or config.name, self._memory_bytes)))
+        config = self._config
+        member = Member(config.url.rstrip("/"), config.zone or config.name, self._memory_bytes)
         await persist(
-            lambda: self._mirror.transact(lambda view: Transaction((view.unchanged(key),), (member,))), "joining"
+            lambda: self._mirror.transact(lambda view: starts.start(view, self._name, member, host.wall())), "joining"
         )
         incarnation = self._mirror.view.incarnation(self._name)
         await persist(self._mend_folder, "opening the data folder")
