@@ -25,8 +25,29 @@ A cell has how many of the six are refused, for a start in bfloat16 and in float
 | WRONG: the version before | 0, 0 | 0, 3 | 3, 6 | 6, 6 | 6, 6 |
 | Right: the start, its cast, a float32 export, PiSSA's residual, or the start with 5% of noise | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
 
-**Test.** `tests/client/test_named_bases.py` and `tests/checkpoints/test_quantized.py`.
+GPTQ and AWQ tune and rescale as they round, which reorders neighbours by more than a round does. So `checkpoints/packed.py` unpacks their weights, and those of
+compressed-tensors. It divides out each row's and column's scale, and asks how far the rest lies from the start towards the original. The noise is large but averages
+out over the matrix. A copy is refused if it is over a tenth of the way back, by five deviations.
 
-**Cost.** A right copy that was made from another workspace's earlier pull needs `--assume-start`.
+Two matrices of DistilGPT2 got ten updates of rank 16 along their real inputs, with and without a part along their own top components. They were quantized by our own
+renderings of the two methods, in groups of 128. A cell has the least and the most deviations of the four cases. The libraries' own quantizers were not run; the layouts
+follow their source.
 
-**Still open.** A young copy passes if its source is within about 1% of the start, or if it is in GPTQ's, AWQ's or GGUF's format.
+| Quantized from | 0.1% | 0.3% | 1% | 3% |
+|---|---|---|---|---|
+| WRONG: the original, GPTQ or AWQ in 4 bits | 14 to 28 | 23 to 36 | 25 to 37 | 26 to 36 |
+| WRONG: two versions back, the same | 3 to 7 | 6 to 14 | 15 to 27 | 18 to 32 |
+| WRONG: the original, GPTQ in 2 bits | 2 to 9 | 9 to 20 | 21 to 33 | 25 to 36 |
+| Right: the start, at most, in 2 to 4 bits or clipped hard | 1 | -2 | -6 | -11 |
+
+At first the largest weights had a say too. A right copy that was clipped hard then reached 4, since the rounds had grown just those weights.
+
+A copy that cannot be shown right is also refused if nothing has read the base since the pull changed it, though an earlier one was read. That holds for any format.
+
+**Test.** `tests/client/test_named_bases.py`, and `test_quantized.py` and `test_packed.py` in `tests/checkpoints`.
+
+**Cost.** A right copy that was made from another workspace's earlier pull needs `--assume-start`. Each learnt matrix takes up to about 0.3 s of the push, besides its rebuilding.
+
+**Still open.** A young copy passes if [no read tells](../which-base-was-loaded.md) and its source is within about 1% of the start, or in the packed formats within a tenth of
+all that was learnt. So does one in GGUF, whose many block formats and tensor names need a library that sites do not have, and one that was rotated.
+`test_named_bases.py` has two tests that are expected to fail.

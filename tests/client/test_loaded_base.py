@@ -280,3 +280,12 @@ def test_a_start_that_has_one_digest_for_its_whole_base_can_be_pushed_from_and_f
     federation.close()
     assert site.pull(rank=4).version == 1
     assert not (site.workspace.folder / "set-aside").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a base on a read-only mount")
+def test_the_original_base_is_refused_where_the_adapter_has_no_card(federation):
+    federation.advance()
+    start = (site := federation.site()).pull(rank=4)
+    weights(federation.base)
+    with pytest.raises(Refused):
+        site.push(federation.train(start), examples=1)

@@ -2,12 +2,14 @@
 
 import json
 import shutil
+import struct
 
 import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
 
 from exactmerge import Refused
+from tests.checkpoints.packers import FORMATS
 from tests.client.federation import CONFIG, WEIGHTS
 
 
@@ -114,3 +116,53 @@ def test_a_copy_that_is_stale_in_one_inner_matrix_is_refused(federation):
     save_file(stale, copy / "model.safetensors")
     with pytest.raises(Refused, match="it was trained on"):
         site.push(card(federation.train(start, fresh_rank=2), copy), examples=1)
+
+
+def packed_copy(base, folder, kind):
+    tensors = load_file(base / "model.safetensors")
+    for key in [key for key in tensors if "_proj" in key]:
+        parts = FORMATS[kind](tensors.pop(key).astype(np.float32))
+        tensors |= {key.removesuffix("weight") + name: np.ascontiguousarray(part) for name, part in parts.items()}
+    folder.mkdir(exist_ok=True)
+    save_file(tensors, folder / "model.safetensors")
+    return folder
+
+
+@pytest.mark.parametrize("kind", ["gptq", "awq", "compressed"])
+def test_a_packed_copy_must_be_made_from_the_start_and_after_its_pull(federation, kind):
+    site, kept = federation.site(), federation.folder / "kept"
+    packed_copy(federation.base, kept, kind)
+    federation.advance(step=1e-2)
+    start = site.pull(rank=0)
+    for _ in range(2):
+        with pytest.raises(Refused, match="quantized from earlier weights"):
+            site.push(card(federation.train(start, fresh_rank=2), kept), examples=1)
+        packed_copy(federation.base, kept, kind)
+    assert site.push(card(federation.train(start, fresh_rank=2), packed_copy(start.base, kept, kind)), examples=1)
+    federation.advance()
+    with pytest.raises(Refused, match="written before this version was pulled"):
+        site.push(card(federation.train(site.pull(rank=0), fresh_rank=2), kept), examples=1)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is within rounding's noise of the start")
+def test_a_copy_that_was_packed_anew_from_a_source_one_small_round_behind_is_refused(federation):
+    federation.advance(step=1e-2)
+    source = shutil.copytree(federation.site(folder="elsewhere").pull(rank=0).base, federation.folder / "source")
+    federation.advance(step=1e-4)
+    start = (site := federation.site()).pull(rank=0)
+    trained = card(federation.train(start, fresh_rank=2), packed_copy(source, federation.folder / "kept", "gptq"))
+    with pytest.raises(Refused):
+        site.push(trained, examples=1)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="GGUF is not read, so only its age tells")
+def test_a_gguf_copy_that_was_made_anew_from_the_original_is_refused(federation):
+    federation.advance(step=1e-2)
+    start = (site := federation.site()).pull(rank=0)
+    name, stale = b"blk.0.attn_v.weight", load_file(federation.base / "model.safetensors")
+    values = stale["model.layers.0.self_attn.v_proj.weight"].astype("<f4")
+    header = struct.pack(f"<4sIQQQ{len(name)}sIQQIQ", b"GGUF", 3, 1, 0, len(name), name, 2, *values.T.shape, 0, 0)
+    (kept := federation.folder / "kept").mkdir()
+    (kept / "model.gguf").write_bytes(header + bytes(-len(header) % 32) + values.tobytes())
+    with pytest.raises(Refused):
+        site.push(card(federation.train(start, fresh_rank=2), kept), examples=1)

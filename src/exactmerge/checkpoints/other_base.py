@@ -10,6 +10,7 @@ import numpy as np
 from exactmerge.arithmetic.types import FLOATS, Array, Factors
 from exactmerge.checkpoints.copies import same_values
 from exactmerge.checkpoints.model_card import NamedBase
+from exactmerge.checkpoints.packed import lies_behind, weights_in
 from exactmerge.checkpoints.quantized import codes_in, is_from_before
 from exactmerge.checkpoints.starting import from_the_base
 from exactmerge.checkpoints.tensorfile import TensorFile
@@ -68,6 +69,14 @@ def _is_the_original(found: Array, start: Array, factors: Factors | None) -> boo
     return any(np.linalg.norm(theirs - each) <= CAST_ERROR * np.linalg.norm(ours) for each in candidates)
 
 
+def _shows_earlier_source(files: Files, wanted: Wanted, matrix: int) -> bool:
+    spec = wanted.layout.matrices[matrix]
+    if spec.key in files and (codes := codes_in(files[spec.key], spec)) is not None:
+        return is_from_before(codes, wanted.matrix(matrix), wanted.original(matrix))
+    weights = weights_in(files, spec)
+    return weights is not None and lies_behind(weights, wanted.matrix(matrix), wanted.original(matrix))
+
+
 def _was_written_before(checkpoint: Path, pulled_ns: int) -> bool:
     written = [
         path.stat().st_mtime_ns for pattern in WEIGHT_FILES for path in checkpoint.glob(pattern) if path.exists()
@@ -105,10 +114,9 @@ def check_other_base(base: NamedBase, wanted: Wanted, records: Sequence[Factors 
     if not unseen:
         return True
     for matrix in unseen:
-        spec = specs[matrix]
-        codes = codes_in(files[spec.key], spec) if spec.key in files else None
-        if codes is not None and is_from_before(codes, wanted.matrix(matrix), wanted.original(matrix)):
-            raise _refusal(base, wanted, f"whose {spec.module} was quantized from earlier weights than the pulled ones")
+        if _shows_earlier_source(files, wanted, matrix):
+            module = specs[matrix].module
+            raise _refusal(base, wanted, f"whose {module} was quantized from earlier weights than the pulled ones")
     if base.is_on_the_hub:
         raise _refusal(base, wanted, "which is the name of a model on the hub and not of the pulled base")
     if base.folder and _was_written_before(base.folder, wanted.first_pulled_ns):

@@ -20,9 +20,21 @@ ONE_BYTE = {"I8": np.int8, "F8_E4M3": ml_dtypes.float8_e4m3fn, "F8_E5M2": ml_dty
 MLX_BITS = (2, 3, 4, 5, 6, 8)
 
 
+def unpacked(words: Array, bits: int) -> Array:
+    """The codes in each row, which lie end to end from its lowest bit on."""
+    digits = np.unpackbits(np.ascontiguousarray(words).view(np.uint8), axis=1, bitorder="little")
+    digits = digits[:, : digits.shape[1] // bits * bits].reshape(len(words), -1, bits)
+    codes: Array = np.packbits(digits, axis=2, bitorder="little")[..., 0]
+    return codes
+
+
+def sampled_rows(spec: Matrix) -> int:
+    return min(spec.rows, math.ceil(SAMPLED_ENTRIES / spec.columns))
+
+
 def codes_in(file: TensorFile, spec: Matrix) -> Array | None:
     """The first rows as (out, in), without their scales. None unless they are in 8 bits, or bitsandbytes' or MLX's."""
-    entry, rows = file.entries[spec.key], min(spec.rows, math.ceil(SAMPLED_ENTRIES / spec.columns))
+    entry, rows = file.entries[spec.key], sampled_rows(spec)
     data, count, bits = file.raw(spec.key), rows * spec.columns, 8 * entry.size / (spec.rows * spec.columns)
     levels = file.entries.get(f"{spec.key}.quant_map")
     if entry.dtype in ONE_BYTE and bits == 8:
@@ -31,8 +43,7 @@ def codes_in(file: TensorFile, spec: Matrix) -> Array | None:
         pairs = data[: (count + 1) // 2]
         codes = file.floats(f"{spec.key}.quant_map")[np.stack([pairs >> 4, pairs & 15], axis=1).reshape(-1)[:count]]
     elif entry.dtype == "U32" and bits in MLX_BITS:
-        digits = np.unpackbits(data, count=count * int(bits), bitorder="little").reshape(count, -1)
-        codes = np.packbits(digits, axis=1, bitorder="little")
+        codes = unpacked(data[None, : math.ceil(count * bits / 8)], int(bits))[0, :count]
     else:
         return None
     return np.reshape(codes, (rows, spec.columns)).astype(np.float32)
