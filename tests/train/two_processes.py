@@ -26,7 +26,10 @@ learner.model.get_input_embeddings().register_forward_pre_hook(note)
 for round in learner.rounds(int(sys.argv[2])):
     options = {"per_device_train_batch_size": 2, "learning_rate": 1e-2, "use_cpu": True, "save_strategy": "no"}
     arguments = TrainingArguments(f"{folder}/out", bf16=True, **options)
-    Trainer(round.model, arguments, train_dataset=data, callbacks=[round.callback()]).train()
+    trainer = Trainer(round.model, arguments, train_dataset=data, callbacks=[round.callback()])
+    if round.number > 1:
+        trainer.evaluate(data)
+    trainer.train()
     assert round.push(len(data)).round == round.number
     for position in (0, 1):  # The other process saves last, over the first one's files.
         if position == learner.group.position:

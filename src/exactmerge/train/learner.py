@@ -85,7 +85,7 @@ class Learner:
         self.rank, self.alpha, self.rslora, self.targets = rank, alpha, rslora, targets
         self.dropout, self.fresh, self.send_losses, self.exact = dropout, fresh, send_losses, exact
         self._files = site.workspace.folder / MODEL_FILES
-        self._loaded: Unfolded | None = None  # in the first process
+        self.loaded: Unfolded | None = None  # in the first process
         self._saved_base: SavedBase | None = None
         self._loads, self._ready = 0, False
         self._round: weakref.ref[Round] | None = None  # A cycle would keep the model in memory.
@@ -225,7 +225,7 @@ class Learner:
         for matrix in () if shape.rank else shape.matrices:
             columns = self.layout.matrices[matrix].columns
             self.live.set_first_row(matrix, mark(self.site.name, self._stamp.version, matrix, columns))
-        self._saved_base = SavedBase(self._stamp, self._loaded.write_base if self._loaded else None, self._files)
+        self._saved_base = SavedBase(self._stamp, self.loaded.write_base if self.loaded else None, self._files)
         save_with_base(self.live.model, self._saved_base)
         self._ready = True
         if round := self.newest_round:
@@ -249,13 +249,13 @@ class Learner:
             entries = change.sparse() if in_place else None
             hand_on(Update(matrix, *entries, head) if entries else Update(matrix, None, change.whole(), head))
 
-        since, self._loaded = self._loaded, None  # An interrupted load is redone in full.
+        since, self.loaded = self.loaded, None  # An interrupted load is redone in full.
         version = self.site.fetch(since=since, each=take)
         self._check_model(version.origin.model_id)
         for matrix in live.names:
             if live.is_folded(matrix):
                 hand_on(Update(matrix, None, version.folded(matrix, shape), None))
-        self._loaded = version
+        self.loaded = version
         return dataclasses.replace(shape, version=version.version, manifest=version.published.digest)
 
     def _check_model(self, model_id: str) -> None:

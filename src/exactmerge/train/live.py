@@ -167,6 +167,7 @@ class LiveModel:
                 self.model = get_peft_model(self._body, config)
             self._autocast_forward = None
             self.model.register_forward_pre_hook(self._precision, prepend=True)
+            self.model.register_forward_pre_hook(_forget_preparation)
             self.model.base_model.__class__ = tail.TailedLoraModel
             self._wrappers = {matrix: self._body.get_submodule(name) for matrix, name in modules.items()}
             state, self._lora = self._state(), lora
@@ -297,6 +298,12 @@ class LiveModel:
         if self._layout.matrices[matrix].kind == "embedding":
             return wrapper.lora_embedding_B[ADAPTER_NAME], wrapper.lora_embedding_A[ADAPTER_NAME]
         return wrapper.lora_B[ADAPTER_NAME].weight, wrapper.lora_A[ADAPTER_NAME].weight
+
+
+def _forget_preparation(model: Any, _: Any) -> None:
+    """Accelerate marks a model that it prepares to evaluate, and would then never wrap it to average gradients."""
+    if not torch.is_grad_enabled() and not torch.compiler.is_compiling() and torch.distributed.is_initialized():
+        vars(model).pop("_is_accelerate_prepared", None)
 
 
 def _find(state: watch.State, spec: Matrix, names: Names) -> str | None:

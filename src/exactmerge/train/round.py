@@ -9,6 +9,7 @@ from typing import Any, Protocol
 
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.site.site import Site
+from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.units import whole_number
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
@@ -19,6 +20,7 @@ from exactmerge.train.callback import RoundCallback
 from exactmerge.train.deadline import Deadline, Uplink
 from exactmerge.train.group import Group
 from exactmerge.train.live import LiveModel
+from exactmerge.train.loftq import Beginning
 from exactmerge.train.losses import LossMeter
 from exactmerge.train.patience import patiently
 
@@ -48,6 +50,7 @@ class Member(Protocol):
     live: LiveModel
     send_losses: bool
     exact: bool
+    loaded: Unfolded | None
 
     @property
     def start(self) -> Stamp: ...
@@ -77,6 +80,7 @@ class Round:
         self._learner, self._stamp, self._deadline, self._size = learner, stamp, deadline, size
         self._losses = LossMeter(self.model, learner.live.trained())
         self._untrained = frozen.fingerprint(learner.live.trained())
+        self._beginning = Beginning(learner.live, stamp, self._untrained)
         self._sent: str | None = None
         self._step_ends: deque[float] = deque([time.monotonic()], maxlen=9)
         self._stopped_at: float | None = None  # What a trainer does from then on takes from the push's time too.
@@ -147,6 +151,7 @@ class Round:
         else:
             self.counted = True
         self._sent = trained
+        self._beginning.remove()
         self._losses.remove()
         return self.receipt
 
@@ -159,6 +164,8 @@ class Round:
         self._losses.remove()
         self._losses = LossMeter(self.model, live.trained(), self._losses.private)
         self._untrained = frozen.fingerprint(live.trained())
+        self._beginning.remove()
+        self._beginning = Beginning(live, self._learner.start, self._untrained)
 
     def heed(self, latest: Latest) -> None:
         """An admin may set an upload aside after it was accepted, and a restore may lose it."""
@@ -169,6 +176,7 @@ class Round:
     def end(self) -> None:
         self._over = True
         self._deadline.end()
+        self._beginning.remove()
         self._losses.remove()
 
     def _under_way(self) -> "Round | None":
@@ -189,6 +197,8 @@ class Round:
     def _send(self, weight: int, metrics: Mapping[str, float], began_at: float) -> Receipt:
         learner, tries = self._learner, 0
         records = learner.live.records(self._stamp)
+        if version := learner.loaded:
+            patiently(lambda: self._beginning.check(records, version))
 
         def send() -> Receipt:
             nonlocal tries
