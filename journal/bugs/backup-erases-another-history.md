@@ -14,6 +14,7 @@ cluster builds on the folder's version if it has the same forks below that numbe
 if it was published after the same restore, or after one of a backup that had all of it; the restore's line now names that
 backup's life, since counts compare only within one. Where no fork was listed, the hashes of all versions that both keep
 and the figures of the last 200 rounds must agree too. It also ends a false refusal, after a wrong restore and then a right one.
+`restore` made the same mistake, and said that the cluster already had such a model; it now compares the forks too.
 
 **Cost:** Once a round's version has expired, a folder with uploads to it can be refused though nothing is lacking, if the
 round was restored and the restored one was backed up too. If every disk is put back and over 200 rounds then run with no backup

@@ -4,12 +4,13 @@ import stat
 import pytest
 from msgspec.structs import force_setattr
 
-from exactmerge import Admin, Refused, Site, Unavailable
+from exactmerge import Admin, ExactMergeError, Refused, Site, Unavailable
 from exactmerge.client.admin import backup
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore, verify
 from tests.client.federation import Federation, contents
 from tests.ops.tools import logs_of, until
+from tests.test_unseen_files import failing
 
 
 @pytest.fixture
@@ -163,3 +164,10 @@ def test_a_restore_whose_model_the_nodes_refuse_leaves_no_line_in_the_log(federa
     with pytest.raises(Refused, match="upgrade exactmerge"):
         restore(other, folder)
     assert saved.log and not other.log()
+
+
+def test_an_index_that_cannot_be_looked_at_is_not_taken_for_none(federation):
+    folder = federation.folder / "backup"
+    back_up(federation.admin, folder)
+    with failing("stat", folder / "backup.json"), pytest.raises(ExactMergeError, match="Input/output"):
+        back_up(federation.admin, folder)

@@ -127,6 +127,25 @@ def test_a_cluster_that_went_back_does_not_overwrite_a_newer_backup(federation, 
     back_up(federation.admin, older)
 
 
+def test_another_history_that_has_gone_further_is_not_taken_for_a_backups_own(federation):
+    older, own, further = (federation.folder / name for name in ("older", "own", "further"))
+    federation.admin.set_policy(federation.model, keep_versions=1, keep_uploads=0)
+    federation.site("other")
+    back_up(federation.admin, older)
+    federation.advance(2)
+    until(lambda: 1 not in federation.admin.latest(federation.model).kept, "version 1 to expire")
+    back_up(federation.admin, further)
+    replace_with_backup(federation, older)
+    federation.advance()
+    back_up(federation.admin, own)
+    replace_with_backup(federation, further)
+    with pytest.raises(Refused, match="holds version 1"):
+        back_up(federation.admin, own)
+    with pytest.raises(Refused, match="without the backup's version 1"):
+        restore(federation.admin, own)
+    assert restore(federation.admin, older).restored == ()
+
+
 def test_a_ledger_from_before_a_revocation_is_refused_and_once_accepted_still_shuts_the_token_out(federation):
     sites = {name: federation.site(name) for name in ("revoked", "rotated", "kept")}
     copy_ledger(federation)

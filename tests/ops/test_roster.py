@@ -3,8 +3,9 @@ import stat
 
 import pytest
 
-from exactmerge import Refused, Site, Unavailable
+from exactmerge import ExactMergeError, Refused, Site, Unavailable
 from exactmerge.client.roster import enrol, read_roster
+from tests.test_unseen_files import failing
 
 EXPECTED = {"Zürich, Nord": 5000, "007": None, "北京": 12}
 COMMAS = 'site,max_examples\n"Zürich, Nord",5000\n007,\n北京,12\n'
@@ -161,3 +162,10 @@ def test_a_repeated_import_leaves_no_dead_token_in_its_file(federation, command,
     said = command(federation.cluster, "site", "import", model, tmp_path / "sites.csv", "--out", out)
     assert list(tokens_in(out)) == ["b"] and Site(federation.urls, tokens_in(out)["b"]).whoami().site == "b"
     assert "'a'" in said and dead in (tmp_path / "tokens.csv.dead").read_text()
+
+
+def test_a_file_of_tokens_that_cannot_be_looked_at_is_not_taken_for_empty(federation, tmp_path):
+    enrol(federation.admin, federation.model, {"a": None}, out := tmp_path / "tokens.csv")
+    with failing("stat", out), pytest.raises(ExactMergeError, match="Input/output"):
+        enrol(federation.admin, federation.model, {"b": None}, out)
+    assert list(tokens_in(out)) == ["a"]

@@ -18,6 +18,7 @@ from exactmerge.client import files
 from exactmerge.client.admin.admin import Admin
 from exactmerge.client.admin.changing import end_enrolments, enrol_all
 from exactmerge.client.http.transport import route
+from exactmerge.durable import exists
 from exactmerge.errors import Refused, quote
 from exactmerge.formats import api
 from exactmerge.formats.names import check_name, check_site_name, named_in, new_site_token, token_hash
@@ -227,7 +228,7 @@ def read_roster(
 
 def _read_tokens(path: Path, model: str) -> dict[str, str]:
     """A token names its own site, so the first column is only for people."""
-    rows = [row.cells for row in _rows(_text(path, None), ",")] if path.exists() else []
+    rows = [row.cells for row in _rows(_text(path, None), ",")] if exists(path) else []
     names = [named_in(row[-1]) for row in rows[1:]]
     if rows[:1] not in ([], [TOKEN_HEADER]) or not all(name and name.model == model for name in names):
         raise Refused(f"{path} exists and is not a file of tokens for model {model}; give another")

@@ -6,7 +6,7 @@ before 0.6.0 listed none, and nor does a cluster whose disks were all put back a
 and the figures that both still have, and the log.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -17,6 +17,13 @@ from exactmerge.rounds.going_back import Position, forks_at, put_back_at
 
 def _figures(model: SavedModel) -> dict[int, tuple[int, float, int]]:
     return {point.version: (point.sites, point.merge_s, point.download_bytes) for point in model.history}
+
+
+def builds_on(was: SavedModel, version: int, manifests: Mapping[int, str], forks: Sequence[tuple[int, float]]) -> bool:
+    """As far as a model's newest version, the hashes of those that it keeps, and its forks can tell."""
+    same = (kept.manifest == manifests[number] for number, kept in was.versions.items() if number in manifests)
+    has_forked = tuple(fork for fork in forks if fork[0] < was.version) != was.round.forks
+    return version >= was.version and all(same) and (was.version in manifests or not has_forked)
 
 
 @dataclass(frozen=True)
@@ -46,12 +53,11 @@ class Descent:
 
     def has_version(self) -> bool:
         was, now = self.was, self.now
-        if any(kept.manifest != now.versions.get(number, kept).manifest for number, kept in was.versions.items()):
+        manifests = {number: kept.manifest for number, kept in now.versions.items()}
+        if not builds_on(was, now.version, manifests, now.round.forks):
             return False
-        if now.version <= was.version or was.version in now.versions:
-            return now.version >= was.version
-        if tuple(fork for fork in now.round.forks if fork[0] < was.version) != was.round.forks:
-            return False
+        if was.version in now.versions:
+            return True
         if any(position.version < was.version for position in self._unlisted()):
             return False
         if (figures := _figures(now).get(was.version)) and (own := _figures(was).get(was.version)):

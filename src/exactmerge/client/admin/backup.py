@@ -23,13 +23,15 @@ from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.body import Body
 from exactmerge.client.http.download import Progress, together
 from exactmerge.client.http.transport import Transport, route
+from exactmerge.durable import exists
 from exactmerge.errors import Damaged, Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import pack
-from exactmerge.formats.api import ModelStatus
+from exactmerge.formats.api import Latest, ModelStatus
 from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.formats.manifest import Receipts
 from exactmerge.rounds import superseding
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
+from exactmerge.rounds.descent import builds_on
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.obstacles import listed
 
@@ -83,7 +85,7 @@ def _read_index(folder: Path) -> Backup:
     """Its models are still to be checked, so that a faulty one does not keep the others from being restored."""
     if folder.is_file():
         raise Refused(f"{folder} is a file; give the backup's folder")
-    if not (folder / INDEX).is_file():
+    if not exists(folder / INDEX):
         raise Refused(f"{folder} holds no finished backup: it has no {INDEX}", "not_found")
     index = decode((folder / INDEX).read_bytes(), _Index, str(folder / INDEX))
     if pack.digest(bytes(index.backup)) != index.digest:
@@ -186,7 +188,7 @@ def _check_supersedes(admin: Admin, folder: Path, old: Backup, new: Backup) -> N
 @contextlib.contextmanager
 def _claim(folder: Path) -> Iterator[None]:
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    if not (folder / LOCK).exists() and not (folder / INDEX).exists() and set(os.listdir(folder)) - {"lost+found"}:
+    if not exists(folder / LOCK) and not exists(folder / INDEX) and set(os.listdir(folder)) - {"lost+found"}:
         raise Refused(f"{folder} holds other files; give a new folder or an earlier backup")
     with files.locked(folder / LOCK):
         (folder / BLOBS).mkdir(mode=0o700, exist_ok=True)
@@ -197,7 +199,7 @@ def _claim(folder: Path) -> Iterator[None]:
 def _reading(folder: Path) -> Iterator[None]:
     """Waits for a backup that is under way, and has the next one wait. It writes nothing, so any medium will do."""
     with contextlib.ExitStack() as stack:
-        if (folder / LOCK).exists():
+        if exists(folder / LOCK):
             fcntl.flock(stack.enter_context((folder / LOCK).open("rb")), fcntl.LOCK_SH)
         yield
 
@@ -214,7 +216,7 @@ class _Update:
 
     def __init__(self, admin: Admin, folder: Path, forget: Sequence[str]) -> None:
         self._admin, self._folder, self._forget = admin, folder, forget
-        self._old = _checked(_read_index(folder)) if (folder / INDEX).exists() else Backup(0.0, [], [])
+        self._old = _checked(_read_index(folder)) if exists(folder / INDEX) else Backup(0.0, [], [])
         self._whole, self._failures = set[BlobId](), Counter[BlobId]()
         self.moved_bytes = 0
 
@@ -327,8 +329,9 @@ def _present(admin: Admin, name: str) -> ModelStatus | None:
         return None
 
 
-def _is_there(saved: SavedModel, present: ModelStatus | None) -> bool:
+def _is_there(admin: Admin, saved: SavedModel) -> bool:
     """Whether the cluster has this very model, and has not gone back on it. Refuses if its name is taken otherwise."""
+    present = _present(admin, saved.name)
     if present is None or present.version is None:
         return False
     if present.id != saved.round.model_id:
@@ -336,12 +339,8 @@ def _is_there(saved: SavedModel, present: ModelStatus | None) -> bool:
             f"this cluster already has another model {saved.name}; restore on a new one, or choose others with --model",
             "conflict",
         )
-    same = (
-        kept.manifest == saved.versions[saved.version].manifest
-        for kept in present.versions
-        if kept.version == saved.version
-    )
-    if present.version < saved.version or not all(same):
+    latest = admin.run(admin.transport.get(route("models", saved.name, "latest"), Latest))
+    if not builds_on(saved, present.version, {kept.version: kept.manifest for kept in present.versions}, latest.forks):
         raise Refused(
             f"model {saved.name} is here at version {present.version}, without the backup's version {saved.version}; "
             "to put the backup in its place, delete the model first. Or choose others with --model",
@@ -391,7 +390,7 @@ def _restore(admin: Admin, folder: Path, models: Sequence[str]) -> Summary:
         model.check()
     if len({model.name for model in chosen}) < len(chosen):
         raise Refused("two of those models have the same name, and a cluster can hold only one of them")
-    lacking = [model for model in chosen if not _is_there(model, _present(admin, model.name))]
+    lacking = [model for model in chosen if not _is_there(admin, model)]
     _check_blobs(folder, lacking)
 
     def begin(model: SavedModel) -> list[SavedBlob]:
@@ -411,7 +410,7 @@ def _restore(admin: Admin, folder: Path, models: Sequence[str]) -> Summary:
                 with admin.progress_bar(model.name, sum(blob.size for blob in wanted)) as bar:
                     admin.run(_send(transport, folder, model, wanted, bar))
             except Refused as refusal:  # A node that was frozen may have ended an earlier attempt meanwhile.
-                if refusal.code != "conflict" or not _is_there(model, _present(admin, model.name)):
+                if refusal.code != "conflict" or not _is_there(admin, model):
                     raise
             admin.run(transport.ask("POST", route("restore", "models", "finish"), object, model, WORK_S))
             moved_bytes += sum(blob.size for blob in wanted)
