@@ -15,3 +15,6 @@ tell more budgets apart, but a copy may predate it. The path and the site's name
 
 **Cost:** Two old budgets on one machine with the same goal and the same true count agree about once in 60 at an epsilon of 3. The
 one that has spent less is then refused until it is given an id by hand. That errs on the side of privacy.
+No rule can do better: with the same options and the same noisy count, the two files are alike byte for byte, and so is an old copy
+that must be refused. A path or a time does not help, since a copy may have any. The refusal names the way out, which
+`test_a_budget_from_before_ids_that_passes_for_another_is_told_the_way_out` follows.

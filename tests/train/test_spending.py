@@ -5,10 +5,13 @@ import shutil
 import ssl
 from unittest import mock
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
-from exactmerge import Refused, Site
+from exactmerge import ExactMergeError, Refused, Site
 from exactmerge.client.http.attempt import Attempt
+from exactmerge.client.http.transport import route
 from exactmerge.train import Round, payments, privacy, steps
 from tests.train.federation import train
 from tests.train.test_command import after_each_push, command
@@ -155,7 +158,86 @@ def test_the_count_of_records_stays_at_the_site_until_it_is_charged(federation, 
     assert not any("=7919" in str(words) for words in asked)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plain run does not ask for the cluster's charges")
-def test_a_plain_run_is_refused_after_a_charge_whose_upload_did_not_count(federation, command, tmp_path):
-    payments.tell(Site(federation.url, federation.token("site"), tmp_path / "private"), "0" * 32, 1, 1)
+def pay(federation, budget, rounds):
+    with Site(federation.url, federation.token("site"), federation.folder / "private") as site:
+        payments.tell(site, budget, rounds, 1)
+
+
+def test_a_plain_run_is_refused_after_a_charge_whose_upload_did_not_count(federation, command):
+    pay(federation, "0" * 32, 1)
+    code, _, said = command("--rounds", 1, "--steps", 1)
+    assert (code, federation.admin.round_report(federation.model).sites) == (3, [])
+    assert "trained privately" in said
+    for vouched in (["--new-records"], []):  # From then on, its last upload is a plain one.
+        assert command("--rounds", 1, "--steps", 1, *vouched)[0] == 0
+        federation.close()
+
+
+def test_a_charge_during_a_plain_round_stops_its_push(federation, command, monkeypatch):
+    after_first_steps(monkeypatch, steps, lambda: pay(federation, "0" * 32, 1))
     assert command("--rounds", 1, "--steps", 1)[0] == 3
+    assert federation.admin.round_report(federation.model).sites == []
+
+
+def test_only_a_plain_run_does_without_a_cluster_that_notes_charges(command, monkeypatch):
+    monkeypatch.setattr(payments, "route", lambda *parts: route(*parts[:-1], "absent"))
+    assert "no such route" in command(*PRIVATE)[2]
+    assert command("--rounds", 1, "--steps", 1)[0] == 0
+
+
+def test_an_old_copy_stays_old_after_a_budget_for_new_records_has_paid(federation, command, tmp_path):
+    budget = privacy.open_budget(path := tmp_path / "old.json", privacy.Goal(3, 1e-5, 3, 8, 1), 500)
+    pay(federation, budget.id, 2)  # on another machine
+    pay(federation, "0" * 32, 1)
+    code, _, said = command(*PRIVATE, "--until", 1, "--budget", path, "--new-records")
+    assert (code, federation.admin.round_report(federation.model).sites) == (3, [])
+    assert "has paid for 2 rounds" in said
+    assert json.loads(path.read_text())["rounds"] == []
+
+
+def test_a_copy_that_is_being_planned_anew_does_not_lower_the_machines_count(tmp_path, monkeypatch):
+    budget = privacy.open_budget(path := tmp_path / "privacy.json", GOAL, 500)
+    copy = shutil.copy(path, tmp_path / "copy.json")
+    monkeypatch.setattr(privacy, "_least_noise", lambda *_: privacy.charge(path, budget).plan)
+    for goal in (replace(GOAL, rounds=GOAL.rounds + 1), GOAL):
+        with pytest.raises(Refused, match="an old copy"):
+            privacy.open_budget(copy, goal, 500)
+
+
+def test_the_accountant_does_not_run_between_a_charge_and_its_push(command, monkeypatch):
+    events = []
+
+    def note(owner, name):
+        real = getattr(owner, name)
+        monkeypatch.setattr(owner, name, lambda *arguments: (events.append(name), real(*arguments))[1])
+
+    note(privacy, "epsilon_of"), note(privacy, "charge"), note(Round, "push")
+    assert command(*PRIVATE, "--until", 1)[0] == 0
+    assert events[events.index("charge") + 1] == "push"
+
+
+def test_a_budget_from_before_ids_that_passes_for_another_is_told_the_way_out(tmp_path):
+    saved = {**msgspec.to_builtins(privacy.open_budget(tmp_path / "new.json", GOAL, 500)), "id": ""}
+    for path in (one := tmp_path / "one.json", other := tmp_path / "other.json"):
+        path.write_text(json.dumps(saved))
+    budget = privacy.open_budget(other, GOAL, 500)
+    privacy.charge(one, privacy.open_budget(one, GOAL, 500))
+    with pytest.raises(Refused, match="32 hex digits"):
+        privacy.charge(other, budget)
+    other.write_text(json.dumps(saved | {"id": "1" * 32}))
+    assert len(privacy.charge(other, privacy.open_budget(other, GOAL, 500)).rounds) == 1
+
+
+def test_a_count_that_cannot_be_looked_at_is_not_taken_for_none(tmp_path):
+    budget = privacy.open_budget(path := tmp_path / "privacy.json", GOAL, 500)
+    (count := privacy._spare(budget)).unlink()
+    count.symlink_to(count)
+    with pytest.raises(ExactMergeError, match="second count"):
+        privacy.charge(path, budget)
+
+
+def test_a_budget_that_cannot_be_looked_at_is_not_taken_for_none(command, tmp_path):
+    (path := tmp_path / "site" / "privacy.json").parent.mkdir()
+    path.symlink_to(path)
+    for options in (PRIVATE, ["--steps", 1]):
+        assert "the privacy budget cannot use" in command(*options, "--until", 1)[2]

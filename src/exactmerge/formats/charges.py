@@ -27,6 +27,10 @@ class Standing(Struct, frozen=True):
     cap: int | None
     most: int | None  # that it may claim if it has no cap
     charge: Charge | None  # its last
+    earlier: dict[str, int] = {}  # the rounds that its other budgets have paid for, by their ids
+
+    def paid_by(self, budget: str) -> int:
+        return self.charge.rounds if self.charge and self.charge.budget == budget else self.earlier.get(budget, 0)
 
     def claim(self, examples: int) -> int:
         if self.cap:

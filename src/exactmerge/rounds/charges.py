@@ -1,4 +1,4 @@
-"""Remembers each private site's last payment, so that no copy of its budget pays for the same round again.
+"""Remembers what a private site's budgets have paid, so that no copy of one pays for the same round again.
 
 It is kept with the site's refusals, which also outlast an upload that never counts. See journal/training-privacy.md.
 """
@@ -12,22 +12,26 @@ from exactmerge.rounds import obstacles, refusals
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
 
+EARLIER_KEPT = 64  # budgets of a site, beside the one that paid last
+
 
 def standing(model: Model, site: str) -> Standing:
-    cap = obstacles.cap_of(model, site) or None
-    return Standing(cap, None if cap else obstacles.most_uncapped(model, site), refusals.of(model, site).charge)
+    cap, known = obstacles.cap_of(model, site) or None, refusals.of(model, site)
+    return Standing(cap, None if cap else obstacles.most_uncapped(model, site), known.charge, dict(known.earlier))
 
 
 def note(view: View, model: Model, site: str, charge: Charge) -> Transaction | None:
     known = refusals.of(model, site)
     if (last := known.charge) == charge:
         return None
-    if last and last.budget == charge.budget and last.rounds >= charge.rounds:
+    paid = dict(known.earlier) | ({last.budget: last.rounds} if last else {})
+    if (rounds := paid.pop(charge.budget, 0)) >= charge.rounds:
         raise Refused(
-            f"another copy of this privacy budget has paid for {obstacles.counted(last.rounds, 'round')}, so nothing "
+            f"another copy of this privacy budget has paid for {obstacles.counted(rounds, 'round')}, so nothing "
             "is pushed; run one `train` for a site, with the newest budget",
             "budget",
         )
+    noted = replace(known, charge=charge, earlier=tuple(paid.items())[-EARLIER_KEPT:])
     key = refusals.key(model, site)
     relied_on = (view.unchanged(key), view.unchanged(f"site/{model.name}/{site}"))
-    return Transaction(relied_on, (Put(key, encode(replace(known, charge=charge))),))
+    return Transaction(relied_on, (Put(key, encode(noted)),))

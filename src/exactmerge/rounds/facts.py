@@ -180,6 +180,7 @@ class Refusals(Struct, frozen=True):
     forgotten_round: int = 0  # the highest round of any upload that has left `recent`
     named: dict[str, int] = {}  # such uploads' numbers, by the start of their names
     charge: Charge | None = None  # see charges.py
+    earlier: tuple[tuple[str, int], ...] = ()  # its other budgets and the rounds that each paid for, oldest first
 
     @property
     def count(self) -> int:

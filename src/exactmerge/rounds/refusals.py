@@ -12,6 +12,8 @@ Python client needs no such exception, since it asks for the number.
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
@@ -98,5 +100,5 @@ def refuse(view: View, model: Model, site: str, upload: Named | None, error: Ref
     if len(named) > NAMES_KEPT:
         forgotten, named = max(named.values()), {}
     relied_on = (key(model, site), f"entry/{model.name}/{site}", f"site/{model.name}/{site}")
-    write = Put(key(model, site), encode(Refusals(tuple(recent), forgotten, forgotten_round, named, known.charge)))
-    return Transaction(tuple(map(view.unchanged, relied_on)), (write,))
+    noted = replace(known, recent=tuple(recent), forgotten=forgotten, forgotten_round=forgotten_round, named=named)
+    return Transaction(tuple(map(view.unchanged, relied_on)), (Put(key(model, site), encode(noted)),))

@@ -14,6 +14,7 @@ from exactmerge.client import files
 from exactmerge.client.settings import EPSILON
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import reserve_s
+from exactmerge.durable import exists
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.charges import Standing
@@ -79,12 +80,11 @@ class Job:
         if not self._group.leads:
             logging.getLogger("exactmerge.train").setLevel(logging.ERROR)
         self._read()
-        latest = self._latest()
-        charge = self._standing().charge if options.epsilon else None
-        self._payments = payments.Payments(latest, charge, options.new_records)
-        self._rounds_charged = self._payments.rounds(latest, charge)
+        latest, standing = self._latest(), self._standing()
+        self._payments = payments.Payments(latest, standing, options.new_records)
+        self._rounds_charged = self._payments.rounds(latest, standing)
         self._check_privacy(latest)  # before the slow part
-        if options.epsilon and self._payments.has_pushed(latest, charge) and not self._budget_path.exists():
+        if options.epsilon and self._payments.has_pushed(latest, standing) and not self._has_budget():
             raise Refused(
                 f"this site has pushed before, and there is no {self._budget_path}; name its budget with --budget. "
                 + UNLESS_NEW
@@ -126,7 +126,14 @@ class Job:
         return self._group.lead("latest", lambda: patiently(self._site.latest))
 
     def _standing(self) -> Standing:
-        return self._group.lead("standing", lambda: payments.standing(self._site))
+        return self._group.lead("standing", lambda: payments.standing(self._site, self._options.epsilon is not None))
+
+    def _has_budget(self) -> bool:
+        def look() -> bool:
+            with files.disk_errors(self._budget_path.parent, "the privacy budget"):
+                return exists(self._budget_path)
+
+        return self._group.lead("budget", look)
 
     def _read(self) -> None:
         for source in filter(None, (self._source, self._held_out)):
@@ -171,6 +178,7 @@ class Job:
         wanted = _weight(budget.records, planned, min(budget.goal.steps or one_pass, one_pass))
         if (examples := self._standing().claim(wanted)) < wanted:
             log.warning("round %d: its cap lets this site claim %d examples of %d", round.number, examples, wanted)
+        epsilon = budget.after_round().spent()  # This is slow, and a close after the charge would waste the round.
         log.info("round %d: training privately for %d steps", round.number, planned)
         drawn = privacy.poisson_batches(self._pieces, budget.plan.rate, self._group)
         batches = steps.Until(itertools.islice(drawn, planned), round.has_ended)
@@ -186,7 +194,7 @@ class Job:
         examples = self._standing().claim(wanted)  # The admin may have changed the cap meanwhile.
         self._budget = paid = self._group.lead("charge", lambda: privacy.charge(self._budget_path, budget))
         self._group.lead("charge", lambda: payments.tell(self._site, paid.id, len(paid.rounds), round.number))
-        metrics = {EPSILON: paid.spent(), PRIVATE_ROUNDS: len(paid.rounds)}
+        metrics = {EPSILON: epsilon, PRIVATE_ROUNDS: len(paid.rounds)}
         accepted = self._push(round, examples, metrics)
         return _result(round, loss, examples, planned, accepted) | metrics
 
@@ -218,14 +226,14 @@ class Job:
         if budget:
             from exactmerge.train import privacy
 
-            paid = self._payments.rounds(latest, self._standing().charge, budget.id)
+            paid = self._payments.rounds(latest, self._standing(), budget.id)
             self._group.lead("budget", lambda: privacy.check_newest(path, budget, paid))
         elif self._options.epsilon is None:
-            if self._group.lead("budget", path.exists):
+            if self._has_budget():
                 raise Refused(f"{path} shows that this site trains privately; give --epsilon, --delta and --rounds")
-            if self._payments.rounds(latest, None):
+            if self._payments.rounds(latest, self._standing()):
                 raise Refused(
-                    f"this site's last upload was trained privately; give --epsilon, --delta and --rounds. {UNLESS_NEW}"
+                    f"this site's last round was trained privately; give --epsilon, --delta and --rounds. {UNLESS_NEW}"
                 )
             check_privacy(None, latest.settings)
 

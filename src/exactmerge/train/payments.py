@@ -4,15 +4,22 @@ import secrets
 
 from exactmerge.client.http.transport import route
 from exactmerge.client.site.site import Site
+from exactmerge.errors import Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.charges import Charge, Standing
 from exactmerge.formats.review import PRIVATE_ROUNDS
 from exactmerge.train.patience import patiently
 
 
-def standing(site: Site) -> Standing:
+def standing(site: Site, is_private: bool) -> Standing:
+    """A cluster from before 0.6.0 notes no charges, which only a private run cannot do without."""
     path = route("models", site.model, "charge")
-    return patiently(lambda: site.run(site.transport.get(path, Standing)))
+    try:
+        return patiently(lambda: site.run(site.transport.get(path, Standing)))
+    except Refused as refusal:
+        if is_private or refusal.code != "not_found":
+            raise
+        return Standing(None, None, None)
 
 
 def tell(site: Site, budget: str, rounds: int, round: int) -> None:
@@ -24,16 +31,16 @@ def tell(site: Site, budget: str, rounds: int, round: int) -> None:
 class Payments:
     """With `new_records`, what the cluster shows as `train` starts was paid for other records. Nothing later was."""
 
-    def __init__(self, latest: Latest, charge: Charge | None, new_records: bool) -> None:
-        self._other_receipt, self._other_charge = (latest.receipt, charge) if new_records else (None, None)
+    def __init__(self, latest: Latest, standing: Standing, new_records: bool) -> None:
+        self._other_receipt, self._other_charge = (latest.receipt, standing.charge) if new_records else (None, None)
 
-    def has_pushed(self, latest: Latest, charge: Charge | None) -> bool:
-        return latest.receipt != self._other_receipt or charge != self._other_charge
+    def has_pushed(self, latest: Latest, standing: Standing) -> bool:
+        return latest.receipt != self._other_receipt or standing.charge != self._other_charge
 
-    def rounds(self, latest: Latest, charge: Charge | None, budget: str = "") -> int:
+    def rounds(self, latest: Latest, standing: Standing, budget: str = "") -> int:
         """That were paid for on this file's records. `budget` is the id of the one in use."""
         uploaded = 0 if latest.receipt == self._other_receipt else int(latest.metrics.get(PRIVATE_ROUNDS, 0))
-        if charge is None:
+        if (charge := standing.charge) is None:
             return uploaded
         is_last = charge != self._other_charge and (latest.receipt is None or charge.round > latest.receipt.round)
-        return max(uploaded, charge.rounds) if is_last or charge.budget == budget else uploaded
+        return max(uploaded, charge.rounds if is_last else 0, standing.paid_by(budget))

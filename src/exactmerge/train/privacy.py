@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from opacus.optimizers import DPOptimizer
 
 from exactmerge.client.files import disk_errors, locked, write_whole
+from exactmerge.durable import exists
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.formats.pack import digest
@@ -31,6 +32,10 @@ CLIP_NORM = 1.0
 COUNT_SHARE = 0.1  # of epsilon, were the count all that is released. Composed with training it costs about 1%.
 TRIAL_RECORDS = 4
 SPARE_JOB = "the privacy budget's second count (XDG_STATE_HOME)"
+BY_CHANCE = (
+    ". If it is the newest, another budget from before 0.6.0 on this machine has the same noisy count of records; "
+    'set this file\'s "id" to 32 hex digits of your own'
+)
 # The accountant rounds privacy losses up to a grid of so many points in the budget. See journal/training-privacy.md.
 GRID_POINTS, FINEST_GRID = 30_000, 1e-5
 LEAST_NOISE, MOST_NOISE = 0.3, 1e5
@@ -70,6 +75,9 @@ class Budget(Document, frozen=True):
     def spent(self) -> float:
         return epsilon_of([self.count, *self.rounds], self.goal)
 
+    def after_round(self) -> "Budget":
+        return replace(self, rounds=(*self.rounds, self.plan))
+
 
 def epsilon_of(releases: Sequence[Release], goal: Goal) -> float:
     """An upper bound."""
@@ -94,14 +102,13 @@ def open_budget(path: Path, goal: Goal, records: int, charged: int = 0, most_ste
     """
     if goal.delta * records >= 1:
         raise Refused(f"a delta of {goal.delta:g} would allow a whole record to be revealed; choose one far smaller")
-    if path.exists():
+    if exists(path):
         if path.stat().st_nlink > 1:
             raise Refused(
                 f"{path} has a hard link, whose copy would not show what is spent; use a symbolic link or --budget"
             )
         old = decode(path.read_bytes(), Budget, f"the privacy budget in {path}")
-        # A file from before 0.6.0 is named by what all its copies share. Two that agree in it by chance count as one.
-        old = replace(old, id=old.id or digest(encode((old.records, old.count)))[:32])
+        old = replace(old, id=old.id or _derived_id(old))
         check_newest(path, old, charged)
         if old.goal == goal:
             return _keep(path, old)
@@ -119,12 +126,13 @@ def open_budget(path: Path, goal: Goal, records: int, charged: int = 0, most_ste
 
 def check_newest(path: Path, budget: Budget, charged: int) -> None:
     """Refuses a budget that lists fewer rounds than `charged`, or than this machine has seen in any copy of it."""
-    if budget.id and (copy := _spare(budget)).exists():
-        charged = max(charged, decode(copy.read_bytes(), int, f"the count of rounds in {copy}"))
+    with disk_errors(_spare(budget).parent, SPARE_JOB):
+        if budget.id and exists(copy := _spare(budget)):
+            charged = max(charged, decode(copy.read_bytes(), int, f"the count of rounds in {copy}"))
     if len(budget.rounds) < charged:
         raise Refused(
             f"this site has paid for {charged} rounds, and {path} lists {len(budget.rounds)}, so it is an old copy or "
-            "another budget; name the newest with --budget",
+            "another budget; name the newest with --budget" + (BY_CHANCE if budget.id == _derived_id(budget) else ""),
             "budget",
         )
 
@@ -133,9 +141,12 @@ def charge(path: Path, budget: Budget) -> Budget:
     """A whole round, even if it had fewer steps. Nothing may be pushed before this has returned."""
     if not budget.rounds_left:
         raise Refused("the privacy budget is used up", "budget")
-    with disk_errors(_spare(budget).parent, SPARE_JOB), locked(_spare(budget).with_suffix(".lock")):
-        check_newest(path, budget, 0)
-        return _keep(path, replace(budget, rounds=(*budget.rounds, budget.plan)))
+    return _keep(path, budget.after_round(), budget)
+
+
+def _derived_id(budget: Budget) -> str:
+    """For a file from before 0.6.0, from what all its copies share. Two that agree in it by chance count as one."""
+    return digest(encode((budget.records, budget.count)))[:32]
 
 
 def _spare(budget: Budget) -> Path:
@@ -144,13 +155,19 @@ def _spare(budget: Budget) -> Path:
     return state / "exactmerge" / "budgets" / budget.id
 
 
-def _keep(path: Path, budget: Budget) -> Budget:
-    """The file first: a count that a crash left ahead of it would make it pass for an old copy."""
-    with disk_errors(path.parent, "the privacy budget"):
-        write_whole(path.resolve(), [encode(budget)], mode=0o600)
-    with disk_errors(_spare(budget).parent, SPARE_JOB):
-        _spare(budget).parent.mkdir(parents=True, exist_ok=True)
-        write_whole(_spare(budget), [encode(len(budget.rounds))], mode=0o600)
+def _keep(path: Path, budget: Budget, uncharged: Budget | None = None) -> Budget:
+    """Unless another copy has paid meanwhile. `uncharged` is the budget before the round that this one adds.
+
+    The file first: a count that a crash left ahead of it would make it pass for an old copy.
+    """
+    spare = _spare(budget)
+    with disk_errors(spare.parent, SPARE_JOB):
+        spare.parent.mkdir(parents=True, exist_ok=True)
+        with locked(spare.with_suffix(".lock")):
+            check_newest(path, uncharged or budget, 0)
+            with disk_errors(path.parent, "the privacy budget"):
+                write_whole(path.resolve(), [encode(budget)], mode=0o600)
+            write_whole(spare, [encode(len(budget.rounds))], mode=0o600)
     return budget
 
 
