@@ -1,7 +1,7 @@
 # Which base was loaded
 
 The adapter's stamp shows which adapter a trainer loaded. Of the base, PEFT saves only the path that it was given, in
-`README.md`, and the manual's `work/base` is the same for every version. Only access times were built. A trainer that
+`README.md`, and the manual's `work/base` is the same for every version. Access times were built, and later a watch for opens. A trainer that
 resolves the path needs none, since a start's folder is named for its version and its matrices.
 
 | Option | Why not |
@@ -53,3 +53,18 @@ That needs no access times. On ext4 under Linux 7.3:
 
 So it moves the wrong refusal to `noatime`, where there is none today: one backup on the host would bar a trainer that reads directly or from another machine. It is as blind
 as access times once something else has read the base, and needs Linux 6.5. It was not built.
+
+**A mark in the spelling of `Start.base`**, through an empty folder and `..`, would lead to the current base and cost no space. But a program that loads its first
+`Start.base` anew in each round is right, and would be refused. It was not built.
+
+**The maps of running processes** show a deleted base that is still held, but only while the model is on the processor and was not cast. It was not built.
+
+**A watch for opens (built).** inotify reports an open through any mount, but only to a process that is still there. A trainer that keeps a base in memory is such a
+process, and if it also pulls and pushes, `client/site/opens.py` adds what it sees to the access times. The rule is the same, so a file system that reports nothing bars no one.
+
+- Opens count only for the process that watched. If another one took them for access times, it would refuse every right push under `noatime`.
+- A pull opens the base that it replaces. So once one has begun, the watch says nothing.
+- It watches opens and not reads, since a map makes no event.
+
+It costs one descriptor for each process that has pulled. Under `noatime`, a trainer on another machine now needs `--assume-start` once if something on this one opened an earlier
+base, as it already did elsewhere. The command line's `pull` ends before training begins, so for it both limits stay, each with a test that is expected to fail.

@@ -16,4 +16,5 @@ trainer through from its third round. [Which base was loaded](../which-base-was-
 
 **Cost:** A site that vouches wrongly for such a base is not asked again until something reads a later one.
 
-**Still open:** The first refusal. `test_one_read_on_the_host_does_not_bar_a_trainer_whose_reads_are_not_noted` is expected to fail.
+**Still open:** The first refusal, unless one process pulls and pushes and so sees the trainer's opens.
+`test_one_read_on_the_host_does_not_bar_a_trainer_whose_reads_are_not_noted` is expected to fail from two processes.

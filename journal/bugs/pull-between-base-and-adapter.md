@@ -12,4 +12,4 @@ loaded](../which-base-was-loaded.md).
 
 **Test.** `tests/client/test_loaded_base.py`.
 
-**Cost.** A pull hashes the matrices that it writes. Without access times the mistake is still unseen.
+**Cost.** A pull hashes the matrices that it writes. Without access times the mistake is seen only if one process pulls and pushes.

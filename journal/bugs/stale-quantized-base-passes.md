@@ -46,7 +46,7 @@ A copy that cannot be shown right is also refused if nothing has read the base s
 
 **Test.** `tests/client/test_named_bases.py`, and `test_quantized.py` and `test_packed.py` in `tests/checkpoints`.
 
-**Cost.** A right copy that was made from another workspace's earlier pull needs `--assume-start`. Each learnt matrix takes up to about 0.3 s of the push, besides its rebuilding.
+**Cost.** A right copy that was made from another workspace's earlier pull needs `--assume-start`. Each learnt matrix takes up to about 0.2 s of the push, besides its rebuilding.
 
 **Still open.** A young copy passes if [no read tells](../which-base-was-loaded.md) and its source is within about 1% of the start, or in the packed formats within a tenth of
 all that was learnt. So does one in GGUF, whose many block formats and tensor names need a library that sites do not have, and one that was rotated.

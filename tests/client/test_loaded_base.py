@@ -9,10 +9,11 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
 
-from exactmerge import Refused
+from exactmerge import ExactMergeError, Refused
 from exactmerge.checkpoints.whole import whole_factors
-from exactmerge.client.site import loaded
+from exactmerge.client.site import loaded, opens
 from exactmerge.client.site.check import check
+from exactmerge.client.site.folding import Folding
 from tests.client.federation import weights
 
 pytestmark = pytest.mark.usefixtures("notes_reads")
@@ -31,7 +32,8 @@ def trained_through_the_path(federation, start):
 
 
 @pytest.mark.parametrize("rank", [0, 4])
-def test_an_adapter_that_was_put_on_the_last_pulls_base_is_refused(federation, rank):
+@pytest.mark.parametrize("processes", [1, 2], indirect=True)
+def test_an_adapter_that_was_put_on_the_last_pulls_base_is_refused(federation, rank, processes):
     site = federation.site()
     weights(site.pull(rank=rank).base)
     federation.advance()
@@ -126,23 +128,68 @@ def test_vouching_for_a_base_that_was_read_does_not_excuse_keeping_it(federation
         site.push(trained_through_the_path(federation, site.pull(rank=0)), examples=1)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="it looks like a trainer that keeps the first base in memory")
-def test_one_read_on_the_host_does_not_bar_a_trainer_whose_reads_are_not_noted(federation):
+@pytest.fixture
+def processes(request, monkeypatch):
+    """With two, as on the command line, the one that pushes has not watched the files since the pull."""
+    if request.param == 2:
+        monkeypatch.setattr(opens, "watch", lambda *_: None)
+
+
+def load_unnoticed(base):
+    with open(os.open(base / "model.safetensors", os.O_RDONLY | os.O_NOATIME), "rb") as file:
+        file.read()
+
+
+def also_from_two_processes(raises, reason):
+    marks = pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+    return pytest.mark.parametrize("processes", [1, pytest.param(2, marks=marks)], indirect=True)
+
+
+@also_from_two_processes(Refused, "it looks like a trainer that keeps the first base in memory")
+def test_one_read_on_the_host_does_not_bar_a_trainer_whose_reads_are_not_noted(federation, processes):
     site = federation.site()
     weights(site.pull(rank=0).base)
     for _ in range(2):
         federation.advance()
-        start = site.pull(rank=0)
+        load_unnoticed((start := site.pull(rank=0)).base)
     assert site.push(trained_through_the_path(federation, start), examples=1)
 
 
-@pytest.mark.xfail(strict=True, reason="PEFT saves only the base's path, so without access times nothing tells")
-def test_an_earlier_base_is_refused_where_reads_are_not_noted(federation):
+@also_from_two_processes(
+    pytest.fail.Exception, "PEFT saves only the base's path, so without access times nothing tells"
+)
+def test_an_earlier_base_is_refused_where_reads_are_not_noted(federation, processes):
+    site = federation.site()
+    load_unnoticed(site.pull(rank=4).base)
+    federation.advance()
+    trained = train_unnoticed(federation, site.pull(rank=4))
+    for _ in range(2):
+        with pytest.raises(Refused, match="earlier base"):
+            site.push(trained, examples=1)
+        start = federation.site().pull(rank=4)
+    load_unnoticed(start.base)
+    assert site.push(train_unnoticed(federation, start), examples=1).round == 2
+
+
+def test_opens_that_one_process_saw_do_not_count_against_a_push_from_another(federation, monkeypatch):
+    site = federation.site()
+    load_unnoticed(site.pull(rank=0).base)
+    federation.advance()
+    load_unnoticed((start := site.pull(rank=0)).base)
+    monkeypatch.setattr(opens, "_watched", {})
+    assert site.push(trained_through_the_path(federation, start), examples=1).round == 2
+
+
+def test_a_pull_that_fails_is_not_taken_for_a_trainer_that_opened_the_base(federation, monkeypatch):
     site = federation.site()
     weights(site.pull(rank=4).base)
     federation.advance()
-    with pytest.raises(Refused):
-        site.push(train_unnoticed(federation, site.pull(rank=4)), examples=1)
+    trained = trained_through_the_path(federation, site.pull(rank=4))
+    with monkeypatch.context() as full, pytest.raises(ExactMergeError):
+        full.setattr(Folding, "finish", mock.Mock(side_effect=OSError))
+        site.pull(rank=4)
+    with pytest.raises(Refused, match="earlier base"):
+        site.push(trained, examples=1)
 
 
 @pytest.mark.parametrize("card", ["resolved", "folded", "absent", "in a container"])
@@ -203,7 +250,8 @@ def test_deleting_the_weights_does_not_bar_a_trainer_whose_reads_are_not_noted(f
         assert site.push(trained_through_the_path(federation, pull()), examples=1)
 
 
-def test_a_base_that_was_read_before_the_last_one_must_be_read_again(federation):
+@pytest.mark.parametrize("processes", [1, 2], indirect=True)
+def test_a_base_that_was_read_before_the_last_one_must_be_read_again(federation, processes):
     federation.advance()
     site = federation.site()
     for rank in (8, 0):

@@ -24,6 +24,7 @@ from msgspec.structs import replace
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client import files
 from exactmerge.client.files import Listing
+from exactmerge.client.site import opens
 from exactmerge.client.site.earlier import EarlierStarts
 from exactmerge.client.site.folding import ADAPTER, BASE
 from exactmerge.client.site.history import History
@@ -127,9 +128,9 @@ class Workspace:
         record = files.read_document(start / RECORD, StartRecord)
         if not record or record.stamp != stamp:
             return False
-        reads, is_unloaded = record.reads.at_push(start), record.reads.show_unloaded(start)
+        reads, is_unloaded = record.reads.at_push(start), record.reads.show_unloaded(start, opens.opened(start))
         if is_unloaded and vouched:
-            reads = replace(reads, last_read={})
+            reads = replace(reads, last_read={}, last_used={})
         if reads != record.reads:
             with contextlib.suppress(OSError):  # A full disk must not stop the repeat of a push.
                 files.write_whole(start / RECORD, [encode(replace(record, reads=reads))])
@@ -166,16 +167,18 @@ class Workspace:
             raise Refused(f"{taken[0]} was not made by a pull and would be lost; move it, or pull into another folder")
         self._sweep()
         draft = self._starts / f"version-{stamp.version}-{secrets.token_hex(4)}{UNUSED}"
+        opened = opens.opened(self._current)
         draft.mkdir()
         try:
             with files.syncing(draft):
                 yield (new := NewStart(draft))
                 last = self._record()
-                reads = (last.reads if last else Reads()).followed_by(self._current, draft, new.digests)
+                reads = (last.reads if last else Reads()).followed_by(self._current, draft, new.digests, opened)
                 (draft / RECORD).write_bytes(encode(StartRecord(stamp=stamp, files=files.listing(draft), reads=reads)))
             start = self._starts / f"version-{stamp.version}-{_mark(new.digests)}-{secrets.token_hex(4)}"
             draft.rename(start)
             files.sync(self._starts)
+            opens.watch(start, reads.judged_files(start))
             with files.freed_afterwards(self.base.glob("*.safetensors")):
                 self._claim_names()
                 self._switch(start, with_adapter=stamp.rank > 0)
