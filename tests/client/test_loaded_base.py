@@ -337,3 +337,28 @@ def test_the_original_base_is_refused_where_the_adapter_has_no_card(federation):
     weights(federation.base)
     with pytest.raises(Refused):
         site.push(federation.train(start), examples=1)
+
+
+def test_another_way_to_the_pulled_files_is_no_copy(federation):
+    """As a bind mount is. Comparing them would only show that they are themselves."""
+    site = federation.site()
+    base = site.pull(rank=4).base
+    (view := federation.folder / "view").mkdir()
+    (view / "model.safetensors").symlink_to(base / "model.safetensors")
+    weights(view)
+    federation.advance()
+    start = site.pull(rank=4)
+    with pytest.raises(Refused, match="earlier base"):
+        site.push(naming(federation.train(start), view), examples=1)
+    weights(view)
+    assert site.push(naming(federation.train(start), view), examples=1).round == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="neither a read nor an open says whose it was")
+def test_an_earlier_base_is_refused_after_something_else_has_read_the_new_one(federation):
+    site = federation.site()
+    weights(site.pull(rank=4).base)
+    federation.advance()
+    shutil.copytree((start := site.pull(rank=4)).base, federation.folder / "backup")
+    with pytest.raises(Refused):
+        site.push(trained_through_the_path(federation, start), examples=1)

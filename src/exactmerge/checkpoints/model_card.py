@@ -23,7 +23,8 @@ ONE_SAVE_S = 120
 
 class NamedBase(NamedTuple):
     name: str
-    folder: Path | None  # resolved, if it is on this machine
+    folder: Path | None  # if it is on this machine
+    is_pulled: bool  # whether that is the pulled folder, by whatever way
     is_on_the_hub: bool
     shown: str  # begins a refusal
 
@@ -96,10 +97,20 @@ def _folder_of(name: str, adapter: Path, pulled: Path) -> Path | None:
     return None
 
 
+def _leads_to(folder: Path, pulled: Path) -> bool:
+    """Also through another mount, or a link to each file."""
+    with suppress(OSError):
+        weights = list(pulled.glob("*.safetensors"))
+        return folder.samefile(pulled) or (bool(weights) and all(path.samefile(folder / path.name) for path in weights))
+    return False
+
+
 def named_base(adapter: Path, pulled: Path) -> NamedBase | None:
     name, source = _name(adapter)
     if not name:
         return None
     folder = _folder_of(name, adapter, pulled)
     shown = f"the adapter's {source} shows that it was trained on {quote(name, 300)}"
-    return NamedBase(name, folder and folder.resolve(), _is_on_the_hub(name, adapter, pulled), shown)
+    return NamedBase(
+        name, folder, bool(folder and _leads_to(folder, pulled)), _is_on_the_hub(name, adapter, pulled), shown
+    )

@@ -34,7 +34,7 @@ def check_saved_model(
             "--assume-start",
             "wrong_start",
         )
-    if base and base.folder != space.base.resolve():
+    if base and not base.is_pulled:
         start = (stamp.version, stamp.rank)
         times = (pull.at_ns for pull in space.history(manifest.origin).pulls if (pull.version, pull.rank) == start)
         folded = functools.partial(version.folded, stamp=stamp)
