@@ -40,20 +40,20 @@ training. Columns are ranks, and a cell has how many 0.5.0 refuses and how many 
 
 | Refused in 0.5.0, and now | Of | 1 | 2 | 3 | 4 | 8 | 16 |
 |---|---|---|---|---|---|---|---|
-| WRONG: one fresh matrix | 60 | 55, **58** | 55, **59** | 60, **60** | 60, **60** | 60, **60** | 60, **60** |
-| WRONG: resumed from 2 or 3 versions back | 42 | 22, **41** | 38, **42** | 42, **42** | 42, **42** | 42, **42** | 42, **42** |
+| WRONG: one fresh matrix | 60 | 55, **60** | 55, **60** | 60, **60** | 60, **60** | 60, **60** | 60, **60** |
+| WRONG: resumed from 2 or 3 versions back | 42 | 22, **42** | 38, **42** | 42, **42** | 42, **42** | 42, **42** | 42, **42** |
 | WRONG: resumed from an undone version | 72 | 0, **72** | 5, **69** | 72, **72** | 72, **72** | 72, **72** | 72, **72** |
-| WRONG: resumed from the restored version | 72 | 0, **30** | 0, **72** | 0, **72** | 0, **72** | 0, **72** | 0, **72** |
+| WRONG: resumed from the restored version | 72 | 0, **72** | 0, **72** | 0, **72** | 0, **72** | 0, **72** | 0, **72** |
 | WRONG: resumed from the version before | 30 | 0, **30** | 19, **30** | 29, **30** | 30, **30** | 30, **30** | 30, **30** |
-| WRONG: resumed, its start unknown | 72 | 0, **54** | 6, **70** | 8, **71** | 4, **69** | 13, **72** | 12, **71** |
+| WRONG: resumed, its start unknown | 72 | 0, **72** | 6, **70** | 8, **71** | 4, **69** | 13, **72** | 12, **71** |
 | right | 72 | 0, **0** | 0, **0** | 0, **0** | 0, **0** | 0, **0** | 0, **0** |
 | right, after a rollback | 288 | 141, **0** | 0, **0** | 0, **0** | 0, **0** | 0, **0** | 0, **0** |
 | right, components negated at random | 36 | 0, **0** | 0, **0** | 0, **0** | 0, **0** | 0, **0** | 0, **0** |
 | right, components reversed | 36 | 0, **0** | 1, **1** | 1, **1** | 0, **0** | 1, **1** | 0, **0** |
 
 No row of right starts rose. The reversed ones that are refused were so before.
-Rank 1 has 14 rows here, so a perfect fit is 3.7 deviations, which names only the two nearest versions. A real model has hundreds of rows.
-The other misses are checkpoints whose rows the rounds since had turned far. The thresholds were chosen with these cases in view.
+Rank 1 has 14 rows here, and owes its figures to the rules for [few signs](bugs/few-signs.md) and [lone rows](bugs/one-fresh-matrix.md). A real model has hundreds of rows.
+The misses are checkpoints whose rows the rounds since had turned far. The thresholds were chosen with these cases in view.
 
 | What lost | Why |
 |---|---|
@@ -121,11 +121,28 @@ were resumed for 15% more, which are refused without it and which 0.5.0 passed t
 
 An adapter of 8 components, resumed from the version before, has the very bytes of a right one whose trainer negated those components. So the threshold only
 trades one error for the other. In 3,000 trials each, a bound of 4% on the chance, for 1%, refused 99% of such checkpoints where none is now. It also refused 0.2%, 0.5% and 0.6%
-of right adapters of 8, 14 and 28 components that were negated at random, against 0, 0.07% and 0.13%. The bound stays.
+of right adapters of 8, 14 and 28 components that were negated at random, against 0, 0.07% and 0.13%. The bound stays,
+and a perfect fit is [judged by its exact chance](bugs/few-signs.md).
+
+## What the factors cannot show at rank 0
+
+Take a checkpoint of 20 steps that is resumed for k more on the next base, and a fresh adapter from the same seed that takes all 20 + k there. They differ only in the base under
+the first 20. The random Llama in bfloat16 at rank 8 and a constant 2e-4 gave these distances between their Bs, relative to B:
+
+| The site's share of the round | k = 2 | k = 20 |
+|---|---|---|
+| All | 0.21 | 0.15 |
+| A tenth | 0.024 | 0.017 |
+| 1 in 2,000 | 0.0002 | 0.0001 |
+| For scale: two fresh adapters that take the batches in different orders | 0.39 | 0.22 |
+
+The other sites' updates were left out here. Where the round rounds away in the base, the two are the same computation, and so the same bytes. So a rule on the factors
+that passes the fresh one passes the resumed one. The Trainer's files can [convict](bugs/resumed-at-rank-0.md). They cannot acquit, since a checkpoint that shows no read may be under `noatime`
+or a copy of the one that was resumed.
 
 ## Still open
 
-- At rank 0 without a Learner: a checkpoint whose further steps move B by under 0.15%, or by 3% to 15%. One that is [older than the site's last upload](bugs/older-checkpoint-at-rank-0.md) needs the workspace to show it.
+- At rank 0 without a Learner, where no `output_dir` shows it: a checkpoint whose further steps move B by under 0.15%, or by 3% to 15%. One that is [older than the site's last upload](bugs/older-checkpoint-at-rank-0.md) needs the workspace to show it.
   And a fresh adapter from the same seed that is trained much longer than the last is refused until it is vouched for.
-- Above rank 0: an adapter of under about 30 components in all, or a checkpoint whose start is gone and whose rows have been turned far.
+- Above rank 0: a checkpoint whose start is gone, and which has under about 14 components in all or rows that have been turned far.
 - [An extra that was rounded to 16 bits](rounded-extras.md), where the site's factors do not go onward.

@@ -14,5 +14,11 @@ figures and the limits that were tried.
 
 **Cost.** A fresh adapter from the same seed that takes one more step on the same batches, at a very low rate, needs `--assume-start`.
 
-**Still open.** Further steps that move B by 3% to 15% pass, since a fresh adapter that is trained that much longer can have the same
-factors. Two expected failures in that file show both sides.
+**From the Trainer's files.** Further steps that move B by 3% to 15% still passed, since a fresh adapter that is trained that much longer can have the same
+factors. Its `output_dir` can tell. Only resuming reads a checkpoint's `scheduler.pt` and not its `training_args.bin`, and the file system notes reads. So a push is refused if a checkpoint from an
+earlier version was read so since the pull, and a later one beside it has the very bytes that are pushed (`client/site/resumed.py`, tested in `tests/train/test_resumed.py`). The first idea was `trainer_state.json`,
+whose log goes on from the old one's. By default that log is empty for 500 steps, and the file says nothing else of a resumption.
+
+**Still open.** The sketch alone judges where that checkpoint is deleted (`save_total_limit`) or was read before the pull, where the `output_dir` is not in, around or beside the adapter's folder, with another
+trainer, under `noatime`, and with curl. Two expected failures in `tests/arithmetic/test_signs.py` show both of its errors. [signed-starts.md](../signed-starts.md#what-the-factors-cannot-show-at-rank-0)
+says why no rule on the factors mends either.

@@ -7,6 +7,9 @@ also with `--assume-start`.
 
 **Cause:** A repeat is refused whether or not the first upload counted, which also keeps a rolled-back update out.
 
-**Fix:** Open, and not yet tried. Let a site vouch for a repeat of an upload that was set aside.
+**Fix:** A site may vouch for a repeat of its latest upload if that was set aside, or if the kept versions show that a rollback undid it. Without its word
+the repeat is still refused, since the admin may have meant that very update. The refusal names both ways in: vouching, where that serves, and another seed.
 
-**Test:** `test_the_same_training_may_be_vouched_for_after_a_discard` in `tests/client/test_wrong_starts.py`, expected to fail.
+**Test:** `test_the_same_training_may_be_vouched_for_only_if_its_upload_was_left_out` in `tests/client/test_wrong_starts.py`.
+
+**Cost:** None. The ledger does not know the rounds of a site's older uploads, so after a rollback past several of them it takes another seed.

@@ -102,17 +102,32 @@ def test_few_rows_that_hard_training_has_carried_off_may_be_vouched_for(rank):
     assert refusal(pairs, 5, vouched=True) == ""
 
 
-@pytest.mark.xfail(strict=True, reason="eight signs fit an earlier version by chance too often")
 def test_a_checkpoint_of_very_few_components_shows_its_version_where_the_weights_are_the_same():
     assert refusal([trained(at, 4, rank=2) for at in range(4)], 5)
 
 
-@pytest.mark.xfail(strict=True, reason="a lone row that has learnt its start's direction may also point the same way")
+@pytest.mark.parametrize("began", [2, 4])
+def test_a_checkpoint_of_four_components_shows_a_start_that_is_kept(began):
+    def check(version, vouched=False):
+        ancestry = Ancestry(5, vouched)
+        for at in range(4):
+            older = {number: signed(HEADS[at], at, 0, number) for number in (2, 4)}
+            ancestry.compare(Factors(*trained(at, version, rank=1), 1.0, 1), signed(HEADS[at], at, 0, 5), older)
+        ancestry.check_descent()
+
+    check(5)
+    with pytest.raises(Refused, match=f"descend from version {began},"):
+        check(began)
+    check(began, vouched=True)
+
+
 def test_at_rank_1_one_fresh_matrix_that_has_learnt_its_start_again_is_refused():
     pairs, head = [trained(at, 5, rank=1) for at in range(MATRICES)], signed(HEADS[3], 3, 0, 5)
     drawn = RANDOM.uniform(-0.07, 0.07, (1, COLUMNS))
     pairs[3] = [head.b[:, :1].astype("f8"), drawn + 0.8 * head.a[:1].astype("f8")]
-    assert refusal(pairs, 5)
+    assert "layer 3: the factors did not start from" in refusal(pairs, 5)
+    assert refusal(pairs, 5, vouched=True) == ""
+    assert refusal([trained(at, 5, rank=1, step=0.05) for at in range(MATRICES)], 5) == ""
 
 
 def is_taken_for_resumed(onward, sideways):

@@ -175,27 +175,38 @@ def test_a_norm_of_ones_that_is_loaded_in_16_bits_does_not_undo_the_round_before
     assert site.push(trained(start, np.float32), examples=1).round == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the config and the stamp agree, so no scale is judged"
-)
 def test_a_checkpoint_that_is_resumed_under_another_alpha_is_refused(federation):
     federation.advance(step=1e-2)
     site = federation.site()
     checkpoint = load_file(federation.train(site.pull(rank=8, alpha=16), 1e-5) / WEIGHTS)
     resumed = federation.train(site.pull(rank=8, alpha=32), 1e-5)
     save_file(checkpoint, resumed / WEIGHTS)
-    with pytest.raises(Refused):
+    with pytest.raises(Refused, match="multiply what earlier rounds taught by 2"):
         site.push(resumed, examples=1)
+    *_, finding = check(federation.urls, federation.tokens["a"], federation.cluster.ca, site.workspace.folder, resumed)
+    assert (finding.state, "multiply" in finding.message) == ("failed", True)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="a repeat is refused even if the first never counted")
-def test_the_same_training_may_be_vouched_for_after_a_discard(federation):
-    site = federation.site()
-    trained = federation.train(site.pull(rank=0), fresh_rank=2)
-    federation.admin.discard_round(federation.model, round=site.push(trained, examples=1).round)
-    again = federation.train(site.pull(rank=0), fresh_rank=2)
-    save_file(load_file(trained / WEIGHTS), again / WEIGHTS)
-    assert site.push(again, examples=1, assume_start=True).round == 2
+@pytest.mark.parametrize("fate", ["discarded", "rolled back", "counted", "rolled back and forward"])
+def test_the_same_training_may_be_vouched_for_only_if_its_upload_was_left_out(federation, fate):
+    site, admin = federation.site(), federation.admin
+    trained = load_file((first := federation.train(site.pull(rank=0), fresh_rank=2)) / WEIGHTS)
+    site.push(first, examples=1)
+    if fate == "discarded":
+        admin.discard_round(federation.model, round=1)
+    else:
+        federation.close()
+        for version in {"rolled back": [0], "counted": [], "rolled back and forward": [0, 1]}[fate]:
+            admin.rollback(federation.model, version)
+    again = federation.train(start := site.pull(rank=0), fresh_rank=2)
+    save_file(trained, again / WEIGHTS)
+    with pytest.raises(Refused, match="already accepted"):
+        site.push(again, examples=1)
+    if fate in ("discarded", "rolled back"):
+        assert site.push(again, examples=1, assume_start=True).round == start.version + 1
+    else:
+        with pytest.raises(Refused, match=r"change the seed$"):
+            site.push(again, examples=1, assume_start=True)
 
 
 def test_a_fresh_adapter_is_no_cover_for_the_site_that_alone_trains_the_top_components(federation):
@@ -212,3 +223,13 @@ def test_a_fresh_adapter_is_no_cover_for_the_site_that_alone_trains_the_top_comp
     save_file({key: random.normal(0, 1e-3, each.shape).astype("f4") for key, each in factors.items()}, fresh / WEIGHTS)
     site.push(fresh, examples=1)
     assert "top" in federation.admin.round_report(federation.model).exposed
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a workspace knows the scales that it pulled")
+def test_a_checkpoint_that_is_resumed_under_another_alpha_in_a_new_workspace_is_refused(federation):
+    federation.advance(step=1e-2)
+    checkpoint = load_file(federation.train(federation.site(folder="lost").pull(rank=8, alpha=16), 1e-5) / WEIGHTS)
+    site = federation.site()
+    save_file(checkpoint, (resumed := federation.train(site.pull(rank=8, alpha=32), 1e-5)) / WEIGHTS)
+    with pytest.raises(Refused):
+        site.push(resumed, examples=1)

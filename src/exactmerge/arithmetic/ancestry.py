@@ -29,6 +29,8 @@ CORNER = 4  # rows of B and columns of A, which nearly always show that training
 RESUMED_LEANING = 1 / 3
 # So few rows are hardly turned by a round's SVD, so training can carry them to where another version has them.
 FEW_ROWS = 2
+# One of so few rows that has turned this many times as far as is usual in its adapter was drawn anew.
+OUTLYING_TURN = 3.0
 SAMPLED_VALUES, SAMPLED_COLUMNS = 1 << 14, 1024
 
 
@@ -101,12 +103,12 @@ def _is_on_its_side(cosines: Array, length: int) -> bool:
     return bool(used and cosines.sum() >= least * math.sqrt(used) and cosines.min() > -least)
 
 
-def _spans_its_start(factors: Factors, head: Head) -> bool:
-    """Whether the rows of A still hold half of the start's rows, in any order or mix."""
+def _share_spanned(factors: Factors, head: Head) -> float:
+    """How much the rows of A still hold of the start's rows, in any order or mix."""
     rows, starts = _unit(factors.a), _unit(head.a[: factors.start_rank])
     overlaps = rows @ starts.T
     held = np.sort(np.sum(overlaps * (np.linalg.pinv(rows @ rows.T, hermitian=True) @ overlaps), axis=0))[::-1]
-    return bool(held[: np.count_nonzero(rows.any(axis=1))].mean() >= 0.5) if rows.any() else False
+    return float(held[: np.count_nonzero(rows.any(axis=1))].mean()) if rows.any() else 0.0
 
 
 def repeats_the_tail(factors: Factors, head: Head) -> bool:
@@ -174,6 +176,7 @@ class _Comparison:
     # Of the rows that have opposite signs in the two starts, how many are on the side of each.
     on_claimed_side: int = 0
     on_older_side: int = 0
+    unlike_older: int = 0  # rows that have turned from the older start's, or have the other sign
 
     def add(self, rows: Array, claimed: Array, older: Array) -> None:
         # All from one product, since each call on whole rows lets go of the interpreter's lock.
@@ -186,6 +189,7 @@ class _Comparison:
         opposed = between.diagonal() <= -KEPT_COSINE
         self.on_claimed_side += int(np.count_nonzero(with_claimed.diagonal()[opposed] > 0))
         self.on_older_side += int(np.count_nonzero(with_claimed.diagonal()[opposed] < 0))
+        self.unlike_older += int(np.count_nonzero(with_older.diagonal() < KEPT_COSINE))
         aligned = np.where(between.diagonal() < 0, -1.0, 1.0)
         with_older, between = with_older * aligned, between * aligned[:, None]
         to_claimed, to_older = with_claimed.diagonal(), with_older.diagonal()
@@ -208,6 +212,10 @@ class _Comparison:
             return 0.0
         return self.toward_older / self.if_older
 
+    def has_its_signs(self) -> bool:
+        """Whether every row is on the older start's side, though some would have had to cross over to get there."""
+        return self.on_older_side > 0 and not self.unlike_older
+
     def shares_the_turn(self) -> bool:
         """Whether the rows are mixed as in the older start. Training can retrace a round, but not that round's SVD."""
         return 2 * self.turned >= (1 + RESUMED_LEANING) * self.older_turn
@@ -228,6 +236,9 @@ class Ancestry:
     _astray: int = 0  # and the rest
     _relearnt: str | None = None  # one of those, which holds its start's product without the rows of its start
     _most_rows: int = 0  # that any of those shares with its start
+    # Of matrices with few rows, the tangents of their turns from their starts, over the square root of their length.
+    _turns: list[float] = field(default_factory=list)
+    _furthest: tuple[float, str] = (0.0, "")  # of those that have left the start of earlier rounds
 
     def __post_init__(self) -> None:
         self._signs = Signs(self.version)
@@ -275,17 +286,27 @@ class Ancestry:
         if movement.first_rows <= min(shared, FIRST_ROWS) * NEAR**2:  # as after nearly all training
             self._signs.add(matrix, [1.0] * min(shared, FIRST_ROWS))
             self._on_their_side += 1
+            if shared <= FEW_ROWS and movement.first_rows:
+                self._turns.append(math.sqrt(movement.first_rows / factors.a[:shared].size))
             return
         cosines = _dots(_unit(factors.a[:shared]), _unit(head.a[:shared]))
         if has_lost_its_start(factors, head, cosines):
             raise self._lost_start(module)
         self._signs.add(matrix, cosines.tolist())
+        if shared <= FEW_ROWS:
+            self._add_turn(factors, head, module)
         if _is_on_its_side(cosines, factors.a.shape[1]):
             self._on_their_side += 1
         else:
             self._astray, self._most_rows = self._astray + 1, max(self._most_rows, shared)
-            if not self._relearnt and head.b[:, : factors.start_rank].any() and not _spans_its_start(factors, head):
+            if not self._relearnt and head.b[:, : factors.start_rank].any() and _share_spanned(factors, head) < 0.5:
                 self._relearnt = module
+
+    def _add_turn(self, factors: Factors, head: Head, module: str) -> None:
+        tangent = math.sqrt(max(1 / max(_share_spanned(factors, head), 1e-12) - 1, 0))
+        self._turns.append(turn := tangent / math.sqrt(factors.a.shape[1]))
+        if tangent > NEAR and head.b[:, : factors.start_rank].any():
+            self._furthest = max(self._furthest, (turn, module))
 
     def _lost_start(self, module: str, way_out: str = "") -> Refused:
         return Refused(
@@ -341,10 +362,12 @@ class Ancestry:
                 f"round's checkpoint. Train again from the pulled adapter, with an empty output_dir{way_out}",
                 "wrong_start",
             )
+        # These few starts are the likely ones, so their signs count however few the rows are.
+        if alike := [version for version, it in self._comparisons.items() if it.has_its_signs()]:
+            self._check_signs_of(max(alike), is_sure=False)
 
-    def _check_signs(self) -> None:
-        version, is_sure = self._signs.earlier_start() or (None, False)
-        if version is not None and (is_sure or not self.vouched):
+    def _check_signs_of(self, version: int, is_sure: bool) -> None:
+        if is_sure or not self.vouched:
             way_out = "" if is_sure else ". So few rows can mislead: if nothing was resumed, push with --assume-start"
             raise Refused(
                 f"the factors descend from version {version}, not from version {self.version}, so an old update would "
@@ -355,16 +378,19 @@ class Ancestry:
 
     def _check_relearnt(self) -> None:
         # A trainer that mixes components anew, or trains until many rows are lost, does so in more than a few matrices.
-        if not self._relearnt or self._on_their_side < 3 * self._astray:
-            return
-        if self._most_rows > FEW_ROWS:
-            raise self._lost_start(self._relearnt)
-        if not self.vouched:
+        relearnt = self._relearnt if self._on_their_side >= 3 * self._astray else None
+        if relearnt and self._most_rows > FEW_ROWS:
+            raise self._lost_start(relearnt)
+        turn, furthest = self._furthest
+        if furthest and turn > OUTLYING_TURN * np.median(self._turns):
+            relearnt = relearnt or furthest
+        if relearnt and not self.vouched:
             way_out = ". At so low a rank hard training can mislead: if all was loaded, push with --assume-start"
-            raise self._lost_start(self._relearnt, way_out)
+            raise self._lost_start(relearnt, way_out)
 
     def finish(self) -> None:
-        self._check_signs()
+        if earlier := self._signs.earlier_start():
+            self._check_signs_of(*earlier)
         self.check_descent()
         self._check_relearnt()
         if not (self._moved or self.vouched):

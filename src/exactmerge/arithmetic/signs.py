@@ -39,7 +39,15 @@ def _differ(versions: Array, other: int, matrices: Array, components: Array) -> 
 
 def signed(head: Head, matrix: int, was: int, version: int) -> Head:
     """A head that has the signs of version `was`, with those of `version`."""
-    sign_bits = _differ(np.array(was), version, np.array(matrix), np.arange(head.rank)).astype(np.uint16) << 15
+    return _negated(head, _differ(np.array(was), version, np.array(matrix), np.arange(head.rank)))
+
+
+def first_negated(head: Head) -> Head:
+    return _negated(head, np.arange(head.rank) == 0)
+
+
+def _negated(head: Head, components: Array) -> Head:
+    sign_bits = components.astype(np.uint16) << 15
 
     def negate(factor: Array, bits: Array) -> Array:
         values = factor.view(np.uint16)
@@ -52,8 +60,11 @@ def signed(head: Head, matrix: int, was: int, version: int) -> Head:
 Row = tuple[int, int, float]  # the matrix, the component, and its row's cosine with that of the claimed start
 
 
-def _best_fit(rows: list[Row], version: int) -> tuple[float, int] | None:
-    """The other version whose signs the rows have, if any, and by how many deviations that is beyond chance."""
+def _best_fit(rows: list[Row], version: int, are_all: bool) -> tuple[float, int] | None:
+    """The other version whose signs the rows have, if any, and by how many deviations that is beyond chance.
+
+    Unless they `are_all`, the rows were picked by their signs.
+    """
     matrices, components, cosines = map(np.array, zip(*rows, strict=True))
     weights = cosines / np.linalg.norm(cosines)  # So their sum under random signs has a deviation of 1.
     least = max(weights.sum(), LEAST_AGREEMENT * np.abs(weights).sum())
@@ -62,8 +73,11 @@ def _best_fit(rows: list[Row], version: int) -> tuple[float, int] | None:
     for others in np.split(candidates, range(AT_ONCE, len(candidates), AT_ONCE)):
         ages = np.where(others < version, version - others, others - version + LOST)
         fits = np.where(_differ(others[:, None], version, matrices, components), -1, 1) @ weights
-        # Hoeffding's bound, with the chance shared out over all ages, and most of it given to the nearest.
-        fitting = (fits > least + 1e-9) & (fits**2 >= 2 * np.log(ages * (ages + 1.0) / CHANCE))
+        # Hoeffding's bound on the chance of a fit. That of a perfect one is known, and less.
+        is_perfect = are_all & (fits > np.abs(weights).sum() - 1e-9)
+        surprise = np.where(is_perfect, np.count_nonzero(weights) * np.log(2), fits**2 / 2)
+        # The chance is shared out over all ages, and most of it is given to the nearest.
+        fitting = (fits > least + 1e-9) & (surprise >= np.log(ages * (ages + 1.0) / CHANCE))
         found += zip(fits[fitting].tolist(), others[fitting].tolist(), strict=True)
     return max(found, default=None)
 
@@ -86,6 +100,7 @@ class Signs:
         if not self._crossed:
             return None
         # A checkpoint may cover only some of the matrices.
-        fits = (_best_fit(rows, self.version) for rows in (self._crossed, self._crossed + self._others))
+        every = self._crossed + self._others
+        fits = _best_fit(self._crossed, self.version, are_all=False), _best_fit(every, self.version, are_all=True)
         best = max(filter(None, fits), default=None)
         return best and (best[1], best[0] >= SURE_DEVIATIONS)

@@ -130,13 +130,18 @@ def check_offer(model: Model, offer: Offer) -> None:
         )
     obstacles.check_claim(model, cover.site, cover.examples)
     entry = model.entries.get(cover.site)
-    # A site that sends no change on purpose may send the same factors in every round.
-    if entry and offer.factors in entry.recent and not (cover.stamped and cover.vouched):
-        raise Refused(
-            "this adapter was already accepted in an earlier round, so it would count twice, or come back after a "
-            "rollback; train a new one from the version that you pulled, with an empty output_dir",
-            "wrong_start",
-        )
+    if entry and offer.factors in entry.recent:
+        # A site that sends no change on purpose may send the same factors in every round. And where its last upload
+        # was left out, the same seed and records make them again from the same weights.
+        is_left_out = offer.factors == entry.recent[0] and model.is_left_out(cover.site)
+        if not (cover.vouched and (cover.stamped or is_left_out)):
+            way_out = ", or push with --assume-start if it was trained anew" if is_left_out else ""
+            raise Refused(
+                "this adapter was already accepted in an earlier round, so it would count twice, or come back after a "
+                "rollback; train a new one from the version that you pulled, with an empty output_dir. If the same "
+                f"seed made it again, change the seed{way_out}",
+                "wrong_start",
+            )
     named = refusals.Named(model.round.number, offer.name, adapter_name(offer.factors, cover.examples), cover.vouched)
     refusals.check_not_refused(model, cover.site, named, offer.again, offer.from_form)
 

@@ -134,6 +134,14 @@ class Model:
         entry = self.entries.get(site)
         return entry is not None and self.round.sets_aside(site, entry.round)
 
+    def is_left_out(self, site: str) -> bool:
+        """Whether the site's latest upload was set aside, or the kept versions show that a rollback undid it."""
+        number, version = self.entries[site].round, self.version
+        while version > number and version in self.versions:
+            restores = self.versions[version].restores
+            version = version - 1 if restores is None else restores
+        return self.is_set_aside(site) or version < number <= self.version
+
     def receipt(self, site: str) -> Receipt | None:
         if (entry := self.entries.get(site)) is None:
             return None

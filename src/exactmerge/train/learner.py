@@ -15,11 +15,14 @@ import torch
 from msgspec.structs import replace
 from transformers import AutoProcessor, AutoTokenizer
 
+from exactmerge.arithmetic.signs import first_negated
 from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.client.files import disk_errors
 from exactmerge.client.site.changes import Change
 from exactmerge.client.site.folding import Scaling
+from exactmerge.client.site.scales import mark_for
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import SPARE_S, upload_bytes
 from exactmerge.client.site.unfolded import Unfolded, target_list
@@ -255,8 +258,13 @@ class Learner:
         for matrix in live.names:
             if live.is_folded(matrix):
                 hand_on(Update(matrix, None, version.folded(matrix, shape), None))
+        stamp = dataclasses.replace(shape, version=version.version, manifest=version.published.digest)
+        with disk_errors(self.site.workspace.folder, "this pull"):
+            marked = mark_for(Scaling(self.alpha, self.rslora), self.site.workspace, version, stamp)
+        for matrix in marked:
+            hand_on(Update(matrix, None, None, first_negated(version.head(matrix))))
         self.loaded = version
-        return dataclasses.replace(shape, version=version.version, manifest=version.published.digest)
+        return stamp
 
     def _check_model(self, model_id: str) -> None:
         if model_id != self._stamp.model_id:

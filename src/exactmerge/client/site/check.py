@@ -22,7 +22,9 @@ from exactmerge.client.http.trial import TRIAL_BYTES, certificate_of, try_upload
 from exactmerge.client.http.versions import Version, get_latest, get_origin, get_version
 from exactmerge.client.site.notes import objection_to_plain
 from exactmerge.client.site.pieces import Pieces
+from exactmerge.client.site.resumed import check_not_resumed
 from exactmerge.client.site.saved import check_saved_model
+from exactmerge.client.site.scales import check_scale
 from exactmerge.client.site.sketches import sketch_of
 from exactmerge.client.site.space import pull_bytes
 from exactmerge.client.site.timing import download_bytes, reserve_s, upload_bytes
@@ -178,11 +180,12 @@ def _adapter(
         )
         records, learnt = read.records, version.manifest.learnt
         if not read.stamped:
-            space.history(version.manifest.origin).check_saved_at(
-                weights_path(folder).stat().st_mtime_ns, version.number, bool(learnt)
-            )
+            history = space.history(version.manifest.origin)
+            history.check_saved_at(weights_path(folder).stat().st_mtime_ns, version.number, bool(learnt))
+            check_not_resumed(folder, history, version.number)
         check_saved_model(folder, records, space, pulled, seen, vouched=False)
         space.earlier.check(records, pulled, seen, vouched=False)
+        check_scale(records, space, pulled, seen)
         ancestry = Ancestry(version.number, vouched=False, restores=version.manifest.restores)
         last = now.receipt.round - 1 if now.receipt else -1
         older = {

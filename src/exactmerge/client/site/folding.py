@@ -2,12 +2,13 @@
 
 import json
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import NamedTuple
 
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.rounding import start
+from exactmerge.arithmetic.signs import first_negated
 from exactmerge.arithmetic.types import FLOATS, Array, Head, raw_bytes
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.stamp import Stamp
@@ -27,6 +28,12 @@ class Scaling(NamedTuple):
     alpha: float | None = None  # by default, `starting.default_alpha`
     rslora: bool = False
 
+    def alpha_at(self, rank: int) -> float:
+        return starting.default_alpha(rank, self.rslora) if self.alpha is None else self.alpha
+
+    def scale_at(self, rank: int) -> float:
+        return starting.scale(rank, self.alpha_at(rank), self.rslora)
+
     def check(self, rank: int) -> None:
         if self.alpha is None or not rank:
             return
@@ -36,9 +43,9 @@ class Scaling(NamedTuple):
 
 
 class AdapterWriter:
-    def __init__(self, layout: Layout, stamp: Stamp, scaling: Scaling) -> None:
+    def __init__(self, layout: Layout, stamp: Stamp, scaling: Scaling, marked: Collection[int] = ()) -> None:
         self._layout, self._stamp, self._rslora = layout, stamp, scaling.rslora
-        self._alpha = starting.default_alpha(stamp.rank, scaling.rslora) if scaling.alpha is None else scaling.alpha
+        self._alpha, self._marked = scaling.alpha_at(stamp.rank), marked
         self._factors: dict[int, tuple[Array, Array]] = {}
         self._saved_whole = set(starting.saved_whole(layout))
         self._whole: dict[int, Array] = {}
@@ -51,6 +58,7 @@ class AdapterWriter:
             self._whole[matrix] = values.copy()
         if self._stamp.trains(matrix):
             scale = starting.scale(self._stamp.rank, self._alpha, self._rslora)
+            head = first_negated(head) if matrix in self._marked else head  # See scales.py.
             self._factors[matrix] = starting_factors(head, self._stamp.rank, scale, matrix)
 
     def write(self, folder: Path, base: Path, aliases: bool = True) -> None:
@@ -64,12 +72,14 @@ class AdapterWriter:
 class Folding:
     """The output of a pull. `base` is where the base will be, and where the last one is until then."""
 
-    def __init__(self, folder: Path, base: Path, layout: Layout, stamp: Stamp, scaling: Scaling) -> None:
+    def __init__(
+        self, folder: Path, base: Path, layout: Layout, stamp: Stamp, scaling: Scaling, marked: Collection[int] = ()
+    ) -> None:
         self._folder, self._base, self._layout, self._stamp = folder, base, layout, stamp
         self._hashes = dict.fromkeys(starting.from_the_base(layout, stamp.rank), "")
         self._chunks, self._scratch = layout.fixed_chunks(), Scratch()
         self._writer = CheckpointWriter(folder / BASE, layout, layout.site_dtype)
-        self._adapter = AdapterWriter(layout, stamp, scaling) if stamp.rank else None
+        self._adapter = AdapterWriter(layout, stamp, scaling, marked) if stamp.rank else None
         self.size = sum(file.size for file in self._writer.plan.files) + (self._adapter.size if self._adapter else 0)
 
     def matrix(self, matrix: int, rebuilt: Rebuilt) -> None:

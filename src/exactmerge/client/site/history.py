@@ -8,12 +8,19 @@ from exactmerge.formats.documents import Document
 
 PULLS_KEPT = 64
 SENT_KEPT = 256
+SCALED_VERSIONS_KEPT = 8
 
 
 class Pulled(Struct, frozen=True):
     version: int
     at_ns: int  # when it was first pulled so, by the file system's clock
     rank: int | None = 0  # None if it was only fetched, which leaves `base` as it was
+
+
+class Scaled(Struct, frozen=True):
+    manifest: str
+    rank: int
+    scale: float
 
 
 class Sent(Struct, frozen=True):
@@ -30,6 +37,7 @@ class History(Document, frozen=True):
     seen_manifest: str | None = None  # of `seen`, since a cluster that was restored gives that number again
     seen_forks: tuple[tuple[int, float], ...] = ()  # that led to `seen`, and outlast the cluster's copy of it
     sent: tuple[Sent, ...] = ()  # the adapters that were accepted, or may have been
+    scales: tuple[Scaled, ...] = ()  # at which the newest starts were pulled, in turn
 
     @property
     def last_pulled(self) -> int | None:
@@ -53,11 +61,24 @@ class History(Document, frozen=True):
         """What `base` has held, in turn."""
         return [pull for pull in self.pulls if pull.rank is not None]
 
+    def held_at(self, time_ns: int) -> Pulled | None:
+        return next((pull for pull in reversed(self._starts) if pull.at_ns <= time_ns), None)
+
     def pulled(self, version: int, at_ns: int, rank: int | None = 0) -> "History":
         held = [(pull.version, pull.rank) for pull in self._starts[-1:]]
         if version == self.last_pulled and (rank is None or held == [(version, rank)]):
             return self
         return replace(self.saw(version), pulls=(*self.pulls, Pulled(version, at_ns, rank))[-PULLS_KEPT:])
+
+    def scaled(self, manifest: str, rank: int, scale: float) -> "History":
+        """A version's scales are kept or dropped together, since each is known by its place."""
+        if (new := Scaled(manifest, rank, scale)) in self.scales:
+            return self
+        kept = [*dict.fromkeys(each.manifest for each in self.scales)][-SCALED_VERSIONS_KEPT:]
+        return replace(self, scales=(*(each for each in self.scales if each.manifest in (*kept, manifest)), new))
+
+    def scales_of(self, manifest: str, rank: int) -> list[float]:
+        return [each.scale for each in self.scales if (each.manifest, each.rank) == (manifest, rank)]
 
     def sending(self, adapter: Sent, vouched: bool) -> "History":
         """Refuses an adapter that went as another site's, unless it is `vouched` for."""
@@ -80,7 +101,7 @@ class History(Document, frozen=True):
 
         Until the model `has_learnt` something, all its starts have the same base.
         """
-        held = next((pull for pull in reversed(self._starts) if pull.at_ns <= saved_ns), None)
+        held = self.held_at(saved_ns)
         came_later = any(pull.at_ns > saved_ns and (pull.version, pull.rank) == (version, 0) for pull in self._starts)
         if held and held.version < version:
             start = f"version {held.version}, whose round is closed"

@@ -17,6 +17,7 @@ from exactmerge.client.http.versions import get_latest
 from exactmerge.client.site.history import Sent
 from exactmerge.client.site.notes import objection_to_plain
 from exactmerge.client.site.pushes import Pushed
+from exactmerge.client.site.scales import check_scale
 from exactmerge.client.site.sketches import sketch_of
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
@@ -200,6 +201,8 @@ class Sender:
             header, buffers = offer.draft.code(head_of, tolerance, largest_updates)
             self._workspace.earlier.note(start, offer.stamp)
             self._workspace.earlier.check(records, start, offer.stamp, cover.vouched)
+            if not cover.vouched:
+                check_scale(records, self._workspace, start, offer.stamp)
         except Refused as refusal:
             raise _long_past(cover.version) if refusal.code == "not_found" else refusal from None
         if not cover.vouched:

@@ -21,7 +21,9 @@ from exactmerge.client.site.folding import Folding, Scaling
 from exactmerge.client.site.notes import checked_metrics, warn_of_new_code
 from exactmerge.client.site.pulling import Output, Pull
 from exactmerge.client.site.pushes import saved_digest
+from exactmerge.client.site.resumed import check_not_resumed
 from exactmerge.client.site.saved import check_saved_model
+from exactmerge.client.site.scales import mark_for
 from exactmerge.client.site.sending import Sender
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.watching import Heard, Watcher
@@ -121,8 +123,9 @@ class Site(Client):
         def fold(version: Unfolded, latest: Latest) -> Start:
             stamp = version.stamp(rank, targets)
             warn_of_new_code(version.layout, self.workspace.base)
+            marked = mark_for(scaling, self.workspace, version, stamp)
             with self.workspace.new_start(stamp) as new:
-                folding = Folding(new.folder, self.workspace.base, version.layout, stamp, scaling)
+                folding = Folding(new.folder, self.workspace.base, version.layout, stamp, scaling, marked)
                 downloaded_bytes = self._update(version, latest.kept, folding)
                 new.digests = folding.finish()
                 self.workspace.earlier.note(version, stamp)
@@ -241,9 +244,10 @@ class Site(Client):
         return any(pull.version == start.version and pull.at_ns <= saved_ns for pull in pulls)
 
     def _check_saved_at(self, adapter: Path, start: Manifest) -> None:
-        saved_ns = weights_path(adapter).stat().st_mtime_ns
+        saved_ns, history = weights_path(adapter).stat().st_mtime_ns, self.workspace.history(start.origin)
         try:
-            self.workspace.history(start.origin).check_saved_at(saved_ns, start.version, bool(start.learnt))
+            history.check_saved_at(saved_ns, start.version, bool(start.learnt))
+            check_not_resumed(adapter, history, start.version)
         except Refused:
             # In a new folder this may repeat a push that counted. The cluster gives its receipt, and takes no other.
             receipt = self.latest().receipt

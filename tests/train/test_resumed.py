@@ -1,0 +1,103 @@
+"""A real Trainer that resumes a checkpoint from another start, where the factors alone would not show it."""
+
+import os
+import shutil
+
+import pytest
+import torch
+from peft import LoraConfig, PeftModel, get_peft_model, set_peft_model_state_dict
+from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
+
+from exactmerge import Refused, Site
+from tests.train.federation import TOKENS, gap, train
+from tests.train.test_wrong_starts import checkpoint
+
+
+@pytest.fixture
+def site(federation):
+    return Site(federation.url, federation.token("site"), federation.folder / "site")
+
+
+def fit(start, out, steps, resume=None, rate=1e-4):
+    base = AutoModelForCausalLM.from_pretrained(start.base)
+    torch.manual_seed(42)
+    if start.adapter:
+        model = PeftModel.from_pretrained(base, start.adapter, is_trainable=True)
+    else:
+        model = get_peft_model(base, LoraConfig(r=4, target_modules="all-linear"))
+    options = {"learning_rate": rate, "lr_scheduler_type": "constant", "use_cpu": True, "report_to": []}
+    records = [{"input_ids": TOKENS[0], "labels": TOKENS[0]}]
+    trainer = Trainer(model, TrainingArguments(str(out), max_steps=steps, **options), train_dataset=records)
+    trainer.train(resume_from_checkpoint=resume)
+    model.save_pretrained(out.parent / "trained")
+    return model
+
+
+@pytest.mark.parametrize("pushed", ["trained", "out/checkpoint-22"])
+def test_at_rank_0_a_checkpoint_that_was_resumed_for_a_tenth_more_is_refused(federation, site, tmp_path, pushed):
+    if os.statvfs(tmp_path).f_flag & os.ST_NOATIME:
+        pytest.skip("this file system does not note reads")
+    fit(site.pull(rank=0), tmp_path / "out", 20)
+    site.push(tmp_path / "trained", examples=1)
+    federation.close()
+    fit(start := site.pull(rank=0), tmp_path / "out", 22, resume=True)
+    with pytest.raises(Refused, match=r"resumed .*checkpoint-20, which it had saved from version 0"):
+        site.push(tmp_path / pushed, examples=1)
+    fit(start, tmp_path / "another", 21)
+    assert site.push(tmp_path / "trained", examples=1).round == 2
+
+
+def test_at_rank_0_an_output_dir_may_be_reused_and_backed_up_and_resumed_within_a_round(federation, site, tmp_path):
+    fit(site.pull(rank=0), tmp_path / "out", 20)
+    site.push(tmp_path / "trained", examples=1)
+    federation.close()
+    start = site.pull(rank=0)
+    shutil.copytree(tmp_path / "out", tmp_path / "backup")
+    fit(start, tmp_path / "out", 21)
+    fit(site.pull(rank=0), tmp_path / "out", 22, resume=True)
+    assert site.push(tmp_path / "trained", examples=1).round == 2
+
+
+def test_another_alpha_may_be_trained_afresh_however_hard_and_the_first_resumed(federation, site, tmp_path):
+    def pull(alpha):
+        return site.pull(rank=4, alpha=alpha)
+
+    fit(pull(8), tmp_path / "first", 5)
+    site.push(tmp_path / "trained", examples=1)
+    federation.close()
+    fit(pull(8), tmp_path / "out", 5)
+    for alpha in (16, 4):
+        fit(pull(alpha), tmp_path / "out", 6, resume=tmp_path / "out/checkpoint-5")
+        with pytest.raises(Refused, match=f"multiply what earlier rounds taught by {alpha / 8:g}"):
+            site.push(tmp_path / "trained", examples=1)
+    with pytest.raises(Refused, match="did not move"):
+        site.push(pull(16).adapter, examples=1)
+    fit(pull(8), tmp_path / "out", 6, resume=tmp_path / "out/checkpoint-5")
+    site.push(tmp_path / "trained", examples=1)
+    federation.close()
+    pull(8)
+    model = fit(pull(16), tmp_path / "third", 20, rate=3e-3)
+    site.push(tmp_path / "trained", examples=1, exact=True)
+    federation.close()
+    assert gap(model, federation.merged()) < 1e-4
+
+
+def test_a_learner_that_is_restarted_with_another_alpha_refuses_its_checkpoint(federation):
+    killed = federation.learner("site", rank=4, alpha=8)
+    for round in killed.rounds(2):
+        train(killed, round)
+        if round.number == 2:
+            saved = checkpoint(round)
+            break
+        round.push(examples=1)
+        federation.close()
+    learner = federation.learner("site", rank=4, alpha=16, exact=True)
+    round = next(learner.rounds())
+    set_peft_model_state_dict(round.model, saved)
+    with pytest.raises(Refused, match="multiply what earlier rounds taught by 2"):
+        round.push(examples=1)
+    round = next(learner.rounds())
+    train(learner, round)
+    assert round.push(examples=1).round == 2
+    federation.close()
+    assert gap(learner.model, federation.merged()) < 1e-4
