@@ -9,7 +9,7 @@ from exactmerge.errors import Unavailable
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import check_site_name
-from exactmerge.rounds import admin, backup, retention, superseding, tokens
+from exactmerge.rounds import admin, backup, history, retention, superseding, tokens
 from exactmerge.rounds.facts import Cluster, Enrolment, Placed
 from exactmerge.rounds.going_back import went_back_to
 from exactmerge.rounds.history import Point
@@ -387,12 +387,12 @@ def test_a_backup_is_not_replaced_after_every_disk_was_put_back(evidence):
 def test_nor_where_an_earlier_release_made_the_fork_and_listed_none(folder_has):
     toy, taken = Toy(keep_versions=1, keep_uploads=0), {}
     start = dict(toy.keys)
-    for history in ("the original", "the fork"):
+    for branch in ("the original", "the fork"):
         toy.keys = dict(start)
-        advance(toy, 1 if history == folder_has else 5)
-        if history == "the fork":
+        advance(toy, 1 if branch == folder_has else 5)
+        if branch == "the fork":
             toy.put("log/old", Action(0.5, "restore", "m: version 0"))
-        taken[history] = snapshot(toy)
+        taken[branch] = snapshot(toy)
     folder = taken.pop(folder_has)
     restore_in_place(toy, *taken.values())
     assert superseding.lacks(folder, snapshot(toy), {}) == "version 1 of model m"
@@ -421,3 +421,30 @@ def test_a_change_whose_line_is_lost_too_can_be_made_again(change, lost_by):
     assert superseding.lacks(nightly, snapshot(toy), {}).startswith(change)
     assert toy.commit(CHANGES[change](toy.view(), 2))
     assert superseding.lacks(nightly, snapshot(toy), {}) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no fork is listed, and the figures have expired too")
+def test_a_backup_is_not_replaced_long_after_every_disk_was_put_back():
+    toy = Toy(keep_versions=1, keep_uploads=0)
+    disks = dict(toy.keys)
+    advance(toy, 1)
+    taken, toy.keys = snapshot(toy), disks
+    for _ in range(history.ROUNDS + 1):
+        advance(toy, 1)
+        assert toy.commit(history.update(toy.view(), "m", {}))
+    assert superseding.lacks(taken, snapshot(toy), {}) == "version 1 of model m"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="uploads are not traced from one restore through the next"
+)
+def test_a_backup_goes_on_after_its_round_was_restored_twice():
+    toy = with_uploads("x", keep_versions=1, keep_uploads=0)
+    first = snapshot(toy)
+    restore_in_place(toy, first)
+    assert toy.commit(toy.accepting("y", "y"))
+    restore_in_place(toy, snapshot(toy))
+    assert toy.commit(toy.closing())
+    toy.finish()
+    advance(toy, 1)
+    assert superseding.lacks(first, snapshot(toy), {}) is None
