@@ -9,7 +9,7 @@ from exactmerge.rounds import admin, resuming, retention, tokens
 from exactmerge.rounds.facts import Cluster, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.witness import Witness
-from tests.rounds.test_restoring import restore_in_place, snapshot
+from tests.rounds.test_restoring import restore_in_place, snapshot, with_tokens
 from tests.rounds.toy import Toy
 
 
@@ -284,6 +284,26 @@ def test_a_revocation_that_only_a_later_restore_needs_outlives_an_accepted_ledge
     noted, toy.keys = note(toy), copy
     accept(toy, noted)
     assert tokens.after_restore(toy.view(), "m", "m1", {"x": Enrolment("third")}, None)["x"].token_hash is None
+
+
+@pytest.mark.parametrize("since", ["nothing", None, "third"])
+@pytest.mark.parametrize("taken_by", ["an older copy", "a restore"])
+def test_a_revocation_or_rotation_also_ends_a_token_that_only_a_later_copy_has(taken_by, since):
+    toy = with_tokens("xy")
+    older, taken = dict(toy.keys), snapshot(toy)
+    set_token(toy, "x", "second")
+    newer, noted = dict(toy.keys), note(toy)
+    if taken_by == "a restore":
+        restore_in_place(toy, taken)
+    else:
+        toy.keys = older
+        noted = accept(toy, noted)
+    noted = note(toy, noted)
+    if since != "nothing":
+        set_token(toy, "x", since)
+    noted, toy.keys = note(toy, noted), newer
+    accept(toy, noted)
+    assert (token_of(toy, "x"), token_of(toy, "y")) == ("second" if since == "nothing" else None, "y")
 
 
 def test_a_token_stays_dead_in_a_copy_from_before_its_model_was_deleted():

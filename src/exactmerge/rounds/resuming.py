@@ -5,7 +5,7 @@ older one lists versions that the disks have let go, so its model resumes from t
 An operator may try several copies in turn, so a note keeps what an accepted ledger lacks until its model moves on.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
@@ -16,7 +16,7 @@ from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin, backup, retention, starts, tokens
 from exactmerge.rounds.backup import Backup, SavedModel
-from exactmerge.rounds.facts import Copies, Round, blob_prefix
+from exactmerge.rounds.facts import Copies, Enrolment, Round, blob_prefix
 from exactmerge.rounds.ledger import Delete, Guard, NotWritten, Put, Transaction
 from exactmerge.rounds.starts import Runs
 from exactmerge.rounds.view import Model, View
@@ -49,6 +49,7 @@ class Home(NamedTuple):
 class Note(Backup, frozen=True):
     left: tuple[SavedModel, ...] = ()  # as they were before a ledger was accepted that lacks them or their versions
     ended: tuple[tuple[Ended, bool], ...] = ()  # each with whether its site may have used a token
+    absent: tuple[tuple[Ended, Enrolment], ...] = ()  # valid until a restore or an older ledger took them away
     homes: dict[str, Home] = {}  # noqa: RUF012 - of the furthest, by id; msgspec copies the default
     marks: dict[str, bytes] = {}  # noqa: RUF012 - by key; see tokens.py
     starts: dict[str, int] = {}  # noqa: RUF012 - each node's highest incarnation, in any ledger
@@ -77,9 +78,25 @@ def _is_left_behind(view: View, saved: SavedModel) -> bool:
     return [move for move in moves if move[1]][-1:] == [(ACTION, [model.version])]
 
 
-def _ended(view: View, before: Note | None) -> dict[Ended, bool]:
+def _absent(view: View, before: Note | None) -> dict[Ended, Enrolment]:
+    """Tokens that were once valid, and are not in the ledger. Another copy may have them."""
+    had = dict(before.absent if before else ())
+    for saved in before.models if before else ():
+        had |= _valid(saved.round.model_id, saved.sites)
+    for model in view.models.values():
+        for token in _valid(model.round.model_id, model.sites):
+            had.pop(token, None)
+    return had
+
+
+def _valid(model_id: str, sites: Mapping[str, Enrolment]) -> dict[Ended, Enrolment]:
+    return {Ended(model_id, site, item.token_hash): item for site, item in sites.items() if item.token_hash}
+
+
+def _ended(view: View, before: Note | None, absent: Mapping[Ended, Enrolment]) -> dict[Ended, bool]:
     """A token that the ledger has as valid is left out: a restore, or the admin, has brought it back."""
-    ended = dict(before.ended if before else ())
+    ended = {token: True for token, was in absent.items() if tokens.is_replaced(view, token.model_id, token.site, was)}
+    ended |= dict(before.ended if before else ())
     for model in view.models.values():
         for site, enrolment in model.sites.items():
             for token_hash in enrolment.ended:
@@ -99,11 +116,14 @@ def note(view: View, now: float, before: Note | None = None) -> Note:
     # Also those that this ledger lacks, since the next copy to be tried may have them.
     acceptances = dict.fromkeys(line for line in (*(before.log if before else ()), *whole.log) if line.action == ACTION)
     highest = before.starts if before else {}
+    absent = _absent(view, before)
+    ended = _ended(view, before, absent)
     return Note(
         **asdict(replace(whole, log=list(acceptances))),
         left=left,
         homes=homes,
-        ended=tuple(_ended(view, before).items()),
+        ended=tuple(ended.items()),
+        absent=tuple((token, was) for token, was in absent.items() if token not in ended),
         marks=(before.marks if before else {}) | tokens.marks(view),
         starts=highest | {node: max(view.incarnation(node), highest.get(node, 0)) for node in view.members},
         runs=starts.runs(view, before.runs if before else {}),

@@ -39,6 +39,11 @@ def _contradicts(view: View, note: Put) -> bool:
     return note.key in view.raw and view.raw[note.key].value != note.value
 
 
+def is_replaced(view: View, model_id: str, site: str, was: Enrolment) -> bool:
+    """Whether the admin has last given the site no token, or one that is neither this one nor from before it."""
+    return all(_contradicts(view, given(model_id, site, each)) for each in (was.token_hash, *was.ended))
+
+
 def marks(view: View) -> dict[str, bytes]:
     return {key: fact.value for key, fact in view.raw.items() if key.startswith("token/") and fact.value}
 
@@ -76,7 +81,7 @@ def after_restore(
     def is_dead(site: str, saved: Enrolment) -> bool:
         if saved.token_hash is None or ended(model_id, saved.token_hash).key in view.raw:
             return True
-        if all(_contradicts(view, given(model_id, site, each)) for each in (saved.token_hash, *saved.ended)):
+        if is_replaced(view, model_id, site, saved):
             return True
         if (last := _last(model_id, site, saved.token_hash)).key in view.raw:
             return old_revision is not None and _contradicts(view, last)
