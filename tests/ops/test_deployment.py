@@ -98,7 +98,8 @@ def test_a_rollback_moves_sites_forward_to_the_earlier_weights(federation):
     good, site = weights(federation.export(dtype="float64")), federation.site("a")
     good_base = weights(site.pull(rank=0).base)
     federation.advance(step=1e-2)
-    site.push(federation.train(site.pull(rank=4)), examples=1)
+    weights((start := site.pull(rank=4)).base)  # As a trainer does. Otherwise it would hold the earlier base.
+    site.push(federation.train(start), examples=1)
     with pytest.raises(Refused, match="discard"):
         federation.admin.rollback(federation.model, 1)
     assert federation.admin.rollback(federation.model, 1, discard_uploads=True).round == 3
