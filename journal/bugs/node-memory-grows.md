@@ -27,6 +27,5 @@
 | Socket buffers | The kernel's own. Under 1 MiB for each transfer, whose number is bounded |
 | What a worker takes beside its matrix | 5 MiB, with one worker for each GiB |
 | Threads' stacks | Hardly resident, but `ulimit -d` counts 8 MiB for each. A node had 24 to 40, and a slow disk can add 48. No round was seen to fail of it |
-| A free-threaded Python | 250 MB more, by [an earlier run](../runs-of-records.md). It was not run again |
 
 **Test:** `python -m tests.faults rounds`, which fails if memory grows by a tenth.

@@ -5,7 +5,6 @@ import os
 import resource
 import signal
 import sys
-import sysconfig
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
 from pathlib import Path
@@ -25,7 +24,7 @@ from exactmerge.server.node.aside import AsideLoops
 from exactmerge.server.node.config import NodeConfig, load_config
 from exactmerge.server.node.logs import log_to_stderr
 from exactmerge.server.node.node import Node
-from exactmerge.server.node.tuning import give_memory_back, memory_limit, tune_process
+from exactmerge.server.node.tuning import IS_FREE_THREADED, give_memory_back, memory_limit, tune_process
 from exactmerge.server.workers import Workers
 from exactmerge.wire.connector import Loop, connector
 from exactmerge.wire.listener import Listener
@@ -51,7 +50,7 @@ def run(config_path: Path, accept_ledger: bool = False) -> None:
 
 def _worker_count(config: NodeConfig) -> int:
     threads = config.threads or len(os.sched_getaffinity(0))
-    if threads == 1 or sysconfig.get_config_var("Py_GIL_DISABLED"):  # Nobody would hand the lock around.
+    if threads == 1 or IS_FREE_THREADED:  # Nobody would hand the lock around.
         return 0
     return min(threads, LANES, MemoryPlan(min(memory_limit(), config.memory_bytes or sys.maxsize)).workers)
 
