@@ -27,7 +27,7 @@ followed by the right one.
 
 Versions were first judged by the log's restores too: any to a lower number had made the folder's anew. That missed a restore to
 a higher number of another history. They are now judged by the model's own `forks`. A digest of every version would also show a cluster whose disks
-were all put back, at any age, but the ledger would grow with the rounds.
+were all put back, at any age, but the ledger would grow with the rounds. `eras` shows that too, and grows only with the restarts.
 
 The first version of this knew of a restore only from the log, and so was blind once 10,000 later actions had pushed that
 line out. A saved model now names its cluster and its count of deletions. If those have changed and the log does not say

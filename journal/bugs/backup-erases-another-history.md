@@ -12,13 +12,16 @@ The same held for the uploads of the folder's open round, and after every disk o
 **Fix:** The order of the restores was the wrong thing to ask. A model's `forks` travel with it through every backup, so the
 cluster builds on the folder's version if it has the same forks below that number. The open round went on from the folder's
 if it was published after the same restore, or after one of a backup that had all of it; the restore's line now names that
-backup's life, since counts compare only within one. Where no fork was listed, the hashes of all versions that both keep
+backup's life, since counts compare only within one. Disks that are all put back list no fork, so a model also lists the first version
+after any node's start, with a digest of the starts (the last 500). For earlier releases, the hashes of all versions that both keep
 and the figures of the last 200 rounds must agree too. It also ends a false refusal, after a wrong restore and then a right one.
 `restore` made the same mistake, and said that the cluster already had such a model; it now compares the forks too.
 
 **Cost:** Once a round's version has expired, a folder with uploads to it can be refused though nothing is lacking, if the
-round was restored and the restored one was backed up too. If every disk is put back and over 200 rounds then run with no backup
-between, only a pinned version or a lost line of the log shows it.
+round was restored and the restored one was backed up too. The list of starts adds up to 11 kB to a model's round.
 
-**Test:** `test_a_backup_of_one_history_is_not_replaced_by_that_of_another` in `tests/rounds/test_restoring.py`, and the three
+**Still open:** If every disk is put back to earlier in the folder's own round, that looks like any restart. Once the round's version
+has expired, the folder's uploads to it are deleted, though the round went on without some. Both are expected failures.
+
+**Test:** `test_a_backup_of_one_history_is_not_replaced_by_that_of_another` in `tests/rounds/test_restoring.py`, and those
 after it. One runs random sequences of uploads, rounds, backups and restores against the true ancestry.

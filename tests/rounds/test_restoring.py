@@ -9,7 +9,7 @@ from exactmerge.errors import Unavailable
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import check_site_name
-from exactmerge.rounds import admin, backup, history, retention, superseding, tokens
+from exactmerge.rounds import admin, backup, retention, superseding, tokens
 from exactmerge.rounds.facts import Cluster, Enrolment, Placed
 from exactmerge.rounds.going_back import went_back_to
 from exactmerge.rounds.history import Point
@@ -423,16 +423,30 @@ def test_a_change_whose_line_is_lost_too_can_be_made_again(change, lost_by):
     assert superseding.lacks(nightly, snapshot(toy), {}) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no fork is listed, and the figures have expired too")
-def test_a_backup_is_not_replaced_long_after_every_disk_was_put_back():
+@pytest.mark.parametrize("were_put_back", [False, True])
+def test_a_backup_is_not_replaced_however_long_ago_every_disk_was_put_back(were_put_back):
+    """Neither hashes nor figures are left to compare."""
     toy = Toy(keep_versions=1, keep_uploads=0)
     disks = dict(toy.keys)
     advance(toy, 1)
-    taken, toy.keys = snapshot(toy), disks
-    for _ in range(history.ROUNDS + 1):
+    taken, toy.keys = snapshot(toy), disks if were_put_back else toy.keys
+    for node in "abc":
+        toy.start(node)
         advance(toy, 1)
-        assert toy.commit(history.update(toy.view(), "m", {}))
-    assert superseding.lacks(taken, snapshot(toy), {}) == "version 1 of model m"
+    assert superseding.lacks(taken, snapshot(toy), {}) == ("version 1 of model m" if were_put_back else None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="within a round, it looks like any other restart")
+def test_nor_does_it_lose_an_upload_after_every_disk_was_put_back_within_its_round():
+    toy = with_uploads("x", keep_versions=1, keep_uploads=0)
+    disks = dict(toy.keys)
+    assert toy.commit(toy.accepting("y", "y"))
+    taken, toy.keys = snapshot(toy), disks
+    toy.start("a")
+    assert toy.commit(toy.closing())
+    toy.finish()
+    advance(toy, 1)
+    assert superseding.lacks(taken, snapshot(toy), {})
 
 
 @pytest.mark.xfail(

@@ -5,7 +5,7 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
-from exactmerge.rounds import admin, resuming, retention, tokens
+from exactmerge.rounds import admin, resuming, retention, superseding, tokens
 from exactmerge.rounds.facts import Cluster, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.witness import Witness
@@ -138,6 +138,18 @@ def test_a_note_from_before_a_restore_does_not_undo_it(key, value, noted_by):
     before = dict(toy.keys)
     assert [saved.version for saved in accept(toy, noted).furthest] == [2]
     assert toy.keys == before
+
+
+def test_a_backup_goes_on_after_its_model_was_resumed():
+    toy = Toy(keep_versions=3)
+    copy = dict(toy.keys)
+    toy.start("a")
+    advance(toy, 2)
+    taken = snapshot(toy)
+    advance(toy, 6)
+    noted, toy.keys = note(toy), copy
+    accept(toy, noted)
+    assert superseding.lacks(taken, snapshot(toy), {}) is None
 
 
 def test_resumed_versions_are_kept_by_the_policy_that_they_were_kept_by():

@@ -1,9 +1,9 @@
 """Whether a model as it is now builds on the model as a backup has it, once the versions between have expired.
 
 Two histories part only where one of them was put back, and `Round.forks` lists those places for the model's life.
-It travels with the model through every backup and restore, so the order of the restores does not matter. Releases
-before 0.6.0 listed none, and nor does a cluster whose disks were all put back at once. For those there are the hashes
-and the figures that both still have, and the log.
+It travels with the model through every backup and restore, so the order of the restores does not matter. A cluster
+whose disks were all put back at once lists no fork, but its nodes start anew, which `Round.eras` shows. Releases before
+0.6.0 listed neither. For those there are the hashes and the figures that both still have, and the log.
 """
 
 from collections.abc import Mapping, Sequence
@@ -13,6 +13,7 @@ from functools import cached_property
 from exactmerge.formats.api import Action
 from exactmerge.rounds.backup import SavedModel
 from exactmerge.rounds.going_back import Position, forks_at, put_back_at
+from exactmerge.rounds.starts import is_same_era
 
 
 def _figures(model: SavedModel) -> dict[int, tuple[int, float, int]]:
@@ -58,6 +59,8 @@ class Descent:
             return False
         if was.version in now.versions:
             return True
+        if not is_same_era(was.round, now.round):
+            return False
         if any(position.version < was.version for position in self._unlisted()):
             return False
         if (figures := _figures(now).get(was.version)) and (own := _figures(was).get(was.version)):

@@ -141,6 +141,7 @@ class Round(Struct, frozen=True):
     resumed_from: int | None = None  # the version of the ledger's copy, if a node's note has moved the model on from it
     # Each version that the model was put back to and has gone on from, with the time of that; see going_back.py.
     forks: tuple[tuple[int, float], ...] = ()
+    eras: tuple[tuple[int, str], ...] = ()  # each first version after a node's start, with a digest of the starts
 
     def sets_aside(self, site: str, number: int) -> bool:
         """Of the site's latest upload, which was to round `number`. Up to format 3, long names stood for themselves."""

@@ -266,7 +266,7 @@ class _Mending:
             following = Round(was.model_id, was.layout, was.version_bytes, was.number, True, self.now)
             following = replace(following, precedent=was.precedent, exposed=was.exposed, forks=was.forks)
             following = replace(following, dropped_earlier=was.dropped_earlier, discarded=was.discarded)
-            following = replace(following, resumed_from=self._copy_version(view, model))
+            following = replace(following, resumed_from=self._copy_version(view, model), eras=was.eras)
             version = self.seen.version
             guards += [NotWritten(f"entry/{model.name}/", view.revision), view.unchanged(f"policy/{model.name}")]
             policy = replace(  # Or the resumed versions would expire before an admin could raise it again.

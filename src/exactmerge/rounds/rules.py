@@ -292,6 +292,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         dropped_earlier={tag(site): number for site, number in set_aside.items() if number not in whole},
         discarded=whole.intersection(set_aside.values()),
         forks=current.forks + going_back.forks_at(view.log.values(), name, model.version),
+        eras=starts.eras(view, current),
     )
     writes: list[Write] = [
         Put(f"model/{name}", encode(following)),

@@ -10,11 +10,13 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from exactmerge.formats.documents import encode
-from exactmerge.rounds.facts import Member, Start
+from exactmerge.formats.pack import digest
+from exactmerge.rounds.facts import Member, Round, Start
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import View
 
 IN_LEDGER, IN_NOTE = 16, 256  # of each node
+ERAS = 500  # of a model
 
 Runs = dict[str, tuple[tuple[Start, Start], ...]]  # by node: a start, and the one that followed it
 
@@ -35,6 +37,19 @@ def start(view: View, node: str, member: Member, now: float) -> Transaction:
     key = f"node/{node}"
     member = replace(member, started_at=now, earlier=_all(view, node)[-IN_LEDGER:])
     return Transaction((view.unchanged(key),), (Put(key, encode(member)),))
+
+
+def eras(view: View, current: Round) -> tuple[tuple[int, str], ...]:
+    """For `Round.eras`, as this round is published. If every disk is put back, only the starts that follow show it."""
+    mark = digest(encode([last(view, node) for node in sorted(view.members)]))[:12]
+    is_new = not current.eras or current.eras[-1][1] != mark
+    return (*current.eras, (current.number, mark))[-ERAS:] if is_new else current.eras
+
+
+def is_same_era(was: Round, now: Round) -> bool:
+    """Whether the same starts have published the newest version of `was` in both. True once that is forgotten."""
+    until = tuple(era for era in now.eras if era[0] < was.number)
+    return until[-1:] == was.eras[-1:] or (not until and len(now.eras) == ERAS)
 
 
 def runs(view: View, before: Runs) -> Runs:
