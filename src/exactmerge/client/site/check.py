@@ -3,7 +3,7 @@
 import shutil
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
@@ -13,13 +13,16 @@ from msgspec import Struct
 
 from exactmerge.arithmetic.ancestry import Ancestry
 from exactmerge.arithmetic.bounds import check_factors, check_update
+from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.adapter import read_adapter, stamp_of, weights_path
+from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.http.addresses import Urls, parse_urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import download
 from exactmerge.client.http.links import proxy_for
 from exactmerge.client.http.trial import TRIAL_BYTES, certificate_of, try_upload
 from exactmerge.client.http.versions import Version, get_latest, get_origin, get_version
+from exactmerge.client.site.history import Sent
 from exactmerge.client.site.notes import objection_to_plain
 from exactmerge.client.site.pieces import Pieces
 from exactmerge.client.site.resumed import check_not_resumed
@@ -35,8 +38,8 @@ from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Identity, Latest
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Origin
-from exactmerge.formats.upload import largest_upload
-from exactmerge.limits import MIB
+from exactmerge.formats.upload import adapter_digest, largest_upload, record_digest
+from exactmerge.limits import MIB, RECENT_ADAPTERS
 
 SAMPLE_BYTES = 4 * MIB
 RENEW_DAYS = 30
@@ -153,8 +156,29 @@ def _disk(folder: Path, origin: Origin) -> Finding:
     return Finding("disk", "ok", text)
 
 
+def _check_new(
+    records: Sequence[Factors | None], space: Workspace, site: str, pulled: Unfolded, stamp: Stamp, now: Latest
+) -> None:
+    """What a push learns only as it is sent, as far as the workspace can tell."""
+    factors, sketch = adapter_digest(map(record_digest, records)), sketch_of(records, pulled.layout)
+    space.sketches.check(sketch, stamp)
+    space.history(pulled.published.manifest.origin).sending(Sent(factors, site), vouched=False)
+    if now.receipt and now.receipt.round <= stamp.version:
+        for pushed in space.pushes.before(now.receipt.round + 1, stamp.model_id, site)[-RECENT_ADAPTERS:]:
+            if pushed.adapter.startswith(f"{factors}."):
+                raise Refused(f"it was already pushed in round {pushed.round}; train a new one from the newest pull")
+        space.sketches.check_round(sketch, stamp, now.receipt.round)
+
+
 def _adapter(
-    client: Client, folder: Path, workspace: Path, origin: Origin, version: Version, now: Latest, max_update: float
+    client: Client,
+    site: str,
+    folder: Path,
+    workspace: Path,
+    origin: Origin,
+    version: Version,
+    now: Latest,
+    max_update: float,
 ) -> Finding:
     layout, space = origin.layout, Workspace(workspace)
     stamp = stamp_of(folder, layout)
@@ -204,7 +228,7 @@ def _adapter(
                 if ancestry.takes_as_sample(factors, matrix in learnt or not learnt):
                     ancestry.compare(factors, head, {number: old.head(matrix) for number, old in older.items()})
         ancestry.finish()
-        space.sketches.check(sketch_of(records, layout), seen)
+        _check_new(records, space, site, pulled, seen, now)
     ranks = sorted(
         {factors.rank for factors, spec in zip(records, layout.matrices, strict=True) if factors and not spec.whole}
     )
@@ -262,6 +286,8 @@ def check(
         yield _disk(folder, origin)
         if adapter is not None:
             try:
-                yield _adapter(client, Path(adapter).expanduser(), folder, origin, version, latest, max_update)
+                yield _adapter(
+                    client, me.site or "", Path(adapter).expanduser(), folder, origin, version, latest, max_update
+                )
             except ExactMergeError as error:
                 yield Finding("adapter", "failed", f"{adapter}: {error}")

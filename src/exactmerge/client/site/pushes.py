@@ -56,6 +56,10 @@ class Pushes:
             and pushed.adapter.endswith(f".{examples}")
         ]
 
+    def before(self, round: int, model_id: str, site: str) -> list[Pushed]:
+        """The latest last."""
+        return [each for each in self._all() if (each.model_id, each.site) == (model_id, site) and each.round < round]
+
     def add(self, pushed: Pushed) -> None:
         self._change(lambda pushes: pushes if pushed in pushes else (*pushes, pushed)[-PUSHES_KEPT:])
 

@@ -6,6 +6,8 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from exactmerge.arithmetic.sketch import Sketch
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.checkpoints.stamp import Stamp
@@ -149,6 +151,15 @@ class Sender:
                         self._latest()
                 raise in_doubt(refusal) if self._may_have_left(offer) else refusal from None
 
+    def withhold(
+        self, refusal: Refused, cover: Cover, records: Sequence[Factors | None], start: Unfolded, stamp: Stamp
+    ) -> Receipt:
+        """Raises the refusal, unless these factors were vouched for and accepted, from any folder or with curl."""
+        with self._pushing(stamp):
+            offer = _Offer(Draft(cover, records, start.layout), start, stamp, {}, None, Sketch())
+            now = self._client.run(get_latest(self._client.transport, self._model))
+            return self._withhold(offer, now, refusal, was_sent=False)
+
     def receipt_despite(self, refusal: Refused, earlier: Sequence[Pushed]) -> Receipt:
         """An adapter that an earlier push may have brought in is called refused only if none did, and none can."""
         for pushed in earlier:
@@ -187,7 +198,7 @@ class Sender:
 
         now = self._client.run(get_latest(self._client.transport, self._model))
         if (objection := objection_to_plain(now, offer.metrics)) and not self._is_wanted_again(offer, now):
-            return self._withhold(offer, now, Refused(objection, "not_private"))
+            return self._withhold(offer, now, Refused(objection, "not_private"), self._may_have_left(offer))
         # An earlier attempt may have counted, so it goes first even if the tolerance has changed since.
         if outbox.names(offer.round) and (kept := outbox.find(offer.draft.cover, exact)):
             try:
@@ -203,10 +214,12 @@ class Sender:
             self._workspace.earlier.check(records, start, offer.stamp, cover.vouched)
             if not cover.vouched:
                 check_scale(records, self._workspace, start, offer.stamp)
+                self._workspace.sketches.check(offer.sketch, offer.stamp)
         except Refused as refusal:
-            raise _long_past(cover.version) if refusal.code == "not_found" else refusal from None
-        if not cover.vouched:
-            self._workspace.sketches.check(offer.sketch, offer.stamp)
+            if refusal.code == "not_found":
+                raise _long_past(cover.version) from None
+            was_vouched_for = outbox.find(replace(offer.draft.cover, vouched=True), exact=False) is not None
+            return self._withhold(offer, now, refusal, was_vouched_for)
         outbox.keep(start.origin.model_id, offer.round, header.name, buffers)
         try:
             return self._attempt(offer, header.name, buffers, self._was_sent(offer))
@@ -225,9 +238,8 @@ class Sender:
                 return isinstance(answer, Lost)
         return False
 
-    def _withhold(self, offer: _Offer, now: Latest, refusal: Refused) -> Receipt:
+    def _withhold(self, offer: _Offer, now: Latest, refusal: Refused, was_sent: bool) -> Receipt:
         """Nothing is sent, and a repeat still learns what became of the earlier push."""
-        was_sent = self._may_have_left(offer)
         may_have_counted = was_sent or (now.receipt and now.receipt.round >= offer.round)
         if may_have_counted and (receipt := self._outcome(offer.round, offer.adapter, refusal, was_sent)):
             return receipt

@@ -188,7 +188,13 @@ class Site(Client):
                 # The same seed and records can give an earlier round's bytes again. That is new work, and no repeat.
                 earlier = [pushed for pushed in earlier if pushed.round > stamp.version]
         try:
-            read = self._read_checked(folder, version, stamp, assume_start)
+            try:
+                read = self._read_checked(folder, version, stamp, assume_start)
+            except Refused as refusal:
+                if not (assume_start or earlier) and (records := self._read_if_vouched(folder, version, stamp)):
+                    cover = Cover(self.name, stamp.version, stamp.manifest, examples, False, True)
+                    return sender.withhold(refusal, cover, records, version, stamp)
+                raise
             earlier = [pushed for pushed in earlier if pushed.round != stamp.version + 1]  # The cluster judges that.
             cover = Cover(self.name, stamp.version, stamp.manifest, examples, read.stamped, assume_start)
             return sender.send(cover, read.records, version, stamp, metrics, exact, saved_as)
@@ -220,9 +226,9 @@ class Site(Client):
     def _sender(self) -> Sender:
         return Sender(self, self.workspace, self.model, self.latest)
 
-    def _read_checked(self, folder: Path, version: Unfolded, stamp: Stamp, assume_start: bool) -> Adapter:
+    def _read(self, folder: Path, version: Unfolded, stamp: Stamp, assume_start: bool) -> Adapter:
         learnt, folded = version.published.manifest.learnt, functools.partial(version.folded, stamp=stamp)
-        read = read_adapter(
+        return read_adapter(
             folder,
             version.layout,
             stamp,
@@ -234,6 +240,14 @@ class Site(Client):
             self.workspace.base,
             version.original,
         )
+
+    def _read_if_vouched(self, folder: Path, version: Unfolded, stamp: Stamp) -> list[Factors | None] | None:
+        with contextlib.suppress(Refused):
+            return self._read(folder, version, stamp, assume_start=True).records
+        return None
+
+    def _read_checked(self, folder: Path, version: Unfolded, stamp: Stamp, assume_start: bool) -> Adapter:
+        read = self._read(folder, version, stamp, assume_start)
         check_saved_model(folder, read.records, self.workspace, version, stamp, assume_start)
         if not (read.stamped or assume_start):
             self._check_saved_at(folder, version.published.manifest)

@@ -46,5 +46,11 @@ class Sketches:
         own = (sent for sent in self._read() if sent.model_id == stamp.model_id and sent.round <= stamp.version)
         sketch.check_older([(sent.sketch, sent.round) for sent in own])
 
+    def check_round(self, sketch: Sketch, stamp: Stamp, round: int) -> None:
+        """As the cluster does, for the round of the site's last upload."""
+        for sent in self._read():
+            if (sent.model_id, sent.round) == (stamp.model_id, round):
+                sketch.check(sent.sketch, round)
+
     def _read(self) -> tuple[_Sent, ...]:
         return (files.read_document(self._path, _Record) or _Record()).sent

@@ -1,6 +1,7 @@
 """Pushing PEFT's own two files, for curl: the node does what the Python client would."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import AsyncIterator, Coroutine
 from functools import partial
@@ -133,7 +134,7 @@ async def push_adapter(call: Call) -> Receipt:
     def fetch(work: Coroutine[Any, Any, T]) -> T:
         return asyncio.run_coroutine_threadsafe(work, loop).result(limits.IDLE_S)
 
-    def convert(start: Stamp) -> tuple[str, Header]:
+    def convert(start: Stamp, vouched: bool) -> tuple[str, Header]:
         """Puts the upload on the disk, so that it holds no memory while it is checked and copied."""
 
         def head(matrix: int) -> Head:
@@ -145,20 +146,30 @@ async def push_adapter(call: Call) -> Receipt:
             start,
             lambda matrix: fetch(starting_matrix(call, start, matrix)),
             lambda key: fetch(_fixed_tensor(call, layout, key)),
-            asked.assume_start,
+            vouched,
             fetch(services.catalog.manifest(call.model, start.version)).learnt,
             head,
             original=lambda matrix: fetch(services.catalog.base(call.model, 0, matrix)),
         )
-        cover = upload.Cover(
-            call.site or "", start.version, start.manifest, asked.examples, adapter.stamped, asked.assume_start
-        )
+        cover = upload.Cover(call.site or "", start.version, start.manifest, asked.examples, adapter.stamped, vouched)
         # Never coded: that would save nothing on the site's link, and the whole code would have to be in memory.
         upload.check_shapes(adapter.records, layout)
         header, buffers = upload.upload_buffers(cover, adapter.records)
         with (spool.folder / UPLOAD).open("wb") as file:
             file.writelines(buffers)
         return upload.adapter_name(upload.factors_digest(header, cover), cover.examples), header
+
+    def incoming_of(start: Stamp, adapter: str, header: Header) -> Incoming:
+        site, round = call.site or "", start.version + 1
+        return Incoming(call, site, round, header.name, asked.again, metrics_in(call), adapter, from_form=True)
+
+    async def receipt_if_vouched(start: Stamp) -> Receipt | None:
+        """A form that is refused as it stands may have been accepted with `assume_start`."""
+        await services.mirror.sync()
+        if (latest := call.model.receipt(call.site or "")) and latest.round > start.version:
+            with contextlib.suppress(Refused):
+                return await incoming_of(start, *await spool.read(lambda: convert(start, True))).receipt()
+        return None
 
     async with (
         services.admission.slot(size, buffer_bytes(layout, size)),
@@ -168,21 +179,14 @@ async def push_adapter(call: Call) -> Receipt:
         # The file is mapped, and some factors are copied from it. The queue is no longer than the slots allow.
         async with services.forms.claim(2 * size, None):
             try:
-                adapter, header = await spool.read(lambda: convert(start))
+                adapter, header = await spool.read(lambda: convert(start, asked.assume_start))
             except Refused:
                 _check_kept(call, start.version)  # It may have expired meanwhile.
+                if not asked.assume_start and (receipt := await receipt_if_vouched(start)):
+                    return receipt
                 raise
             await spool.use_up()
-        incoming = Incoming(
-            call,
-            call.site or "",
-            start.version + 1,
-            header.name,
-            asked.again,
-            metrics_in(call),
-            adapter,
-            from_form=True,
-        )
+        incoming = incoming_of(start, adapter, header)
         if receipt := await incoming.receipt():
             return receipt
         return await incoming.accept(Source(_steps(services.store.disk, spool.folder / UPLOAD)), header.total_size)

@@ -1,0 +1,73 @@
+"""An upload that counts is never called refused, and `check` foresees the refusal of one that would count twice."""
+
+import json
+
+import pytest
+
+from exactmerge import Factors, Refused
+from exactmerge.client.site.check import check
+from tests.client.federation import CONFIG
+from tests.client.test_careless import curl, moved
+from tests.client.test_wrong_starts import fresh_factors, push_fresh
+
+
+def test_a_repeat_without_the_sites_word_gets_its_receipt(federation):
+    site = federation.site()
+    for seed in (1, 2):
+        push_fresh(site, seed)
+        federation.close()
+    stamp = site.fetch().stamp(0)
+    with pytest.raises(Refused, match="upload of round 1 and more"):
+        push_fresh(site, 1, 1.5)
+    receipt = push_fresh(site, 1, 1.5, assume_start=True)
+    assert push_fresh(site, 1, 1.5) == receipt
+    with pytest.raises(Refused):
+        push_fresh(site, 1, 1.6)
+    federation.close()
+    drawn = fresh_factors(1)[0]
+    assert site.push_factors([Factors(1.5 * drawn.b, drawn.a, 1.0, 0), None, None, None], 1, stamp) == receipt
+
+
+def test_a_form_that_was_vouched_for_is_known_without_that_by_either_route(federation):
+    federation.advance()
+    site = federation.site()
+    rebuilt = federation.train(start := site.pull(rank=4))
+    (rebuilt / CONFIG).write_text(json.dumps(json.loads((rebuilt / CONFIG).read_text()) | {"revision": None}))
+    other, query = moved(rebuilt, "unsent", 1, 1e-4), "&version=1&rank=4"
+    assert curl(federation, rebuilt, query)["outcome"] == "refused"
+    receipt = curl(federation, rebuilt, f"{query}&assume_start=true")
+    for is_open in (True, False):
+        assert curl(federation, rebuilt, query) == receipt
+        assert site.push(rebuilt, 1, start).upload == receipt["upload"]
+        assert "no stamp" in str(curl(federation, other, query))
+        with pytest.raises(Refused, match="no stamp"):
+            site.push(other, 1, start)
+        if is_open:
+            federation.close()
+
+
+def finding(federation, site, adapter):
+    *_, last = check(
+        federation.urls, federation.tokens[site.name], federation.cluster.ca, site.workspace.folder, adapter
+    )
+    return last
+
+
+@pytest.mark.parametrize("kept, cause", [(1, "already pushed in round 1"), (1.8, "upload of round 1 and more")])
+def test_check_knows_the_last_upload_again(federation, kept, cause):
+    site = federation.site()
+    site.push(first := federation.train(site.pull(rank=0), fresh_rank=2), examples=1)
+    assert finding(federation, site, first).state == "warning"
+    federation.close()
+    site.pull(rank=0)
+    found = finding(federation, site, again := moved(first, "again", kept, 0))
+    assert (found.state, cause in found.message) == ("failed", True)
+    with pytest.raises(Refused):
+        site.push(again, examples=1)
+    assert finding(federation, site, moved(first, "anew", 0, 1e-2)).state == "ok"
+
+
+def test_check_knows_an_adapter_that_the_folder_sent_as_another_site(federation):
+    one, other = federation.site("a", folder="both"), federation.site("b", folder="both")
+    one.push(trained := federation.train(one.pull(rank=4)), examples=1)
+    assert "already sent this adapter as site" in finding(federation, other, trained).message
