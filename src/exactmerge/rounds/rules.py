@@ -14,6 +14,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.review import Measures
 from exactmerge.formats.upload import Cover, adapter_name
+from exactmerge.limits import RECENT_ADAPTERS
 from exactmerge.rounds import exposure, going_back, obstacles, outliers, placement, refusals, report, starts
 from exactmerge.rounds.facts import (
     BlobId,
@@ -31,7 +32,6 @@ from exactmerge.rounds.facts import (
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
 
-RECENT_ADAPTERS = 8
 FEW_UPLOADS = 100
 
 
