@@ -19,7 +19,7 @@ A node gives those up (`store/shedding.py`) only if all of these hold:
 
 | Condition | Without it |
 |---|---|
-| It has turned away a result or a second copy, or an upload while some node is out | Disks that are simply too small would drift to two copies of everything, where they now refuse uploads |
+| It has turned away a result or a second copy, or an upload while some node is out or another can take the copy | Disks that are simply too small would drift to two copies of everything, where they now refuse uploads |
 | Fewer than a quorum of nodes have room | One full node of three would drop its copies, though the other two carry the rounds |
 | Its third copies are enough for what it turned away | Another program that fills the disks would cost every third copy, and gain nothing |
 | The copies that stay have just been read, and lie in two zones if they did | It could delete one of only two good copies |
@@ -29,6 +29,7 @@ takes only what the refused write lacks.
 
 ## What was weighed
 
+- **Moving copies until the disks are even.** It would copy much that is about to expire anyway. Copies move only when a round needs their room.
 - **Second copies leave the version's room.** Published versions would stay on one disk so that a round can go on.
 - **Third copies leave only the version's room.** The round under way is then published, but the copies take all that
   expires, and no upload fits again. Hence the room for uploads.

@@ -54,6 +54,18 @@ def test_a_copy_is_spare_only_if_a_quorum_stays_in_two_zones():
     assert spare == {"acd": True, "abc": False, "ac": False}
 
 
+def test_with_no_node_out_a_copy_makes_way_for_an_upload_only_if_another_node_can_take_it():
+    toy = Toy("abcd", "1231")
+    toy.round(nodes="abc")
+    view = toy.view()
+    blobs = [blob for blob, copies in view.blobs.items() if set(copies.holders) == set("abc")]
+    assert blobs and set(room.spare_copies(view, "a", blobs, Need.NEW)) == set(blobs)
+    assert not room.spare_copies(view, "b", blobs, Need.NEW)  # Its zone has no other node.
+    tell(toy, "d", tight=True)
+    assert not room.spare_copies(toy.view(), "a", blobs, Need.NEW)
+    assert room.spare_copies(toy.view(), "a", blobs, Need.URGENT)
+
+
 def test_merged_uploads_make_way_first_and_the_round_under_way_never():
     toy = Toy()
     for _ in range(3):
@@ -61,7 +73,8 @@ def test_merged_uploads_make_way_first_and_the_round_under_way_never():
     assert toy.commit(toy.accepting("x", "new", nodes="abc"))
     assert toy.commit(retention.set_holding(toy.view(), toy.view().blobs, "c", toy.holders("c")["c"], holds=True))
     view = toy.view()
-    order = dict.fromkeys((view.blobs[blob].kind, blob.round) for blob in room.spare_copies(view, "a", view.blobs))
+    spare = room.spare_copies(view, "a", view.blobs, Need.URGENT)
+    order = dict.fromkeys((view.blobs[blob].kind, blob.round) for blob in spare)
     assert list(order) == [
         *(("upload", number) for number in (1, 2, 3)),
         *(("version", number) for number in (1, 2, 0, 3)),

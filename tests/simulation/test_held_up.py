@@ -149,6 +149,26 @@ def test_third_copies_make_way_for_uploads_only_while_a_node_is_out(is_node_out,
     assert simulate(push_to_full_disks, is_node_out) == (is_node_out, copies)
 
 
+def rounds_beside_an_empty_node(cluster):
+    """As after a replacement: the three have every copy. Returns the version, and the copies that moved meanwhile."""
+    nodes, site, admin = four_rounds(cluster)
+    limit(nodes, most_used(nodes) + cluster.ledger.view().models["notes"].round.version_bytes - 1)
+    (empty,) = cluster.add_nodes(1)
+    for number in (5, 6):
+        if wait_until(lambda: push(site) == "done", 30, 1.0):
+            admin.close_round("notes", number, wait=True, timeout=60)
+    time.sleep(150)
+    settled = dict(cluster.ledger.view().blobs)
+    time.sleep(150)
+    old = {str(blob) for blob in settled if blob.round <= 4}
+    is_at_rest = settled == cluster.ledger.view().blobs
+    return admin.latest("notes").version, fewest_copies(cluster, [*nodes, empty], old), is_at_rest
+
+
+def test_copies_move_to_an_empty_node_when_the_others_have_no_room_for_a_round():
+    assert simulate(rounds_beside_an_empty_node) == (6, 3, True)
+
+
 def merge_that_keeps_failing(cluster, error):
     def fail():
         for node in nodes:

@@ -2,10 +2,11 @@
 
 from collections.abc import Iterable
 from enum import Enum, auto
+from itertools import chain
 from typing import NamedTuple
 
 from exactmerge.rounds import placement
-from exactmerge.rounds.facts import BlobId, BlobKind
+from exactmerge.rounds.facts import BlobId, BlobKind, Copies
 from exactmerge.rounds.view import Model, View
 
 UNEVENNESS = 1.5  # of a node's share of a version, over the mean
@@ -68,11 +69,23 @@ def is_exhausted(view: View) -> bool:
     return sum(not view.presence[node].full for node in placement.serving(view)) < view.quorum
 
 
-def goes_before_extras(view: View, need: Need, model_id: str | None) -> bool:
-    """An upload does so only while a node is out, whose copies have filled the others. Else the disks are too small."""
+def is_for_a_round(view: View, need: Need, model_id: str | None) -> bool:
+    """Whether copies may make way for such a write."""
     is_upload = any(model.round.model_id == model_id and model.version >= 0 for model in view.models.values())
+    return need is Need.URGENT or (need is Need.NEW and is_upload)
+
+
+def _may_stay_short(view: View, need: Need) -> bool:
+    """For an upload, only while a node is out, whose copies have filled the others. Else the disks are too small."""
     is_node_out = any(not placement.is_serving(view, node) for node in view.members.keys() - view.draining)
-    return need is Need.URGENT or (need is Need.NEW and is_upload and is_node_out)
+    return need is Need.URGENT or is_node_out
+
+
+def _has_another_place(view: View, copies: Copies, node: str) -> bool:
+    """Whether the repair would make this node's copy again elsewhere, as on a node that is new or was replaced."""
+    staying = set(placement.lasting_holders(view, copies)) - {node}
+    others = chain.from_iterable(placement.takers(view, staying, tried=[node]))
+    return any(not (view.presence[other].tight or view.presence[other].full) for other in others)
 
 
 class Rank(NamedTuple):
@@ -83,12 +96,15 @@ class Rank(NamedTuple):
     round: int  # less the newest
 
 
-def spare_copies(view: View, node: str, files: Iterable[BlobId]) -> dict[BlobId, Rank]:
-    """Of this node's, those that may make way for a round, in the order in which they do."""
+def spare_copies(view: View, node: str, files: Iterable[BlobId], need: Need) -> dict[BlobId, Rank]:
+    """Of this node's, those that may make way for such a write, in the order in which they do."""
     newest, ranks = {model.round.model_id: model.version for model in view.models.values()}, {}
+    may_stay_short = _may_stay_short(view, need)
     for blob in files:
         copies = view.blobs.get(blob)
-        if copies and blob.round <= (version := newest[blob.model_id]) and placement.is_spare(view, copies, node):
+        if not copies or blob.round > (version := newest[blob.model_id]):
+            continue
+        if placement.is_spare(view, copies, node) and (may_stay_short or _has_another_place(view, copies, node)):
             is_version = copies.kind == "version"
             ranks[blob] = Rank(is_version and blob.round in (0, version), is_version, blob.round - version)
     return dict(sorted(ranks.items(), key=lambda item: item[1]))

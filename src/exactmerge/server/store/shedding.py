@@ -52,20 +52,23 @@ class Shedding:
         self._looked_at = revision
         await asyncio.sleep(len(view.blobs) / SWEPT_BLOBS_PER_S)
 
-    def _is_spare(self, view: View, blob: BlobId) -> bool:
-        return bool(room.spare_copies(view, self._node, [blob]))
-
     async def make_room(self) -> None:
-        """When rounds stand still for want of room, copies beyond a quorum give back what they should have left free.
+        """When rounds stand still for want of room, copies beyond a quorum give back what they should have left."""
+        refused = self._store.writer.refused
+        if not self._disk.is_full:
+            refused.clear()
+        for need in Need:
+            if need in refused and not self._mirror.problem and room.is_exhausted(self._mirror.view):
+                await self._make_way(refused.pop(need), need)
 
-        A disk that they cannot save keeps them all.
-        """
-        view, disk, writer = self._mirror.view, self._disk, self._store.writer
-        if not disk.is_full:
-            writer.refused = None
-        if not (refused := writer.refused) or self._mirror.problem or not room.is_exhausted(view):
-            return
-        writer.refused, spare = None, room.spare_copies(view, self._node, disk.blobs)
+    async def _make_way(self, refused: Request, need: Need) -> None:
+        """A disk that its spare copies cannot save keeps them all."""
+
+        def is_spare(view: View, blob: BlobId) -> bool:
+            return bool(room.spare_copies(view, self._node, [blob], need))
+
+        view, disk = self._mirror.view, self._disk
+        spare = room.spare_copies(view, self._node, disk.blobs, need)
         sizes, freed, silent = {blob: disk.blobs[blob] for blob in spare}, 0, set[str]()
         least = disk.lack(refused)
         enough = disk.lack(Request(refused.size, room.reserve(view, self._node, Need.EXTRA)))
@@ -74,8 +77,8 @@ class Shedding:
             for blob, rank in spare.items():
                 if freed >= (least if rank.is_vital else enough) or self._is_deleting():
                     break
-                if self._is_spare(self._mirror.view, blob):
-                    await self._shed(blob, self._is_spare, silent)
+                if is_spare(self._mirror.view, blob):
+                    await self._shed(blob, is_spare, silent)
                 freed += 0 if disk.has_file(blob) else sizes[blob]
         await asyncio.sleep(len(view.blobs) / SWEPT_BLOBS_PER_S)
 

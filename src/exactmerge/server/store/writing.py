@@ -31,7 +31,7 @@ class Writer:
         self._node, self._holdings = holdings.node, holdings
         self._mirror, self._disk, self._peers, self._meters = mirror, disk, peers, meters
         self._turns = Counter[tuple[str, int]]()  # results copied so far, in the latest round that had any
-        self.refused: Request | None = None  # the last that copies beyond a quorum should make way for
+        self.refused: dict[Need, Request] = {}  # the last of each kind that copies should make way for
 
     async def begin(self, blob: BlobId, size: int, kind: BlobKind, need: Need | None = None) -> Partial:
         """By default the blob is one that is written for the first time."""
@@ -47,8 +47,8 @@ class Writer:
         try:
             await self._disk.check_room(size, reserve, is_extra=need is Need.EXTRA)
         except Unavailable:
-            if room.goes_before_extras(self._mirror.view, need, model_id):
-                self.refused = Request(size, reserve)
+            if room.is_for_a_round(self._mirror.view, need, model_id):
+                self.refused[need] = Request(size, reserve)
             raise
 
     def room_for_uploads(self, model_id: str | None = None) -> int:

@@ -1,0 +1,18 @@
+# After a node was replaced, the others stayed full and rounds stopped
+
+**Found by:** a model-run test of the core.
+
+**How it showed:** One of four nodes lost its disk and was replaced, while the model still grew. The repair had filled the other three. Four
+rounds later they were at 93%, the new node was at 12%, and every upload got `disk_full`. Killing the new node let the round through.
+
+**Cause:** Third copies made way for an upload only while a node was out, but the copies that had filled the disks outlasted the outage.
+
+**Fix:** With no node out, a third copy also makes way if a node that may take it, by its zone, has room. The repair then makes it there.
+The other conditions of [disk room](../disk-room.md#third-copies-make-way) hold as before. It does not come back: the node that gave it up is asked
+last, and has freed no more than a third copy must leave free.
+
+**Test:** `test_copies_move_to_an_empty_node_when_the_others_have_no_room_for_a_round` in `tests/simulation/test_held_up.py`, and
+`test_with_no_node_out_a_copy_makes_way_for_an_upload_only_if_another_node_can_take_it` in `tests/rounds/test_room.py`.
+
+**Cost:** A blob that moves has two copies, both just read, until the repair has made the third. The ledger tells only whether a node has lately
+turned a copy away. So a node that is nearly full may take fewer than were given up, and the rest wait for room.
