@@ -197,19 +197,55 @@ def test_a_quorum_of_one_counts_against_a_grown_log_only_if_an_operator_has_reco
         assert Survey("c", {"a": founder, "b": own, "c": BLANK}).is_the_ledger(quorum) is counts
 
 
-QUORUM = Quorum("", [Enrolled(1, []), Enrolled(2, [], is_learner=True)], (3, 20))
+QUORUM = Quorum("", [*(Enrolled(voter, []) for voter in (1, 3, 4)), Enrolled(2, [], is_learner=True)], (3, 20))
+
+
+def beside(log, damaged=False):
+    log = dataclasses.replace(log, voters=frozenset({1, 3, 4}))
+    return beside_quorum(Survey("a", {"a": Standing("c", "", log)}), damaged, QUORUM).start
 
 
 def test_only_a_sound_current_voter_resumes_beside_a_quorum():
-    for member_id, damaged in product(range(4), [False, True]):
+    for member_id, damaged in product([0, 1, 2, 5], [False, True]):
         expected = Start.RESUME if (member_id, damaged) == (1, False) else Start.REJOIN
-        assert beside_quorum(Log(member_id, (3, 10)), damaged, QUORUM).start is expected
+        assert beside(Log(member_id, (3, 10)), damaged) is expected
 
 
 def test_a_log_that_goes_past_the_quorums_does_not_resume():
-    assert beside_quorum(Log(1, (2, 30), committed=15), False, QUORUM).start is Start.RESUME
+    assert beside(Log(1, (2, 30), committed=15)) is Start.RESUME
     for log in (Log(1, (3, 20)), Log(1, (4, 10)), Log(1, (2, 30), committed=25)):
-        assert beside_quorum(log, False, QUORUM).start is Start.REJOIN
+        assert beside(log) is Start.REJOIN
+
+
+def beside_voters(name, standings, voters, **words):
+    quorum = Quorum("", [Enrolled(ord(voter), []) for voter in voters], (3, 30))
+    return beside_quorum(Survey(name, standings, **words), False, quorum).start
+
+
+@pytest.mark.parametrize(
+    ("then", "now"), [("abc", "abcde"), ("ab", "abcde"), ("abc", "abd"), ("abcde", "abd"), ("abcde", "abcdf")]
+)
+def test_a_member_that_may_have_forgotten_a_change_of_voters_does_not_resume_beside_a_quorum(then, now):
+    """Member c has missed the change too, or was removed by it, and may run."""
+    standings = {name: running(stopped(name, (3, 30), now)) for name in now} | {"b": stopped("b", (2, 5), then)}
+    for c in (None, running(stopped("c", (2, 6), then))):
+        assert beside_voters("b", standings | {"c": c}, now) is Start.REJOIN
+    assert beside_voters("b", standings | {"b": stopped("b", (2, 5), then, vouched=True)}, now) is Start.RESUME
+
+
+def test_the_only_member_that_has_missed_a_growth_resumes():
+    standings = {name: running(stopped(name, (3, 30), "abcde")) for name in "acde"} | {"b": stopped("b", (2, 5))}
+    assert beside_voters("b", standings, "abcde") is Start.RESUME
+
+
+@pytest.mark.parametrize("retired", [(), {"c"}])
+def test_without_a_quorum_a_log_from_before_a_replacement_allows_for_the_replaced_member(retired):
+    """Its settings may have been rolled back too."""
+    standings = {name: stopped(name, (3, 30), "abd") for name in "ad"} | {"b": stopped("b", (2, 5)), "c": None}
+    assert starters(standings, "bad", retired=retired) == {"a", "d"}
+    standings["d"] = BLANK
+    assert "--without c" in without_quorum(Survey("b", standings, retired)).reason
+    assert starters(standings, retired=retired, given_up={"c"}) == {"a", "b"}
 
 
 def test_a_voter_is_spared_only_if_the_rest_are_a_live_majority():

@@ -66,6 +66,28 @@ def test_one_member_becomes_three_and_then_five_that_outlive_the_founder(scene):
     assert scene.held_by(4) == sorted(scene.written.values())
 
 
+@pytest.mark.parametrize("scene", [{"count": 5}], indirect=True)
+def test_two_members_from_before_a_growth_do_not_both_run_their_old_logs(scene):
+    """They would be two of three, and elect each other whenever the leader does not reach them."""
+    scene.start(1, 2)
+    eventually(lambda: len(scene.voters(0)) == 3)
+    scene.wait(1, 2)
+    scene.cut_power(2)
+    scene.copy_disk(1)
+    give_settings(scene, 5, *range(5))
+    scene.start(3, 4)
+    eventually(lambda: len(scene.voters(0)) == 5)
+    scene.write(0)
+    scene.cut_power(1)
+    scene.roll_back(1)
+    scene.log(1).write_text("")
+    scene.start(1)
+    eventually(lambda: scene.said(1, "rejoin:") or scene.said(1, "resume:"))
+    assert not scene.said(1, "resume:")
+    scene.start(2)
+    scene.check_whole()
+
+
 def test_the_founder_may_be_restarted_with_its_new_settings_before_the_others_have_joined(scene):
     scene.kill(0)
     scene.start(0, 1)

@@ -184,7 +184,7 @@ class _Supervisor:
             if survey.own.log.read_error:
                 unjudged = quorum or unjudged
             elif unjudged:
-                if rules.beside_quorum(survey.own.log, False, unjudged).start is Start.RESUME:
+                if rules.beside_quorum(survey, False, unjudged).start is Start.RESUME:
                     await asyncio.to_thread(self._memory.vouch, False)
                 unjudged = None
                 continue
@@ -213,12 +213,12 @@ class _Supervisor:
         if self._recover:
             return self._recovery(survey, quorum)
         # Its settings may have been rolled back with its log. Hearing nobody proves nothing, but no more can be done.
-        is_unsure = survey.own.log.alone and not survey.own.vouched and len(survey.standings) == 1
+        is_unsure = survey.own.log.alone and not survey.own.vouched and survey.seats == 1
         if is_unsure and time.monotonic() < self._listens_until_s:
             return Decision(Start.WAIT, "it knows of no other member, and listens whether one knows of it")
         if not quorum:
             return rules.without_quorum(survey, damaged, self._hindered)
-        decision = rules.beside_rival(survey, quorum) or rules.beside_quorum(survey.own.log, damaged, quorum)
+        decision = rules.beside_rival(survey, quorum) or rules.beside_quorum(survey, damaged, quorum)
         if decision.start is not Start.REJOIN:
             return decision
         listed = {*(seat.peer_url for seat in config.members.values()), *config.retired}

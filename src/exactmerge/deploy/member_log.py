@@ -7,7 +7,7 @@ etcd cannot be asked, since it answers nothing until it has joined in an electio
 
 import os
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
@@ -37,6 +37,7 @@ class Log:
     committed: int = 0  # an index
     last_fact: tuple[int, int] = (0, 0)  # No entry after this position writes a fact.
     read_error: str = ""  # If there is one, nothing else is known: the log may be whole, and the newest.
+    leaving: int = 0  # a voter whose removal lies past the commit mark, and whom etcd therefore still counts
 
     @property
     def has_own_facts(self) -> bool:
@@ -165,7 +166,7 @@ def _telling(records: Sequence[bytes]) -> list[bytes]:
 def _log_from(data: Path, files: Iterable[Sequence[bytes]]) -> Log:
     """`files` gives the records of each, the newest file first."""
     member_id, ledger_id, entry, state, snapshots = 0, 0, None, b"", [(0, 0)]
-    changes: list[bytes] = []  # newest first
+    changes: dict[int, bytes] = {}  # by index
     (snapshot_term, snapshot_index), voters = _newest_snapshot(data)
     first_index, fact = 1 << 64, None
     try:
@@ -184,18 +185,20 @@ def _log_from(data: Path, files: Iterable[Sequence[bytes]]) -> Log:
                 elif kind == ENTRY and first_index > snapshot_index and (index := _number(body, 3)) < first_index:
                     entry, first_index = entry or (_number(body, 2), index), index
                     if _number(body, 1) == MEMBERSHIP and index > snapshot_index:
-                        changes.append(_part(body, 4))
+                        changes[index] = _part(body, 4)
             if first_index <= snapshot_index + 1:
                 break
-        voters = _after(voters, changes) if first_index <= snapshot_index + 1 or not entry else set()
         term, committed = _number(state, 1), _number(state, 3)
+        counted = _after(voters, {index: change for index, change in changes.items() if index <= committed})
+        voters = _after(voters, changes) if first_index <= snapshot_index + 1 or not entry else set()
     except IndexError:
         return Log(used=True)
     position = max(entry or (0, 0), *snapshots)
     # Founders write the list of members in term 1, before any election.
     used = position[0] > 1 or bool(files_in(data / "member/snap", ".snap"))
     last_fact = max(fact or (0, 0), (snapshot_term, snapshot_index), *snapshots)  # A snapshot may hold any.
-    return Log(member_id, position, used, frozenset(voters), ledger_id, max(term, position[0]), committed, last_fact)
+    term, leaving = max(term, position[0]), min(counted - voters, default=0) if voters else 0
+    return Log(member_id, position, used, frozenset(voters), ledger_id, term, committed, last_fact, leaving=leaving)
 
 
 def commit_all(data: Path) -> None:
@@ -264,8 +267,8 @@ def _message(numbers: dict[int, int]) -> bytes:
     return bytes(out)
 
 
-def _after(voters: set[int], changes: list[bytes]) -> set[int]:
-    for change in reversed(changes):
+def _after(voters: set[int], changes: Mapping[int, bytes]) -> set[int]:
+    for _, change in sorted(changes.items()):
         if _number(change, 2) == ADD_VOTER:  # A promotion is written so, too.
             voters = voters | {_number(change, 3)}
         elif _number(change, 2) == REMOVE:

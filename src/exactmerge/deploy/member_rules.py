@@ -4,7 +4,8 @@ A disk that was rolled back looks like any other, so a member is trusted to hold
 machine's memory vouches for its log. Any other start is made safe whatever was forgotten:
 
 - If the others commit a write without this member, a majority holds every earlier write and is past every term in
-  which it voted. What it forgot no longer matters.
+  which it voted. What it forgot no longer matters, unless that was a change of voters: it would then count votes
+  among the earlier ones, of whom a majority may lack those writes.
 - Otherwise the voters compare their logs. The newest has every write if all of them answer, or if fewer than a
   majority are silent or unvouched. A member that is behind starts only if those behind can form no majority.
 - A new ledger is founded only when every seat, past or present, says that it has never held one. It gets new
@@ -101,6 +102,11 @@ class Survey:
         return sorted(self.standings.keys() - {*self.heard, *self.retired, *self.given_up})
 
     @property
+    def unheard(self) -> list[str]:
+        """The replaced ones too, since those may still run."""
+        return sorted(self.standings.keys() - {*self.heard, *self.given_up})
+
+    @property
     def founding(self) -> str:
         """The founders share one token, from which etcd derives the ids of the ledger and of its members."""
         return next((each.founding for _, each in sorted(self.heard.items()) if each.founding), "")
@@ -134,11 +140,12 @@ def can_spare(voters: Sequence[Enrolled], leaving: int, live: Collection[int]) -
     return len(staying.intersection(live)) > len(staying) // 2
 
 
-def beside_quorum(log: Log, damaged: bool, quorum: Quorum) -> Decision:
+def beside_quorum(survey: Survey, damaged: bool, quorum: Quorum) -> Decision:
     """The others have just committed a write while this member was stopped."""
+    log, voters = survey.own.log, {voter.id for voter in quorum.voters}
     if not log.member_id:
         return Decision(Start.REJOIN, "it has no log")
-    if not any(voter.id == log.member_id for voter in quorum.voters):
+    if log.member_id not in voters:
         return Decision(Start.REJOIN, "its log is not that of a current voter")
     if log.alone:
         return Decision(Start.REJOIN, "its log is from before the ledger grew")
@@ -146,7 +153,15 @@ def beside_quorum(log: Log, damaged: bool, quorum: Quorum) -> Decision:
         return Decision(Start.REJOIN, "its log has writes that the ledger has lost, which --recover can bring back")
     if damaged:
         return Decision(Start.REJOIN, "its data is damaged or was rolled back")
+    if log.voters != voters and not _lags_alone(survey, voters) and not survey.own.vouched:
+        return Decision(Start.REJOIN, "its log is from before a change of voters")
     return Decision(Start.RESUME, "the others hold every write without it")
+
+
+def _lags_alone(survey: Survey, voters: set[int]) -> bool:
+    """Whether it has only missed a growth, and every other voter has a log that would refuse it a vote."""
+    knowing = {each.log.member_id for each in survey.heard.values() if each.log.voters == voters}
+    return survey.own.log.voters <= voters <= {survey.own.log.member_id, *knowing} and not survey.unheard
 
 
 def beside_rival(survey: Survey, quorum: Quorum) -> Decision | None:
@@ -176,8 +191,8 @@ def without_quorum(survey: Survey, damaged: bool = False, hindered: bool = False
     survey = dataclasses.replace(survey, standings={**survey.standings, **emptied})
     own = survey.own
     if not any(standing.log.used for standing in survey.heard.values()):
-        if unheard := sorted(survey.standings.keys() - {*survey.heard, *survey.given_up}):
-            return _wait_for(unheard, "so it cannot tell whether there is a ledger yet")
+        if survey.unheard:
+            return _wait_for(survey.unheard, "so it cannot tell whether there is a ledger yet")
         first = min(survey.heard.keys() - set(survey.retired))
         if not survey.founding and first != survey.name:
             return Decision(Start.WAIT, f"no member has ever held a ledger, and {first} begins one")
@@ -213,6 +228,8 @@ def without_quorum(survey: Survey, damaged: bool = False, hindered: bool = False
         return _wait_for(survey.silent, "whose log may be the newest")
     if survey.name in ledger.starters():
         return Decision(Start.RESUME, "its log is among the newest")
+    if ledger.removed_unheard(own.log) and len(ledger.starters() & ledger.voting.keys()) <= ledger.size // 2:
+        return _wait_for(survey.unheard, "which may still run, and elect a leader with it among the earlier voters")
     ahead = ", ".join(sorted(ledger.ahead_of(own)))
     return Decision(Start.WAIT, f"it may have forgotten what {ahead} holds, so the others elect a leader first")
 
@@ -252,6 +269,7 @@ class _Ledger:
         self.logs, self._survey = logs, survey
         self.newest = max(logs, key=lambda name: (logs[name].log.position, name))
         self._position, named = logs[self.newest].log.position, logs[self.newest].log.voters
+        self._named, self._leaving = named, logs[self.newest].log.leaving
         self.voting = {name: each for name, each in logs.items() if each.log.member_id in named or not named}
         self.size = len(named) or survey.seats
         self.could_elect = len(self.voting) > self.size // 2
@@ -265,6 +283,11 @@ class _Ledger:
         if standing.log.position < self._position:
             return {self.newest}
         return {name for name, each in self.voting.items() if each.running and each.log.term > standing.log.term}
+
+    def removed_unheard(self, log: Log) -> int:
+        """How many of this log's voters have been removed since, and may run without knowing it."""
+        known = {*self._named, self._leaving, *(each.log.member_id for each in self.logs.values())}
+        return min(len(log.voters - known), len(self._survey.unheard)) if self._named else 0
 
     def starters(self) -> set[str]:
         """Every member works out the same order, so those that decide at one instant allow for each other."""
@@ -296,6 +319,6 @@ class _Ledger:
             return False
         ids = {log.member_id for log in behind}
         candidates = [log for log in behind if newcomer.member_id in log.voters and log.position >= newcomer.position]
-        counts = [(len(ids & log.voters), len(log.voters)) for log in candidates]
+        counts = [(len(ids & log.voters) + self.removed_unheard(log), len(log.voters)) for log in candidates]
         counts.append((len(ids & {each.log.member_id for each in self.voting.values()}), self.size))
         return any(here + self.absent > voters // 2 for here, voters in counts)
