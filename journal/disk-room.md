@@ -27,8 +27,18 @@ A node gives those up (`store/shedding.py`) only if all of these hold:
 It frees as much as a third copy must leave, or each of a round's results would wait for its own turn. From the base and the newest version it
 takes only what the refused write lacks.
 
+## Staged bodies make way
+
+A body that arrives in pieces frees its room only once it is whole, so half-sent bodies can keep each other out. `flow/staged.py` has the rule.
+A write that lacks room drops the bodies that have had no piece for two minutes, and then the uploads whose names come after its own, the last
+first. A result goes before all of them. Nothing is dropped unless that is enough, nor where the bodies that are being stored will free enough.
+Each piece asks for room for its own body once more, which the request that uses it will need.
+
 ## What was weighed
 
+- **A body claims its whole size with its first piece.** A piece does not tell that size, and a balancer deals the pieces to all nodes. Two
+  bodies could each hold one node and wait for the other's.
+- **The fullest body goes on, or the oldest.** Nodes would disagree on which that is, and drop each other's choice. All agree on a name.
 - **Moving copies until the disks are even.** It would copy much that is about to expire anyway. Copies move only when a round needs their room.
 - **Second copies leave the version's room.** Published versions would stay on one disk so that a round can go on.
 - **Third copies leave only the version's room.** The round under way is then published, but the copies take all that

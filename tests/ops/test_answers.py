@@ -164,7 +164,7 @@ def test_staged_pieces_count_as_used_and_leave_the_next_versions_room(start_clus
     before = usage()
     staged = 64 * 1024 * sum(stage(token, 64 * 1024).status == 204 for token in tokens)
     assert usage().disk_bytes == before.disk_bytes + staged
-    assert 0 < 2 * staged < before.disk_free_bytes - MIB
+    assert 0 < staged < before.disk_free_bytes - MIB
     assert stage(tokens[-1], 64 * 1024).json["code"] == "disk_full"
     assert stage(cluster.admin_token, 64 * 1024).status == 204  # a command
 

@@ -7,13 +7,15 @@ import asyncio
 import shutil
 import tempfile
 from collections.abc import AsyncIterator, Callable, Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
 from exactmerge import limits
 from exactmerge.errors import Unavailable
+from exactmerge.flow.staged import Waiting, to_drop
 from exactmerge.formats.staging import Range, gaps, joined
-from exactmerge.rounds.room import Need
+from exactmerge.rounds.room import Need, Request
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.disk import FORMS
@@ -38,6 +40,7 @@ class _Pieces:
         self.ranges: list[Range] = []
         self.size = 0
         self.added_at = host.now()
+        self.round: int | None = None  # that the site's model was in then
 
     def write(self, data: bytes, offset: int) -> None:
         with open(self._path, "r+b") as file:
@@ -59,16 +62,19 @@ class Staging:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._bodies: dict[str, _Pieces] = {}
+        self._deleting: set[asyncio.Task[None]] = set()
+        store.writer.drop_staged = self._make_way
 
     async def add(self, key: str, offset: int, data: bytes, model_id: str | None) -> None:
         """A site, which names its model, has one body at a time. The admin may have several."""
-        disk, owner = self._store.disk, key.partition(".")[0]
+        disk, (owner, _, name) = self._store.disk, key.partition(".")
         for other in [other for other in self._bodies if model_id and other.startswith(owner) and other != key]:
             self.discard(other)
         # The request that uses the pieces needs as much again. An admin's command gets through when uploads do not.
         is_command = model_id is None and offset + len(data) <= limits.JSON_BYTES
         need = Need.URGENT if is_command else Need.NEW
-        await self._store.writer.check_room(model_id, 2 * len(data) + disk.staged_bytes, need)
+        held_bytes = self._bodies[key].size if key in self._bodies else 0
+        await self._store.writer.check_room(model_id, 2 * len(data) + held_bytes, need, name)
         if key not in self._bodies:
             made = await disk.run(lambda: _Pieces(disk.folder / FORMS, model_id))
             if self._bodies.setdefault(key, made) is made:
@@ -76,13 +82,38 @@ class Staging:
             else:
                 self._delete(made)
         pieces = self._bodies[key]
-        pieces.added_at = host.now()
+        pieces.added_at, pieces.round = host.now(), self._round_of(model_id)
         if len(pieces.ranges) >= MOST_RANGES:
             raise Unavailable("this node has too many pieces of that body", "busy")
-        await self._use(key, lambda: pieces.write(data, offset))
+        await self._use(key, pieces, lambda: pieces.write(data, offset))
         pieces.ranges = joined([*pieces.ranges, (offset, offset + len(data))])
         pieces.size = sum(end - start for start, end in pieces.ranges)
         self._count()
+
+    def _round_of(self, model_id: str | None) -> int | None:
+        models = self._store.mirror.view.models.values()
+        return next((model.round.number for model in models if model.round.model_id == model_id), None)
+
+    async def _make_way(self, name: str, request: Request) -> None:
+        disk = self._store.disk
+        if disk.room_beside(request.reserve) >= request.size:
+            return
+        await self._deletions()
+        storing, now = {partial.blob.hash for partial in disk.arriving}, host.now()
+
+        def waiting(name: str, pieces: _Pieces) -> Waiting:
+            return Waiting(name, pieces.size, now - pieces.added_at, pieces.model_id is not None, name in storing)
+
+        bodies = {key: waiting(key.partition(".")[2], pieces) for key, pieces in self._bodies.items()}
+        with suppress(OSError):  # The write is turned away by a disk that cannot say what it lacks.
+            for key in to_drop(bodies, name, disk.lack(request)):
+                self.discard(key)
+        await self._deletions()
+
+    async def _deletions(self) -> None:
+        """Only then does the file system show their room."""
+        if self._deleting:
+            await asyncio.wait(self._deleting, timeout=LOOK_S)
 
     def _count(self) -> None:
         self._store.disk.staged_bytes = sum(pieces.size for pieces in self._bodies.values())
@@ -96,19 +127,23 @@ class Staging:
             self._count()
 
     def _delete(self, pieces: _Pieces) -> None:
-        self._store.disk.threads.submit(pieces.delete)
+        self._deleting.add(task := spawn(self._store.disk.run(pieces.delete)))
+        task.add_done_callback(self._deleting.discard)
 
     async def _expire(self, key: str, pieces: _Pieces) -> None:
         while self._bodies.get(key) is pieces:
-            if host.now() - pieces.added_at > KEPT_S or pieces.model_id in self._store.mirror.view.gone:
+            is_over = pieces.model_id in self._store.mirror.view.gone or pieces.round != self._round_of(pieces.model_id)
+            if is_over or host.now() - pieces.added_at > KEPT_S:
                 self.discard(key)
             await asyncio.sleep(LOOK_S)
 
-    async def _use(self, key: str, work: Callable[[], T]) -> T:
+    async def _use(self, key: str, pieces: _Pieces, work: Callable[[], T]) -> T:
         """Pieces whose file fails are no longer offered, so that their sender starts over."""
         try:
             return await self._store.disk.run(work)
         except Unavailable:
+            if self._bodies.get(key) is not pieces:  # They were dropped meanwhile, which is no fault of the disk.
+                raise _lost() from None
             self.discard(key)
             raise
 
@@ -116,7 +151,7 @@ class Staging:
         if end - start > READ_BYTES or key not in self._bodies or gaps(self.held(key), start, end):
             raise _lost()
         pieces = self._bodies[key]
-        return await self._use(key, lambda: pieces.read(start, end))
+        return await self._use(key, pieces, lambda: pieces.read(start, end))
 
     async def locate(self, key: str) -> dict[str, list[Range]]:
         """What each node has."""

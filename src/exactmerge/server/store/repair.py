@@ -102,6 +102,6 @@ class Repair:
                 await store.writer.take_in(await store.writer.begin(blob, copies.size, copies.kind, need), source)
 
         if blob not in self._disk.blobs or await asyncio.shield(store.holdings.check(blob)) != "good":
-            await store.writer.check_room(blob.model_id, copies.size, need)  # Or each holder is asked in vain.
+            await store.writer.check_room(blob.model_id, copies.size, need, blob.hash)  # Or each is asked in vain.
             await store.reader.from_a_holder(blob, fetch)
         await store.holdings.declare([blob], holds=True)

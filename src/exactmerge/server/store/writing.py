@@ -1,12 +1,13 @@
 """Makes a blob durable: on this disk, and on as many others as a quorum needs."""
 
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Collection, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 
 from exactmerge import limits
 from exactmerge.errors import Damaged, Unavailable
 from exactmerge.flow import capacity
 from exactmerge.flow.constants import LARGE_BYTES
+from exactmerge.flow.staged import FIRST
 from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.rounds import placement, room
@@ -32,6 +33,7 @@ class Writer:
         self._mirror, self._disk, self._peers, self._meters = mirror, disk, peers, meters
         self._turns = Counter[tuple[str, int]]()  # results copied so far, in the latest round that had any
         self.refused: dict[Need, Request] = {}  # the last of each kind that copies should make way for
+        self.drop_staged: Callable[[str, Request], Awaitable[None]] | None = None  # for a write of that name
 
     async def begin(self, blob: BlobId, size: int, kind: BlobKind, need: Need | None = None) -> Partial:
         """By default the blob is one that is written for the first time."""
@@ -39,11 +41,13 @@ class Writer:
             raise Unavailable("the node is still starting", "not_ready")
         if blob.model_id in self._mirror.view.gone:
             raise Unavailable("the blob's model is deleted, as far as this node knows", "behind")
-        await self.check_room(blob.model_id, size, need or room.need_of(self._mirror.view, blob, kind))
+        await self.check_room(blob.model_id, size, need or room.need_of(self._mirror.view, blob, kind), blob.hash)
         return self._disk.begin(blob, size, is_cold=kind == "version" and size > COLD_BYTES)
 
-    async def check_room(self, model_id: str | None, size: int, need: Need) -> None:
+    async def check_room(self, model_id: str | None, size: int, need: Need, name: str) -> None:
         reserve = room.reserve(self._mirror.view, self._node, need, None if need is Need.EXTRA else model_id)
+        if self.drop_staged and self._disk.staged_bytes and need is not Need.EXTRA:
+            await self.drop_staged(FIRST if need is Need.URGENT else name, Request(size, reserve))
         try:
             await self._disk.check_room(size, reserve, is_extra=need is Need.EXTRA)
         except Unavailable:
