@@ -14,6 +14,7 @@ from transformers.pytorch_utils import Conv1D
 from exactmerge import Refused
 from exactmerge.checkpoints.adapter import read_adapter
 from exactmerge.checkpoints.base import Checkpoint
+from exactmerge.checkpoints.orientation import are_conv1d
 from tests.train.architectures import TOKENS, nudge, tiny
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -232,6 +233,28 @@ def test_a_models_code_shows_which_of_its_square_layers_are_conv1d(tmp_path):
     assert transposed(tmp_path) == {"c_proj": True, "up_proj": False}
     nudge(get_peft_model(base, LoraConfig(r=2, target_modules=[*layers]))).save_pretrained(tmp_path / "trained")
     assert read(tmp_path) == [*layers]
+
+
+@pytest.mark.parametrize(
+    ("code", "name", "is_conv1d"),
+    [
+        ("self.mix = nn.Sequential(Conv1D(8, 8), nn.GELU())", "mix.0", True),
+        ("self.mix = nn.ModuleList([Conv1D(8, 8) for _ in range(1)])", "mix.0", True),
+        ("self.mix: Conv1D = Conv1D(8, 8)", "block.mix", True),
+        ("self.all = nn.ModuleDict({'mix': Conv1D(8, 8)})", "all.mix", True),
+        ("self.mix = nn.ModuleList(); self.mix.append(Conv1D(8, 8))", "mix.0", None),
+        ("kind = Conv1D; self.mix = kind(8, 8)", "mix", None),
+        ("from layers import Conv1D as Dense; self.mix = Dense(8, 8)", "mix", None),
+        ("setattr(self, 'mix', Conv1D(8, 8))", "mix", None),
+        ("self.mix = Conv1D(8, 8) if old else nn.Linear(8, 8)", "mix", None),
+        ("self.mix = Conv1D(8, 8) in a newer syntax", "mix", None),
+        ("from layers import Conv1D; isinstance(layer, (nn.Linear, Conv1D))", "mix", False),
+    ],
+)
+def test_a_square_layer_is_not_taken_for_its_neighbours_kind_however_the_code_builds_it(code, name, is_conv1d):
+    shapes = {f"{name}.weight": (8, 8), f"{name}.bias": (8,), "up.weight": (16, 8), "up.bias": (16,)}
+    found = are_conv1d([name, "up"], shapes, f"{code}\nself.up = nn.Linear(8, 16)", None)
+    assert found == {name: is_conv1d, "up": False}
 
 
 def test_biases_show_the_kinds_of_layer_and_where_both_occur_a_square_one_is_not_guessed(tmp_path):

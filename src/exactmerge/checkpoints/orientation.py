@@ -1,13 +1,71 @@
 """Which layers of a model with code of its own are Conv1D, and so store (in, out). The code is read, and never run."""
 
-import re
+import ast
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 
 Shapes = Mapping[str, tuple[int, ...]]  # by key
-# As in `self.c_proj = Conv1D(...)` or `dict(up=nn.Linear(...))`, outside a comment.
-BUILT = re.compile(r"\b(\w+) *= *(?:\w+\.)*(Conv1D|Linear)\(")
-COMMENT = re.compile(r"#.*")
+KINDS = {"Conv1D": True, "Linear": False}
+
+
+@dataclass(slots=True)
+class Built:
+    """The kinds of layer that the code makes, by the name that it gives them."""
+
+    alone: dict[str, set[bool]] = field(default_factory=lambda: defaultdict(set))  # `self.up = Linear(...)`
+    listed: dict[str, set[bool]] = field(default_factory=lambda: defaultdict(set))  # in a Sequential or the like
+    unnamed: set[bool] = field(default_factory=set)  # in a factory, under an alias, or added to a list later
+
+    def of(self, module: str) -> set[bool]:
+        *_, name = ["", *(part for part in module.split(".") if not part.isdecimal())]
+        if module.rpartition(".")[2] == name:
+            return self.alone[name]
+        return self.listed[name] and self.listed[name] | self.unnamed
+
+
+def _name(node: ast.AST) -> str:
+    match node:
+        case ast.Name(id=name) | ast.Attribute(attr=name) | ast.Constant(value=str(name)):
+            return name
+    return ""
+
+
+def _assigned(node: ast.AST) -> Iterator[tuple[str, ast.expr]]:
+    """To attributes and to keys. A local variable's name says nothing of the layer's."""
+    match node:
+        case ast.Assign(targets=targets, value=value):
+            yield from ((target.attr, value) for target in targets if isinstance(target, ast.Attribute))
+        case ast.AnnAssign(target=ast.Attribute(attr=name), value=ast.expr() as value):
+            yield name, value
+        case ast.keyword(arg=str(name), value=value):
+            yield name, value
+        case ast.Dict(keys=keys, values=values):
+            yield from ((_name(key), value) for key, value in zip(keys, values, strict=True) if key)
+
+
+def _read(code: str) -> Built:
+    try:
+        nodes = list(ast.walk(ast.parse(code)))
+    except (SyntaxError, ValueError, RecursionError, MemoryError):  # A newer Python may run it all the same.
+        return Built(unnamed={kind for name, kind in KINDS.items() if name in code})
+    built, explained = Built(), set[ast.AST]()
+    for node in nodes:
+        match node:
+            case ast.Call(func=ast.Name(id="isinstance" | "issubclass")):
+                explained.update(ast.walk(node))
+            case ast.AnnAssign(annotation=ast.expr() as hint) | ast.arg(annotation=ast.expr() as hint):
+                explained.update(ast.walk(hint))
+        for name, value in _assigned(node):
+            choices = (value.body, value.orelse) if isinstance(value, ast.IfExp) else (value,)
+            for call in ast.walk(value):
+                if isinstance(call, ast.Call) and (kind := KINDS.get(_name(call.func))) is not None:
+                    (built.alone if call in choices else built.listed)[name].add(kind)
+                    explained.add(call.func)
+    uses = (node for node in nodes if isinstance(node, ast.Name | ast.Attribute) and node not in explained)
+    renamed = (node.name for node in nodes if isinstance(node, ast.alias) and node.asname)
+    built.unnamed = {KINDS[name] for name in (*map(_name, uses), *renamed) if name in KINDS}
+    return built
 
 
 def _shown_by_shapes(module: str, shapes: Shapes, has_biases: bool) -> bool | None:
@@ -24,9 +82,7 @@ def are_conv1d(modules: Sequence[str], shapes: Shapes, code: str, stated: bool |
     """None for a layer that could be either. What is `stated` holds for those that the model does not show."""
     has_biases = any(f"{module}.bias" in shapes for module in modules)
     shown = {module: _shown_by_shapes(module, shapes, has_biases) for module in modules}
-    built: dict[str, set[bool]] = defaultdict(set)
-    for name, kind in BUILT.findall(COMMENT.sub("", code)):
-        built[name].add(kind == "Conv1D")
+    built = _read(code)
     beside: dict[str, set[bool]] = defaultdict(set)
     for module, is_conv1d in shown.items():
         if is_conv1d is not None and (is_conv1d or f"{module}.bias" in shapes):
@@ -36,8 +92,7 @@ def are_conv1d(modules: Sequence[str], shapes: Shapes, code: str, stated: bool |
         if (is_conv1d := shown[module]) is not None:
             return {is_conv1d}
         # A name in the code may be another class's, while this layer is inherited. So its neighbours must agree.
-        parent, _, name = module.rpartition(".")
-        return built[name] and built[name] | beside[parent]
+        return built.of(module) and built.of(module) | beside[module.rpartition(".")[0]]
 
     in_model = {kind for module in modules for kind in evidence(module)}
 
@@ -45,7 +100,7 @@ def are_conv1d(modules: Sequence[str], shapes: Shapes, code: str, stated: bool |
         kinds = evidence(module)
         if len(kinds) != 1 and stated is not None:
             return stated
-        kinds = kinds or beside[module.rpartition(".")[0]] or in_model
+        kinds = kinds or (beside[module.rpartition(".")[0]] or in_model or {False}) | built.unnamed
         return None if len(kinds) > 1 else True in kinds
 
     return {module: settled(module) for module in modules}

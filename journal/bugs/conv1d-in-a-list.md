@@ -1,0 +1,19 @@
+# A square Conv1D in a list was merged transposed
+
+**Found by:** A model-run test of the clients, after [the first fix](own-code-merged-transposed.md).
+
+**How it showed:** A model's own code built a square Conv1D in `nn.Sequential`, in `nn.ModuleList` or with an annotation. The push
+was accepted, and the export was off by 1.2 times the whole training.
+
+**Cause:** The code was searched for `name = Conv1D(` alone. A layer with no match took the kind of its neighbours, though the
+code plainly made a Conv1D somewhere.
+
+**Fix:** The code is parsed, and still never run. Attributes, keys and lists give their layers' kinds. Any other use of either
+class, as in a factory or under an alias, may be any layer that has no name in the code, so such a layer is no target if its
+neighbours are of the other kind. Imports, annotations and `isinstance` build nothing, and do not count: nearly every model has
+them.
+
+**Test:** `test_a_square_layer_is_not_taken_for_its_neighbours_kind_however_the_code_builds_it` in
+`tests/checkpoints/test_unseen_training.py`.
+
+**Cost:** In such a model, the config must state `fan_in_fan_out` for those layers to be trained.
