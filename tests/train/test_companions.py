@@ -22,7 +22,11 @@ NAMED = {
     "modules.json": [{"path": ""}, {"path": "1_Pooling", "type": "pooling.Own"}, {"path": "2_Router"}, {"path": "3"}],
     "sentence_bert_config.json": {},
     "1_Pooling/config.json": {"pooling_mode": "cls"},
-    "2_Router/router_config.json": {"structure": {"query": ["query_0_Dense"]}},
+    "2_Router/router_config.json": {
+        "structure": {"query": ["query_0_Dense"]},
+        "types": {"query_0_Dense": "way.Own"},
+    },
+    "way.py": "",
     "2_Router/query_0_Dense/model.safetensors": "weights",
     "additional_chat_templates/tool_use.jinja": "{{ tools }}",
     "tokenizer_config.json": {

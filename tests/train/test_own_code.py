@@ -37,9 +37,12 @@ def test_an_archive_needs_consent_to_an_embedders_code(cluster, tmp_path, embedd
 @pytest.mark.parametrize(
     ("step", "is_code"), [("acme/steps--pool.Own", True), ("sentence_transformers.Pooling", False)]
 )
-def test_code_that_a_step_names_in_another_repository_needs_consent_too(cluster, tmp_path, step, is_code):
+@pytest.mark.parametrize("router", [None, "router_config.json", "config.json"])
+def test_code_that_a_step_names_in_another_repository_needs_consent_too(cluster, tmp_path, router, step, is_code):
     tiny("DistilBertModel").save_pretrained(folder := tmp_path / "embedder")
-    write(folder, {"modules.json": [{"path": ""}, {"path": "1_Pooling", "type": step}]})
+    write(folder, {"modules.json": [{"path": ""}, {"path": "1", "type": None if router else step}]})
+    if router:
+        write(folder, {f"1/{router}": {"types": {"query_0": step}, "structure": {"query": ["query_0"]}}})
     federation = Federation(cluster, tmp_path, folder)
     pull = ["pull", "--rank", "2", "--out", str(tmp_path / "a"), "--url", cluster.url, "--token", federation.token("a")]
     assert run(pull) == (3 if is_code else 0)

@@ -60,6 +60,18 @@ def code_among(names: Iterable[str]) -> list[str]:
     return [name for name in names if name.endswith(".py")]
 
 
+def is_of_steps(name: PurePosixPath) -> bool:
+    """Older releases keep a router's steps in its config.json."""
+    return name.name in (MODULES, ROUTER) or (name.name == "config.json" and bool(name.parent.parts))
+
+
+def step_classes(config: object) -> list[str]:
+    """Those that an embedder's list of steps names, or a router's config."""
+    if isinstance(config, list):
+        return _texts([step.get("type") for step in config if isinstance(step, dict)])
+    return _texts(config.get("types")) if isinstance(config, dict) else []
+
+
 def source(path: Path) -> str:
     with open_file(path) as file:
         return file.read(limits.JSON_BYTES).decode(errors="replace")
@@ -91,12 +103,14 @@ def _named_by(folder: Path, name: PurePosixPath) -> Iterator[str]:
         config = read_json(path, dict[str, Any], limits.JSON_BYTES)
         yield from _beside(here, _texts([value for key, value in config.items() if FILE_KEY.fullmatch(key)]))
         yield from _code(here, _texts(config.get("auto_map")))
-    elif name.name == MODULES:
+    if name.name == MODULES:
         steps = read_json(path, list[dict[str, Any]], limits.JSON_BYTES)
-        yield from _code(here, _texts([step.get("type") for step in steps]))
+        yield from _code(here, step_classes(steps))
         yield from _steps(name, _texts([step.get("path") for step in steps]))
-    elif name.name == ROUTER:
-        yield from _steps(name, _texts(read_json(path, dict[str, Any], limits.JSON_BYTES).get("structure")))
+    elif is_of_steps(name):
+        router = read_json(path, dict[str, Any], limits.JSON_BYTES)
+        yield from _code(PurePosixPath(), step_classes(router))  # The library looks in the model's own folder.
+        yield from _steps(name, _texts(router.get("structure")) if name.name == ROUTER or "types" in router else [])
 
 
 def _steps(config: PurePosixPath, folders: list[str]) -> Iterator[str]:

@@ -14,8 +14,7 @@ from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.types import FLOATS, raw_bytes
 from exactmerge.checkpoints import starting, writer
 from exactmerge.checkpoints.base import CONFIG
-from exactmerge.checkpoints.companions import MODULES
-from exactmerge.checkpoints.own_code import refuse_unasked_code
+from exactmerge.checkpoints.own_code import naming_steps, refuse_unasked_code
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import transpose
 from exactmerge.flow.memory import start_bytes
@@ -131,7 +130,8 @@ async def pull_archive(call: Call) -> web.StreamResponse:
     (model, version), asked = await kept_version(call), call.query(PullQuery)
     layout = await call.services.catalog.layout(model)
     if not asked.trust_code:
-        refuse_unasked_code(layout, await _file(call, layout, MODULES), "add trust_code=true to the query")
+        configs = [await _file(call, layout, name) for name in naming_steps(layout)]
+        refuse_unasked_code(layout, configs, "add trust_code=true to the query")
     stamp, plan = stamp_for(call, layout, version, asked.rank, asked.targets), await _plan(call, layout)
     adapter_bytes = sum(
         spec.size if spec.whole else 4 * stamp.rank * (spec.rows + spec.columns) for spec in layout.matrices
