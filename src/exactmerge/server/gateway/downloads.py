@@ -95,7 +95,7 @@ async def latest(call: Call) -> Latest:
         manifest=model.versions[model.version].manifest,
         open=model.round.open,
         deadline=model.deadline,
-        now=host.wall(),
+        now=max(host.wall(), model.round.opened_at + mirror.seen_open_s(model.name)),  # This clock may be slow.
         round_s=model.policy.round_every_s,
         kept=sorted(model.versions),
         receipt=model.receipt(call.site) if call.site else None,

@@ -8,7 +8,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Manifest, Origin
 from exactmerge.formats.pack import digest
-from exactmerge.rounds import placement, report, rules
+from exactmerge.rounds import ages, placement, report, rules
 from exactmerge.rounds.facts import Recorded, Round
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
@@ -73,26 +73,28 @@ class Driver:
 
     def __init__(self, store: Store, catalog: Catalog, name: str) -> None:
         self._store, self._catalog, self._mirror, self._name = store, catalog, store.mirror, name
-        # Only a round that was already open when this node started is timed by the clock that opened it.
-        # Later ones are timed here, so that a wrong clock on one node cannot cut every round short.
         current = self._model.round
-        self._opened = (current.number, host.now() - max(0.0, host.wall() - current.opened_at))
+        unseen_s = max(0.0, host.wall() - current.opened_at - self._mirror.seen_open_s(name))
+        self._unseen = (current.number, unseen_s)  # of the round that was open when this node started
 
     @property
     def _model(self) -> Model:
         return self._mirror.view.model(self._name)
 
+    def _age_s(self) -> float:
+        number, unseen_s = self._unseen
+        is_timekeeper = ages.has_run_longest(self._mirror.view, self._store.holdings.incarnation)
+        believed_s = unseen_s if is_timekeeper and number == self._model.round.number else 0.0
+        return self._mirror.seen_open_s(self._name) + believed_s
+
     def _is_due(self) -> bool:
-        model = self._model
-        if self._opened[0] != model.round.number:
-            self._opened = (model.round.number, host.now())
-        return rules.is_due(model, host.now() - self._opened[1])
+        return rules.is_due(self._model, self._age_s())
 
     def _next_look_s(self, model: Model) -> float | None:
         """If nothing changes. A closed round may also be waiting for a copy, which gives no signal."""
         if not model.round.open:
             return 1.0
-        left_s = self._opened[1] + (model.policy.round_every_s or 0) - host.now()
+        left_s = (model.policy.round_every_s or 0) - self._age_s()
         return max(0.01, left_s) if model.policy.round_every_s and left_s > -1 else None
 
     async def _still(self, current: Round, wait_s: float) -> bool:

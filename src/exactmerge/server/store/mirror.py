@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from exactmerge import failpoints
 from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.flow.constants import RETURN_S
+from exactmerge.rounds.ages import Age
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.ledger import Change, Ledger, Put, Transaction
 from exactmerge.rounds.seals import DamagedFact, sealed
@@ -53,6 +54,7 @@ class Mirror:
         self.changed = Signal()
         self.milestone = Signal()  # only for changes of any model's round, and of the nodes
         self._signals: dict[str, Signals] = {}
+        self._ages: dict[str, Age] = defaultdict(Age)
         self._node, self._witness = node, witness
         self._absent_since: dict[str, float] = {}
         self._awaited: Counter[str] = Counter()  # the hashes of blobs that work is waiting for a holder of
@@ -125,6 +127,10 @@ class Mirror:
         if model not in self._signals:
             self._signals[model] = Signals()
         return self._signals[model]
+
+    def seen_open_s(self, model: str) -> float:
+        """How long this node has known the model's round under way."""
+        return self._ages[model].at_least_s(self.view.model(model).round, host.now())
 
     def wake_all(self) -> None:
         self._holders_changed.fire()

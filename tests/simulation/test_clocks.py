@@ -1,0 +1,53 @@
+"""Rounds that close by time, while a node's time of day is wrong."""
+
+import time
+
+import pytest
+
+from exactmerge import Site
+from tests.drivers.programs import wait_until
+from tests.simulation.runner import simulate
+from tests.simulation.test_disks import create, push
+
+EVERY_S = 120.0
+
+
+def round_through_restarts(cluster, restarted, skew_s):
+    nodes = cluster.add_nodes(3)
+    began = time.monotonic()
+    _, (site,) = create(cluster, round_every_s=EVERY_S)
+    push(site)
+    time.sleep(40)
+    for node in nodes[:restarted]:
+        node.kill()
+        node.machine.skew_s = skew_s
+        node.start()
+        time.sleep(10)
+    wait_until(lambda: any(model.version for model in cluster.ledger.view().models.values()), 3 * EVERY_S, 1.0)
+    return time.monotonic() - began
+
+
+@pytest.mark.parametrize(
+    ("restarted", "skew_s"),
+    [
+        (1, 3600),
+        (2, 3600),
+        (1, -3600),
+        (3, 0),
+        pytest.param(3, 3600, marks=pytest.mark.xfail(strict=True, reason="no node saw the round open")),
+    ],
+)
+def test_a_round_lasts_its_time_through_restarts(restarted, skew_s):
+    assert EVERY_S <= simulate(round_through_restarts, restarted, skew_s) < EVERY_S + 10
+
+
+def time_left_by_a_slow_clock(cluster):
+    node, *_ = cluster.add_nodes(3)
+    load, _ = create(cluster, round_every_s=EVERY_S)
+    node.machine.skew_s = -3600
+    latest = Site(node.url, cluster.admin().add_site(load.model, "late"), cluster.folder / "late").latest()
+    return latest.deadline - latest.now
+
+
+def test_a_slow_clock_promises_a_site_no_more_time_than_is_left():
+    assert EVERY_S - 20 < simulate(time_left_by_a_slow_clock) <= EVERY_S - 10
