@@ -1,5 +1,7 @@
 """An extra that a site loaded in 16 bits, and widened to train it."""
 
+from contextlib import nullcontext
+
 import numpy as np
 import pytest
 
@@ -49,6 +51,19 @@ def test_the_rounding_of_a_norm_shows_once_it_has_left_its_ones_behind():
     start, change = tensors(1e-4)
     with pytest.raises(Refused, match="before it was trained"):
         check(start.astype(BFLOAT16).astype(np.float32) + change, start, ones)
+
+
+@pytest.mark.parametrize("half", [np.float32, BFLOAT16])
+def test_after_a_few_steps_of_adam_only_a_real_rounding_is_refused(half):
+    random, count = np.random.default_rng(0), 20_000
+    original = random.uniform(0.02, 0.03, count).astype(BFLOAT16).astype(np.float32)
+    signs = random.choice([-1, 1], count)
+    start = (original + signs * random.uniform(5.3e-4, 6e-4, count)).astype(np.float32)
+    rounding = start.astype(BFLOAT16).astype(np.float32) - start
+    change = signs * (rounding @ rounding) / (signs @ rounding)  # It goes onward, and so holds the rounding just once.
+    trained = start + change if half is np.float32 else start + rounding + change / 4
+    with nullcontext() if half is np.float32 else pytest.raises(Refused, match="before it was trained"):
+        check(trained.astype(np.float32), start, original.copy)
 
 
 def relearnt(onward, dtype=BFLOAT16, share=0.9, rms=2e-4):

@@ -37,13 +37,32 @@ def _cosine(one: Array, other: Array) -> float:
     return float(one @ other / np.linalg.norm(one) / np.linalg.norm(other))
 
 
-def _holds(change: Array, rounding: Array) -> bool:
-    """Whether the change holds the rounding about once, and not by chance."""
+def _share(change: Array, rounding: Array) -> tuple[float, float]:
+    """How many times the change holds the rounding, and the deviation of that."""
     square = rounding @ rounding
     share = change @ rounding / square
     # Each entry's own scatter, since large weights are rounded most and may also be trained most.
-    scatter = np.linalg.norm((change - share * rounding) * rounding) / square
+    return share, np.linalg.norm((change - share * rounding) * rounding) / square
+
+
+def _holds(change: Array, rounding: Array) -> bool:
+    """Whether the change holds the rounding about once, and not by chance."""
+    share, scatter = _share(change, rounding)
     return bool(np.count_nonzero(rounding) >= 32 and abs(share - 1) < 0.5 and share > ROUNDING_DEVIATIONS * scatter)
+
+
+def _only_follows(change: Array, rounding: Array, learnt: Array, unit: Array) -> bool:
+    """Whether the change clearly lacks that part of the rounding which is unrelated to what was learnt.
+
+    A few steps of Adam move all entries about equally far. Among entries of one unit, the rounding then follows the
+    sign of what was learnt, and so does more training.
+    """
+    pair = np.stack([change, rounding], axis=1)
+    for among in (unit == size for size in np.unique(unit[np.isfinite(unit)])):
+        taught = np.stack([learnt[among], np.sign(learnt[among])], axis=1)
+        pair[among] -= taught @ np.linalg.lstsq(taught, pair[among])[0]
+    share, scatter = _share(*pair.T)
+    return bool(share < 0.5 and share + ROUNDING_DEVIATIONS * scatter < 1)
 
 
 def _shows_rounding(extra: Extra, half: str) -> bool:
@@ -57,7 +76,8 @@ def _shows_rounding(extra: Extra, half: str) -> bool:
         return False
     first, unit = _flat(extra.original()), np.abs(_flat(np.spacing(before.astype(dtype))))
     telling = (_flat(first.astype(dtype)) != first) | (np.abs(before - first) > MOVED_UNITS * unit)
-    return _holds(change[telling], rounding[telling])
+    change, rounding, learnt, unit = (values[telling] for values in (change, rounding, before - first, unit))
+    return _holds(change, rounding) and not _only_follows(change, rounding, learnt, unit)
 
 
 def _lag_behind(extras: Sequence[Extra], half: str, onward: float) -> str | None:
