@@ -12,6 +12,7 @@ from exactmerge import Admin, Refused
 from exactmerge.formats.api import REQUEST_HEADER
 from exactmerge.formats.documents import encode
 from tests.client.federation import Federation
+from tests.drivers.programs import wait_until
 from tests.ops.tools import connect, layout_of, request
 
 
@@ -41,6 +42,19 @@ def test_a_late_twin_changes_nothing_whatever_the_first_one_did(federation):
     assert ask("PATCH", "policy", "policy", {"min_sites": 2}).json["min_sites"] == 2
     assert ask("PATCH", "policy", None, {"min_sites": 3}).json["min_sites"] == 3
     assert ask("PATCH", "policy", "policy", {"min_sites": 2}).json["min_sites"] == 3
+
+
+def test_a_close_on_a_condition_is_not_denied_long_after_it_landed(federation):
+    ask, admin, model, site = asker(federation), federation.admin, federation.model, federation.site()
+    admin.set_policy(model, keep_versions=2)
+    site.push(federation.train(site.pull(rank=4)), examples=1)
+    revision = request(federation.cluster.url, "GET", "/v1/me", federation.cluster.admin_token).json["revision"]
+    close = partial(ask, "POST", f"rounds/1/close?if_hold=false&wait=20&revision={revision}", "lost")
+    assert close().status == 200
+    for number in (2, 3):
+        admin.rollback(model, 0, round=number, wait=True)
+    assert wait_until(lambda: 1 not in site.latest().kept, 60)  # Spent outcomes are collected before versions.
+    assert close().json["published"]
 
 
 def test_a_token_that_the_node_makes_works_even_if_the_key_was_used_before(federation):

@@ -25,7 +25,7 @@ class Intent:
     model: str | None
     subject: str  # such as "policy/" or "site/HASH/". It covers every subject that it is a prefix of.
     revision: int
-    request: str  # the same in every attempt; a close's starts with retention.CLOSING
+    request: str  # the same in every attempt; a plain close's starts with retention.CLOSING
 
     @property
     def prefix(self) -> str:

@@ -83,7 +83,8 @@ async def close_round(call: Call) -> api.Closed:
         return admin.logged(rules.close(view, name, number, now), now, "close", f"{name}: round {number}")
 
     if query.if_hold is not None or not 0 < number <= call.model.version:
-        await change(call, ROUND, as_expected(name, number, query.expected, decide), step="close", mark=CLOSING)
+        mark = CLOSING if query.if_hold is None else ""  # Any other's repeat is judged again, and needs its outcome.
+        await change(call, ROUND, as_expected(name, number, query.expected, decide), step="close", mark=mark)
     return await _closed(call, number, query.wait)
 
 
