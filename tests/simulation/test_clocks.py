@@ -45,7 +45,7 @@ def time_left_by_a_slow_clock(cluster):
     node, *_ = cluster.add_nodes(3)
     load, _ = create(cluster, round_every_s=EVERY_S)
     node.machine.skew_s = -3600
-    latest = Site(node.url, cluster.admin().add_site(load.model, "late"), cluster.folder / "late").latest()
+    latest = Site(node.url, cluster.admin().add_site(load.shape.model, "late"), cluster.folder / "late").latest()
     return latest.deadline - latest.now
 
 

@@ -9,8 +9,7 @@ from typing import TypeVar
 
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.adapter import Adapter, read_adapter, weights_path
-from exactmerge.checkpoints.companions import MODULES
-from exactmerge.checkpoints.own_code import refuse_unasked_code
+from exactmerge.checkpoints.own_code import naming_steps, refuse_unasked_code
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.addresses import Urls
@@ -280,7 +279,7 @@ class Site(Client):
                     version = Unfolded.load(self, self.workspace.pieces, self.model, latest.version, latest.manifest)
                     if not self.trust_code:
                         consent = "give --trust-code, or trust_code=True to the Site"
-                        refuse_unasked_code(version.layout, version.file(MODULES), consent)
+                        refuse_unasked_code(version.layout, map(version.file, naming_steps(version.layout)), consent)
                     result = use(version, latest)
                 except Refused as refusal:
                     # A version can expire during a slow pull. What has arrived still serves the next try.
