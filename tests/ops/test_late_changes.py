@@ -46,7 +46,7 @@ def test_a_late_twin_changes_nothing_whatever_the_first_one_did(federation):
 
 def test_a_close_on_a_condition_is_not_denied_long_after_it_landed(federation):
     ask, admin, model, site = asker(federation), federation.admin, federation.model, federation.site()
-    admin.set_policy(model, keep_versions=2)
+    admin.set_policy(model, keep_versions=2, keep_uploads=0)
     site.push(federation.train(site.pull(rank=4)), examples=1)
     revision = request(federation.cluster.url, "GET", "/v1/me", federation.cluster.admin_token).json["revision"]
     close = partial(ask, "POST", f"rounds/1/close?if_hold=false&wait=20&revision={revision}", "lost")

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -9,6 +10,7 @@ from peft import LoraConfig, PeftModel, get_peft_model, set_peft_model_state_dic
 from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
 
 from exactmerge import Refused, Site
+from exactmerge.client.site.resumed import check_not_resumed
 from tests.train.federation import TOKENS, gap, train
 from tests.train.test_wrong_starts import checkpoint
 
@@ -101,3 +103,18 @@ def test_a_learner_that_is_restarted_with_another_alpha_refuses_its_checkpoint(f
     assert round.push(examples=1).round == 2
     federation.close()
     assert gap(learner.model, federation.merged()) < 1e-4
+
+
+def test_a_folder_that_vanishes_beside_the_adapter_does_not_fail_the_push(tmp_path, monkeypatch):
+    for name in ("adapter", "another-programs"):
+        (tmp_path / name).mkdir()
+    scandir, scanned = os.scandir, []
+
+    def scandir_too_late(path):
+        if os.path.basename(path) == "another-programs":
+            scanned.append(os.rmdir(path))
+        return scandir(path)
+
+    monkeypatch.setattr(os, "scandir", scandir_too_late)
+    check_not_resumed(tmp_path / "adapter", SimpleNamespace(pulls=[SimpleNamespace(version=1, at_ns=1)]), 1)
+    assert scanned

@@ -5,6 +5,7 @@ Only resuming reads a checkpoint's scheduler and not its arguments. A copy or a 
 
 import contextlib
 import filecmp
+import glob
 from pathlib import Path
 
 from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS
@@ -20,7 +21,9 @@ def check_not_resumed(adapter: Path, history: History, version: int) -> None:
     if not (pulled_ns := min((pull.at_ns for pull in history.pulls if pull.version == version), default=None)):
         return
     around = adapter.resolve().parent
-    for checkpoint in (*around.glob(CHECKPOINTS), *around.glob(f"*/{CHECKPOINTS}")):
+    # Unlike Path.glob, this passes over a neighbour that is deleted meanwhile, as they often are in /tmp.
+    names = [name for pattern in (CHECKPOINTS, f"*/{CHECKPOINTS}") for name in glob.glob(pattern, root_dir=around)]
+    for checkpoint in (around / name for name in names):
         with contextlib.suppress(OSError):  # It is no Trainer's, or another user's, or has been deleted meanwhile.
             scheduler, arguments = ((checkpoint / name).stat() for name in (SCHEDULER, ARGUMENTS))
             held = history.held_at(scheduler.st_mtime_ns)
