@@ -111,7 +111,7 @@ def test_a_folder_that_vanishes_beside_the_adapter_does_not_fail_the_push(tmp_pa
     scandir, scanned = os.scandir, []
 
     def scandir_too_late(path):
-        if os.path.basename(path) == "another-programs":
+        if str(path).endswith("another-programs"):
             scanned.append(os.rmdir(path))
         return scandir(path)
 
