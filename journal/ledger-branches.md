@@ -31,6 +31,11 @@ Once most seats hold the recovered ledger, the old one can never elect again, so
 the recovery rejoin by itself. Blank seats count towards that only while the recovered ledger is serving. Otherwise a recovery that was given up
 would win as soon as one of the live members lost its disk.
 
+Two ledgers may both come from recoveries and not name each other, as after a second one from a snapshot. Letting the one with most seats win was
+rejected: two dead hosts of three would return and undo the later recovery. One gives way only if most of its own voters have gone over to the other,
+which a ledger of one or two voters never has. That takes an operator, or the rollback of most disks. Beside a ledger that was founded anew, the last
+log of a recovered one is kept all the same, but does not keep the others from starting.
+
 ## On real members
 
 A random run made 65 episodes with three or five members. One was recovered, sometimes from a log that lagged. Either ledger, both or neither then

@@ -36,6 +36,8 @@ are behind, and run or may run, stay short of a majority. That must hold among t
 but each takes itself for one of three. The rule for a sole voter is the smallest case of this. `tests/deploy/test_member_rules.py` enumerates, for three and
 five members, who forgot and who is silent, rebooted, restarted or running.
 
+The same holds beside a quorum, where a member that [may have forgotten a change of voters](bugs/forgotten-change-of-voters.md) rejoins.
+
 A member gives up a log only beside a quorum, and a quorum of one counts only if no other log denies it. A counter of recoveries in the data folder was
 considered for that. It is lost when a snapshot is restored, and rolled back with the rest. The note in memory says instead that an operator has just recovered the ledger.
 

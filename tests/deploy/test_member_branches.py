@@ -81,6 +81,28 @@ def test_one_recovery_does_not_displace_another_of_the_same_ledger():
     assert Survey("b", standings).is_the_ledger(quorum) and not gives_way("a", standings, quorum)
 
 
+def once_recovered(name, voters="abc"):
+    return stopped(name, (5, 90), voters, ledger=3, partings={7: Parting(NO_FACT)})
+
+
+def test_a_ledger_that_most_of_its_voters_have_left_gives_way_to_a_later_recovery_from_a_snapshot():
+    standings = {name: recovered(name=name, voters="ab") for name in "ab"} | {"c": once_recovered("c")}
+    quorum = Quorum("", [Enrolled(ord(name), []) for name in "ab"], (2, 6), ledger_id=2)
+    assert starters(standings) == {"a", "b"} and gives_way("c", standings, quorum)
+
+
+@pytest.mark.parametrize("voters", ["a", "ab"])
+def test_returning_members_of_a_recovered_ledger_do_not_undo_a_later_recovery(voters):
+    """With two voters, b had joined it, and its disk was put back."""
+    standings = {"a": recovered(voters=voters), "b": once_recovered("b"), "c": once_recovered("c")}
+    assert not starters(standings) and not Survey("a", standings).branches.replaced
+
+
+def test_the_last_log_of_a_recovered_ledger_is_kept_beside_a_new_one_and_does_not_hold_it_back():
+    standings = {"a": old("a"), "b": old("b"), "c": once_recovered("c")}
+    assert starters(standings) == {"a", "b"} and not gives_way("c", standings, OLD)
+
+
 def test_a_recovery_adds_the_facts_of_an_earlier_one_and_those_that_were_not_known_as_committed():
     earlier, log = {1: Parting(PARTED_AT, adds=False)}, recovered().log
     assert partings_after_recovery(log, earlier) == {1: Parting(PARTED_AT, True), 2: Parting((2, 5), True)}

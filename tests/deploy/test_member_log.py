@@ -1,5 +1,6 @@
 """A log that is read as it grows."""
 
+import dataclasses
 import errno
 import random
 from pathlib import Path
@@ -10,15 +11,18 @@ from exactmerge.deploy import member_log, member_memory
 from exactmerge.deploy.member_config import MemberConfig
 from exactmerge.deploy.member_data import Data
 from exactmerge.deploy.member_log import (
+    ADD_VOTER,
     ENTRY,
     MEMBERSHIP,
     METADATA,
+    REMOVE,
     STATE,
     LogReader,
     _checksum,
     _log_from,
     _message,
     _records,
+    commit_all,
 )
 from exactmerge.deploy.member_memory import Memory
 
@@ -92,6 +96,26 @@ def test_a_log_that_a_power_cut_has_torn_ends_at_its_last_whole_entry(tmp_path, 
         file.write()
         log = LogReader(tmp_path).read()
         assert (log.member_id, log.position) == (7, (2, sum(end <= edge for end in ends) - 1))
+
+
+def test_a_torn_record_that_repeats_the_last_checksum_is_no_entry(tmp_path):
+    """No body at all would have that checksum."""
+    file = LogFile(tmp_path)
+    file.add_entry(2, 1)
+    file.content += (1024).to_bytes(8, "little") + _message({1: ENTRY, 2: file.checksum}).ljust(1024, b"\0")
+    file.write()
+    assert LogReader(tmp_path).read().position == (2, 1)
+
+
+def test_a_voter_is_leaving_until_its_removal_is_marked_as_committed(tmp_path):
+    file = LogFile(tmp_path)
+    for index, (change, member) in enumerate([(ADD_VOTER, 5), (ADD_VOTER, 7), (REMOVE, 5)], 1):
+        file.add_entry(2, index, _message({2: change, 3: member}))
+    file.write()
+    before = LogReader(tmp_path).read()
+    assert before.awaits_leaver and before.counted == {5, 7}
+    commit_all(tmp_path)
+    assert LogReader(tmp_path).read() == dataclasses.replace(before, committed=3, leaving=0)
 
 
 def test_an_entry_of_zeros_is_not_taken_for_a_torn_one(tmp_path):

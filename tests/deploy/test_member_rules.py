@@ -248,6 +248,25 @@ def test_without_a_quorum_a_log_from_before_a_replacement_allows_for_the_replace
     assert starters(standings, retired=retired, given_up={"c"}) == {"a", "b"}
 
 
+@pytest.mark.parametrize(("voters", "down"), [("ad", ""), ("abcd", "c")])
+@pytest.mark.parametrize("logged", ["a", "d", "ad"])
+def test_a_voter_starts_while_etcd_needs_it_to_commit_its_own_removal(voters, down, logged):
+    def standing(name):
+        if name not in logged:
+            return stopped(name, (2, 8), voters, vouched=bool(down))
+        removed = stopped(name, (2, 9), voters.replace("a", ""), vouched=bool(down))
+        return replace(removed, log=dataclasses.replace(removed.log, leaving=ord("a")))
+
+    standings = {name: None if name in down else standing(name) for name in voters}
+    assert starters(standings, retired={"a"}) == set(voters) - set(down)
+
+
+def test_a_voter_that_knows_its_removal_as_committed_does_not_start():
+    standings = {name: stopped(name, (2, 9), "bcd") for name in "abcd"}
+    standings["d"] = replace(standings["d"], log=dataclasses.replace(standings["d"].log, leaving=ord("a")))
+    assert starters(standings, retired={"a"}) == set("bcd")
+
+
 def test_a_voter_is_spared_only_if_the_rest_are_a_live_majority():
     voters = [Enrolled(number, []) for number in range(4)]
     assert can_spare(voters[:3], 2, {0, 1}) and not can_spare(voters[:3], 1, {0, 1})

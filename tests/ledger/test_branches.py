@@ -86,17 +86,35 @@ def test_two_ledgers_that_have_both_taken_writes_do_not_both_go_on_once_they_mee
     scene.check_whole()
 
 
-def test_old_members_that_return_do_not_undo_a_recovery_from_a_snapshot(scene):
+def go_back_to_a_snapshot(scene):
+    """All are stopped, and member 0 holds a snapshot that lacks the last writes."""
     snapshot, peer, kept = str(scene.folder / "snapshot"), scene.config(0).seat.peer_url, dict(scene.written)
-    scene.etcdctl(0, "snapshot", "save", snapshot)
+    eventually(lambda: scene.etcdctl(0, "snapshot", "save", snapshot) is not None)
     scene.write()
     scene.cut_power(0, 1, 2)
     scene.wipe(0)
     options = [f"--data-dir={scene.data(0) / 'etcd'}", "--name=ledger0", f"--initial-cluster=ledger0={peer}"]
     options.append(f"--initial-advertise-peer-urls={peer}")
     subprocess.run([require_tools(scene.config(0)), "snapshot", "restore", snapshot, *options], check=True)
-    scene.start(0, options=["--recover"])
     scene.written = kept
+
+
+def test_a_second_recovery_from_a_snapshot_takes_in_a_member_that_kept_the_first(scene):
+    for wiped in ((1, 2), (1,)):
+        go_back_to_a_snapshot(scene)
+        scene.wipe(*wiped)
+        scene.log(2).write_text("")
+        scene.start(1, 2)
+        eventually(lambda: scene.said(2, "wait:"))
+        scene.start(0, options=["--recover"])
+        scene.check_whole()
+        eventually(lambda: Data(scene.data(2)).partings())
+    assert not kept_their_logs(scene, 2)
+
+
+def test_old_members_that_return_do_not_undo_a_recovery_from_a_snapshot(scene):
+    go_back_to_a_snapshot(scene)
+    scene.start(0, options=["--recover"])
     scene.write(0, count=3)
     scene.cut_power(0)
     scene.start(0, 1, 2)

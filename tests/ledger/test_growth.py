@@ -186,6 +186,24 @@ def test_a_member_that_was_asked_while_it_joined_tells_of_the_growth_afterwards(
     eventually(lambda: voters_told() == 2, timeout_s=10)
 
 
+@pytest.mark.parametrize("from_snapshot", [False, True])
+def test_a_ledger_is_recovered_from_a_member_that_has_its_log_and_no_vote_yet(scene, from_snapshot):
+    if from_snapshot:
+        scene.kill(0)
+        scene.start(0, options=["--recover"])
+        scene.write(0)
+    scene.start(1, program=("-c", HELD, str(scene.folder / "go")))
+    eventually(lambda: scene.etcdctl(1, "endpoint", "status"))
+    scene.write(0)
+    end = read_log(scene.data(0) / "etcd").position
+    eventually(lambda: read_log(scene.data(1) / "etcd").position >= end)
+    scene.wipe(0)
+    scene.kill(1)
+    scene.start(1, options=["--recover"])
+    scene.start(0, 2)
+    scene.check_whole()
+
+
 def test_the_voters_are_read_from_a_snapshot_and_the_changes_after_it(scene):
     scene.kill(0)
     scene.start(0, options=["--recover"])  # The rebuilt data begins with a snapshot.

@@ -350,6 +350,41 @@ def test_the_only_member_hands_the_ledger_over_to_the_one_that_replaces_it(tmp_p
         scene.write(new)
 
 
+# Runs the command. It pauses its etcd just before it has the other member removed, which then logs that alone.
+PAUSES_BEFORE_REMOVAL = """
+import psutil
+from exactmerge.cli.main import main
+from exactmerge.deploy.member_calls import Calls
+remove = Calls.remove
+async def remove_while_paused(calls, url, member):
+    psutil.Process().children()[0].suspend()
+    await remove(calls, member.client_urls[0], member)
+Calls.remove = remove_while_paused
+main()
+"""
+
+
+@pytest.mark.parametrize("arrives", [False, True])
+def test_the_only_member_may_die_while_its_removal_is_not_committed(tmp_path, arrives):
+    """If the removal has reached the successor, that needs the other no more."""
+    with Scene(tmp_path, count=1) as scene:
+        scene.start(0)
+        scene.write()
+        scene.start(new := replace_member(scene, 0), program=("-c", PAUSES_BEFORE_REMOVAL))
+        eventually(lambda: read_log(scene.data(0) / "etcd").leaving)
+        if arrives:
+            scene.etcd(0).suspend()
+            scene.etcd(new).resume()
+            eventually(lambda: read_log(scene.data(new) / "etcd").alone)
+            scene.cut_power(0)
+        else:
+            scene.cut_power(new, 0)
+            scene.start(new, 0)
+        eventually(lambda: list(scene.voters(new)) == ["new"])
+        scene.write(new)
+        assert scene.held_by(new) == sorted(scene.written.values())
+
+
 def shut_down_in_turn(scene):
     """Returns the members by the length of their logs. The leader's ends in a write that was never committed."""
 

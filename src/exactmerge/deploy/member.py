@@ -16,6 +16,7 @@ from exactmerge.deploy.member_branches import Branches, dispute
 from exactmerge.deploy.member_calls import CALL_S, Caller, Calls, Roll, accepts_connections, answering
 from exactmerge.deploy.member_config import MemberConfig, etcd_settings, load_member_config, require_etcd
 from exactmerge.deploy.member_data import Data
+from exactmerge.deploy.member_log import commit_all
 from exactmerge.deploy.member_memory import Memory
 from exactmerge.deploy.member_rules import Decision, Quorum, Start, Survey
 from exactmerge.deploy.member_seats import Seats
@@ -235,7 +236,8 @@ class _Supervisor:
     def _recovery(self, survey: Survey, quorum: Quorum | None) -> Decision:
         if quorum:
             raise Refused("the ledger has a quorum, so there is nothing to recover; start without --recover")
-        if not survey.own.log.used or not survey.own.log.member_id:
+        own = survey.standings[survey.name]  # Every restored snapshot has one id, which a recovery may have replaced.
+        if not (own and own.log.used and own.log.member_id):
             raise Refused(f"{self._data.live} holds no ledger to recover; use --recover on the member that has one")
         self._recover = False
         return Decision(Start.RECOVER, "its data becomes the ledger, and the others rejoin")
@@ -269,6 +271,8 @@ class _Supervisor:
     async def _run_etcd(self, start: Start, peers: dict[str, str]) -> None:
         self._config.dir.mkdir(mode=0o700, parents=True, exist_ok=True)
         before = await self._standing()
+        if before.log.awaits_leaver:  # Every majority of two had this member, so no entry of its log can be undone.
+            await asyncio.to_thread(commit_all, self._data.live)
         await asyncio.to_thread(self._memory.vouch, start is Start.RECOVER or before.recovered)
         founding = self._data.founding() if start is Start.FOUND else None
         settings = etcd_settings(self._config, self._data.live, peers, founding, self._version)
@@ -318,7 +322,7 @@ class _Supervisor:
             await asyncio.sleep(NOTE_S)
 
     async def _until_outside(self, began_alone: bool) -> str:
-        """Returns, with the reason, if the ledger is found to go on elsewhere. The next start decides what follows."""
+        """Returns, with the reason, if etcd is no use as it runs. The next start decides what follows."""
         while True:
             has_leader = False
             with suppress(CallFailed):
@@ -330,6 +334,8 @@ class _Supervisor:
                 own = survey.own.log
                 if survey.is_fork(own):
                     return f"{survey.rivals(own.member_id, own.position)[0]} has a log that knows of other voters"
+                if own.awaits_leaver and not has_leader:
+                    return "it is the last voter, and etcd still waits for the one that has left"
                 began_alone = began_alone and (own.alone or not own.member_id)
                 if own.member_id and not has_leader:
                     quorum = await self._calls.quorum(self._seats.others.values(), survey.is_the_ledger)

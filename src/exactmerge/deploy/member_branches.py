@@ -4,6 +4,7 @@ A member that is dead, or only cut off, keeps the old ledger, and a majority of 
 recovery may also have been given up. So neither branch is the right one for being the newer or the larger:
 
 - The old one gives way if it has no fact that the recovered one lacks, or if most seats have left it.
+- Of two recovered ones, of which neither names the other, one gives way if most of its own voters have left it.
 - The recovered one gives way to the old one's quorum if it has no fact of its own.
 - Otherwise they are rivals, and both keep their logs until an operator moves one's away. One that serves goes on, and
   the other waits. If both serve, they stop.
@@ -57,7 +58,7 @@ class Branch:
 
 class Branches:
     def __init__(self, heard: Mapping[str, Standing], seats: int) -> None:
-        self._heard, self._majority = heard, seats // 2 + 1
+        self._heard, self._seats, self._majority = heard, seats, seats // 2 + 1
         branches = [self[each] for each in sorted({each.log.ledger_id for each in heard.values()} - {0})]
         self.replaced = {old.ledger_id for old in branches if any(self._replaces(new, old) for new in branches)}
         self._left = [branch for branch in branches if branch.ledger_id not in self.replaced]
@@ -68,11 +69,17 @@ class Branches:
 
     def _replaces(self, new: Branch, old: Branch) -> bool:
         if not new.follows(old):
-            return False
+            return new != old and bool(new.partings) and not old.follows(new) and self._is_left_for(old, new)
         covered = sum(new.covers(each.log) for each in old.members.values())
         blank = sum(not each.log.used for each in self._heard.values())
         joining = covered + blank if new.serves else 0
         return covered == len(old.members) or len(new.members) + joining >= self._majority
+
+    def _is_left_for(self, old: Branch, new: Branch) -> bool:
+        """That most seats hold the other is not enough: they may have been dead while this one was recovered."""
+        voters = min((len(each.log.voters) for each in old.members.values()), default=0)
+        left = voters - (self._seats - len(new.members))
+        return len(new.members) >= self._majority and left > voters // 2 and not old.runs
 
     def rivals(self, ledger_id: int) -> list[Branch]:
         own = self[ledger_id]
@@ -86,9 +93,8 @@ class Branches:
     def holding_back(self, ledger_id: int) -> list[Branch]:
         """The rivals beside which no member of this ledger may start without a quorum."""
         own = self[ledger_id]
-        return [
-            rival for rival in self.rivals(ledger_id) if rival.serves or not (own.runs or rival.adds_nothing_to(own))
-        ]
+        rivals = [rival for rival in self.rivals(ledger_id) if not self._is_left_for(rival, own)]
+        return [rival for rival in rivals if rival.serves or not (own.runs or rival.adds_nothing_to(own))]
 
     def may_leave(self, ledger_id: int, joined_id: int) -> bool:
         """Whether a log of the first ledger may be given up beside a quorum of the second."""

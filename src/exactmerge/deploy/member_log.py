@@ -1,10 +1,11 @@
 """Reads from an etcd member's write-ahead log who it is, how far its Raft log goes, and who votes in it.
-For a recovery, it also marks the whole of a log as committed.
+For a member that is to go on alone, it also marks the whole of a log as committed.
 
 etcd cannot be asked, since it answers nothing until it has joined in an election. A log file is a series of frames:
 8 bytes of length and padding, then a protobuf record {1: kind, 2: checksum, 3: body}.
 """
 
+import json
 import os
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -47,6 +48,19 @@ class Log:
     @property
     def votes(self) -> bool:
         return self.member_id in self.voters
+
+    @property
+    def counted(self) -> frozenset[int]:
+        return self.voters | {self.leaving} if self.leaving else self.voters
+
+    @property
+    def is_outside(self) -> bool:
+        return self.member_id not in self.counted
+
+    @property
+    def awaits_leaver(self) -> bool:
+        """Whether it is the last of two voters, and needs the other only to learn that its removal is committed."""
+        return self.alone and bool(self.leaving)
 
     @property
     def alone(self) -> bool:
@@ -204,7 +218,7 @@ def _log_from(data: Path, files: Iterable[Sequence[bytes]]) -> Log:
 def commit_all(data: Path) -> None:
     """Append a state {1: term, 2: vote, 3: commit mark} whose mark is at the log's last entry.
 
-    Only for a copy that is to become a ledger alone. An entry is on disk before it is acknowledged; its mark is not.
+    Only for a log that is to go on alone. An entry is on disk before it is acknowledged; its mark is not.
     """
     file = max(data.glob("member/wal/*.wal"))
     content = file.read_bytes()
@@ -218,12 +232,28 @@ def commit_all(data: Path) -> None:
     state = next((_part(record, 3) for record, _ in reversed(records) if record[1] == STATE), b"")
     with file.open("r+b") as out:
         out.truncate(end)
-        term, index = read_log(data).position
-        body = _message({1: max(term, _number(state, 1)), 2: _number(state, 2), 3: max(index, _number(state, 3))})
-        record = _message({1: STATE, 2: _checksum(body, _number(last, 2))}) + bytes([3 << 3 | 2, len(body)]) + body
-        padding = -len(record) % 8
+        log, added = read_log(data), []
+        term, index = max(log.position[0], _number(state, 1)), log.position[1]
+        for change in _making_voter(log.member_id) if log.voters and not log.votes else ():
+            index += 1
+            added.append((ENTRY, _message({1: MEMBERSHIP, 2: term, 3: index, 4: change})))
+        added.append((STATE, _message({1: term, 2: _number(state, 2), 3: max(index, _number(state, 3))})))
         out.seek(end)
-        out.write((len(record) | (padding and 0x80 | padding) << 56).to_bytes(8, "little") + record + bytes(padding))
+        out.write(b"".join(_frames(added, _number(last, 2))))
+
+
+def _making_voter(member_id: int) -> list[bytes]:
+    """etcd refuses the first change if the log has added this member, and the second unless it is a learner."""
+    abouts = ({"id": member_id, "peerURLs": ["http://localhost:0"], "isPromote": each} for each in (False, True))
+    return [_message({2: ADD_VOTER, 3: member_id, 4: json.dumps(about).encode()}) for about in abouts]
+
+
+def _frames(records: Iterable[tuple[int, bytes]], checksum: int) -> Iterator[bytes]:
+    for kind, body in records:
+        checksum = _checksum(body, checksum)
+        record = _message({1: kind, 2: checksum, 3: body})
+        padding = -len(record) % 8
+        yield (len(record) | (padding and 0x80 | padding) << 56).to_bytes(8, "little") + record + bytes(padding)
 
 
 def _has_blank_sector(content: bytes, start: int, end: int, base: int) -> bool:
@@ -235,7 +265,8 @@ def _has_blank_sector(content: bytes, start: int, end: int, base: int) -> bool:
 def _fails_checksum(frame: bytes, record_before: bytes) -> bool:
     record = frame[8 : 8 + int.from_bytes(frame[:7], "little")]
     try:
-        return _checksum(_part(record, 3), _number(record_before, 2)) != _number(record, 2)
+        body = _part(record, 3)
+        return not body or _checksum(body, _number(record_before, 2)) != _number(record, 2)
     except IndexError:
         return True
 
@@ -256,14 +287,15 @@ def _checksum_steps() -> list[int]:
     return steps
 
 
-def _message(numbers: dict[int, int]) -> bytes:
+def _message(fields: Mapping[int, int | bytes]) -> bytes:
     out = bytearray()
-    for field, number in numbers.items():
-        out.append(field << 3)
+    for field, value in fields.items():
+        wire_type, number, run = (2, len(value), value) if isinstance(value, bytes) else (0, value, b"")
+        out.append(field << 3 | wire_type)
         while number > 0x7F:
             out.append(number & 0x7F | 0x80)
             number >>= 7
-        out.append(number)
+        out += bytes([number]) + run
     return bytes(out)
 
 

@@ -14,7 +14,8 @@ machine's memory vouches for its log. Any other start is made safe whatever was 
   member has a log that says otherwise, or if an operator has just recovered the ledger from it.
 - Between a recovered ledger and the one that it was made of, member_branches.py decides.
 
-Majorities are those of the voters that the logs name. The settings only say whom to ask.
+Majorities are those of the voters that the logs name. The settings only say whom to ask. etcd counts a voter until
+it knows its removal as committed, so such a voter may start too.
 """
 
 import dataclasses
@@ -213,12 +214,12 @@ def without_quorum(survey: Survey, damaged: bool = False, hindered: bool = False
         return Decision(Start.WAIT, "its data is damaged, so the others elect a leader first")
     if hindered and not survey.silent and (kept_waiting := ledger.starters_beside(survey.name) - ledger.starters()):
         return Decision(Start.STAND_BACK, f"its disk keeps it from running, so {min(kept_waiting)} may start instead")
-    if own.vouched and (own.log.votes or survey.name in ledger.voting):
+    if own.vouched and (own.log.votes or survey.name in ledger.counted):
         return Decision(Start.RESUME, "this machine has not restarted, and its log is as it was left")
     if rivals := [each for each in able if each is not ledger and len(each.voting) >= len(ledger.voting)]:
         names = ", ".join(sorted(rivals[0].voting))
         return Decision(Start.WAIT, f"{names} hold another ledger; move the data folders of the older one away")
-    if survey.name not in ledger.voting:
+    if survey.name not in ledger.counted:
         return Decision(Start.WAIT, "it is no voter, and the others have no quorum yet")
     if ledger.absent and ledger.size - sum(each.vouched for each in ledger.voting.values()) > ledger.size // 2:
         if not survey.silent:
@@ -271,6 +272,8 @@ class _Ledger:
         self._position, named = logs[self.newest].log.position, logs[self.newest].log.voters
         self._named, self._leaving = named, logs[self.newest].log.leaving
         self.voting = {name: each for name, each in logs.items() if each.log.member_id in named or not named}
+        leavers = {name: each for name, each in logs.items() if each.log.member_id == self._leaving}
+        self.counted = self.voting | {name: each for name, each in leavers.items() if not each.log.is_outside}
         self.size = len(named) or survey.seats
         self.could_elect = len(self.voting) > self.size // 2
         unheard = len(survey.silent) + max(0, self.size - survey.seats)
@@ -292,12 +295,12 @@ class _Ledger:
     def starters(self) -> set[str]:
         """Every member works out the same order, so those that decide at one instant allow for each other."""
 
-        def rank(name: str) -> tuple[bool, bool, bool, tuple[int, int], str]:
-            log = self.logs[name].log
-            return not self.logs[name].stands_back, log.position == self._position, log.votes, log.position, name
+        def rank(name: str) -> tuple[bool, bool, bool, bool, tuple[int, int], str]:
+            log, is_able = self.logs[name].log, not self.logs[name].stands_back
+            return is_able, name in self.voting, log.position == self._position, log.votes, log.position, name
 
         started = {name for name, each in self.logs.items() if each.vouched}
-        for name in sorted(self.voting.keys() - started, key=rank, reverse=True):
+        for name in sorted(self.counted.keys() - started, key=rank, reverse=True):
             logs = [self.logs[each].log for each in (*started, name)]
             short = [log for log in logs if log.position < self._position]
             late = [log for log in logs if log.term < self._term]
@@ -318,7 +321,12 @@ class _Ledger:
         if newcomer not in behind:
             return False
         ids = {log.member_id for log in behind}
-        candidates = [log for log in behind if newcomer.member_id in log.voters and log.position >= newcomer.position]
-        counts = [(len(ids & log.voters) + self.removed_unheard(log), len(log.voters)) for log in candidates]
-        counts.append((len(ids & {each.log.member_id for each in self.voting.values()}), self.size))
+        counts = [
+            (len(ids & voters) + self.removed_unheard(log), len(voters))
+            for log in behind
+            for voters in (log.voters, log.counted)
+            if newcomer.member_id in voters and log.position >= newcomer.position
+        ]
+        if self.absent or not (self._leaving and all(log.voters for log in behind)):  # whose voters are not known
+            counts.append((len(ids & {each.log.member_id for each in self.voting.values()}), self.size))
         return any(here + self.absent > voters // 2 for here, voters in counts)

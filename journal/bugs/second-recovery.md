@@ -1,0 +1,19 @@
+# A second recovery from a snapshot was refused, or left a rival for good
+
+**Found by:** A model-run test of the members' supervisor, before its release.
+
+**How it showed:** A ledger that had once been recovered was recovered from a snapshot while c was off. When c returned it never
+rejoined, and after a power cut it kept the other two from starting. If the first recovery had been from a snapshot too, and c
+booted early, `--recover` said that the restored folder held no ledger.
+
+**Cause:** Both ledgers had marks and neither named the other, so neither counted as the later. And every snapshot that is restored on
+one host gets the same id, which the first recovery had marked as replaced.
+
+**Fix:** Such a ledger gives way [once most of its own voters have left it](../ledger-branches.md). `--recover` looks at the member's
+log itself, whatever the others' marks say of it.
+
+**Test:** `test_a_second_recovery_from_a_snapshot_takes_in_a_member_that_kept_the_first` in `tests/ledger/test_branches.py`, and three
+tests of the rule in `tests/deploy/test_member_branches.py`.
+
+**Cost:** If most members' disks are put back past a second recovery from a snapshot, the last member joins them, and keeps its log in
+`set-aside/`. The nodes refuse that ledger.
