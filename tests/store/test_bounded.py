@@ -15,6 +15,7 @@ from safetensors.numpy import save_file
 
 from exactmerge import Admin, Factors, Site
 from exactmerge.deploy.local import down
+from exactmerge.flow.memory import MemoryPlan
 from exactmerge.limits import MIB
 from tests.client.federation import Federation
 
@@ -32,6 +33,12 @@ def module(number):
 
 def draw(*shape):
     return np.random.default_rng(shape).normal(0, 0.001, shape).astype(np.float32)
+
+
+def push_form(url, token, folder, version):
+    form = ["-F", "config=@config", "-F", "weights=@weights", "-H", f"Authorization: Bearer {token}"]
+    command = ["curl", "-fsS", "--retry", "5", *form, f"{url}/v1/models/m/adapters?examples=1&version={version}&rank=0"]
+    return json.loads(subprocess.run(command, cwd=folder, capture_output=True, check=True).stdout)["round"]
 
 
 @pytest.fixture
@@ -60,21 +67,35 @@ def test_many_forms_at_once_stay_within_the_memory(small_node, tmp_path):
     save_file(factors, tmp_path / "weights")  # 52 MB
     (tmp_path / "config").write_text(json.dumps({"peft_type": "LORA", "r": 256, "lora_alpha": 16}))
 
-    def push(token):
-        form = ["-F", "config=@config", "-F", "weights=@weights", "-H", f"Authorization: Bearer {token}"]
-        command = [
-            "curl",
-            "-fsS",
-            "--retry",
-            "5",
-            *form,
-            f"{node.url}/v1/models/m/adapters?examples=1&version=0&rank=0",
-        ]
-        return json.loads(subprocess.run(command, cwd=tmp_path, capture_output=True, check=True).stdout)["round"]
-
     with ThreadPoolExecutor(len(tokens)) as pool:
-        assert set(pool.map(push, tokens)) == {1}
+        assert set(pool.map(lambda token: push_form(node.url, token, tmp_path, 0), tokens)) == {1}
     assert peak_bytes(node) < SMALL["memory_bytes"]
+
+
+def test_many_small_forms_that_are_compared_with_a_large_base_stay_within_the_memory(start_cluster, tmp_path):
+    width, cluster = 1536, start_cluster(nodes=1, settings=SMALL | {"threads": 8})
+    (tmp_path / "base").mkdir()
+    save_file({f"{module(0)}.weight": 20 * draw(width, width)}, tmp_path / "base/model.safetensors")
+    (tmp_path / "config").write_text(json.dumps({"peft_type": "LORA", "r": 4, "lora_alpha": 4}))
+
+    def push_all(tokens, version):
+        random, shapes = np.random.default_rng(version), {"A": (4, width), "B": (width, 4)}
+        factors = {
+            f"base_model.model.{module(0)}.lora_{side}.weight": random.normal(0, 0.01, shape).astype(np.float32)
+            for side, shape in shapes.items()
+        }
+        save_file(factors, tmp_path / "weights")
+        with ThreadPoolExecutor(len(tokens)) as pool:
+            return set(pool.map(lambda token: push_form(cluster.url, token, tmp_path, version), tokens))
+
+    with Admin(cluster.url, cluster.admin_token) as admin:
+        admin.create_model("m", base=tmp_path / "base", max_rank=4, min_sites=1)
+        tokens = list(admin.add_sites("m", [f"s{number}" for number in range(32)]).values())
+        assert push_all(tokens[:1], 0) == {1}
+        admin.close_round("m", wait=True)  # From now on a start has a grid to decode.
+    assert push_all(tokens, 1) == {2}
+    plan = MemoryPlan(SMALL["memory_bytes"])
+    assert peak_bytes(cluster.nodes[0]) < plan.total - plan.sums - plan.finishing  # A merge must fit beside them.
 
 
 def test_a_small_upload_does_not_bring_in_all_the_heads_of_a_large_model(small_node, tmp_path):

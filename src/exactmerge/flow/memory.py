@@ -117,6 +117,20 @@ def start_bytes(layout: Layout, matrix: int) -> int:
     return spec.size + 21 * spec.rows * spec.columns if layout.start_dtype(matrix) == "F32" else 3 * spec.size
 
 
+def form_bytes(layout: Layout, size: int) -> int:
+    """For making an upload of a form, however small.
+
+    Its file is mapped, and some factors are copied from it. It is compared with the base one matrix at a time, as a
+    start and in float32. Only the tensors that are trained whole are all held, with their originals and updates.
+    """
+
+    def comparing_bytes(matrix: int, spec: Matrix) -> int:
+        return start_bytes(layout, matrix) + 4 * spec.rows * spec.columns
+
+    held = sum(spec.size + 8 * spec.rows * spec.columns for spec in layout.matrices if spec.whole)
+    return 2 * size + held + max(comparing_bytes(*each) for each in enumerate(layout.matrices))
+
+
 def finishing_bytes(layout: Layout, matrix: int) -> int:
     """Beside the sum, whatever the starts' dtype and the updates. journal/memory-plan.md has the measurements.
 

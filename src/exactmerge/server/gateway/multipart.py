@@ -19,6 +19,7 @@ from exactmerge.checkpoints.adapter import read_adapter, stamp_of
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.errors import ExactMergeError, Refused, quote
+from exactmerge.flow.memory import form_bytes
 from exactmerge.formats import upload
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
@@ -176,8 +177,7 @@ async def push_adapter(call: Call) -> Receipt:
         spooled(call, size) as spool,
     ):
         start = _start(call, asked, layout, await spool.read(lambda: stamp_of(spool.folder, layout)))
-        # The file is mapped, and some factors are copied from it. The queue is no longer than the slots allow.
-        async with services.forms.claim(2 * size, None):
+        async with services.forms.claim(form_bytes(layout, size), None):  # The slots bound this queue.
             try:
                 adapter, header = await spool.read(lambda: convert(start, asked.assume_start))
             except Refused:
