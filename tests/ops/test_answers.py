@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import os
+import re
 import signal
 import socket
 import time
@@ -148,6 +149,20 @@ def test_a_slow_archive_keeps_no_upload_waiting(start_cluster, tmp_path):
         path = f"/v1/staged/{'ab' * 16}?offset=0"
         assert request(federation.cluster.url, "PUT", path, federation.tokens["a"], b"a piece").status == 204
         assert len(answer.read()) > 40 * MIB
+
+
+def test_the_room_that_is_kept_for_a_version_holds_its_heads_too(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, settings={"disk_bytes": 8 * MIB})
+    federation = Federation(cluster, tmp_path, width=16)
+    federation.advance(4)
+    federation.advance(2, step=1e-7)  # Tiny updates leave a residual that packs poorly.
+    usage = federation.admin.status().nodes[0].usage
+    metrics = request(cluster.url, "GET", "/metrics", cluster.admin_token).body.decode()
+    for_uploads = float(re.search(r"^exactmerge_disk_free_bytes (\S+)", metrics, re.MULTILINE)[1])
+    upload = federation.site("other").latest().receipt.upload
+    files = Path(cluster.nodes[0].dir).glob("data/blobs/*.6.*")
+    version = sum(file.stat().st_size for file in files if upload not in file.name)
+    assert 0 < version <= usage.disk_free_bytes - for_uploads
 
 
 def test_staged_pieces_count_as_used_and_leave_the_next_versions_room(start_cluster, tmp_path):

@@ -10,7 +10,7 @@ from exactmerge.formats.api import Action, Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipts
-from exactmerge.rounds import obstacles, placement, rules, tokens
+from exactmerge.rounds import obstacles, placement, room, rules, tokens
 from exactmerge.rounds.facts import MOST_TAGS, Cluster, Enrolment, Placed, Recorded, Round, blob_prefix, tag
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
@@ -77,8 +77,7 @@ def create_model(
         return None
     check_not_deleted(view, name, model_id)
     guards, copies = rules.register(view, placed, "version")
-    version_bytes = sum(matrix.size * 3 // 2 + 8 * matrix.rows * matrix.columns for matrix in layout.matrices)
-    first = Round(model_id, placed.blob.hash, version_bytes, 0, False, now, now)
+    first = Round(model_id, placed.blob.hash, room.version_bytes(layout), 0, False, now, now)
     writes: list[Write] = [Put(f"model/{name}", encode(first)), Put(f"policy/{name}", encode(policy)), copies]
     if unfinished := view.models.get(name):
         writes += leftovers(unfinished)

@@ -5,12 +5,15 @@ from enum import Enum, auto
 from itertools import chain
 from typing import NamedTuple
 
+from exactmerge.flow.memory import head_bytes
+from exactmerge.formats.layout import Layout
 from exactmerge.rounds import placement
 from exactmerge.rounds.facts import BlobId, BlobKind, Copies
 from exactmerge.rounds.view import Model, View
 
 UNEVENNESS = 1.5  # of a node's share of a version, over the mean
 LEAST_UPLOADS_SHARE = 0.25  # of a version's size is expected of a round's uploads, since the last may not be kept
+RECORD_BYTES = 1024  # of each result, for its header and its entry in the manifest
 
 
 class Need(Enum):
@@ -29,6 +32,14 @@ class Request(NamedTuple):
 
     size: int
     reserve: Reserve
+
+
+def version_bytes(layout: Layout) -> int:
+    """About the most that one takes: each matrix's residual, and its grid and its head with their patches."""
+    return sum(
+        8 * spec.rows * spec.columns + spec.size * 3 // 2 + 2 * head_bytes(layout, matrix) + RECORD_BYTES
+        for matrix, spec in enumerate(layout.matrices)
+    )
 
 
 def need_of(view: View, blob: BlobId, kind: BlobKind) -> Need:
