@@ -10,6 +10,7 @@
 Timing the real reads was weighed and dropped: one part can be a gigabyte, so no one limit tells a slow read from a hung one. A single file that hangs is therefore not noticed.
 
 **Test:** `test_a_node_whose_disk_hangs_steps_aside_before_a_site_gives_up` in `tests/simulation/test_disks.py`, and
-`test_the_trial_of_a_disk_reads_from_it_and_does_not_fail_of_a_read_error` in `tests/store/test_folder.py`.
+`test_the_trial_of_a_disk_reads_from_it_and_does_not_fail_of_a_read_error` in `tests/store/test_folder.py`. A drain beside such a disk now ends, or says that it
+needs another node: `test_a_drain_ends_beside_a_disk_that_hangs_on_reads` in `tests/simulation/test_held_up.py`, and the test after it.
 
 **Cost:** One read of a block every 2 s.

@@ -12,4 +12,5 @@ aside, so this holds up every drain.
 
 **Test:** `test_a_node_is_not_drained_by_failing_to_read_the_last_copy` in `tests/rounds/test_placement.py`.
 
-**Cost:** After a real loss, a drain does not end until the lost blob has expired. A stopped node can still be forgotten.
+**Cost:** After a real loss, a drain does not end until the lost blob has expired, or
+[is dropped](dropped-upload-holds-up-drains.md). A stopped node can still be forgotten.

@@ -131,3 +131,18 @@ def test_a_node_is_not_drained_by_failing_to_read_the_last_copy():
         assert toy.commit(retention.set_holding(view, [blob], node, view.incarnation(node), holds=False))
     assert status.node_state(toy.view(), "d") == "draining"
     assert "keep that disk" in status.node_problem(toy.view(), "d")
+
+
+def test_no_drain_waits_for_a_lost_upload_once_it_is_dropped():
+    toy = Toy("abcde")
+    assert toy.commit(toy.accepting("x", "lost", nodes="de"))
+    assert toy.commit(toy.accepting("y", "kept"))
+    assert toy.commit(toy.closing())
+    for node in "de":
+        view, blob = toy.view(), toy.model().blob("lost")
+        assert toy.commit(retention.set_holding(view, [blob], node, view.incarnation(node), holds=False))
+    assert toy.commit(admin.set_drain(toy.view(), "d", True, 0))
+    assert status.node_state(toy.view(), "d") == "draining"
+    assert toy.commit(admin.drop(toy.view(), "m", 1, ["x"], 0))
+    toy.finish()
+    assert (status.node_state(toy.view(), "d"), status.node_problem(toy.view(), "d")) == ("drained", None)

@@ -63,6 +63,24 @@ def test_a_drain_that_needs_the_node_which_it_cannot_reach_names_it():
     assert (state, once_mended) == ("draining", [{3}, False]) and "cannot reach 'node3'" in problem
 
 
+def drain_beside_a_disk_that_hangs_on_reads(cluster, count):
+    *staying, leaving, sick = cluster.add_nodes(count)
+    create(cluster, layers=2)
+    held, sick.disk.hangs_reads = set(files(leaving)), True
+    state = drain(cluster, leaving, staying[0])
+    problem = state_of(Admin(staying[0].url, cluster.token), leaving).problem
+    return state, fewest_copies(cluster, staying, held), problem
+
+
+def test_a_drain_ends_beside_a_disk_that_hangs_on_reads():
+    assert simulate(drain_beside_a_disk_that_hangs_on_reads, 5) == ("drained", 3, None)
+
+
+def test_a_drain_that_needs_a_disk_which_hangs_on_reads_says_what_it_waits_for():
+    state, _, problem = simulate(drain_beside_a_disk_that_hangs_on_reads, 4)
+    assert state == "draining" and "until 3 other nodes are up" in problem
+
+
 def two_nodes_die_on_tight_disks(cluster):
     nodes = cluster.add_nodes(6)
     _, (site,) = create(cluster, width=64, keep_versions=25, keep_uploads=1)

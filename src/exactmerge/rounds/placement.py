@@ -299,8 +299,14 @@ def is_spare(view: View, copies: Copies, node: str) -> bool:
     return len(staying) >= view.quorum and len(_zones(view, staying)) >= zones
 
 
-def has_no_holder(view: View, copies: Copies) -> bool:
-    return view.members.keys().isdisjoint(copies.holders)
+def misses_a_blob(view: View) -> bool:
+    """Whether some blob has no holder. An upload that the admin has given up is not missed."""
+    unheld = {blob for blob, copies in view.blobs.items() if view.members.keys().isdisjoint(copies.holders)}
+    for model in view.models.values() if unheld else ():
+        unheld -= {
+            model.blob(item.upload, item.round) for site, item in model.entries.items() if model.is_set_aside(site)
+        }
+    return bool(unheld)
 
 
 def is_drained(view: View, node: str) -> bool:
@@ -308,5 +314,5 @@ def is_drained(view: View, node: str) -> bool:
 
     A copy that could not be read is not listed, and may yet be read. So a blob with no holder may still lie on it.
     """
-    may_hold = (node in copies.holders or has_no_holder(view, copies) for copies in view.blobs.values())
-    return node in view.draining and not any(may_hold)
+    holds = (node in copies.holders for copies in view.blobs.values())
+    return node in view.draining and not any(holds) and not misses_a_blob(view)

@@ -208,7 +208,7 @@ def node_problem(view: View, node: str) -> str | None:
     if node not in view.live:
         return None
     if node in view.draining:
-        if any(placement.has_no_holder(view, copies) for copies in view.blobs.values()):
+        if placement.misses_a_blob(view):
             return "its drain waits, since some blobs have no readable copy and its disk may have one; keep that disk"
         held = {frozenset(copies.holders): copies for copies in view.blobs.values() if node in copies.holders}
         unreached = placement.unreached_by(view, node)
