@@ -133,7 +133,11 @@ def test_a_node_is_not_drained_by_failing_to_read_the_last_copy():
     assert "keep that disk" in status.node_problem(toy.view(), "d")
 
 
-def test_no_drain_waits_for_a_lost_upload_once_it_is_dropped():
+ONLY_THE_LATEST = pytest.mark.xfail(strict=True, reason="the ledger marks only a site's latest upload as set aside")
+
+
+@pytest.mark.parametrize("uploads_again", [False, pytest.param(True, marks=ONLY_THE_LATEST)])
+def test_no_drain_waits_for_a_lost_upload_once_it_is_dropped(uploads_again):
     toy = Toy("abcde")
     assert toy.commit(toy.accepting("x", "lost", nodes="de"))
     assert toy.commit(toy.accepting("y", "kept"))
@@ -145,4 +149,6 @@ def test_no_drain_waits_for_a_lost_upload_once_it_is_dropped():
     assert status.node_state(toy.view(), "d") == "draining"
     assert toy.commit(admin.drop(toy.view(), "m", 1, ["x"], 0))
     toy.finish()
+    if uploads_again:
+        assert toy.commit(toy.accepting("x", "next"))
     assert (status.node_state(toy.view(), "d"), status.node_problem(toy.view(), "d")) == ("drained", None)
