@@ -32,6 +32,7 @@ class Evidence:
         self.starts = self.done("pull") + self.done("archive")
         self.exports = {0: {key: weights for key, (weights, _) in oracle.first(self.base).items()}}
         self.exports |= {e["version"]: e["tensors"] for e in self.done("export")}
+        self.decoded = {e["version"]: e["tensors"] for e in self.done("sent")}
         self.first_push = {}
         for push in sorted(self.pushes, key=lambda e: e["began"]):
             self.first_push.setdefault(push["examples"], push["began"])
@@ -45,10 +46,13 @@ class Evidence:
         receipts = self.counted.get(number)
         if not receipts or not all(r["examples"] in self.uploads for r in receipts):
             return None
-        if not any(r["rounding_error"] for r in receipts):
-            return oracle.advance(self.exact[-1], self.sent(receipts))
-        # Only the sites' clients know what they sent. `rounding` judges this step, and later rounds go on from it.
-        return (step := self.step(number)) and oracle.moved_by(self.exact[-1], step)
+        steps = {key: oracle.mean_update(self.sent(receipts), key) for key in self.exact[-1]}
+        total = sum(r["examples"] for r in receipts)
+        # Only the decoder knows how a site rounded. `rounding.as_sent` holds what it says against the site's own file.
+        for examples in (r["examples"] for r in receipts if r["rounding_error"]):
+            for key, factors in self.decoded.get(number, {}).get(examples, {}).items():
+                steps[key] = steps[key] + examples / total * oracle.miss(self.uploads[examples], key, factors)
+        return oracle.moved_by(self.exact[-1], steps)
 
     def step(self, number):
         """What the exports show that a round changed."""

@@ -59,6 +59,10 @@ def understate_a_sites_error(events):
     rounded_version(events, alone=True)[1]["rounding_error"] *= 0.99
 
 
+def admit_half_the_error(events):
+    rounded_version(events, alone=True)[1]["rounding_error"] /= 2
+
+
 def hide_a_merge_error_under_the_rounding(events):
     noise = np.random.default_rng(0).normal
     shift(events, rounded_version(events, alone=True)[0], KEY, lambda step: noise(0, 2e-6 * step.std(), step.shape))
@@ -222,6 +226,28 @@ def send_something_else(events):
     factors[KEY] = b * (1 + 1e-4), a
 
 
+def decode_a_component_that_nobody_sent(events):
+    """The merge agrees with the decoder, and the component is far too small to change the stated error."""
+    version, receipt = rounded_version(events, alone=True)
+    factors, rng = find(events, "sent", version=version)["tensors"][receipt["examples"]], np.random.default_rng(0)
+    b, a = factors[KEY]
+    column, row = rng.normal(size=(len(b), 1)), rng.normal(size=(1, a.shape[1]))
+    miss = oracle.miss(find(events, "trained", examples=receipt["examples"]), KEY, (b, a))
+    column *= 1e-3 * oracle.norm([miss]) / oracle.norm([column @ row])
+    factors[KEY] = np.hstack([b, column]), np.vstack([a, row])
+    share = receipt["examples"] / sum(r["examples"] for r in counted(events, version))
+    for export in (e for e in Evidence(events).done("export") if e["version"] >= version):
+        export["tensors"] = {**export["tensors"], KEY: export["tensors"][KEY] + share * column @ row}
+
+
+def drift_from_a_rounded_round_on(events):
+    """No later step shows it, so an oracle that went on from the exports would follow."""
+    seen, version = Evidence(events), rounded_version(events)[0]
+    drift = 1e-4 * seen.exact[version][KEY][1] / np.sqrt(seen.exports[0][KEY].size)
+    for export in (e for e in seen.done("export") if e["version"] >= version):
+        export["tensors"] = {**export["tensors"], KEY: export["tensors"][KEY] + drift}
+
+
 def serve_a_prefetched_file(events):
     approval = find(events, "approve")
     add(events, "early", find(events, "close", held=approval["manifest"])["ended"], version=approval["round"], file="")
@@ -247,12 +273,23 @@ def lower_the_minimum_for_a_leaver(events):
 
 
 CORRUPTIONS = {
-    rounding.as_sent: [send_something_else, understate_a_sites_error, hide_a_merge_error_under_the_rounding],
+    rounding.as_sent: [
+        send_something_else,
+        understate_a_sites_error,
+        hide_a_merge_error_under_the_rounding,
+        decode_a_component_that_nobody_sent,
+    ],
+    judge.exact: [drift_from_a_rounded_round_on],
     judge.not_early: [serve_a_prefetched_file],
     judge.quorum: [approve_without_a_quorum],
     decisions.as_shown: [ignore_a_condition, close_with_more_than_was_shown],
     decisions.leaver: [lower_the_minimum_for_a_leaver],
-    rounding.steps: [round_beyond_the_tolerance, round_an_extra, round_though_the_site_declined],
+    rounding.steps: [
+        round_beyond_the_tolerance,
+        round_an_extra,
+        round_though_the_site_declined,
+        admit_half_the_error,
+    ],
     rounding.sole_rounder: [understate_a_sites_error, hide_a_merge_error_under_the_rounding],
     rounding.stated: [understate_a_versions_error],
     rounding.unbiased: [round_towards_zero],

@@ -34,6 +34,12 @@ def mean_update(uploads, key):
     return sum(u["examples"] * update(u, key) for u in uploads) / sum(u["examples"] for u in uploads)
 
 
+def miss(upload, key, factors):
+    """By how much these factors, with the scale in B, differ from the site's own."""
+    b, a = factors
+    return b @ a - product(upload["adapter"], key)
+
+
 def norm(tensors):
     """Of several tensors together."""
     return float(np.linalg.norm([np.linalg.norm(tensor) for tensor in tensors]))

@@ -7,17 +7,31 @@ from tests.independent.oracle import TOLERANCE, norm
 from tests.independent.tensors import EXTRAS
 
 CHANCE = 0.1  # Sites' errors are independent, so their sum's norm is the stated one only to about this share.
+STATED = 1e-3  # A site measures its own error to this share.
 
 
 def step_faults(uploads, receipts, step, tolerance):
-    """A step may differ from the exact mean only by what the rounding sites were allowed, and an extra not at all."""
+    """A step may differ from the exact mean only by what the rounding sites were allowed, and an extra not at all.
+
+    Nor may it differ by more than their receipts admit. Neither bound needs the decoder.
+    """
     faults, total = [], sum(upload["examples"] for upload in uploads)
-    rounded = [upload for upload, receipt in zip(uploads, receipts, strict=True) if receipt["rounding_error"]]
+    rounded = [
+        (upload, receipt, {key: upload["examples"] / total * norm([oracle.update(upload, key)]) for key in step})
+        for upload, receipt in zip(uploads, receipts, strict=True)
+        if receipt["rounding_error"]
+    ]
+    errors, means = [], []
     for key, moved in step.items():
         mean = oracle.mean_update(uploads, key)
-        allowed = sum(u["examples"] / total * tolerance(u) * norm([oracle.update(u, key)]) for u in rounded)
-        if not norm([moved - mean]) <= allowed * (key not in EXTRAS) + TOLERANCE * norm([mean]):
-            faults.append(f"{key} is off by {norm([moved - mean]):.3g}, on a mean of {norm([mean]):.3g}")
+        errors.append(norm([moved - mean]))
+        means.append(norm([mean]))
+        allowed = sum(tolerance(upload) * parts[key] for upload, _, parts in rounded)
+        if not errors[-1] <= allowed * (key not in EXTRAS) + TOLERANCE * means[-1]:
+            faults.append(f"{key} is off by {errors[-1]:.3g}, on a mean of {means[-1]:.3g}")
+    admitted = sum(receipt["rounding_error"] * norm(parts.values()) for _, receipt, parts in rounded)
+    if not norm(errors) <= (1 + STATED) * admitted + TOLERANCE * norm(means):
+        faults.append(f"it is off by {norm(errors):.3g} in all, and the receipts admit {admitted:.3g}")
     return faults
 
 
@@ -37,8 +51,7 @@ def tolerance_of(seen):
 def _rounded_rounds(seen):
     """Each with its receipts, its exact mean, and its step's error."""
     for version, receipts in seen.merges().items():
-        if any(r["rounding_error"] for r in receipts):
-            step = seen.step(version)
+        if any(r["rounding_error"] for r in receipts) and (step := seen.step(version)):
             mean = {key: oracle.mean_update(seen.sent(receipts), key) for key in step}
             yield version, receipts, mean, {key: step[key] - mean[key] for key in step}
 
@@ -65,7 +78,7 @@ def sole_rounder(seen):
         cases += 1
         upload, share = seen.uploads[receipt["examples"]], receipt["examples"] / sum(r["examples"] for r in receipts)
         true = norm(error.values()) / share / norm(oracle.update(upload, key) for key in mean)
-        if not abs(true / receipt["rounding_error"] - 1) <= 1e-3:
+        if not abs(true / receipt["rounding_error"] - 1) <= STATED:
             faults.append(f"round {version}: the receipt says {receipt['rounding_error']}, and the error is {true}")
         for module, (_, a) in upload["adapter"]["factors"].items():
             # What the site sent has its rank, so whatever lies beyond that rank is the merge's own error.
@@ -78,7 +91,7 @@ def sole_rounder(seen):
 
 
 def as_sent(seen):
-    """4 Each rounded upload is within its tolerance and states its true error, and their mean is merged exactly"""
+    """4 Each rounded upload has its site's rank, tolerance and stated error, and their mean is merged exactly"""
     faults, tolerance, rounds = [], tolerance_of(seen), {e["version"]: e for e in seen.done("sent")}
     for version, receipts, mean, error in _rounded_rounds(seen):
         if version not in rounds:
@@ -88,12 +101,16 @@ def as_sent(seen):
         for receipt in (r for r in receipts if r["rounding_error"]):
             upload, misses = seen.uploads[receipt["examples"]], []
             for key, (b, a) in rounds[version]["tensors"][receipt["examples"]].items():
-                misses.append(b @ a - oracle.product(upload["adapter"], key))
+                misses.append(oracle.miss(upload, key, (b, a)))
+                # With more components, a decoder could explain any small error of the merge as a rounding.
+                own = upload["adapter"]["factors"].get(key.removesuffix(".weight"), ())
+                if [b.shape, a.shape] != [factor.shape for factor in own]:
+                    faults.append(f"round {version}: {key} of {upload['site']} is decoded to another rank")
                 explained[key] += receipt["examples"] / total * misses[-1]
                 if not norm(misses[-1:]) <= (tolerance(upload) + TOLERANCE) * norm([oracle.update(upload, key)]):
                     faults.append(f"round {version}: {key} of {upload['site']} is rounded beyond its tolerance")
             true = norm(misses) / norm(oracle.update(upload, key) for key in mean)
-            if not abs(true / receipt["rounding_error"] - 1) <= 1e-3:
+            if not abs(true / receipt["rounding_error"] - 1) <= STATED:
                 faults.append(f"round {version}: a receipt says {receipt['rounding_error']}, and the error is {true}")
         for key in mean:
             if not norm([error[key] - explained[key]]) <= TOLERANCE * norm([mean[key] + explained[key]]):
