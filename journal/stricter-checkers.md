@@ -34,9 +34,35 @@ lasting fault of one node; an approval at the last node; and five second faults 
 
 No fault of the product, in 1,300 seeds of the simulator, the suite's schedules on real processes, and 20 second faults during a rejoin.
 
+## What the simulator demands instead
+
+Real processes cannot be made to reach a step, or to let an admin through, within a limit that holds on a busy machine. Virtual time can.
+
+| They excused | Now |
+|---|---|
+| The merger that is killed part-way had no heirs | On real processes its heirs cover it, and store nothing until the crash. In the simulator they race it, at four steps and with three fates. Only the merger's sums are held up: the heirs find that out by the product's own rule. |
+| A kind of admin's change was made up under an easy fault | Each is begun and done while four faults are in force, and others come and go. |
+| A fault that another forestalls acted only when alone | Each is repeated beside those four until it acts. A seed no longer counts a trap that never sprang, or the kill of a dead node. |
+
+A tally over the suite's 60 seeds was dropped. Any change to the nodes changes what each seed does, so a rare kind would come and go.
+
+## Rounded uploads
+
+| They excused | Now |
+|---|---|
+| After a rounded round the oracle went on from the export | It goes on from the sites' files and the decoded factors, so promise 4 is judged over the whole history. |
+| The decoder could add components, and so explain a small error of the merge | The factors must have the shapes of the site's own. |
+| Without the decoder, a step could be off by the whole tolerance | It may be off only by what the receipts admit. That holds for a restored round too. |
+
+A second decoder was not written. The decoded factors are only a witness: whatever they are, they must be an update of the site's rank, within
+its tolerance of the site's own file, with the stated error to a thousandth.
+
+A sweep with these rules found [a start with other bytes](bugs/marked-start-has-other-bytes.md).
+
 ## Still excused
 
-- Admins' changes that no episode let through are made up under an easy fault, and a fault that another forestalls need only act when alone.
-- The merger that is killed after 100 of 224 matrices runs without heirs.
-- With rounded uploads the independent oracle goes on from the export, and growth is judged only by the run of 500 rounds.
+- The combined faults under which changes must be done all leave a quorum, most of the time. On real processes the make-up phase stays.
+- A decoder and a merger that agree on other factors of the same rank, within the tolerance and with the same error, pass.
+- The planted early publish is shown on real nodes only with its moment held open. The simulator must catch the natural race.
+- Growth is judged only by the run of 500 rounds.
 - On real processes, a disk hangs or fails in the node's own calls, not in its worker processes or in the kernel. No schedule fills or hangs a member's disk.

@@ -1,7 +1,8 @@
-"""Changes that the launcher can make to a node as it starts. All but the last are bugs for the checker to catch."""
+"""Changes that the launcher can make to a node as it starts. All but the last two are bugs for the checker to catch."""
 
 import asyncio
 import time
+from contextlib import aclosing
 
 from msgspec.structs import replace
 
@@ -185,3 +186,17 @@ def one_merger() -> None:
     placement.matrices_of = matrices_of
     placement.stands_in, placement.wards_of = lambda *_: False, lambda *_: {}
     job.finishing_bytes = lambda *_: 1 << 62
+
+
+def first_node_lags() -> None:
+    """It adds no upload until the close. Its heirs must find that out by themselves, and cover its matrices."""
+    follow = job.follow
+
+    async def late(store, name, *args):
+        while store.node == min(store.mirror.view.members) and store.mirror.view.model(name).round.open:
+            await asyncio.sleep(0.05)
+        async with aclosing(follow(store, name, *args)) as groups:
+            async for group in groups:
+                yield group
+
+    job.follow = late

@@ -57,3 +57,26 @@ def test_a_merger_killed_after_100_of_224_matrices_is_replaced(tmp_path, script)
         run.publish(1)
         assert not merger.running
         assert run.violations() == []
+
+
+def test_a_merger_killed_part_way_while_heirs_cover_its_matrices_is_replaced(tmp_path, script):
+    """The heirs go on answering and summing, but store no result before the crash. The simulator lets them race."""
+    with Cluster(tmp_path, patch="first_node_lags") as cluster:
+        merger, *heirs = cluster.nodes
+        run = script(cluster, layers=14, width=24)
+        for node in heirs:
+            node.order("trap", "before_result 1 stall")
+        merger.order("trap", "after_record 5 kill")
+        run.upload()
+        assert wait_until(lambda: cluster.logged("also summing matrices"), DEADLINE_S)
+        run.admin.close_round(run.model, 1)
+        assert wait_until(lambda: merger.sprung, DEADLINE_S)
+        results, versions = (len(cluster.ledger_sizes(table)) for table in ("result/", "version/"))
+        assert 5 <= results < 56
+        assert versions == 1
+        for node in heirs:
+            node.order("trap", None)
+        run.publish(1)
+        run.round(2)
+        assert not merger.running
+        assert run.violations() == []

@@ -10,6 +10,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass
 from functools import partial
 
 from tests.faults.cluster import is_whole_pack
@@ -20,10 +21,25 @@ from tests.simulation.cluster import DATA, Cluster, Server
 from tests.simulation.network import Socket
 from tests.simulation.world import Machine
 
-Fault = Iterator[str | None]  # yields what it did, or None if it found nothing to act on
+Fault = Iterator["str | Armed | None"]  # yields what it did or may yet do, or None if it found nothing to act on
 BLOBS = DATA / "blobs"
 OTHER_STEPS = [f"{side}_{step}" for step in ("exclude", "approve", "refuse") for side in ("before", "after")]
 LIFT_S = 8.0  # Other faults may keep the admin out until they are healed too.
+
+
+@dataclass
+class Armed:
+    """A fault that acts only once a node reaches a step, or a connection carries something."""
+
+    text: str
+    has_sprung: bool = False
+
+    def __str__(self) -> str:
+        return self.text
+
+
+def has_acted(detail: str | Armed | None) -> bool:
+    return detail.has_sprung if isinstance(detail, Armed) else detail is not None
 
 
 def names(things: list) -> str:
@@ -98,9 +114,14 @@ class Nemesis:
         self.network.cuts.subtract(pairs)
 
     def _break(self, chance: float, matches: Callable[[Socket], bool]) -> Fault:
-        rng = random.Random(self.rng.random())
-        self.network.breakers.append(breaks := lambda socket: matches(socket) and rng.random() < chance)
-        yield ""
+        rng, detail = random.Random(self.rng.random()), Armed("")
+
+        def breaks(socket: Socket) -> bool:
+            detail.has_sprung |= (is_broken := matches(socket) and rng.random() < chance)
+            return is_broken
+
+        self.network.breakers.append(breaks)
+        yield detail
         self.network.breakers.remove(breaks)
 
     def _trap(self, steps: list[str], spring: Callable[[Server], None], nodes: list[Server] | None = None) -> Fault:
@@ -111,9 +132,16 @@ class Nemesis:
             for node in armed:
                 node.traps.pop(step, None)
 
+        def reach(node: Server) -> None:
+            detail.has_sprung = True
+            if nodes:
+                disarm()
+            spring(node)
+
+        detail = Armed(f"{step} on {names(armed)}")
         for node in armed:
-            node.traps[step] = lambda node=node: (nodes and disarm(), spring(node))
-        yield f"{step} on {names(armed)}"
+            node.traps[step] = partial(reach, node)
+        yield detail
         disarm()
         for node in armed:
             node.resume()
@@ -121,8 +149,9 @@ class Nemesis:
     # Processes and machines.
 
     def _stop(self, nodes: list[Server], loses_power: bool) -> Fault:
+        was_running = any(node.running for node in nodes)
         with self.down(nodes, loses_power):
-            yield names(nodes)
+            yield names(nodes) if was_running else None
 
     def kill_node(self) -> Fault:
         return self._stop([self.rng.choice(self.nodes)], loses_power=False)
@@ -190,7 +219,7 @@ class Nemesis:
 
     def _pause(self, node: Server, whole_machine: bool) -> Fault:
         node.pause(whole_machine)
-        yield node.name
+        yield node.name if node.running else None
         node.resume()
 
     def pause_node(self) -> Fault:
@@ -202,7 +231,7 @@ class Nemesis:
         node.pause()
         process = node.process
         self.cluster.after(self.rng.uniform(0, 2), lambda: process and process.is_frozen and node.pause(True))
-        yield node.name
+        yield node.name if process else None
         node.resume()
 
     def slow_node(self) -> Fault:

@@ -18,7 +18,7 @@ from tests.faults import checker, patches
 from tests.faults.record import Violation
 from tests.faults.workload import ADMINS, DEADLINE_S, PATIENCE_S, Shape, Target, Workload
 from tests.simulation.cluster import Cluster
-from tests.simulation.nemesis import FAULTS, Nemesis
+from tests.simulation.nemesis import FAULTS, Nemesis, has_acted
 from tests.simulation.network import Connector
 from tests.simulation.world import Event, Hardware, Thread
 
@@ -126,6 +126,11 @@ def combined(
         time.sleep(rng.uniform(0, 2))
         load.closing = True
         load.finish(rounds=2)
+    return conclude(nemesis, injected)
+
+
+def conclude(nemesis: Nemesis, injected: Counter[str]) -> Outcome:
+    cluster, load = nemesis.cluster, nemesis.load
     nemesis.suspect_every_blob()
     is_repaired = wait_until(nemesis.repaired, DEADLINE_S, 1.0)
     load.read_kept_versions()  # only now, since a read has a bad copy repaired
@@ -136,12 +141,12 @@ def combined(
 
 
 def episode(nemesis: Nemesis, kinds: Sequence[str], rng: random.Random) -> list[str]:
-    active, acted = [], []
+    active, details = [], []
     for kind in kinds:
         time.sleep(rng.uniform(0, 0.8))
         active.append(fault := FAULTS[kind](nemesis))
         say(f"{kind} {(detail := fault.__enter__())}")
-        acted += [kind] * (detail is not None)
+        details.append(detail)
     if any(kind.startswith("freeze") for kind in kinds):
         time.sleep(rng.uniform(PAST_THE_LEASE_S, 20))  # for callers to give up on the node, and change their minds
     else:
@@ -151,7 +156,7 @@ def episode(nemesis: Nemesis, kinds: Sequence[str], rng: random.Random) -> list[
         time.sleep(rng.uniform(0, 0.5))
     nemesis.revive()
     say("healed")
-    return acted
+    return [kind for kind, detail in zip(kinds, details, strict=True) if has_acted(detail)]
 
 
 def judge(cluster: Cluster, load: Workload, injected: Counter[str]) -> Outcome:
