@@ -233,3 +233,12 @@ def test_a_checkpoint_that_is_resumed_under_another_alpha_in_a_new_workspace_is_
     save_file(checkpoint, (resumed := federation.train(site.pull(rank=8, alpha=32), 1e-5)) / WEIGHTS)
     with pytest.raises(Refused):
         site.push(resumed, examples=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a further scale's start is marked in its factors")
+def test_a_start_has_the_same_bytes_whatever_scale_its_workspace_pulled_before(federation):
+    federation.advance(step=1e-2)
+    site = federation.site()
+    site.pull(rank=8, alpha=16)
+    again, first = (one.pull(rank=8, alpha=32) for one in (site, federation.site(folder="other")))
+    assert (again.adapter / WEIGHTS).read_bytes() == (first.adapter / WEIGHTS).read_bytes()
