@@ -8,8 +8,9 @@ from pathlib import Path
 
 import numpy as np
 
-from tests.drivers.programs import run
+from tests.drivers.programs import run, wait_until
 from tests.independent import oracle, tensors
+from tests.independent.evidence import RECOVERY_S
 from tests.independent.hosts import EXACTMERGE, PUBLIC_NAME, build, cut_power
 from tests.independent.storm import wait_until_ready
 
@@ -153,6 +154,8 @@ def replace_under_a_new_name(operator, hosts, new, cluster):
         host.start_all()
         wait_until_ready([host.url], ca)
     operator.wait_for_copies()
+    # Its node is ready before its member votes, and until then another dead host would be a second failure.
+    operator.verdict("the new host's member gets its vote", wait_until(lambda: not new.is_rejoining(), RECOVERY_S))
     cut_power([a])
     operator.round("a host replaced under a new name carries a round while another is dead")
     a.boot()
