@@ -59,6 +59,12 @@ its tolerance of the site's own file, with the stated error to a thousandth.
 
 A sweep with these rules found [a start with other bytes](bugs/marked-start-has-other-bytes.md).
 
+## The walk and a new host's vote
+
+The walk replaced a dead host under a new name, restarted the other two, and cut the power of one. No round came. The new member had twice begun to
+join, and each restart had taken the quorum away again, so two members of three were absent. The walk had waited only for `/ready`, which
+a node gives through the other members. It now demands the vote first, which came 2 s after the last restart, and the manual's steps say to wait for it.
+
 ## Still excused
 
 - The combined faults under which changes must be done all leave a quorum, most of the time. On real processes the make-up phase stays.
