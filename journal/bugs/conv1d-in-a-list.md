@@ -17,3 +17,6 @@ them.
 `tests/checkpoints/test_unseen_training.py`.
 
 **Cost:** In such a model, the config must state `fan_in_fan_out` for those layers to be trained.
+
+**A wrong first try:** It took every call inside an assigned expression for a member of a list. `Conv1D(...).to(dtype)`, which had been right, and a layer in any
+wrapper then counted nowhere. A model-run test of the change found that. Only the plain forms now explain a use, and all others count as unnamed.

@@ -38,10 +38,27 @@ def _assigned(node: ast.AST) -> Iterator[tuple[str, ast.expr]]:
             yield from ((target.attr, value) for target in targets if isinstance(target, ast.Attribute))
         case ast.AnnAssign(target=ast.Attribute(attr=name), value=ast.expr() as value):
             yield name, value
-        case ast.keyword(arg=str(name), value=value):
-            yield name, value
+        case ast.Call(func=func, keywords=keywords) if _name(func) in ("dict", "OrderedDict"):
+            yield from ((each.arg or "", each.value) for each in keywords)
         case ast.Dict(keys=keys, values=values):
             yield from ((_name(key), value) for key, value in zip(keys, values, strict=True) if key)
+
+
+def _layers(value: ast.expr, is_listed: bool = False) -> Iterator[tuple[ast.expr, bool]]:
+    """The classes that an expression plainly builds, and whether in a list. A wrapper may name its layer anything."""
+    match value:
+        case ast.Call(func=func) if _name(func) in KINDS:
+            yield func, is_listed
+        case ast.Call(func=ast.Attribute(value=ast.Call() as layer)):  # as in `Linear(...).to(dtype)`
+            yield from _layers(layer, is_listed)
+        case ast.Call(func=func, args=parts) if _name(func) in ("Sequential", "ModuleList"):
+            yield from (found for part in parts for found in _layers(part, True))
+        case ast.List(elts=parts) | ast.Tuple(elts=parts):
+            yield from (found for part in parts for found in _layers(part, True))
+        case ast.ListComp(elt=part) | ast.GeneratorExp(elt=part) | ast.Starred(value=part):
+            yield from _layers(part, True)
+        case ast.IfExp(body=one, orelse=other):
+            yield from (*_layers(one, is_listed), *_layers(other, is_listed))
 
 
 def _read(code: str) -> Built:
@@ -57,11 +74,9 @@ def _read(code: str) -> Built:
             case ast.AnnAssign(annotation=ast.expr() as hint) | ast.arg(annotation=ast.expr() as hint):
                 explained.update(ast.walk(hint))
         for name, value in _assigned(node):
-            choices = (value.body, value.orelse) if isinstance(value, ast.IfExp) else (value,)
-            for call in ast.walk(value):
-                if isinstance(call, ast.Call) and (kind := KINDS.get(_name(call.func))) is not None:
-                    (built.alone if call in choices else built.listed)[name].add(kind)
-                    explained.add(call.func)
+            for kind, is_listed in _layers(value):
+                (built.listed if is_listed else built.alone)[name].add(KINDS[_name(kind)])
+                explained.add(kind)
     uses = (node for node in nodes if isinstance(node, ast.Name | ast.Attribute) and node not in explained)
     renamed = (node.name for node in nodes if isinstance(node, ast.alias) and node.asname)
     built.unnamed = {KINDS[name] for name in (*map(_name, uses), *renamed) if name in KINDS}
