@@ -16,3 +16,7 @@ last, and has freed no more than a third copy must leave free.
 
 **Cost:** A blob that moves has two copies, both just read, until the repair has made the third. The ledger tells only whether a node has lately
 turned a copy away. So a node that is nearly full may take fewer than were given up, and the rest wait for room.
+
+**Still open:** Copies move only for a round. A new blob may so stay on the new node and one other, until old ones expire or room is added.
+After the same trigger, 170 of 1,032 blobs had two copies at version 48, with the disks at 90%, 90%, 90% and 42%, and no file came or went in 45 s.
+Moving more would take one blob's third copy away for a while to give another its own. `test_the_rounds_beside_an_empty_node_get_their_third_copies_too` shows it.

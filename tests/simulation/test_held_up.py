@@ -167,8 +167,8 @@ def test_third_copies_make_way_for_uploads_only_while_a_node_is_out(is_node_out,
     assert simulate(push_to_full_disks, is_node_out) == (is_node_out, copies)
 
 
-def rounds_beside_an_empty_node(cluster):
-    """As after a replacement: the three have every copy. Returns the version, and the copies that moved meanwhile."""
+def rounds_beside_an_empty_node(cluster, last_counted):
+    """As after a replacement: the three have every copy. Also returns the fewest copies up to that round."""
     nodes, site, admin = four_rounds(cluster)
     limit(nodes, most_used(nodes) + cluster.ledger.view().models["notes"].round.version_bytes - 1)
     (empty,) = cluster.add_nodes(1)
@@ -178,13 +178,18 @@ def rounds_beside_an_empty_node(cluster):
     time.sleep(150)
     settled = dict(cluster.ledger.view().blobs)
     time.sleep(150)
-    old = {str(blob) for blob in settled if blob.round <= 4}
+    old = {str(blob) for blob in settled if blob.round <= last_counted}
     is_at_rest = settled == cluster.ledger.view().blobs
     return admin.latest("notes").version, fewest_copies(cluster, [*nodes, empty], old), is_at_rest
 
 
 def test_copies_move_to_an_empty_node_when_the_others_have_no_room_for_a_round():
-    assert simulate(rounds_beside_an_empty_node) == (6, 3, True)
+    assert simulate(rounds_beside_an_empty_node, 4) == (6, 3, True)
+
+
+@pytest.mark.xfail(strict=True, reason="copies move for a round, and not to make room for other third copies")
+def test_the_rounds_beside_an_empty_node_get_their_third_copies_too():
+    assert simulate(rounds_beside_an_empty_node, 6) == (6, 3, True)
 
 
 def merge_that_keeps_failing(cluster, error):
