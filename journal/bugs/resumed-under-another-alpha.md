@@ -7,17 +7,16 @@ round 1 twice.
 
 **Cause:** The scale is judged only where the config differs from the stamp.
 
-**Fix:** A workspace numbers the scales at which it pulls one version at one rank. The first is as ever. A later one spells its number in binary, by
-negating the first component of its last matrices, in both factors (`client/site/scales.py`). A Learner does the same. A push that has the scale of one pull
-and the mark of another is refused, unless it is vouched for.
+**Fix:** A workspace notes the scales at which it pulls one version at one rank (`client/site/scales.py`), and so does a Learner. A push at a later scale is refused,
+unless it is vouched for, if most matrices hold their start nearer at the ratio of the two scales than once. That is sure once the start outweighs a round's training,
+which is also when the harm is greatest.
 
-The first idea was to ask whether the product holds its start nearer once or at the ratio of the two scales, as for a config that was edited. It was
-not built: a second round can rightly double the first, and a checkpoint at half the scale that has doubled it looks right. Signs that follow from the scale alone would need no
-record, but would change the start of every site that sets an alpha, and of every program that builds its start from the head.
+The first fix [marked the start of each further scale](marked-start-has-other-bytes.md), which told the pulls apart however hard they were trained. It broke promise 6, and was undone.
 
 **Test:** `test_a_checkpoint_that_is_resumed_under_another_alpha_is_refused` in `tests/client/test_wrong_starts.py`. `tests/train/test_resumed.py` has
-a real Trainer, both directions, hard training that passes, and a Learner.
+a real Trainer and a Learner.
 
-**Cost:** A program that builds its own start at a scale that its workspace also pulled, and not first, needs `assume_start`.
+**Cost:** A site that raises its alpha within an early round, and then rightly doubles the start, is refused. It needs `--assume-start`, or the first alpha for that round.
 
-**Still open:** The two pulls must be in one workspace, and the push too. So a checkpoint that is carried to a new workspace with another alpha passes, as does a push with curl.
+**Still open:** In an early round, a checkpoint that has doubled its start passes at half the scale. And the two pulls must be in one workspace, and the push too. So a checkpoint that is
+carried to a new workspace with another alpha passes, as does a push with curl.

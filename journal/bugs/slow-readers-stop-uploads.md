@@ -15,3 +15,6 @@ the cache would have had a small node fetch the same head from its peers for eve
 
 **Cost.** A head that is read around the cache is outside its bound until it is decoded. It is smaller than the decoded head, which is
 counted.
+
+**Its first script.** That one allows 90 s for a round of 62 matrices at `max_rank` 256 on a node of 512 MiB. Since [every start is measured](start-only-likely-within-a-unit.md), such a round takes
+116 s with no readers, against 21 s in 0.5.0 (one run each, on a busy machine). A copy allows 90 s or 1.5 times the round before, whichever is longer. It shows the bug in 0.5.0, and passes now in 102 s.

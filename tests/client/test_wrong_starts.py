@@ -235,10 +235,15 @@ def test_a_checkpoint_that_is_resumed_under_another_alpha_in_a_new_workspace_is_
         site.push(resumed, examples=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a further scale's start is marked in its factors")
 def test_a_start_has_the_same_bytes_whatever_scale_its_workspace_pulled_before(federation):
     federation.advance(step=1e-2)
     site = federation.site()
     site.pull(rank=8, alpha=16)
     again, first = (one.pull(rank=8, alpha=32) for one in (site, federation.site(folder="other")))
     assert (again.adapter / WEIGHTS).read_bytes() == (first.adapter / WEIGHTS).read_bytes()
+
+
+def test_a_scale_may_be_a_numpy_number(federation):
+    federation.advance()
+    site = federation.site()
+    assert site.push(federation.train(site.pull(rank=4, alpha=4 * np.sqrt(3))), examples=1).round == 2

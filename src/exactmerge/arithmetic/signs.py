@@ -42,10 +42,6 @@ def signed(head: Head, matrix: int, was: int, version: int) -> Head:
     return _negated(head, _differ(np.array(was), version, np.array(matrix), np.arange(head.rank)))
 
 
-def first_negated(head: Head) -> Head:
-    return _negated(head, np.arange(head.rank) == 0)
-
-
 def _negated(head: Head, components: Array) -> Head:
     sign_bits = components.astype(np.uint16) << 15
 

@@ -15,14 +15,13 @@ import torch
 from msgspec.structs import replace
 from transformers import AutoProcessor, AutoTokenizer
 
-from exactmerge.arithmetic.signs import first_negated
 from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors
 from exactmerge.client.site.changes import Change
 from exactmerge.client.site.folding import Scaling
-from exactmerge.client.site.scales import mark_for
+from exactmerge.client.site.scales import note_scale
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import SPARE_S, upload_bytes
 from exactmerge.client.site.unfolded import Unfolded, target_list
@@ -260,9 +259,7 @@ class Learner:
                 hand_on(Update(matrix, None, version.folded(matrix, shape), None))
         stamp = dataclasses.replace(shape, version=version.version, manifest=version.published.digest)
         with disk_errors(self.site.workspace.folder, "this pull"):
-            marked = mark_for(Scaling(self.alpha, self.rslora), self.site.workspace, version, stamp)
-        for matrix in marked:
-            hand_on(Update(matrix, None, None, first_negated(version.head(matrix))))
+            note_scale(Scaling(self.alpha, self.rslora), self.site.workspace, version, stamp)
         self.loaded = version
         return stamp
 

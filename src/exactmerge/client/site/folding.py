@@ -2,13 +2,12 @@
 
 import json
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.rounding import start
-from exactmerge.arithmetic.signs import first_negated
 from exactmerge.arithmetic.types import FLOATS, Array, Head, raw_bytes
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.stamp import Stamp
@@ -43,9 +42,9 @@ class Scaling(NamedTuple):
 
 
 class AdapterWriter:
-    def __init__(self, layout: Layout, stamp: Stamp, scaling: Scaling, marked: Collection[int] = ()) -> None:
+    def __init__(self, layout: Layout, stamp: Stamp, scaling: Scaling) -> None:
         self._layout, self._stamp, self._rslora = layout, stamp, scaling.rslora
-        self._alpha, self._marked = scaling.alpha_at(stamp.rank), marked
+        self._alpha = scaling.alpha_at(stamp.rank)
         self._factors: dict[int, tuple[Array, Array]] = {}
         self._saved_whole = set(starting.saved_whole(layout))
         self._whole: dict[int, Array] = {}
@@ -58,7 +57,6 @@ class AdapterWriter:
             self._whole[matrix] = values.copy()
         if self._stamp.trains(matrix):
             scale = starting.scale(self._stamp.rank, self._alpha, self._rslora)
-            head = first_negated(head) if matrix in self._marked else head  # See scales.py.
             self._factors[matrix] = starting_factors(head, self._stamp.rank, scale, matrix)
 
     def write(self, folder: Path, base: Path, aliases: bool = True) -> None:
@@ -72,14 +70,12 @@ class AdapterWriter:
 class Folding:
     """The output of a pull. `base` is where the base will be, and where the last one is until then."""
 
-    def __init__(
-        self, folder: Path, base: Path, layout: Layout, stamp: Stamp, scaling: Scaling, marked: Collection[int] = ()
-    ) -> None:
+    def __init__(self, folder: Path, base: Path, layout: Layout, stamp: Stamp, scaling: Scaling) -> None:
         self._folder, self._base, self._layout, self._stamp = folder, base, layout, stamp
         self._hashes = dict.fromkeys(starting.from_the_base(layout, stamp.rank), "")
         self._chunks, self._scratch = layout.fixed_chunks(), Scratch()
         self._writer = CheckpointWriter(folder / BASE, layout, layout.site_dtype)
-        self._adapter = AdapterWriter(layout, stamp, scaling, marked) if stamp.rank else None
+        self._adapter = AdapterWriter(layout, stamp, scaling) if stamp.rank else None
         self.size = sum(file.size for file in self._writer.plan.files) + (self._adapter.size if self._adapter else 0)
 
     def matrix(self, matrix: int, rebuilt: Rebuilt) -> None:

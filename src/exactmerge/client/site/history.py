@@ -71,7 +71,6 @@ class History(Document, frozen=True):
         return replace(self.saw(version), pulls=(*self.pulls, Pulled(version, at_ns, rank))[-PULLS_KEPT:])
 
     def scaled(self, manifest: str, rank: int, scale: float) -> "History":
-        """A version's scales are kept or dropped together, since each is known by its place."""
         if (new := Scaled(manifest, rank, scale)) in self.scales:
             return self
         kept = [*dict.fromkeys(each.manifest for each in self.scales)][-SCALED_VERSIONS_KEPT:]

@@ -1,8 +1,6 @@
-"""A mark on each further scale at which a workspace pulls one start. See journal/bugs/resumed-under-another-alpha.md.
+"""The scales at which a workspace has pulled one start. See journal/bugs/resumed-under-another-alpha.md.
 
-A pulled B is divided by the scale, so a checkpoint that is resumed under another multiplies the earlier rounds. Honest
-training can do as much. So the scales are numbered in turn, and a start spells its number in binary: for a 1, a
-matrix's first component is negated in both factors. That changes no weight, and training keeps it.
+A pulled B is divided by the scale, so a checkpoint that is resumed under another multiplies the earlier rounds.
 """
 
 import math
@@ -10,6 +8,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from exactmerge.arithmetic.ancestry import multiplies_its_start
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.site.folding import Scaling
@@ -18,44 +17,31 @@ from exactmerge.client.site.workspace import Workspace
 from exactmerge.errors import Refused
 
 
-def _digits(version: Unfolded, stamp: Stamp) -> list[int]:
-    """The lowest first. A matrix that no round has trained starts at zero under every scale."""
-    learnt = version.published.manifest.learnt
-    return [
-        matrix for matrix in reversed(stamp.matrices) if matrix in learnt and stamp.start_rank(version.layout, matrix)
-    ]
+def note_scale(scaling: Scaling, space: Workspace, version: Unfolded, stamp: Stamp) -> None:
+    manifest = version.published.manifest
+    if stamp.rank and manifest.learnt:
+        scale = float(scaling.scale_at(stamp.rank))
+        space.remember(lambda history: history.scaled(stamp.manifest, stamp.rank, scale), manifest.origin)
 
 
-def mark_for(scaling: Scaling, space: Workspace, version: Unfolded, stamp: Stamp) -> set[int]:
-    """Notes the scale, and gives the matrices whose first component is to be negated."""
-    origin = version.published.manifest.origin
-    if not (digits := _digits(version, stamp)):
-        return set()
-    scale = scaling.scale_at(stamp.rank)
-    space.remember(lambda history: history.scaled(stamp.manifest, stamp.rank, scale), origin)
-    number = space.history(origin).scales_of(stamp.manifest, stamp.rank).index(scale)
-    return {matrix for place, matrix in enumerate(digits) if number >> place & 1}
-
-
+@np.errstate(all="ignore")
 def check_scale(records: Sequence[Factors | None], space: Workspace, version: Unfolded, stamp: Stamp) -> None:
-    """Refuse factors that have the scale of one pull, and the mark of another."""
-    scales = space.history(version.published.manifest.origin).scales_of(stamp.manifest, stamp.rank)
-    if len(scales) < 2:
-        return
-    digits = _digits(version, stamp)
-    trained = {place: factors for place, matrix in enumerate(digits) if (factors := records[matrix])}
-    shown = sum(1 << place for place, factors in trained.items() if _is_negated(factors, version, digits[place]))
-    for number, scale in enumerate(scales if shown < len(scales) else ()):
-        is_claimed = any(math.isclose(scale, factors.scale) for factors in trained.values())
-        if is_claimed and shown != number & sum(1 << place for place in trained):
+    """Refuse factors that have the scale of one pull, and are nearer to the start of an earlier one."""
+    manifest = version.published.manifest
+    scales = space.history(manifest.origin).scales_of(stamp.manifest, stamp.rank)
+    learnt = {matrix: each for matrix in manifest.learnt if (each := records[matrix]) and each.start_rank}
+    for place, pulled in enumerate(scales):
+        wrong = [
+            factors.scale
+            for matrix, factors in learnt.items()
+            if any(math.isclose(factors.scale, later) for later in scales[place + 1 :])
+            and multiplies_its_start(factors, version.start_of(matrix, factors.start_rank), pulled)
+        ]
+        if 2 * len(wrong) > len(learnt):
             raise Refused(
-                f"the factors began at a pull with a scale of {scales[shown]:g} and now have {scale:g}, which would "
-                f"multiply what earlier rounds taught by {scale / scales[shown]:.3g}. A Trainer does this when it "
+                f"the factors seem to have begun at a pull with a scale of {pulled:g} and now have {wrong[0]:g}, which "
+                f"would multiply what earlier rounds taught by {wrong[0] / pulled:.3g}. A Trainer does this when it "
                 "resumes a checkpoint from before alpha or rslora was changed. Train again from the new pull, with an "
-                "empty output_dir. Only if the factors were rescaled to make up for it, push with --assume-start",
+                "empty output_dir. If they did begin there, push with --assume-start, or keep the first alpha this round",
                 "wrong_start",
             )
-
-
-def _is_negated(factors: Factors, version: Unfolded, matrix: int) -> bool:
-    return bool(np.vdot(factors.a[0].astype(np.float32), version.start_of(matrix, 1).a[0].astype(np.float32)) < 0)

@@ -22,7 +22,7 @@ from exactmerge.client.site.pulling import Output, Pull
 from exactmerge.client.site.pushes import saved_digest
 from exactmerge.client.site.resumed import check_not_resumed
 from exactmerge.client.site.saved import check_saved_model
-from exactmerge.client.site.scales import mark_for
+from exactmerge.client.site.scales import note_scale
 from exactmerge.client.site.sending import Sender
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.watching import Heard, Watcher
@@ -122,9 +122,9 @@ class Site(Client):
         def fold(version: Unfolded, latest: Latest) -> Start:
             stamp = version.stamp(rank, targets)
             warn_of_new_code(version.layout, self.workspace.base)
-            marked = mark_for(scaling, self.workspace, version, stamp)
+            note_scale(scaling, self.workspace, version, stamp)
             with self.workspace.new_start(stamp) as new:
-                folding = Folding(new.folder, self.workspace.base, version.layout, stamp, scaling, marked)
+                folding = Folding(new.folder, self.workspace.base, version.layout, stamp, scaling)
                 downloaded_bytes = self._update(version, latest.kept, folding)
                 new.digests = folding.finish()
                 self.workspace.earlier.note(version, stamp)
