@@ -42,6 +42,6 @@ def check_scale(records: Sequence[Factors | None], space: Workspace, version: Un
                 f"the factors seem to have begun at a pull with a scale of {pulled:g} and now have {wrong[0]:g}, which "
                 f"would multiply what earlier rounds taught by {wrong[0] / pulled:.3g}. A Trainer does this when it "
                 "resumes a checkpoint from before alpha or rslora was changed. Train again from the new pull, with an "
-                "empty output_dir. If they did begin there, push with --assume-start, or keep the first alpha this round",
+                "empty output_dir. If they did begin there, push with --assume-start, or use the first alpha",
                 "wrong_start",
             )
