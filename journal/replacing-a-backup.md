@@ -25,6 +25,17 @@ the round's counts of uploads and of exclusions, which only grow, and a digest o
 published after must be of the very same state, or of a later one in the same life of the model. That lets a wrong restore be
 followed by the right one.
 
+The log misses disks that are all put back within the round, and cannot follow a round through two restores. It is now only the fallback.
+
+| Evidence for an expired round | Why not |
+|---|---|
+| A digest of each upload, kept for each round | 8 kB a round at 2,000 sites, for as long as a folder may rest |
+| One digest of the round's uploads | The folder has only the first so many |
+| The sites' `recent` adapters | They cover a few rounds, and a nightly folder is 72 behind |
+| A start whose revision is below the folder's | Revisions are given anew after a copy, so a small loss is soon caught up with |
+| A mark that each backup writes to the ledger | A backup would need room in the ledger, and a restore does not carry it |
+| How far the model came between each two starts or restores | Chosen. It grows only with the restarts, and travels with the model |
+
 Versions were first judged by the log's restores too: any to a lower number had made the folder's anew. That missed a restore to
 a higher number of another history. They are now judged by the model's own `forks`. A digest of every version would also show a cluster whose disks
 were all put back, at any age, but the ledger would grow with the rounds. `eras` shows that too, and grows only with the restarts.

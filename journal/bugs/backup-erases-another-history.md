@@ -17,11 +17,14 @@ after any node's start, with a digest of the starts (the last 500). For earlier 
 and the figures of the last 200 rounds must agree too. It also ends a false refusal, after a wrong restore and then a right one.
 `restore` made the same mistake, and said that the cluster already had such a model; it now compares the forks too.
 
-**Cost:** Once a round's version has expired, a folder with uploads to it can be refused though nothing is lacking, if the
-round was restored and the restored one was backed up too. The list of starts adds up to 11 kB to a model's round.
+That left two cases, both once the round's version has expired. Disks that were put back to earlier in the folder's own round looked like any
+restart, and its uploads were deleted. A round that was restored twice was refused, though it lacked nothing. Now each upload, exclusion and
+discard names its stretch: a digest of the nodes' starts and the model's deletions. The model lists how far it came in each of its last 500
+stretches, and the folder's round went on only if that is as far as the folder came. The log decides only for what an earlier release
+accepted, and past those 500. See [replacing a backup](../replacing-a-backup.md).
 
-**Still open:** If every disk is put back to earlier in the folder's own round, that looks like any restart. Once the round's version
-has expired, the folder's uploads to it are deleted, though the round went on without some. Both are expected failures.
+**Cost:** The two lists add up to 24 kB to a model's round, and an upload's entry has 25 bytes more. If the sites send the very same uploads
+again after the disks were put back, the folder is refused all the same once that version has expired.
 
 **Test:** `test_a_backup_of_one_history_is_not_replaced_by_that_of_another` in `tests/rounds/test_restoring.py`, and those
-after it. One runs random sequences of uploads, rounds, backups and restores against the true ancestry.
+after it. One runs random sequences of uploads, rounds, backups, restores, restarts and disks that are put back against the true ancestry.

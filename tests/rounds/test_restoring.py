@@ -9,9 +9,8 @@ from exactmerge.errors import Unavailable
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import check_site_name
-from exactmerge.rounds import admin, backup, retention, superseding, tokens
+from exactmerge.rounds import admin, backup, retention, stretches, superseding, tokens
 from exactmerge.rounds.facts import Cluster, Enrolment, Placed
-from exactmerge.rounds.going_back import went_back_to
 from exactmerge.rounds.history import Point
 from exactmerge.rounds.ledger import Put, Transaction
 from tests.rounds.toy import Toy
@@ -334,14 +333,28 @@ def test_a_backup_of_one_history_is_not_replaced_by_that_of_another():
     assert superseding.lacks(other, snapshot(toy), {}) == "version 1 of model m"
 
 
+@pytest.mark.parametrize("faults", [(), ("exclude", "restart"), ("push", "restart", "copy disks", "put disks back")])
 @pytest.mark.parametrize("seed", range(60))
-def test_after_any_restores_a_backup_is_replaced_only_by_what_builds_on_it(seed):
-    """`story` is every upload and version that led to the model as it is. No receipts can be read."""
+def test_after_any_restores_a_backup_is_replaced_only_by_what_builds_on_it(seed, faults):
+    """`story` is every upload, exclusion and version that led to the model as it is. No receipts can be read."""
     rng, toy = random.Random(seed), Toy(sites="xyzw", keep_versions=1, keep_uploads=0)
-    story, folders = [], []
-    for step in range(45):
+    story, folders, disks = [], [], []
+    for step in range(70):
+        counted = [receipt.site for receipt in toy.model().counted]
         free = sorted(set("xyzw") - {receipt.site for receipt in toy.model().accepted})
-        match rng.choice(["push", "push", "publish", "publish", "back up", "restore"]):
+        match rng.choice(["push", "push", "publish", "publish", "back up", "restore", *faults]):
+            case "exclude" if len(counted) > 1:
+                assert toy.commit(admin.exclude(toy.view(), "m", toy.model().round.number, counted[:1], step))
+                story = [*story, step]
+            case "restart":
+                toy.start(rng.choice("abc"), now=step)
+            case "copy disks":
+                disks.append((dict(toy.keys), story))
+            case "put disks back" if disks:
+                keys, story = rng.choice(disks)
+                toy.keys = dict(keys)
+                for node in "abc":
+                    toy.start(node, now=step)
             case "push" if free:
                 assert toy.commit(toy.accepting(rng.choice(free), f"upload{step}"))
                 story = [*story, step]
@@ -359,9 +372,10 @@ def test_after_any_restores_a_backup_is_replaced_only_by_what_builds_on_it(seed)
         for taken, told in folders:
             missing = superseding.lacks(taken, now, {})
             if story[: len(told)] != told:
-                assert missing, step
-            elif missing:  # The log does not trace a round's uploads from one restore of it through the next.
-                assert missing.startswith("an upload") and taken.models[0].version in went_back_to(now.log, "m")
+                # An exclusion is of a site from a round, whichever upload it has there.
+                assert missing or (toy.model().excluded and toy.model().version == taken.models[0].version), step
+            elif "put disks back" not in faults:  # That may take lines of the log too.
+                assert missing is None, step
 
 
 @pytest.mark.parametrize("evidence", ["a pinned version", "the figures"])
@@ -436,7 +450,6 @@ def test_a_backup_is_not_replaced_however_long_ago_every_disk_was_put_back(were_
     assert superseding.lacks(taken, snapshot(toy), {}) == ("version 1 of model m" if were_put_back else None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="within a round, it looks like any other restart")
 def test_nor_does_it_lose_an_upload_after_every_disk_was_put_back_within_its_round():
     toy = with_uploads("x", keep_versions=1, keep_uploads=0)
     disks = dict(toy.keys)
@@ -449,11 +462,11 @@ def test_nor_does_it_lose_an_upload_after_every_disk_was_put_back_within_its_rou
     assert superseding.lacks(taken, snapshot(toy), {})
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="uploads are not traced from one restore through the next"
-)
-def test_a_backup_goes_on_after_its_round_was_restored_twice():
-    toy = with_uploads("x", keep_versions=1, keep_uploads=0)
+@pytest.mark.parametrize("excluded", ["", "z"])
+def test_a_backup_goes_on_after_its_round_was_restored_twice(excluded):
+    toy = with_uploads("xz", keep_versions=1, keep_uploads=0)
+    if excluded:
+        assert toy.commit(admin.exclude(toy.view(), "m", 2, [excluded], 0))
     first = snapshot(toy)
     restore_in_place(toy, first)
     assert toy.commit(toy.accepting("y", "y"))
@@ -462,3 +475,30 @@ def test_a_backup_goes_on_after_its_round_was_restored_twice():
     toy.finish()
     advance(toy, 1)
     assert superseding.lacks(first, snapshot(toy), {}) is None
+
+
+@pytest.mark.parametrize("restarts", [3, 12])
+def test_and_after_restarts_within_its_round_and_more_than_the_ledger_lists(restarts, monkeypatch):
+    monkeypatch.setattr(stretches, "KEPT", 8)
+    toy = with_uploads("y", keep_versions=1, keep_uploads=0)
+    toy.start("a")
+    assert toy.commit(toy.accepting("z", "z"))
+    taken = snapshot(toy)
+    for _ in range(restarts):
+        toy.start("b")
+        advance(toy, 1)
+    assert len(toy.model().round.reached) == min(8, 2 + restarts)
+    assert superseding.lacks(taken, snapshot(toy), {}) is None
+
+
+@pytest.mark.parametrize("restored", ["early", "nightly"])
+def test_the_log_decides_for_uploads_that_an_earlier_release_has_accepted(restored, monkeypatch):
+    toy, taken = with_uploads("", keep_versions=1, keep_uploads=0), {}
+    with monkeypatch.context() as earlier:
+        earlier.setattr(stretches, "current", lambda view, model: "")
+        for name, site in (("early", "y"), ("nightly", "z")):
+            assert toy.commit(toy.accepting(site, site))
+            taken[name] = snapshot(toy)
+    restore_in_place(toy, taken[restored])
+    advance(toy, 2)
+    assert (superseding.lacks(taken["nightly"], snapshot(toy), {}) is None) == (restored == "nightly")

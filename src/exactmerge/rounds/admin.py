@@ -10,7 +10,7 @@ from exactmerge.formats.api import Action, Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipts
-from exactmerge.rounds import obstacles, placement, room, rules, tokens
+from exactmerge.rounds import obstacles, placement, room, rules, stretches, tokens
 from exactmerge.rounds.facts import MOST_TAGS, Cluster, Enrolment, Placed, Recorded, Round, blob_prefix, tag
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
@@ -194,7 +194,7 @@ def set_pin(view: View, name: str, number: int, pinned: bool, now: float) -> Tra
 
 def _redirect(view: View, model: Model, changed: Round, *relied_on: Guard) -> Transaction:
     """Change what the round under way is made from. Results made so far no longer apply, nor does a held version."""
-    name = model.name
+    name, changed = model.name, stretches.with_change(view, model, changed)
     results = (f"result/{name}/", blob_prefix(changed.model_id, changed.number, "version"))
     deletes = (Delete(f"held/{name}"), *(Delete(prefix, prefix=True) for prefix in results))
     return Transaction((view.unchanged(f"model/{name}"), *relied_on), (Put(f"model/{name}", encode(changed)), *deletes))

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from exactmerge.formats.api import Action
+from exactmerge.rounds import stretches
 from exactmerge.rounds.backup import SavedModel
 from exactmerge.rounds.going_back import Position, forks_at, put_back_at
 from exactmerge.rounds.starts import is_same_era
@@ -75,8 +76,13 @@ class Descent:
 
     def has_round(self) -> bool:
         """Whether the round that was under way went on from all that the backup has of it."""
+        needed = stretches.needed(self.was.round, self.was.uploads.values())
+        verdicts = {stretches.has_reached(self.now.round, reach) for reach in needed}
+        return False not in verdicts and (None not in verdicts or self._has_round_by_log())
+
+    def _has_round_by_log(self) -> bool:
         was, own = self.was, self.was.position
-        if not self._since_own or (not was.uploads and was.round.restores is None):
+        if not self._since_own:
             return True
         if any(position.version == own.version for position in self._unlisted()):
             return False

@@ -117,6 +117,14 @@ class Exposure(Struct, frozen=True):
     cause: str
 
 
+class Reach(NamedTuple):
+    """How far a model came in one stretch of its history; see stretches.py."""
+
+    round: int
+    steps: int  # uploads to that round, or the admin's changes to it
+    stretch: str
+
+
 class Round(Struct, frozen=True):
     """The round under way. Round 0 uploads the base, and is never open to sites."""
 
@@ -142,6 +150,7 @@ class Round(Struct, frozen=True):
     # Each version that the model was put back to and has gone on from, with the time of that; see going_back.py.
     forks: tuple[tuple[int, float], ...] = ()
     eras: tuple[tuple[int, str], ...] = ()  # each first version after a node's start, with a digest of the starts
+    reached: tuple[Reach, ...] = ()  # in order; without the uploads to this round
 
     def sets_aside(self, site: str, number: int) -> bool:
         """Of the site's latest upload, which was to round `number`. Up to format 3, long names stood for themselves."""
@@ -171,6 +180,7 @@ class Entry(Struct, frozen=True):
     measures: Measures = Measures()
     sketch: bytes = b""  # of a fresh adapter, to spot one that is resumed from it
     taken_by: dict[str, Start] = {}  # its first holders, in this ledger; see starts.py
+    stretch: str = ""  # in which it was accepted, from 0.6.0; see stretches.py
 
 
 class Refusals(Struct, frozen=True):

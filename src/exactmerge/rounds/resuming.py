@@ -14,7 +14,7 @@ from msgspec.structs import asdict, replace
 
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import admin, backup, retention, starts, tokens
+from exactmerge.rounds import admin, backup, retention, starts, stretches, tokens
 from exactmerge.rounds.backup import Backup, SavedModel
 from exactmerge.rounds.facts import Copies, Enrolment, Round, blob_prefix
 from exactmerge.rounds.ledger import Delete, Guard, NotWritten, Put, Transaction
@@ -267,6 +267,7 @@ class _Mending:
             following = replace(following, precedent=was.precedent, exposed=was.exposed, forks=was.forks)
             following = replace(following, dropped_earlier=was.dropped_earlier, discarded=was.discarded)
             following = replace(following, resumed_from=self._copy_version(view, model), eras=was.eras)
+            following = replace(following, reached=stretches.before_changes(was))
             version = self.seen.version
             guards += [NotWritten(f"entry/{model.name}/", view.revision), view.unchanged(f"policy/{model.name}")]
             policy = replace(  # Or the resumed versions would expire before an admin could raise it again.

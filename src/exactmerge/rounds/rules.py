@@ -15,7 +15,7 @@ from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.review import Measures
 from exactmerge.formats.upload import Cover, adapter_name
 from exactmerge.limits import RECENT_ADAPTERS
-from exactmerge.rounds import exposure, going_back, obstacles, outliers, placement, refusals, report, starts
+from exactmerge.rounds import exposure, going_back, obstacles, outliers, placement, refusals, report, starts, stretches
 from exactmerge.rounds.facts import (
     BlobId,
     BlobKind,
@@ -162,7 +162,7 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
     previous = model.entries.get(site)
     recent = (offer.factors, *(previous.recent if previous else ()))[:RECENT_ADAPTERS]
     entry = Entry(model.round.number, offer.name, offer.cover.examples, now, recent, offer.measures, offer.sketch)
-    entry = replace(entry, taken_by=starts.of_holders(view, placed.holders))
+    entry = replace(entry, taken_by=starts.of_holders(view, placed.holders), stretch=stretches.current(view, model))
     entry_key = f"entry/{model.name}/{site}"
     relied_on = (f"model/{model.name}", f"policy/{model.name}", f"site/{model.name}/{site}", entry_key)
     guards = (view.unchanged(refusals.key(model, site)), *guards)
@@ -293,6 +293,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         discarded=whole.intersection(set_aside.values()),
         forks=current.forks + going_back.forks_at(view.log.values(), name, model.version),
         eras=starts.eras(view, current),
+        reached=stretches.after_publish(model),
     )
     writes: list[Write] = [
         Put(f"model/{name}", encode(following)),

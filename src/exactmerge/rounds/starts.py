@@ -39,11 +39,14 @@ def start(view: View, node: str, member: Member, now: float) -> Transaction:
     return Transaction((view.unchanged(key),), (Put(key, encode(member)),))
 
 
+def mark(view: View) -> str:
+    return digest(encode([last(view, node) for node in sorted(view.members)]))[:12]
+
+
 def eras(view: View, current: Round) -> tuple[tuple[int, str], ...]:
     """For `Round.eras`, as this round is published. If every disk is put back, only the starts that follow show it."""
-    mark = digest(encode([last(view, node) for node in sorted(view.members)]))[:12]
-    is_new = not current.eras or current.eras[-1][1] != mark
-    return (*current.eras, (current.number, mark))[-ERAS:] if is_new else current.eras
+    is_new = not current.eras or current.eras[-1][1] != mark(view)
+    return (*current.eras, (current.number, mark(view)))[-ERAS:] if is_new else current.eras
 
 
 def is_same_era(was: Round, now: Round) -> bool:
