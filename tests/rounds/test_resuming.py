@@ -252,6 +252,18 @@ def test_the_starts_of_another_cluster_do_not_keep_a_restored_model_from_resumin
     assert toy.model().version == 9
 
 
+def test_nor_do_those_that_a_node_noted_before_it_took_up_an_empty_ledger():
+    first, toy = Toy(nodes="cba"), Toy(keep_versions=3)
+    for node in "abc":
+        first.start(node, now=1)
+    advance(toy, 1)
+    copy = dict(toy.keys)
+    advance(toy, 8)
+    noted, toy.keys = note(toy, note(first)), copy
+    accept(toy, noted)
+    assert toy.model().version == 9
+
+
 def test_a_start_that_only_the_wrong_copy_lacked_is_not_taken_for_a_recovery():
     toy = Toy(keep_versions=3)
     wrong = dict(toy.keys)

@@ -55,9 +55,14 @@ def is_same_era(was: Round, now: Round) -> bool:
     return until[-1:] == was.eras[-1:] or (not until and len(now.eras) == ERAS)
 
 
+def _runs_of(own: tuple[Start, ...]) -> tuple[tuple[Start, Start], ...]:
+    """A sole start is paired with itself, or the runs of another ledger could rule it out."""
+    return tuple(pairwise(own)) or ((own[0], own[0]),)
+
+
 def runs(view: View, before: Runs) -> Runs:
     """With those of other ledgers, since the next copy to be tried may have them."""
-    found = {node: (*before.get(node, ()), *pairwise(_all(view, node))) for node in view.members}
+    found = {node: (*before.get(node, ()), *_runs_of(_all(view, node))) for node in view.members}
     return before | {node: tuple(dict.fromkeys(each))[-IN_NOTE:] for node, each in found.items()}
 
 
