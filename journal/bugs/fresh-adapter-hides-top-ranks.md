@@ -16,3 +16,7 @@ a matrix of 512 x 512, another site took the head's spans out of the step and ha
 `test_fresh_adapters_and_pulled_ones_are_no_cover_for_each_other` in `tests/rounds/test_exposure.py`.
 
 **Cost:** One more field in entries and receipts, which earlier releases pass over.
+
+**Later:** A model-run test of that fix found its other half: a fresh adapter of rank 16 beside a fresh one of rank 2 was not flagged while others
+pulled at rank 16, though its update came out with a cosine of 0.91. The top rank is now also sought among the fresh adapters.
+See `test_nor_is_a_fresh_adapter_of_a_lower_rank`.

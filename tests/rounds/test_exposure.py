@@ -207,3 +207,11 @@ def test_fresh_adapters_and_pulled_ones_are_no_cover_for_each_other(starts, caus
     for site, start in zip("abcd", starts, strict=True):
         upload(toy, site, start_rank=start)
     assert exposed(toy) == causes
+
+
+def test_nor_is_a_fresh_adapter_of_a_lower_rank():
+    toy = Toy(sites="abcd")
+    upload(toy, "ab", start_rank=8)
+    upload(toy, "c", start_rank=0)
+    upload(toy, "d", start_rank=0, rank=2)
+    assert exposed(toy) == {"c": "it alone sent a fresh adapter of a rank over 2"}

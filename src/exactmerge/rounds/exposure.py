@@ -122,8 +122,8 @@ def _by_rank(measures: Mapping[str, Measures]) -> Iterator[tuple[str, str]]:
         yield site, f"it alone has a rank over {second}"
     for site, second in _alone_on_top(starts):
         yield site, f"it alone trained an adapter that was pulled at a rank over {second}"
-    for site, _ in _alone_on_top({site: ranks[site] > 0 and not starts[site] for site in ranks}):
-        yield site, "it alone sent a fresh adapter"
+    for site, second in _alone_on_top({site: 0 if starts[site] else ranks[site] for site in ranks}):
+        yield site, "it alone sent a fresh adapter" + (f" of a rank over {second}" if second else "")
 
 
 def _by_weight(claims: dict[str, int]) -> Iterator[tuple[str, str]]:
