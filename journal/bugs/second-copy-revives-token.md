@@ -11,7 +11,13 @@ which left the site with no token. The admin revoked the site. Once the newer co
 another or none, by the rule that a restore uses. Comparing the accepted copy with the note's last `given` would need no list, but
 a node that was away would then revoke tokens that were given since.
 
-**Cost:** The note keeps the token hashes of deleted models. A site that is revoked in the wrong copy stays so in the right one,
-even if it was let back in between them, since to revoke it again would have written nothing.
+A model-run test of that fix found that the notes now kept the names, token hashes and caps of every deleted model's sites, 0.5 MB for each
+2,000, for good. They cannot simply go, since a restore in place begins with a deletion. So of a deleted model the note keeps only digests: the marks of its
+ended tokens, and the newest 20,000 others. An acceptance now ends any token that has such a mark, which also serves a node that joined
+too late to see the token itself.
 
-**Test:** `test_a_revocation_or_rotation_also_ends_a_token_that_only_a_later_copy_has` in `tests/rounds/test_resuming.py`.
+**Cost:** Up to 2 MB in a note. A token past those 20,000 is not known to a later revocation. A site that is revoked in the wrong copy stays so in the right one,
+even if it was let back in between them, since to revoke it again would have written nothing. That is an expected failure.
+
+**Test:** `test_a_revocation_or_rotation_also_ends_a_token_that_only_a_later_copy_has` in `tests/rounds/test_resuming.py`, and
+`test_a_note_keeps_only_digests_of_deleted_models_and_only_so_many` with those after it.

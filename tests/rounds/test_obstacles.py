@@ -241,7 +241,7 @@ def test_a_ledger_from_before_a_leavers_first_pull_keeps_the_minimum_once_accept
     assert toy.commit(admin.join(toy.view(), "m", "c"))
     assert toy.commit(admin.set_token(toy.view(), "m", "c", None, 0))
     noted, toy.keys = resuming.note(toy.view(), 0), older
-    for step in resuming.steps(noted, 0):
+    for step in resuming.steps(noted, toy.view(), 0):
         assert not (mending := step(toy.view())) or toy.commit(mending)
     assert (toy.model().valid_tokens, obstacles.min_sites(toy.model())) == (2, 3)
 

@@ -5,11 +5,12 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
+from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin, resuming, retention, superseding, tokens
 from exactmerge.rounds.facts import Cluster, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.witness import Witness
-from tests.rounds.test_restoring import restore_in_place, snapshot, with_tokens
+from tests.rounds.test_restoring import restore, restore_in_place, snapshot, with_tokens
 from tests.rounds.toy import Toy
 
 
@@ -19,7 +20,7 @@ def note(toy, before=None):
 
 def accept(toy, noted):
     """Returns the node's next note."""
-    for step in resuming.steps(noted, toy.revision):
+    for step in resuming.steps(noted, toy.view(), toy.revision):
         assert not (mending := step(toy.view())) or toy.commit(mending)
     return note(toy, noted)
 
@@ -318,7 +319,9 @@ def test_a_revocation_or_rotation_also_ends_a_token_that_only_a_later_copy_has(t
     set_token(toy, "x", "second")
     newer, noted = dict(toy.keys), note(toy)
     if taken_by == "a restore":
-        restore_in_place(toy, taken)
+        delete(toy)
+        noted = note(toy, noted)
+        restore(toy, taken.models[0])
     else:
         toy.keys = older
         noted = accept(toy, noted)
@@ -339,6 +342,48 @@ def test_a_token_stays_dead_in_a_copy_from_before_its_model_was_deleted():
     noted, toy.keys = note(toy, noted), copy
     accept(toy, noted)
     assert token_of(toy, "x") is None
+
+
+def test_a_note_keeps_only_digests_of_deleted_models_and_only_so_many(monkeypatch):
+    monkeypatch.setattr(resuming, "TRACES_OF_DELETED", 3)
+    toy, hashes = Toy(), {f"clinic {number}": str(number) * 64 for number in range(6)}
+    assert toy.commit(admin.add_sites(toy.view(), "m", {site: Enrolment(hashes[site]) for site in hashes}, 0))
+    set_token(toy, "clinic 5", None)
+    noted = note(toy)
+    delete(toy)
+    noted = note(toy, noted)
+    assert not [text for item in hashes.items() for text in item if text.encode() in encode(noted)]
+    assert len(noted.traces) == 3
+
+
+def test_a_node_that_never_saw_a_token_ends_it_by_its_mark():
+    toy = with_tokens("xy")
+    copy = dict(toy.keys)
+    for number in range(tokens.MOST_ENDED + 1):
+        set_token(toy, "x", f"new{number}")
+    noted, toy.keys = note(toy), copy
+    accept(toy, noted)
+    assert (token_of(toy, "x"), token_of(toy, "y")) == (None, "y")
+
+
+def test_but_not_one_that_the_admin_has_brought_back():
+    toy = with_tokens("xy")
+    for token_hash in (None, "x"):
+        set_token(toy, "x", token_hash)
+    accept(toy, note(toy))
+    assert token_of(toy, "x") == "x"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to revoke it again in the wrong copy writes nothing")
+def test_a_site_that_was_let_back_in_keeps_its_token_after_a_wrong_copy_from_before_that():
+    toy = with_tokens("xy")
+    set_token(toy, "x", None)
+    wrong = dict(toy.keys)
+    set_token(toy, "x", "second")
+    right, noted, toy.keys = dict(toy.keys), note(toy), wrong
+    noted, toy.keys = accept(toy, noted), right
+    accept(toy, noted)
+    assert token_of(toy, "x") == "second"
 
 
 def uploads(toy):

@@ -5,7 +5,7 @@ older one lists versions that the disks have let go, so its model resumes from t
 An operator may try several copies in turn, so a note keeps what an accepted ledger lacks until its model moves on.
 """
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
@@ -19,10 +19,12 @@ from exactmerge.rounds.backup import Backup, SavedModel
 from exactmerge.rounds.facts import Copies, Enrolment, Round, blob_prefix
 from exactmerge.rounds.ledger import Delete, Guard, NotWritten, Put, Transaction
 from exactmerge.rounds.starts import Runs
+from exactmerge.rounds.tokens import Trace
 from exactmerge.rounds.view import Model, View
 from exactmerge.rounds.witness import Witness
 
 ACTION = "accept_ledger"
+TRACES_OF_DELETED = 20_000  # A restore in place begins with a deletion, so the newest stay.
 
 Rule = Callable[[View], Transaction | None]
 
@@ -49,7 +51,7 @@ class Home(NamedTuple):
 class Note(Backup, frozen=True):
     left: tuple[SavedModel, ...] = ()  # as they were before a ledger was accepted that lacks them or their versions
     ended: tuple[tuple[Ended, bool], ...] = ()  # each with whether its site may have used a token
-    absent: tuple[tuple[Ended, Enrolment], ...] = ()  # valid until a restore or an older ledger took them away
+    traces: tuple[Trace, ...] = ()  # of tokens that a deletion or an older ledger took away
     homes: dict[str, Home] = {}  # noqa: RUF012 - of the furthest, by id; msgspec copies the default
     marks: dict[str, bytes] = {}  # noqa: RUF012 - by key; see tokens.py
     starts: dict[str, int] = {}  # noqa: RUF012 - each node's highest incarnation, in any ledger
@@ -78,63 +80,84 @@ def _is_left_behind(view: View, saved: SavedModel) -> bool:
     return [move for move in moves if move[1]][-1:] == [(ACTION, [model.version])]
 
 
-def _absent(view: View, before: Note | None) -> dict[Ended, Enrolment]:
-    """Tokens that were once valid, and are not in the ledger. Another copy may have them."""
-    had = dict(before.absent if before else ())
-    for saved in before.models if before else ():
-        had |= _valid(saved.round.model_id, saved.sites)
-    for model in view.models.values():
-        for token in _valid(model.round.model_id, model.sites):
-            had.pop(token, None)
-    return had
-
-
 def _valid(model_id: str, sites: Mapping[str, Enrolment]) -> dict[Ended, Enrolment]:
     return {Ended(model_id, site, item.token_hash): item for site, item in sites.items() if item.token_hash}
 
 
-def _ended(view: View, before: Note | None, absent: Mapping[Ended, Enrolment]) -> dict[Ended, bool]:
+def _valid_in(models: Iterable[Model | SavedModel]) -> dict[Ended, Enrolment]:
+    return {token: item for model in models for token, item in _valid(model.round.model_id, model.sites).items()}
+
+
+def _mark(token: Ended) -> Put:
+    return tokens.ended(token.model_id, token.token_hash)
+
+
+def _absent(before: Note, valid: Collection[Ended]) -> list[Trace]:
+    """Tokens that were once valid, and are not in the ledger, oldest first. Another copy may have them."""
+    left = ((token, was) for token, was in _valid_in(before.models).items() if token not in valid)
+    traces = dict.fromkeys((*before.traces, *(Trace.of(token.model_id, token.site, was) for token, was in left)))
+    present = set(map(_mark, valid)) if traces else ()
+    return [trace for trace in traces if tokens.ended(trace.model_id, trace.token) not in present]
+
+
+def _ended(view: View, before: Note, valid: Collection[Ended]) -> dict[Ended, bool]:
     """A token that the ledger has as valid is left out: a restore, or the admin, has brought it back."""
-    ended = {token: True for token, was in absent.items() if tokens.is_replaced(view, token.model_id, token.site, was)}
-    ended |= dict(before.ended if before else ())
+    ended = dict(before.ended)
     for model in view.models.values():
         for site, enrolment in model.sites.items():
             for token_hash in enrolment.ended:
                 ended[Ended(model.round.model_id, site, token_hash)] = not enrolment.unused
-            if enrolment.token_hash:
-                ended.pop(Ended(model.round.model_id, site, enrolment.token_hash), None)
-    return ended
+    return {token: was_used for token, was_used in ended.items() if token not in valid}
+
+
+def _with_tokens(noted: Note, view: View, before: Note) -> Note:
+    """Of a deleted model, only digests stay."""
+    valid = _valid_in(view.models.values())
+    ended, absent = _ended(view, before, valid), _absent(before, valid)
+    due = [tokens.ended(trace.model_id, trace.token) for trace in absent if trace.is_replaced(view)]
+    due += [_mark(token) for token in ended if token.model_id in view.gone]
+    marks = before.marks | tokens.marks(view) | {mark.key: mark.value for mark in due}
+    unmarked = [trace for trace in absent if tokens.ended(trace.model_id, trace.token).key not in marks]
+    oldest = set([trace for trace in unmarked if trace.model_id in view.gone][:-TRACES_OF_DELETED])
+    return replace(
+        noted,
+        ended=tuple((token, was_used) for token, was_used in ended.items() if token.model_id not in view.gone),
+        traces=tuple(trace for trace in unmarked if trace not in oldest),
+        marks=marks,
+    )
 
 
 def note(view: View, now: float, before: Note | None = None) -> Note:
     """What to remember."""
-    whole = backup.snapshot(view, now)
-    left = tuple(saved for saved in (before.furthest if before else ()) if _is_left_behind(view, saved))
+    whole, before = backup.snapshot(view, now), before or Note(0.0, [], [])
+    left = tuple(saved for saved in before.furthest if _is_left_behind(view, saved))
     homes = {saved.round.model_id: Home.of(view, saved.round.model_id) for saved in whole.models}
-    if before:
-        homes |= {saved.round.model_id: before.homes[saved.round.model_id] for saved in left}
+    homes |= {saved.round.model_id: before.homes[saved.round.model_id] for saved in left}
     # Also those that this ledger lacks, since the next copy to be tried may have them.
-    acceptances = dict.fromkeys(line for line in (*(before.log if before else ()), *whole.log) if line.action == ACTION)
-    highest = before.starts if before else {}
-    absent = _absent(view, before)
-    ended = _ended(view, before, absent)
-    return Note(
+    acceptances = dict.fromkeys(line for line in (*before.log, *whole.log) if line.action == ACTION)
+    noted = Note(
         **asdict(replace(whole, log=list(acceptances))),
         left=left,
         homes=homes,
-        ended=tuple(ended.items()),
-        absent=tuple((token, was) for token, was in absent.items() if token not in ended),
-        marks=(before.marks if before else {}) | tokens.marks(view),
-        starts=highest | {node: max(view.incarnation(node), highest.get(node, 0)) for node in view.members},
-        runs=starts.runs(view, before.runs if before else {}),
+        starts=before.starts | {node: max(view.incarnation(node), before.starts.get(node, 0)) for node in view.members},
+        runs=starts.runs(view, before.runs),
     )
+    return _with_tokens(noted, view, before)
 
 
-def steps(noted: Note, now: float) -> Iterator[Rule]:
-    """In order. Each may be repeated, and by several nodes at once."""
-    yield from (partial(_end_token, token=token, was_used=used, now=now) for token, used in noted.ended)
-    marks = {tokens.ended(token.model_id, token.token_hash) for token, _ in noted.ended}
-    marks |= {Put(*mark) for mark in noted.marks.items()}
+def _to_end(noted: Note, view: View) -> dict[Ended, bool]:
+    """With those that the note knows only by their marks, unless it saw them brought back."""
+    marked = (token for token in _valid_in(view.models.values()) if _mark(token).key in noted.marks)
+    brought_back = _valid_in(noted.models)
+    return {token: True for token in marked if token not in brought_back} | dict(noted.ended)
+
+
+def steps(noted: Note, view: View, now: float) -> Iterator[Rule]:
+    """In order, for the ledger of this view. Each may be repeated, and by several nodes at once."""
+    yield from (
+        partial(_end_token, token=token, was_used=used, now=now) for token, used in _to_end(noted, view).items()
+    )
+    marks = {_mark(token) for token, _ in noted.ended} | {Put(*mark) for mark in noted.marks.items()}
     yield from (partial(_put_back, marks=some) for some in backup.batches(sorted(marks, key=lambda mark: mark.key)))
     for seen in noted.furthest:
         yield from _Mending(seen, noted, frozenset(noted.log), now).steps()

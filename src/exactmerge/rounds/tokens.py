@@ -8,7 +8,9 @@ the site, if any. All three outlive the model, and so hold only digests.
 
 from collections.abc import Iterator, Mapping
 from itertools import islice
+from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from exactmerge.errors import quote
@@ -21,27 +23,48 @@ from exactmerge.rounds.view import Model, View
 ENDINGS = ("revoke_token", "rotate_token")  # in the log
 MOST_ENDED = 16  # of a site's tokens in the ledger. A running node notes each within a second, and keeps it.
 AT_ONCE = 100  # in one transaction, to stay within etcd's limit
+DIGITS = 32  # of a digest
+
+
+class Trace(NamedTuple):
+    """Of a site's token, in digests alone."""
+
+    model_id: str
+    site: str
+    token: str
+    earlier: tuple[str, ...]
+
+    @classmethod
+    def of(cls, model_id: str, site: str, enrolment: Enrolment) -> "Trace":
+        own, *earlier = (each[:DIGITS] for each in (enrolment.token_hash or "", *enrolment.ended))
+        return cls(model_id, _site(site), own, tuple(earlier))
+
+    def is_replaced(self, view: View) -> bool:
+        """Whether the admin has last given the site no token, or one that is neither this one nor from before it."""
+        if (mark := view.raw.get(f"token/{self.model_id}/given/{self.site}")) is None or mark.value is None:
+            return False
+        token_hash = msgspec.json.decode(mark.value)
+        return token_hash is None or token_hash[:DIGITS] not in (self.token, *self.earlier)
+
+
+def _site(site: str) -> str:
+    return digest(encode(site))[:DIGITS]
 
 
 def ended(model_id: str, token_hash: str) -> Put:
-    return Put(f"token/{model_id}/ended/{token_hash[:32]}", b"1")
+    return Put(f"token/{model_id}/ended/{token_hash[:DIGITS]}", b"1")
 
 
 def _last(model_id: str, site: str, token_hash: str | None) -> Put:
-    return Put(f"token/{model_id}/last/{digest(encode(site))[:32]}", encode(token_hash))
+    return Put(f"token/{model_id}/last/{_site(site)}", encode(token_hash))
 
 
 def given(model_id: str, site: str, token_hash: str | None) -> Put:
-    return Put(f"token/{model_id}/given/{digest(encode(site))[:32]}", encode(token_hash))
+    return Put(f"token/{model_id}/given/{_site(site)}", encode(token_hash))
 
 
 def _contradicts(view: View, note: Put) -> bool:
     return note.key in view.raw and view.raw[note.key].value != note.value
-
-
-def is_replaced(view: View, model_id: str, site: str, was: Enrolment) -> bool:
-    """Whether the admin has last given the site no token, or one that is neither this one nor from before it."""
-    return all(_contradicts(view, given(model_id, site, each)) for each in (was.token_hash, *was.ended))
 
 
 def marks(view: View) -> dict[str, bytes]:
@@ -81,7 +104,7 @@ def after_restore(
     def is_dead(site: str, saved: Enrolment) -> bool:
         if saved.token_hash is None or ended(model_id, saved.token_hash).key in view.raw:
             return True
-        if is_replaced(view, model_id, site, saved):
+        if Trace.of(model_id, site, saved).is_replaced(view):
             return True
         if (last := _last(model_id, site, saved.token_hash)).key in view.raw:
             return old_revision is not None and _contradicts(view, last)

@@ -106,7 +106,7 @@ async def mend_ledger(store: Store, unsaved: set[str]) -> None:
     """For a ledger that an operator has accepted, before this node serves from it."""
     noted, mirror = await _load_note(store.disk), store.mirror
     await mirror.sync()
-    for rule in resuming.steps(noted, host.wall()) if noted else ():
+    for rule in resuming.steps(noted, mirror.view, host.wall()) if noted else ():
         if rule(mirror.view):
             await mirror.transact(rule)
     with suppress(OSError, Unavailable):  # Now, since an older note is read with the witness that is about to go.
