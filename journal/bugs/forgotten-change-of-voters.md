@@ -24,4 +24,4 @@ the rule in `tests/deploy/test_member_rules.py`.
 If it is needed for a quorum while the removed member is silent, it waits for `--without`.
 
 **Limit:** If two of the first three members lose their disks or go back to before a growth to five, the third missed it, and both new
-members are silent, nothing tells that from a growth that has not begun.
+members are silent, nothing tells that from a growth that has not begun. A test of the rule shows it, and is expected to fail.

@@ -290,6 +290,12 @@ def test_a_founder_that_is_put_back_whole_to_before_the_growth_does_not_serve():
     assert decide("a", {"a": stopped("a", (2, 10), voters="a")}) is not Start.RESUME
 
 
+@pytest.mark.xfail(strict=True, reason="nothing tells it from a growth whose new members have not been started")
+def test_three_of_five_from_before_the_growth_do_not_go_on_while_the_new_members_are_silent():
+    """Member c missed the growth, and the disks of a and b were put back."""
+    assert not starters({name: stopped(name, (2, 5)) for name in "abc"} | {"d": None, "e": None})
+
+
 @pytest.mark.parametrize("faulty", "abc")
 def test_a_damaged_member_keeps_no_place_among_those_that_start(faulty):
     """It was let start, and so is vouched for, before its etcd failed."""
