@@ -145,4 +145,5 @@ or a copy of the one that was resumed.
 - At rank 0 without a Learner, where no `output_dir` shows it: a checkpoint whose further steps move B by under 0.15%, or by 3% to 15%. One that is [older than the site's last upload](bugs/older-checkpoint-at-rank-0.md) needs the workspace to show it.
   And a fresh adapter from the same seed that is trained much longer than the last is refused until it is vouched for.
 - Above rank 0: a checkpoint whose start is gone, and which has under about 14 components in all or rows that have been turned far.
+- At ranks 1 and 2, [one fresh matrix](bugs/one-fresh-matrix.md) that has learnt its start again.
 - [An extra that was rounded to 16 bits](rounded-extras.md), where the site's factors do not go onward.

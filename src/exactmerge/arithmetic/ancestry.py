@@ -29,8 +29,6 @@ CORNER = 4  # rows of B and columns of A, which nearly always show that training
 RESUMED_LEANING = 1 / 3
 # So few rows are hardly turned by a round's SVD, so training can carry them to where another version has them.
 FEW_ROWS = 2
-# One of so few rows that has turned this many times as far as is usual in its adapter was drawn anew.
-OUTLYING_TURN = 3.0
 SAMPLED_VALUES, SAMPLED_COLUMNS = 1 << 14, 1024
 
 
@@ -103,12 +101,12 @@ def _is_on_its_side(cosines: Array, length: int) -> bool:
     return bool(used and cosines.sum() >= least * math.sqrt(used) and cosines.min() > -least)
 
 
-def _share_spanned(factors: Factors, head: Head) -> float:
-    """How much the rows of A still hold of the start's rows, in any order or mix."""
+def _spans_its_start(factors: Factors, head: Head) -> bool:
+    """Whether the rows of A still hold half of the start's rows, in any order or mix."""
     rows, starts = _unit(factors.a), _unit(head.a[: factors.start_rank])
     overlaps = rows @ starts.T
     held = np.sort(np.sum(overlaps * (np.linalg.pinv(rows @ rows.T, hermitian=True) @ overlaps), axis=0))[::-1]
-    return float(held[: np.count_nonzero(rows.any(axis=1))].mean()) if rows.any() else 0.0
+    return bool(held[: np.count_nonzero(rows.any(axis=1))].mean() >= 0.5) if rows.any() else False
 
 
 def repeats_the_tail(factors: Factors, head: Head) -> bool:
@@ -236,9 +234,6 @@ class Ancestry:
     _astray: int = 0  # and the rest
     _relearnt: str | None = None  # one of those, which holds its start's product without the rows of its start
     _most_rows: int = 0  # that any of those shares with its start
-    # Of matrices with few rows, the tangents of their turns from their starts, over the square root of their length.
-    _turns: list[float] = field(default_factory=list)
-    _furthest: tuple[float, str] = (0.0, "")  # of those that have left the start of earlier rounds
 
     def __post_init__(self) -> None:
         self._signs = Signs(self.version)
@@ -286,27 +281,17 @@ class Ancestry:
         if movement.first_rows <= min(shared, FIRST_ROWS) * NEAR**2:  # as after nearly all training
             self._signs.add(matrix, [1.0] * min(shared, FIRST_ROWS))
             self._on_their_side += 1
-            if shared <= FEW_ROWS and movement.first_rows:
-                self._turns.append(math.sqrt(movement.first_rows / factors.a[:shared].size))
             return
         cosines = _dots(_unit(factors.a[:shared]), _unit(head.a[:shared]))
         if has_lost_its_start(factors, head, cosines):
             raise self._lost_start(module)
         self._signs.add(matrix, cosines.tolist())
-        if shared <= FEW_ROWS:
-            self._add_turn(factors, head, module)
         if _is_on_its_side(cosines, factors.a.shape[1]):
             self._on_their_side += 1
         else:
             self._astray, self._most_rows = self._astray + 1, max(self._most_rows, shared)
-            if not self._relearnt and head.b[:, : factors.start_rank].any() and _share_spanned(factors, head) < 0.5:
+            if not self._relearnt and head.b[:, : factors.start_rank].any() and not _spans_its_start(factors, head):
                 self._relearnt = module
-
-    def _add_turn(self, factors: Factors, head: Head, module: str) -> None:
-        tangent = math.sqrt(max(1 / max(_share_spanned(factors, head), 1e-12) - 1, 0))
-        self._turns.append(turn := tangent / math.sqrt(factors.a.shape[1]))
-        if tangent > NEAR and head.b[:, : factors.start_rank].any():
-            self._furthest = max(self._furthest, (turn, module))
 
     def _lost_start(self, module: str, way_out: str = "") -> Refused:
         return Refused(
@@ -378,15 +363,13 @@ class Ancestry:
 
     def _check_relearnt(self) -> None:
         # A trainer that mixes components anew, or trains until many rows are lost, does so in more than a few matrices.
-        relearnt = self._relearnt if self._on_their_side >= 3 * self._astray else None
-        if relearnt and self._most_rows > FEW_ROWS:
-            raise self._lost_start(relearnt)
-        turn, furthest = self._furthest
-        if furthest and turn > OUTLYING_TURN * np.median(self._turns):
-            relearnt = relearnt or furthest
-        if relearnt and not self.vouched:
+        if not self._relearnt or self._on_their_side < 3 * self._astray:
+            return
+        if self._most_rows > FEW_ROWS:
+            raise self._lost_start(self._relearnt)
+        if not self.vouched:
             way_out = ". At so low a rank hard training can mislead: if all was loaded, push with --assume-start"
-            raise self._lost_start(relearnt, way_out)
+            raise self._lost_start(self._relearnt, way_out)
 
     def finish(self) -> None:
         if earlier := self._signs.earlier_start():
