@@ -1,5 +1,6 @@
 """Every base has the same path, and an adapter that was trained on an earlier one is still refused."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -190,6 +191,25 @@ def test_a_pull_that_fails_is_not_taken_for_a_trainer_that_opened_the_base(feder
         site.pull(rank=4)
     with pytest.raises(Refused, match="earlier base"):
         site.push(trained, examples=1)
+
+
+@pytest.mark.parametrize("is_stale", [True, False])
+def test_a_pull_that_fails_does_not_forget_which_base_was_opened(federation, monkeypatch, is_stale):
+    def fail_to_pull():
+        with monkeypatch.context() as full, pytest.raises(ExactMergeError):
+            full.setattr(Folding, "finish", mock.Mock(side_effect=OSError))
+            site.pull(rank=4)
+
+    site = federation.site()
+    load_unnoticed(site.pull(rank=4).base)
+    federation.advance()
+    fail_to_pull()
+    trained = train_unnoticed(federation, start := site.pull(rank=4))
+    if not is_stale:
+        load_unnoticed(start.base)
+    fail_to_pull()
+    with pytest.raises(Refused, match="earlier base") if is_stale else contextlib.nullcontext():
+        assert site.push(trained, examples=1).round == 2
 
 
 @pytest.mark.parametrize("card", ["resolved", "folded", "absent", "in a container"])

@@ -11,12 +11,20 @@ import re
 import sys
 from collections.abc import Iterable
 from pathlib import Path
+from typing import NamedTuple
 
 IN_OPEN, IN_CREATE, IN_ONESHOT = 0x20, 0x100, 0x80000000
 WATCH = re.compile(r"^inotify wd:([0-9a-f]+) ", re.MULTILINE)
 STARTS = ".."
 
-_watched: dict[Path, tuple[str, dict[str, int]]] = {}  # by folder of starts: the last one's name, and its watches
+
+class _Watched(NamedTuple):
+    start: str
+    watches: dict[str, int]
+    opened_before: frozenset[str]
+
+
+_watched: dict[Path, _Watched] = {}  # by folder of starts, for the last one
 
 
 @functools.cache
@@ -25,7 +33,7 @@ def _inotify() -> int:
     return int(ctypes.CDLL(None).inotify_init1(os.O_CLOEXEC)) if sys.platform == "linux" else -1
 
 
-def watch(start: Path, names: Iterable[str]) -> None:
+def watch(start: Path, names: Iterable[str], opened_before: Iterable[str] = ()) -> None:
     if _inotify() >= 0:
         start, add = start.resolve(), ctypes.CDLL(None).inotify_add_watch
         events = {STARTS: IN_CREATE} | dict.fromkeys(names, IN_OPEN)
@@ -33,13 +41,13 @@ def watch(start: Path, names: Iterable[str]) -> None:
             name: add(_inotify(), bytes(start / name), ctypes.c_uint32(event | IN_ONESHOT))
             for name, event in events.items()
         }
-        _watched[start.parent] = start.name, watches
+        _watched[start.parent] = _Watched(start.name, watches, frozenset(opened_before))
 
 
 def opened(start: Path) -> set[str] | None:
     """None if that is unknown. So it is once another pull has begun, since a pull opens the base that it replaces."""
     start = start.resolve()
-    name, watches = _watched.get(start.parent, ("", {}))
+    name, watches, before = _watched.get(start.parent) or _Watched("", {}, frozenset())
     if name != start.name or min(watches.values()) < 0:
         return None
     try:
@@ -48,4 +56,4 @@ def opened(start: Path) -> set[str] | None:
         return None
     # Deleting a file ends its watch too.
     ended = {name for name, number in watches.items() if number not in left and (start / name).exists()}
-    return None if STARTS in ended else ended
+    return None if STARTS in ended else ended | before

@@ -167,7 +167,7 @@ class Workspace:
             raise Refused(f"{taken[0]} was not made by a pull and would be lost; move it, or pull into another folder")
         self._sweep()
         draft = self._starts / f"version-{stamp.version}-{secrets.token_hex(4)}{UNUSED}"
-        opened = opens.opened(self._current)
+        former, opened = self._current.resolve(), opens.opened(self._current)
         draft.mkdir()
         try:
             with files.syncing(draft):
@@ -184,6 +184,8 @@ class Workspace:
                 self._switch(start, with_adapter=stamp.rank > 0)
                 self._sweep()
         except BaseException:
+            if opened is not None and self._current.resolve() == former and (last := self._record()):
+                opens.watch(former, last.reads.judged_files(former), opened)  # This pull has ended its watches.
             self._sweep()
             raise
 
