@@ -9,7 +9,8 @@ a multiple of `Q Q^T E`, where E is what rounding W to 4 bits loses, which NumPy
 `Q^T P` with `Q^T W` or `Q^T E`.
 
 An adapter is refused if two of three small matrices have a cosine above 0.4 and above 4 / sqrt(columns), and hold at least 0.1 of that source.
-Matrices with a side under 32 are not judged.
+The three matrices with the largest products are judged in the same way against E, since [LoftQ may replace only a few](bugs/loftq-in-some-layers.md).
+Matrices with a side under 32, or whose B is zero, are not judged.
 
 ## Margins
 

@@ -47,6 +47,7 @@ def borrowed_from(
     fresh: Mapping[int, Factors], base_matrix: Callable[[int], Array], original: Callable[[int], Array]
 ) -> tuple[int, Source] | None:
     """A matrix and its source, if a few matrices show that source. Small ones are read, since that is cheap."""
+    fresh = {matrix: factors for matrix, factors in fresh.items() if factors.b.any()}  # LoftQ may skip some layers.
     sides = {matrix: (len(factors.b), factors.a.shape[1]) for matrix, factors in fresh.items()}
     by_size = sorted((at for at in fresh if min(sides[at]) >= SHORTEST_SIDE), key=lambda at: math.prod(sides[at]))
     small = by_size[: max(SAMPLES, len(by_size) // 2)]
@@ -64,6 +65,11 @@ def borrowed_from(
 
     if found := _parallel_source(small[:: max(1, len(small) // SAMPLES)][:SAMPLES], fresh, beyond_rounds):
         return found
+    # LoftQ may have replaced only a few layers, which then outweigh the others.
+    readable = (at for at in by_size if math.prod(sides[at]) <= MOST_ENTRIES)
+    heaviest = sorted(readable, key=lambda at: -_squared_norm(fresh[at]))[:SAMPLES]
+    if found := _parallel_source(heaviest, fresh, lambda at: {source: likeness_of(at)[source] for source in LEVELS}):
+        return found
     sample, entries, components = [], 0, 0
     for matrix in (at for at in by_size if min(sides[at]) <= WIDEST_SIDE):
         if components < ENOUGH_COMPONENTS and (entries := entries + math.prod(sides[matrix])) <= MOST_ENTRIES:
@@ -74,6 +80,12 @@ def borrowed_from(
     # A lone component is in order whatever it has learnt.
     has_order = all(fresh[matrix].rank > 1 for matrix in sample)
     return _ordered_source(sample, fresh, likeness_of if has_order else beyond_rounds, base_matrix)
+
+
+@np.errstate(all="ignore")
+def _squared_norm(factors: Factors) -> float:
+    b, a = factors.b.astype(np.float32), factors.a.astype(np.float32)
+    return factors.scale * factors.scale * float(np.vdot(b.T @ b, a @ a.T))
 
 
 def _parallel_source(

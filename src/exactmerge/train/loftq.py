@@ -4,7 +4,7 @@ Other borrowed starts change the base, which is watched. And the cluster judges 
 """
 
 import weakref
-from typing import Any
+from functools import partial
 
 import torch
 
@@ -13,22 +13,30 @@ from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.errors import Refused
-from exactmerge.train.frozen import fingerprint
 from exactmerge.train.live import LiveModel
 
 Records = list[Factors | None]
 
 
 class Beginning:
-    """The adapter at a round's first training pass. Training may outweigh its start, or come to look like one."""
+    """The adapter at the first backward pass that finds a B no longer zero: as it was replaced, or after one step.
 
-    def __init__(self, live: LiveModel, stamp: Stamp, untrained: str) -> None:
-        self._live, self._stamp, self._untrained = weakref.ref(live), stamp, untrained
+    Longer training may outweigh its start, or come to look like one.
+    """
+
+    def __init__(self, live: LiveModel, stamp: Stamp) -> None:
+        self._live, self._stamp = weakref.ref(live), stamp
         self._records: Records | None = None if live.base_bits == 4 else []  # Empty if it cannot be LoftQ's.
-        self.remove = live.model.register_forward_pre_hook(self._note).remove
+        watched = [each for each in live.trained() if self._records is None and each.requires_grad and not each.any()]
+        # A tensor's hooks stay behind when the model is copied or pickled.
+        self._hooks = [each.register_hook(partial(self._note, each)) for each in watched]  # type: ignore[no-untyped-call]
+
+    def remove(self) -> None:
+        for hook in self._hooks:
+            hook.remove()
 
     def check(self, trained: Records, version: Unfolded) -> None:
-        """`trained` is judged if the loop called the inner model, so that no pass was seen."""
+        """`trained` is judged if no such pass was seen."""
         learnt, specs = version.published.manifest.learnt, version.layout.matrices
         fresh = {
             matrix: factors
@@ -42,7 +50,6 @@ class Beginning:
                 "wrong_start",
             )
 
-    @torch.compiler.disable  # type: ignore[untyped-decorator]
-    def _note(self, *_: Any) -> None:
-        if self._records is None and torch.is_grad_enabled() and (live := self._live()):
-            self._records = [] if fingerprint(live.trained()) == self._untrained else live.records(self._stamp)
+    def _note(self, was_zero: torch.Tensor, _gradient: torch.Tensor) -> None:
+        if self._records is None and was_zero.any() and (live := self._live()):
+            self._records = live.records(self._stamp)

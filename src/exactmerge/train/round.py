@@ -80,7 +80,7 @@ class Round:
         self._learner, self._stamp, self._deadline, self._size = learner, stamp, deadline, size
         self._losses = LossMeter(self.model, learner.live.trained())
         self._untrained = frozen.fingerprint(learner.live.trained())
-        self._beginning = Beginning(learner.live, stamp, self._untrained)
+        self._beginning = Beginning(learner.live, stamp)
         self._sent: str | None = None
         self._step_ends: deque[float] = deque([time.monotonic()], maxlen=9)
         self._stopped_at: float | None = None  # What a trainer does from then on takes from the push's time too.
@@ -165,7 +165,7 @@ class Round:
         self._losses = LossMeter(self.model, live.trained(), self._losses.private)
         self._untrained = frozen.fingerprint(live.trained())
         self._beginning.remove()
-        self._beginning = Beginning(live, self._learner.start, self._untrained)
+        self._beginning = Beginning(live, self._learner.start)
 
     def heed(self, latest: Latest) -> None:
         """An admin may set an upload aside after it was accepted, and a restore may lose it."""
