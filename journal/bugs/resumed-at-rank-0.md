@@ -16,8 +16,9 @@ figures and the limits that were tried.
 
 **From the Trainer's files.** Further steps that move B by 3% to 15% still passed, since a fresh adapter that is trained that much longer can have the same
 factors. Its `output_dir` can tell. Only resuming reads a checkpoint's `scheduler.pt` and not its `training_args.bin`, and the file system notes reads. So a push is refused if a checkpoint from an
-earlier version was read so since the pull, and a later one beside it has the very bytes that are pushed (`client/site/resumed.py`, tested in `tests/train/test_resumed.py`). The first idea was `trainer_state.json`,
+earlier version was read so since the pull, and a later one beside it has the values that are pushed, in any dtype (`client/site/resumed.py`, tested in `tests/train/test_resumed.py`). The first idea was `trainer_state.json`,
 whose log goes on from the old one's. By default that log is empty for 500 steps, and the file says nothing else of a resumption.
+At first the bytes were compared, and only one folder up was searched. A model-run test of the sites' changes got past that with a cast to bfloat16, and by saving to `out/final/adapter`.
 
 **Still open.** The sketch alone judges where that checkpoint is deleted (`save_total_limit`) or was read before the pull, where the `output_dir` is not in, around or beside the adapter's folder, with another
 trainer, under `noatime`, and with curl. Two expected failures in `tests/arithmetic/test_signs.py` show both of its errors. [signed-starts.md](../signed-starts.md#what-the-factors-cannot-show-at-rank-0)

@@ -35,14 +35,16 @@ def fit(start, out, steps, resume=None, rate=1e-4):
     return model
 
 
-@pytest.mark.parametrize("pushed", ["trained", "out/checkpoint-22"])
+@pytest.mark.parametrize("pushed", ["trained", "out/checkpoint-22", "out/final/adapter", "in-bfloat16"])
 def test_at_rank_0_a_checkpoint_that_was_resumed_for_a_tenth_more_is_refused(federation, site, tmp_path, pushed):
     if os.statvfs(tmp_path).f_flag & os.ST_NOATIME:
         pytest.skip("this file system does not note reads")
     fit(site.pull(rank=0), tmp_path / "out", 20)
     site.push(tmp_path / "trained", examples=1)
     federation.close()
-    fit(start := site.pull(rank=0), tmp_path / "out", 22, resume=True)
+    model = fit(start := site.pull(rank=0), tmp_path / "out", 22, resume=True)
+    model.save_pretrained(tmp_path / "out/final/adapter")
+    model.to(torch.bfloat16).save_pretrained(tmp_path / "in-bfloat16")
     with pytest.raises(Refused, match=r"resumed .*checkpoint-20, which it had saved from version 0"):
         site.push(tmp_path / pushed, examples=1)
     fit(start, tmp_path / "another", 21)

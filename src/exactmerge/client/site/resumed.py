@@ -4,11 +4,13 @@ Only resuming reads a checkpoint's scheduler and not its arguments. A copy or a 
 """
 
 import contextlib
-import filecmp
 import glob
 from pathlib import Path
 
+from exactmerge.arithmetic.types import FLOATS
+from exactmerge.checkpoints.copies import same_values
 from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS
+from exactmerge.checkpoints.tensorfile import TensorFile
 from exactmerge.client.site.history import History
 from exactmerge.errors import Refused
 
@@ -17,13 +19,13 @@ CHECKPOINTS = "checkpoint-*"
 
 
 def check_not_resumed(adapter: Path, history: History, version: int) -> None:
-    """The output_dir may be the adapter's folder, the one around it, or one beside it."""
+    """The output_dir may be the adapter's folder, any around it, or one beside it."""
     if not (pulled_ns := min((pull.at_ns for pull in history.pulls if pull.version == version), default=None)):
         return
-    around = adapter.resolve().parent
+    around = adapter.resolve().parents
+    places = [(folder, CHECKPOINTS) for folder in around] + [(folder, f"*/{CHECKPOINTS}") for folder in around[:1]]
     # Unlike Path.glob, this passes over a neighbour that is deleted meanwhile, as they often are in /tmp.
-    names = [name for pattern in (CHECKPOINTS, f"*/{CHECKPOINTS}") for name in glob.glob(pattern, root_dir=around)]
-    for checkpoint in (around / name for name in names):
+    for checkpoint in (folder / name for folder, pattern in places for name in glob.glob(pattern, root_dir=folder)):
         with contextlib.suppress(OSError):  # It is no Trainer's, or another user's, or has been deleted meanwhile.
             scheduler, arguments = ((checkpoint / name).stat() for name in (SCHEDULER, ARGUMENTS))
             held = history.held_at(scheduler.st_mtime_ns)
@@ -43,4 +45,17 @@ def _came_after(adapter: Path, resumed: Path) -> bool:
     later = (
         path for path in resumed.parent.glob(f"{CHECKPOINTS}/{ADAPTER_WEIGHTS}") if path.stat().st_mtime_ns >= read_ns
     )
-    return any(filecmp.cmp(path, adapter / ADAPTER_WEIGHTS, shallow=False) for path in later)
+    return any(_is_copy(adapter / ADAPTER_WEIGHTS, path) for path in later)
+
+
+def _is_copy(path: Path, source: Path) -> bool:
+    """In any dtype. False if either cannot be read, as when a kill cut a checkpoint short."""
+    try:
+        copy, saved = TensorFile(path), TensorFile(source)
+    except Refused:
+        return False
+    shapes, others = (
+        {key: entry.shape for key, entry in file.entries.items() if entry.size and entry.dtype in FLOATS}
+        for file in (copy, saved)
+    )
+    return shapes == others and all(same_values(copy.floats(key), saved.floats(key)) for key in shapes)
