@@ -12,6 +12,9 @@ Dropping it at those two ranks would pass 7 more of 120 adapters with a fresh ma
 
 **Test.** `test_few_rows_that_hard_training_has_carried_off_may_be_vouched_for` in `tests/arithmetic/test_signs.py`.
 
+A Learner had no such flag, and so no way in: SGD at 0.4 was refused in round 2, on a model whose `max_update` was raised. `round.push` now takes `assume_start`,
+and `tests/train/test_wrong_starts.py` has `test_a_lone_row_that_training_has_carried_off_may_be_vouched_for`.
+
 **Cost.** Such a push needs the flag, which it did not in 0.5.0. With the flag, one fresh matrix at those ranks is judged as in 0.5.0.
 
 **Still open.** Training that also loses half of a matrix's starting product is refused whatever the site says, as in 0.5.0.

@@ -58,3 +58,18 @@ def test_a_learner_that_is_loaded_in_another_shape_inside_a_round_pushes_what_it
         round.push(examples=1)
         federation.close()
     assert gap(learner.model, federation.merged()) < 1e-4
+
+
+def test_a_lone_row_that_training_has_carried_off_may_be_vouched_for(federation):
+    learner = federation.learner("site", rank=1, exact=True)
+    for round in learner.rounds(2):
+        train(learner, round)
+        if round.number == 2:
+            row = next(each for name, each in round.model.named_parameters() if "lora_A" in name).data[0]
+            aside = row.roll(1) - row * (row @ row.roll(1)) / (row @ row)
+            row += 4 * aside / aside.norm()
+            with pytest.raises(Refused, match="hard training can mislead"):
+                round.push(examples=1)
+        assert round.push(examples=1, assume_start=round.number == 2).round == round.number
+        federation.close()
+    assert gap(learner.model, federation.merged()) < 1e-4

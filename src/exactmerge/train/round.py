@@ -112,7 +112,9 @@ class Round:
         """For a transformers Trainer. It shuffles anew and stops in time, and `push` scales the weight to match."""
         return RoundCallback(self._under_way, self._learner.live.undo_casts, self._learner.check_setup)
 
-    def push(self, examples: int, metrics: Mapping[str, float] | None = None) -> Receipt | None:
+    def push(
+        self, examples: int, metrics: Mapping[str, float] | None = None, *, assume_start: bool = False
+    ) -> Receipt | None:
         """Upload the adapter with this weight. Returns None if the round went on without it."""
         began_at, learner, self._stopped_at = self._stopped_at or time.monotonic(), self._learner, None
         if self._over:
@@ -139,7 +141,7 @@ class Round:
         own = self._own_metrics()
         sent = {name: value for name, value in own.items() if math.isfinite(value)} | dict(metrics or {})
         try:
-            self.receipt = learner.group.lead("push", lambda: self._send(weight, sent, began_at))
+            self.receipt = learner.group.lead("push", lambda: self._send(weight, sent, began_at, assume_start))
         except ExactMergeError as error:
             # The site's own folder also refuses a duplicate, of what it has sent under another site's name.
             unfounded = error.code == "duplicate" and not learner.group.lead("push", self._has_receipt)
@@ -194,7 +196,7 @@ class Round:
         own = own | self.metrics if learner.send_losses and not self._losses.private else {}
         return own | ({BASE_BITS: learner.live.base_bits} if learner.live.base_bits else {})
 
-    def _send(self, weight: int, metrics: Mapping[str, float], began_at: float) -> Receipt:
+    def _send(self, weight: int, metrics: Mapping[str, float], began_at: float, assume_start: bool) -> Receipt:
         learner, tries = self._learner, 0
         records = learner.live.records(self._stamp)
         if version := learner.loaded:
@@ -203,7 +205,9 @@ class Round:
         def send() -> Receipt:
             nonlocal tries
             tries += 1
-            return learner.site.push_factors(records, weight, self._stamp, metrics=metrics, exact=learner.exact)
+            return learner.site.push_factors(
+                records, weight, self._stamp, assume_start=assume_start, metrics=metrics, exact=learner.exact
+            )
 
         try:
             receipt = patiently(send)
