@@ -15,4 +15,5 @@ compared only with what quantizing loses: PiSSA and OLoRA replace every layer, a
 
 **Cost:** A push of fresh factors rebuilds two or three more matrices, of at most 2^24 entries each.
 
-**Still open:** In a folder's adapter, LoftQ in one layer alone, or only in larger matrices than that.
+**Still open:** In a folder's adapter, LoftQ in one layer alone, or only in larger matrices than that. A lone matrix is not enough to refuse on, since
+one of a right adapter reaches half the threshold. The test has that case as an expected failure.

@@ -1,6 +1,7 @@
 """LoftQ starts an adapter from what quantizing lost, which the merged model never lost."""
 
 import io
+from functools import partial
 
 import pytest
 import torch
@@ -11,6 +12,9 @@ from exactmerge import Refused, Site
 from tests.train.federation import TOKENS, train
 
 pytestmark = pytest.mark.filterwarnings("ignore")
+
+TWO = ("1.mlp.up_proj", "1.mlp.down_proj")
+OUTVOTED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="two matrices must show the start")
 
 
 def in_4_bits(folder):
@@ -54,24 +58,26 @@ def test_it_is_refused_after_the_model_was_tried_out(federation, tiny_model, bac
         round.push(5)
 
 
-def keeps_two_layers(model, name):
+def keeps(layers, model, name):
     model(input_ids=TOKENS)  # as PEFT's notebook does, with gradients on
-    return name.endswith(("1.mlp.up_proj", "1.mlp.down_proj"))
+    return name.endswith(layers)
 
 
-def test_a_learner_refuses_it_where_a_callback_kept_few_layers(federation, tiny_model):
+@pytest.mark.parametrize("layers", [TWO, TWO[:1]], ids=len)
+def test_a_learner_refuses_it_where_a_callback_kept_few_layers(federation, tiny_model, layers):
     learner = federation.learner("site", rank=8, load=in_4_bits)
     round = next(learner.rounds())
-    replace_lora_weights_loftq(round.model, str(tiny_model()), callback=keeps_two_layers)
+    replace_lora_weights_loftq(round.model, str(tiny_model()), callback=partial(keeps, layers))
     train(learner, round)
     with pytest.raises(Refused, match="LoftQ"):
         round.push(5)
 
 
-def test_a_folder_is_refused_where_a_callback_kept_few_layers(federation, tiny_model, tmp_path):
+@pytest.mark.parametrize("layers", [TWO, pytest.param(TWO[:1], marks=OUTVOTED)], ids=len)
+def test_a_folder_is_refused_where_a_callback_kept_few_layers(federation, tiny_model, tmp_path, layers):
     site = Site(federation.url, federation.token("site"), federation.folder / "site")
     model = get_peft_model(in_4_bits(site.pull(rank=0).base), LoraConfig(r=8, target_modules="all-linear"))
-    replace_lora_weights_loftq(model.train(), str(tiny_model()), callback=keeps_two_layers)
+    replace_lora_weights_loftq(model.train(), str(tiny_model()), callback=partial(keeps, layers))
     model(input_ids=TOKENS, labels=TOKENS).loss.backward()
     torch.optim.AdamW(model.parameters(), 1e-4).step()
     model.save_pretrained(tmp_path / "trained")
