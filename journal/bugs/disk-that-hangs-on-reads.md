@@ -7,7 +7,7 @@
 **Cause:** The trial of the disk only wrote.
 
 **Fix:** The trial also reads its byte back, past the page cache. A read's error does not fail the disk, since each copy's own check judges that.
-Timing the real reads was weighed and dropped: one part can be a gigabyte, so no one limit tells a slow read from a hung one. A single file that hangs is therefore not noticed.
+[A single file that hangs](file-that-hangs.md) is noticed later, since one read can be of a gigabyte.
 
 **Test:** `test_a_node_whose_disk_hangs_steps_aside_before_a_site_gives_up` in `tests/simulation/test_disks.py`, and
 `test_the_trial_of_a_disk_reads_from_it_and_does_not_fail_of_a_read_error` in `tests/store/test_folder.py`. A drain beside such a disk now ends, or says that it

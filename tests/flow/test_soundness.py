@@ -23,3 +23,11 @@ def test_a_write_that_does_not_return_is_first_a_hang_and_then_a_failure():
     assert [(soundness.is_hung(now), soundness.has_failed(now)) for now in (9, 10, 60)] == [(0, 0), (1, 0), (1, 1)]
     soundness.end(30, is_written=False)
     assert soundness.has_failed(31)
+
+
+def test_only_one_and_the_same_call_counts_as_stuck():
+    soundness, verdicts = Soundness(), []
+    for now, calls in ((0, "a"), (59, "ab"), (60, "bc"), (119, "bd"), (120, "d")):
+        soundness.see_calls(now, calls)
+        verdicts.append(soundness.is_stuck)
+    assert verdicts == [False, False, False, True, False]

@@ -24,6 +24,7 @@ class Inode:
     unsynced_bytes: int = 0  # modelled too
     is_cached: bool = True
     error: int = 0  # the errno that reading it gives
+    hangs: bool = False  # whoever reads it
 
 
 def fail_with(number: int) -> None:
@@ -37,7 +38,7 @@ class OpenFile(File):
 
     def read(self, offset: int, size: int) -> bytes:
         inode = self._inode
-        while self._disk.hangs_reads:
+        while self._disk.hangs_reads or inode.hangs:
             self._disk.world.sleep(1.0)
         fail_with(self._disk.read_error or inode.error)
         data = bytes(memoryview(inode.data)[offset : offset + size])

@@ -269,6 +269,51 @@ def test_a_node_whose_disk_hangs_steps_aside_before_a_site_gives_up(fault):
     assert simulate(disk_hangs, fault) == ("slow", 503)
 
 
+def hang(node, number):
+    """Its files of this round. Returns them."""
+    hanging = [file for name, file in files(node).items() if BlobId.parse(name).round == number]
+    for file in hanging:
+        file.hangs = True
+    return hanging
+
+
+def file_hangs(cluster, read_by):
+    other, bad, _ = cluster.add_nodes(3)
+    load, (site,) = create(cluster, layers=2)
+    admin, hanging = Admin(other.url, cluster.token), hang(bad, 0)
+    if read_by == "a round":
+        push(site)
+        admin.close_round("notes", 1, wait=True, timeout=300)
+    wait_until(lambda: state_of(admin, bad).state == "slow", 120)
+    seen = [load.fetch(f"{bad.url}/ready", "")[0], push(site)]
+    for file in hanging:
+        file.hangs = False
+    wait_until(lambda: state_of(admin, bad).state == "up", 30)
+    return seen
+
+
+@pytest.mark.parametrize("read_by", ["a round", "the scrub"])
+def test_so_does_one_on_whose_sound_disk_a_file_hangs(read_by):
+    assert simulate(file_hangs, read_by) == [503, "done"]
+
+
+def file_hangs_in_a_bare_quorum(cluster):
+    other, bad, gone = cluster.add_nodes(3)
+    _, (site,) = create(cluster, layers=2)
+    gone.kill()
+    hang(bad, 0)
+    for number in (1, 2, 3):
+        if (outcome := push(site)) != "done":
+            break
+        Admin(other.url, cluster.token).close_round("notes", number, wait=True, timeout=300)
+    return outcome
+
+
+@pytest.mark.xfail(strict=True, reason="each read of the file takes one of its node's threads for good")
+def test_rounds_go_on_past_a_file_that_hangs_on_a_node_that_the_quorum_needs():
+    assert simulate(file_hangs_in_a_bare_quorum) == "done"
+
+
 def limit(nodes, size):
     for node in nodes:
         node.kill()

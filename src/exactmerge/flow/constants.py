@@ -99,6 +99,7 @@ DISK_TRY_S = 2.0  # between a node's trial writes
 FAILED_TRIES = 3  # in a row, after which it says that its disk has failed
 HUNG_S = 10.0  # for which one has not returned, after which it steps aside. A site's call waits three times as long.
 HUNG_FOR_GOOD_S = 60.0  # the same, after which its disk counts as failed
+STUCK_S = 60.0  # for which one read of a blob has not returned, after which it steps aside. That can be of a gigabyte.
 UNREADABLE_S = 5.0  # for which a copy that gives errors still counts. Network storage has hiccups of a few seconds.
 RECHECK_S = 1.0  # at least, between two reads of a copy that is in doubt
 RECHECK_SHARE = 0.02  # of the time may go into reading one such copy

@@ -1,12 +1,20 @@
 """Whether a node's own disk still takes writes, by a small one that it tries again and again."""
 
-from exactmerge.flow.constants import FAILED_TRIES, HUNG_FOR_GOOD_S, HUNG_S
+from collections.abc import Iterable
+
+from exactmerge.flow.constants import FAILED_TRIES, HUNG_FOR_GOOD_S, HUNG_S, STUCK_S
 
 
 class Soundness:
     def __init__(self) -> None:
         self._began: float | None = None
         self._failures = 0
+        self._seen_at: dict[object, float] = {}
+        self.is_stuck = False  # on some file, which the trial cannot show
+
+    def see_calls(self, now: float, under_way: Iterable[object]) -> None:
+        self._seen_at = {call: self._seen_at.get(call, now) for call in under_way}
+        self.is_stuck = now - min(self._seen_at.values(), default=now) >= STUCK_S
 
     def begin(self, now: float) -> None:
         self._began = now

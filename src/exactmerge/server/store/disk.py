@@ -130,6 +130,7 @@ class Disk:
         self._to_look_for: list[BlobId] = []
         self.cut: dict[Path, tuple[BlobId, int]] = {}
         self._litter: dict[Path, int] = {}  # unwanted files in `partial/` whose removal failed. Threads add to it.
+        self.calls: set[object] = set()  # one for each that a thread is in just now; see `watched`
         self.make_folders()
         with suppress(OSError):
             for name in files.names(folder / FORMS):
@@ -253,9 +254,17 @@ class Disk:
         is_worth_a_trip = calls >= MANY_CALLS and size <= min(calls * SHORT_BYTES, MOST_COPIED_BYTES)
         return self._workers.call(work) if is_worth_a_trip else work()
 
+    def watched(self, work: Callable[[], T]) -> T:
+        """On a thread, which nothing can end if a file hangs. The node's health sees how long it takes."""
+        self.calls.add(call := object())
+        try:
+            return work()
+        finally:
+            self.calls.remove(call)
+
     async def run(self, work: Callable[[], T], on: Runner | None = None) -> T:
         try:
-            result: T = await (on or self.threads.run)(work)
+            result: T = await (on(work) if on else self.threads.run(self.watched, work))
             return result
         except OSError as error:
             cause = f"a node's disk failed: {error.strerror}"

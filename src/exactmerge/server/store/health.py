@@ -76,7 +76,7 @@ class Health:
 
     def presence(self, incarnation: int, capacity: Capacity) -> Presence:
         disk, is_failed = self._disk, self._soundness.has_failed(host.now())
-        is_aside = self.is_failing() or is_failed or self._soundness.is_hung(host.now())
+        is_aside = self.is_failing() or is_failed or self._soundness.is_hung(host.now()) or self._soundness.is_stuck
         rounds = (model.round for model in self._mirror.view.models.values())
         closed = {round_key(one.model_id, one.number) for one in rounds if not one.open}
         return Presence(
@@ -104,7 +104,16 @@ class Health:
         silent = asked.difference(await self._peers.ask_all("GET", "load?padding=0", Load, asked))
         self._silent, self._unreached = silent, silent & self._silent
 
+    def _look_at_calls(self) -> None:
+        was_stuck = self._soundness.is_stuck
+        self._soundness.see_calls(host.now(), self._disk.calls.copy())
+        if self._soundness.is_stuck and not was_stuck:
+            log.error("a file in %s hangs, so this node steps aside; check its disk", self._disk.folder)
+        elif was_stuck and not self._soundness.is_stuck:
+            log.warning("no file in %s hangs any more", self._disk.folder)
+
     async def try_disk(self) -> None:
+        self._look_at_calls()
         had_failed = self._soundness.has_failed(host.now())
         self._soundness.begin(host.now())
         is_written = await self._disk.waiters.run(self._disk.takes_writes)

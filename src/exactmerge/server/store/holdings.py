@@ -5,6 +5,7 @@ import errno
 import logging
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Literal
 
 from exactmerge.errors import Damaged, Unavailable
@@ -106,12 +107,13 @@ class Holdings:
             self._disk.set_aside(blob)
 
     def _whole_size(self, blob: BlobId) -> int:
-        file = self._disk.open(blob)
+        watched = self._disk.watched
+        file = watched(partial(self._disk.open, blob))
         file.uncache()  # Test the disk, not the page cache.
-        header = header_of(file, blob)
+        header = watched(partial(header_of, file, blob))
         checker = Checker(header)
         for offset in range(len(header.raw), header.total_size, STEP_BYTES):
-            checker.feed(read_exactly(file, offset, min(STEP_BYTES, header.total_size - offset)))
+            checker.feed(watched(partial(read_exactly, file, offset, min(STEP_BYTES, header.total_size - offset))))
         if file.read(header.total_size, 1):
             raise Damaged("a stored blob is padded")
         return header.total_size
