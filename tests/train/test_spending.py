@@ -224,6 +224,8 @@ def test_a_budget_from_before_ids_that_passes_for_another_is_told_the_way_out(tm
     privacy.charge(one, privacy.open_budget(one, GOAL, 500))
     with pytest.raises(Refused, match="32 hex digits"):
         privacy.charge(other, budget)
+    with pytest.raises(Refused, match=r"name the newest with --budget$"):  # The cluster's count is this very site's.
+        privacy.check_newest(other, budget, 1)
     other.write_text(json.dumps(saved | {"id": "1" * 32}))
     assert len(privacy.charge(other, privacy.open_budget(other, GOAL, 500)).rounds) == 1
 

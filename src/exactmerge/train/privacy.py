@@ -126,13 +126,14 @@ def open_budget(path: Path, goal: Goal, records: int, charged: int = 0, most_ste
 
 def check_newest(path: Path, budget: Budget, charged: int) -> None:
     """Refuses a budget that lists fewer rounds than `charged`, or than this machine has seen in any copy of it."""
+    may_be_chance = len(budget.rounds) >= charged and budget.id == _derived_id(budget)
     with disk_errors(_spare(budget).parent, SPARE_JOB):
         if budget.id and exists(copy := _spare(budget)):
             charged = max(charged, decode(copy.read_bytes(), int, f"the count of rounds in {copy}"))
     if len(budget.rounds) < charged:
         raise Refused(
             f"this site has paid for {charged} rounds, and {path} lists {len(budget.rounds)}, so it is an old copy or "
-            "another budget; name the newest with --budget" + (BY_CHANCE if budget.id == _derived_id(budget) else ""),
+            "another budget; name the newest with --budget" + (BY_CHANCE if may_be_chance else ""),
             "budget",
         )
 
