@@ -24,7 +24,10 @@ history. Each start therefore lists the 16 before it, and one that lies between 
 Knowing a start by its revision alone failed on real nodes now and then: the first starts after a copy often get the very same
 revisions in both histories. So a start also has its time, which is only compared for equality.
 
+A note rules out no start of a node that it never saw, so an upload that only such nodes took was still undone. That one now counts as new
+if the noted model never came so far in [its stretch](backup-erases-another-history.md).
+
 **Cost:** About 100 bytes of the ledger for each site. The fields are optional, so the format stays.
 
-**Test:** `test_a_late_node_does_not_undo_what_nodes_that_lacked_nothing_have_done` in `tests/rounds/test_resuming.py`, and the six
+**Test:** `test_a_late_node_does_not_undo_what_nodes_that_lacked_nothing_have_done` in `tests/rounds/test_resuming.py`, and those
 after it.

@@ -240,6 +240,32 @@ def test_a_late_node_does_not_undo_an_upload_whose_nodes_started_at_the_same_rev
     assert toy.model().version == 0
 
 
+def test_a_late_node_does_not_undo_an_upload_that_only_new_nodes_took():
+    toy, late = recovered_without_the_option()
+    for node in "de":
+        toy.start(node)
+    assert toy.commit(toy.accepting("x", "since", nodes="de"))
+    for node in "ab":
+        toy.start(node)
+    accept(toy, late)
+    assert toy.model().version == 0
+
+
+def test_nodes_that_came_and_went_unnoted_do_not_keep_a_model_from_resuming():
+    toy = Toy(keep_versions=3)
+    for node in "de":
+        toy.start(node)
+    assert toy.commit(toy.accepting("y", "before", nodes="de"))
+    copy = dict(toy.keys)
+    for node in "de":
+        toy.stop(node)
+        assert toy.commit(admin.forget_node(toy.view(), node, 0))
+    advance(toy, 9)
+    noted, toy.keys = note(toy), copy
+    accept(toy, noted)
+    assert toy.model().version == 9
+
+
 def test_the_starts_of_another_cluster_do_not_keep_a_restored_model_from_resuming():
     first, toy = Toy(keep_versions=3), Toy()
     for node in "abab":

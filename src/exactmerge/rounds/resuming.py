@@ -16,7 +16,7 @@ from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin, backup, retention, starts, stretches, tokens
 from exactmerge.rounds.backup import Backup, SavedModel
-from exactmerge.rounds.facts import Copies, Enrolment, Round, blob_prefix
+from exactmerge.rounds.facts import Copies, Enrolment, Entry, Reach, Round, blob_prefix
 from exactmerge.rounds.ledger import Delete, Guard, NotWritten, Put, Transaction
 from exactmerge.rounds.starts import Runs
 from exactmerge.rounds.tokens import Trace
@@ -223,7 +223,7 @@ class _Mending:
         """
         is_unknown = partial(starts.is_unknown, highest=self.noted.starts, noted=self.noted.runs)
         takers = {taker for entry in model.entries.values() for taker in entry.taken_by.items()}
-        if any(is_unknown(*taker) for taker in takers):
+        if any(is_unknown(*taker) for taker in takers) or any(map(self._is_from_strangers, model.entries.values())):
             return True
         lines = [view.revision_of(f"log/{name}") for name, line in view.log.items() if self._is_decision(line)]
         unknown = [view.incarnation(node) for node in view.members if is_unknown(node, starts.last(view, node))]
@@ -237,6 +237,12 @@ class _Mending:
             site in noted and (entry.round < noted[site].round or entry.upload == noted[site].upload)
             for site, entry in model.entries.items()
         )
+
+    def _is_from_strangers(self, entry: Entry) -> bool:
+        """The note can rule out no start of a node that it never saw, but it knows the stretches of its history."""
+        if not entry.taken_by or entry.taken_by.keys() & self.noted.starts.keys():
+            return False
+        return stretches.has_reached(self.seen.round, Reach(entry.round, 1, entry.stretch)) is False
 
     def _copy_version(self, view: View, model: Model) -> int:
         """Where the model was in the ledger's copy, though a node with an older note may have resumed it since."""
