@@ -14,3 +14,7 @@ after an ordinary rotation.
 **Cost:** A run whose file already has tokens reads the facts of a backup, since no other answer has the hashes.
 
 **Test:** `test_a_repeated_import_leaves_no_dead_token_in_its_file` in `tests/ops/test_roster.py`.
+
+**Later:** A model-run test of this fix found that a `FILE.dead` from another model made the import refuse, and ask for another file. A second dead token
+of one site also replaced the first. That file now takes any model's tokens, and only gains rows.
+See `test_the_file_of_dead_tokens_keeps_those_of_another_model_and_the_same_site`.

@@ -5,6 +5,7 @@ import pytest
 
 from exactmerge import ExactMergeError, Refused, Site, Unavailable
 from exactmerge.client.roster import enrol, read_roster
+from exactmerge.formats.names import new_site_token
 from tests.test_unseen_files import failing
 
 EXPECTED = {"Zürich, Nord": 5000, "007": None, "北京": 12}
@@ -162,6 +163,16 @@ def test_a_repeated_import_leaves_no_dead_token_in_its_file(federation, command,
     said = command(federation.cluster, "site", "import", model, tmp_path / "sites.csv", "--out", out)
     assert list(tokens_in(out)) == ["b"] and Site(federation.urls, tokens_in(out)["b"]).whoami().site == "b"
     assert "'a'" in said and dead in (tmp_path / "tokens.csv.dead").read_text()
+
+
+def test_the_file_of_dead_tokens_keeps_those_of_another_model_and_the_same_site(federation, tmp_path):
+    admin, model, out, aside = federation.admin, federation.model, tmp_path / "tokens.csv", tmp_path / "tokens.csv.dead"
+    aside.write_text(f"site,token\na,{(earlier := new_site_token('another', 'a'))}\n")
+    enrol(admin, model, {"a": None}, out)
+    dead = tokens_in(out)["a"]
+    admin.revoke_token(model, "a")
+    assert enrol(admin, model, {"a": None}, out).dead == ("a",)
+    assert earlier in aside.read_text() and dead in aside.read_text()
 
 
 def test_a_file_of_tokens_that_cannot_be_looked_at_is_not_taken_for_empty(federation, tmp_path):

@@ -4,7 +4,7 @@ import codecs
 import csv
 import io
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from decimal import Decimal
 from difflib import get_close_matches
@@ -226,19 +226,20 @@ def read_roster(
     return sites
 
 
-def _read_tokens(path: Path, model: str) -> dict[str, str]:
-    """A token names its own site, so the first column is only for people."""
+def _read_tokens(path: Path, model: str | None) -> list[tuple[str, str]]:
+    """Of that model, or of any. A token names its own site, so the first column is only for people."""
     rows = [row.cells for row in _rows(_text(path, None), ",")] if exists(path) else []
     names = [named_in(row[-1]) for row in rows[1:]]
-    if rows[:1] not in ([], [TOKEN_HEADER]) or not all(name and name.model == model for name in names):
-        raise Refused(f"{path} exists and is not a file of tokens for model {model}; give another")
-    return {name.site: row[-1] for name, row in zip(names, rows[1:], strict=True) if name}
+    if rows[:1] not in ([], [TOKEN_HEADER]) or not all(name and model in (None, name.model) for name in names):
+        rest = f" for model {model}; give another" if model else "; move it away"
+        raise Refused(f"{path} exists and is not a file of tokens{rest}")
+    return [(name.site, row[-1]) for name, row in zip(names, rows[1:], strict=True) if name]
 
 
-def _write_tokens(path: Path, tokens: dict[str, str]) -> None:
+def _write_tokens(path: Path, tokens: Iterable[tuple[str, str]]) -> None:
     text = io.StringIO()
     # A spreadsheet would run a name that starts like a formula.
-    rows = [("'" * name.startswith(tuple("=+-@")) + name, token) for name, token in tokens.items()]
+    rows = [("'" * name.startswith(tuple("=+-@")) + name, token) for name, token in tokens]
     csv.writer(text).writerows([TOKEN_HEADER, *rows])
     files.write_whole(path, [text.getvalue().encode("utf-8-sig")], mode=0o600)
 
@@ -263,17 +264,17 @@ def enrol(admin: Admin, model: str, sites: dict[str, int | None], token_file: st
         return [name for name in sites if name not in known]
 
     with files.disk_errors(path.parent, "the enrolment"), files.locked(path.with_name(f".{path.name}.lock")):
-        tokens, fresh = _read_tokens(path, check_name(model, "model")), not_enrolled()
+        tokens, fresh = dict(_read_tokens(path, check_name(model, "model"))), not_enrolled()
         if tokens.keys() & fresh:  # Or an earlier run's request could still land, with a token that the file has lost.
             admin.run(end_enrolments(admin.transport, model))
             fresh = not_enrolled()
         if dead := _dead(admin, model, tokens):  # They are kept, since this may be the wrong cluster.
             aside = path.with_name(path.name + DEAD)
-            _write_tokens(aside, _read_tokens(aside, model) | dead)
+            _write_tokens(aside, dict.fromkeys((*_read_tokens(aside, None), *dead.items())))
         tokens = {name: token for name, token in tokens.items() if name not in dead}
         tokens |= {name: new_site_token(model, name) for name in fresh}
         if fresh or dead:
-            _write_tokens(path, tokens)
+            _write_tokens(path, tokens.items())
         new = [api.NewSite(name=name, max_examples=sites[name], token_hash=token_hash(tokens[name])) for name in fresh]
         admin.run(enrol_all(admin.transport, model, new))
     capped = sum(bool(sites[name]) for name in fresh)
