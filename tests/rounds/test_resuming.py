@@ -153,6 +153,16 @@ def test_a_backup_goes_on_after_its_model_was_resumed():
     assert superseding.lacks(taken, snapshot(toy), {}) is None
 
 
+def test_and_after_a_later_version_was_pinned_in_a_line_that_is_lost():
+    toy = Toy(keep_versions=3)
+    copy, taken = dict(toy.keys), snapshot(toy)
+    advance(toy, 8)
+    assert toy.commit(admin.set_pin(toy.view(), "m", 8, True, 0))
+    noted, toy.keys = note(toy), copy
+    accept(toy, noted)
+    assert toy.model().pins == {8} and superseding.lacks(taken, snapshot(toy), {}) is None
+
+
 def test_resumed_versions_are_kept_by_the_policy_that_they_were_kept_by():
     toy = Toy(keep_versions=3)
     copy = dict(toy.keys)

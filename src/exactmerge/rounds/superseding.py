@@ -60,7 +60,7 @@ def _lacks_of_settings(was: SavedModel, now: SavedModel, news: Sequence[Action])
     lead = f"{was.name}: "
     done = [(line.action, _escaped(line.detail).removeprefix(lead)) for line in news if line.detail.startswith(lead)]
     pinnings = {detail: action for action, detail in done if action in ("pin", "unpin")}
-    for number in sorted(set(was.pins) ^ set(now.pins)):
+    for number in sorted(set(was.pins) ^ {number for number in now.pins if number <= was.version}):
         action, undone = ("pin", "unpinning") if number in now.pins else ("unpin", "pin")
         if pinnings.get(f"version {number}") != action:
             yield f"the {undone} of version {number} of model {was.name}"
