@@ -117,7 +117,7 @@ class Disk:
         self.files, self.threads, self.waiters = files, threads, waiters
         self._workers = workers or Workers()
         self.blobs: dict[BlobId, int] = {}
-        self.aside: dict[BlobId, int] = {}  # files in `blobs/` that are damaged or unreadable, and so do not count
+        self.aside: dict[BlobId, int] = {}  # files in `blobs/` that do not count: damaged, unreadable or unsynced
         self.arriving: set[Partial] = set()
         self._removals: dict[BlobId, asyncio.Task[None]] = {}
         self._stored_bytes = 0
@@ -165,10 +165,15 @@ class Disk:
             self.files.make_folder(self.folder / name)
         with suppress(OSError):
             self.files.make_folder(self.folder / FORMS)
+        self.sync_names()
         self.files.sync_folder(self.folder)
         self.files.sync_folder(self.folder.parent)
         self.volume = self.files.volume(self.folder)
         self._keep_free_bytes = min(KEEP_FREE_BYTES, int(KEEP_FREE_SHARE * self.files.total_bytes(self.folder)))
+
+    def sync_names(self) -> None:
+        """Before a file that was found counts: its own sync may have failed, or its process died first. It blocks."""
+        self.files.sync_folder(self.folder / "blobs")
 
     def takes_writes(self) -> bool:
         """Tries one, so it blocks. A disk that is only full has not failed, nor has one whose folder was emptied.
@@ -492,7 +497,7 @@ class Partial:
             nonlocal is_renamed
             self._disk.files.rename(self.path, target)
             is_renamed = True
-            self._disk.files.sync_folder(target.parent)
+            self._disk.sync_names()
 
         self.is_committing = True
         await self._disk.removal_of(self.blob)

@@ -90,6 +90,13 @@ class Holdings:
                 log.warning("this node's copy of blob %s cannot be read just now: %s", blob, error.strerror)
                 self._unreadable_since[blob] = host.now()
             return "unknown"
+        return await self._take_back(blob, size) if blob in self._disk.aside else "good"
+
+    async def _take_back(self, blob: BlobId, size: int) -> Finding:
+        try:
+            await self._disk.waiters.run(self._disk.sync_names)
+        except OSError:
+            return "unknown"
         if blob in self._disk.aside:
             log.warning("this node's copy of blob %s is whole after all", blob)
             self._disk.add(blob, size, is_cold=True)
