@@ -133,10 +133,7 @@ def test_a_node_is_not_drained_by_failing_to_read_the_last_copy():
     assert "keep that disk" in status.node_problem(toy.view(), "d")
 
 
-ONLY_THE_LATEST = pytest.mark.xfail(strict=True, reason="the ledger marks only a site's latest upload as set aside")
-
-
-@pytest.mark.parametrize("uploads_again", [False, pytest.param(True, marks=ONLY_THE_LATEST)])
+@pytest.mark.parametrize("uploads_again", [False, True])
 def test_no_drain_waits_for_a_lost_upload_once_it_is_dropped(uploads_again):
     toy = Toy("abcde")
     assert toy.commit(toy.accepting("x", "lost", nodes="de"))
@@ -152,3 +149,17 @@ def test_no_drain_waits_for_a_lost_upload_once_it_is_dropped(uploads_again):
     if uploads_again:
         assert toy.commit(toy.accepting("x", "next"))
     assert (status.node_state(toy.view(), "d"), status.node_problem(toy.view(), "d")) == ("drained", None)
+
+
+@pytest.mark.parametrize("is_discarded", [False, True])
+def test_a_drain_misses_a_sites_earlier_upload_only_if_it_counted(is_discarded):
+    toy = Toy("abcde")
+    assert toy.commit(toy.accepting("x", "first", nodes="de"))
+    blob = toy.model().blob("first")
+    assert toy.commit(admin.rollback(toy.view(), "m", 1, 0, True, 0) if is_discarded else toy.closing())
+    toy.finish()
+    assert toy.commit(toy.accepting("x", "next"))
+    for node in "de":
+        view = toy.view()
+        assert toy.commit(retention.set_holding(view, [blob], node, view.incarnation(node), holds=False))
+    assert placement.misses_a_blob(toy.view()) != is_discarded

@@ -228,10 +228,11 @@ class Version(Struct, frozen=True):
     start: int | None = None  # the first version with the weights that it was trained from or restores, from 0.6.0
 
 
-class Copies(Struct, frozen=True):
+class Copies(Struct, frozen=True, omit_defaults=True):
     kind: BlobKind
     size: int
     holders: tuple[str, ...]
+    set_aside: bool = False  # of an upload that is no longer its site's latest, from 0.6.0
 
 
 class Generation(NamedTuple):

@@ -302,6 +302,7 @@ def is_spare(view: View, copies: Copies, node: str) -> bool:
 def misses_a_blob(view: View) -> bool:
     """Whether some blob has no holder. An upload that the admin has given up is not missed."""
     unheld = {blob for blob, copies in view.blobs.items() if view.members.keys().isdisjoint(copies.holders)}
+    unheld = {blob for blob in unheld if not view.blobs[blob].set_aside}
     for model in view.models.values() if unheld else ():
         unheld -= {
             model.blob(item.upload, item.round) for site, item in model.entries.items() if model.is_set_aside(site)

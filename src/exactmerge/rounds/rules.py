@@ -166,7 +166,12 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
     entry_key = f"entry/{model.name}/{site}"
     relied_on = (f"model/{model.name}", f"policy/{model.name}", f"site/{model.name}/{site}", entry_key)
     guards = (view.unchanged(refusals.key(model, site)), *guards)
-    return Transaction((*map(view.unchanged, relied_on), *guards), (Put(entry_key, encode(entry)), copies))
+    writes: tuple[Write, ...] = (Put(entry_key, encode(entry)), copies)
+    # The round tells only whether a site's latest upload is set aside, so the blob takes over that mark.
+    if previous and model.is_set_aside(site) and (blob := model.blob(previous.upload, previous.round)) in view.blobs:
+        guards += (view.unchanged(blob.key("upload")),)
+        writes += (Put(blob.key("upload"), encode(replace(view.blobs[blob], set_aside=True))),)
+    return Transaction((*map(view.unchanged, relied_on), *guards), writes)
 
 
 def is_time(model: Model, open_for_s: float) -> bool:
