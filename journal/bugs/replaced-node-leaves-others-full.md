@@ -20,3 +20,8 @@ turned a copy away. So a node that is nearly full may take fewer than were given
 **Still open:** Copies move only for a round. A new blob may so stay on the new node and one other, until old ones expire or room is added.
 After the same trigger, 170 of 1,032 blobs had two copies at version 48, with the disks at 90%, 90%, 90% and 42%, and no file came or went in 45 s.
 Moving more would take one blob's third copy away for a while to give another its own. `test_the_rounds_beside_an_empty_node_get_their_third_copies_too` shows it.
+
+**Tried and dropped:** A refused third copy also made way, by the same rule as an upload. In that test's cluster, 1 blob of 28 was then short where 4 had been,
+but the copies never came to rest: 33 changes of holders in 300 idle seconds, against none. With the new disk as small as the others, 3 were short where 2 had been,
+with 30 changes. A node stops being `tight` 30 s after its last refusal, so each in turn seems to have room for another's copies.
+A sound rule needs each node's free room in the ledger, and should make the new copy before it gives up the old.
