@@ -51,3 +51,43 @@ def time_left_by_a_slow_clock(cluster):
 
 def test_a_slow_clock_promises_a_site_no_more_time_than_is_left():
     assert EVERY_S - 20 < simulate(time_left_by_a_slow_clock) <= EVERY_S - 10
+
+
+def first_round(cluster, skews_s):
+    nodes = cluster.add_nodes(3)
+    for node, skew_s in zip(nodes, skews_s, strict=True):
+        node.kill()
+        node.machine.skew_s = skew_s
+        node.start()
+        time.sleep(10)
+    began = time.monotonic()
+    _, (site,) = create(cluster, round_every_s=EVERY_S)
+    push(site)
+    wait_until(lambda: any(model.version for model in cluster.ledger.view().models.values()), 3 * EVERY_S, 1.0)
+    return time.monotonic() - began
+
+
+def test_a_new_models_first_round_lasts_its_time_though_the_oldest_nodes_clock_is_fast():
+    assert EVERY_S <= simulate(first_round, (3600, 0, 0)) < EVERY_S + 10
+
+
+def others_are_paused(cluster):
+    fast, *others = cluster.add_nodes(3)
+    began = time.monotonic()
+    _, (site,) = create(cluster, round_every_s=EVERY_S)
+    push(site)
+    fast.kill()
+    fast.machine.skew_s = 3600
+    fast.start()
+    time.sleep(10)
+    for node in others:
+        node.pause()
+    time.sleep(15)
+    for node in others:
+        node.resume()
+    wait_until(lambda: any(model.version for model in cluster.ledger.view().models.values()), 3 * EVERY_S, 1.0)
+    return time.monotonic() - began
+
+
+def test_a_fast_clock_closes_no_round_while_its_node_is_left_alone():
+    assert EVERY_S <= simulate(others_are_paused) < EVERY_S + 10

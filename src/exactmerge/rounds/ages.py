@@ -19,5 +19,8 @@ class Age:
 
 
 def has_run_longest(view: View, incarnation: int) -> bool:
-    """Of the live nodes. If that node did not see a round open, none did, and only the time of day can tell its age."""
-    return incarnation == min(map(view.incarnation, view.live), default=None)
+    """Of the live nodes. If that node did not see a round open, none did, and only the time of day can tell its age.
+
+    Fewer than a quorum can take no upload and merge nothing, so they wait for the others, who may only be paused.
+    """
+    return len(view.live) >= view.quorum and incarnation == min(map(view.incarnation, view.live))

@@ -73,9 +73,10 @@ class Driver:
 
     def __init__(self, store: Store, catalog: Catalog, name: str) -> None:
         self._store, self._catalog, self._mirror, self._name = store, catalog, store.mirror, name
-        current = self._model.round
+        view, current = self._mirror.view, self._model.round
         unseen_s = max(0.0, host.wall() - current.opened_at - self._mirror.seen_open_s(name))
-        self._unseen = (current.number, unseen_s)  # of the round that was open when this node started
+        was_open_at_start = view.revision_of(f"model/{name}") < view.incarnation(store.node)
+        self._unseen = (current.number, unseen_s if was_open_at_start else 0.0)
 
     @property
     def _model(self) -> Model:
