@@ -19,6 +19,8 @@ from exactmerge.client.http.links import proxy_for
 from exactmerge.client.site.check import check
 from exactmerge.deploy.files import TLS_FILES
 from exactmerge.errors import ExactMergeError, Refused
+from exactmerge.formats.api import Problem
+from exactmerge.formats.documents import encode
 from exactmerge.formats.staging import STAGED_HEADER, gaps
 from tests.client.federation import Federation, make_base
 from tests.ops.tools import request, until
@@ -37,7 +39,7 @@ def serving(handler, tls=None):
 
 
 def balancer(cluster, objection=lambda request: None, expect=100):
-    """Reads each request whole and gives it to the next node, unless `objection` returns a status."""
+    """Reads each request whole and gives it to the next node, unless `objection` returns a status or a node's error."""
     nodes = itertools.cycle(node.url.removeprefix("http://") for node in cluster.nodes)
 
     class Balancer(http.server.BaseHTTPRequestHandler):
@@ -50,8 +52,13 @@ def balancer(cluster, objection=lambda request: None, expect=100):
             self.body = self.rfile.read(size := int(self.headers.get("Content-Length", 0)))
             if len(self.body) < size:
                 return None
-            if status := objection(self):
-                return self.send_error(status)
+            if isinstance(objected := objection(self), Problem):
+                self.send_response_only(503)
+                self.send_header("Content-Length", len(encode(objected)))
+                self.end_headers()
+                return self.wfile.write(encode(objected))
+            if objected:
+                return self.send_error(objected)
             headers = {name: value for name, value in self.headers.items() if name != "Expect"}
             answer = request(f"http://{next(nodes)}", self.command, self.path, None, self.body or None, headers)
             self.send_response_only(answer.status)

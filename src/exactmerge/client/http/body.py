@@ -3,12 +3,13 @@
 import math
 import secrets
 from collections import Counter
-from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 
 import aiohttp
 
-from exactmerge.client.http.attempt import UNCONNECTED, Attempt, TurnedAway, parse
+from exactmerge.client.http.attempt import UNCONNECTED, Attempt, Postponed, TurnedAway, parse
 from exactmerge.client.http.tasks import Progress, together
 from exactmerge.errors import ExactMergeError
 from exactmerge.formats.pack import Buffer
@@ -21,6 +22,8 @@ LANES = 3  # so that the link is not idle while a piece is answered
 # How proxies and firewalls say that a body is too large.
 LIMIT_STATUSES = frozenset({400, 403, 413})
 CUTS = 3  # of the very same bytes, after which their size is taken for the cause
+# One node's answers that it has done nothing, where the next behind a balancer may do better.
+LOCAL_CODES = frozenset({"disk_full", "not_ready", "behind"})
 BYTES = {"Content-Type": "application/octet-stream"}
 
 
@@ -40,6 +43,16 @@ def blocks(buffers: Sequence[Buffer], offset: int, end: int | None = None) -> It
             yield from (view[start : start + BLOCK_BYTES] for start in range(0, len(view), BLOCK_BYTES))
     if small:
         yield small
+
+
+async def _past_one_node(request: Callable[[], Awaitable[bytes]]) -> bytes:
+    """A repeat of the whole attempt can be one full turn of a balancer, and so bring this request to the same node."""
+    try:
+        return await request()
+    except Postponed as error:
+        if error.code not in LOCAL_CODES:
+            raise
+    return await request()
 
 
 class Body:
@@ -72,7 +85,9 @@ class Body:
                     return await self._request(attempt, method, path, headers, (offset, self.size), expects)
                 await self._stage(attempt, offset)
                 self.furthest, staged = self.size, Staged(self._name, offset, self.size)
-                return await attempt.read(method, path, {**headers, STAGED_HEADER: str(staged)})
+                return await _past_one_node(
+                    partial(attempt.read, method, path, {**headers, STAGED_HEADER: str(staged)})
+                )
             except _TryAgain:
                 continue
 
@@ -124,7 +139,7 @@ class Body:
 
         async def lane(beside: Attempt) -> None:
             for piece in pieces:
-                await self._request(beside, "PUT", f"{path}?offset={piece[0]}", BYTES, piece)
+                await _past_one_node(partial(self._request, beside, "PUT", f"{path}?offset={piece[0]}", BYTES, piece))
 
         await together(lane(attempt.fork()) for _ in range(LANES))
 
