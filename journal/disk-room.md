@@ -32,7 +32,8 @@ takes only what the refused write lacks.
 A body that arrives in pieces frees its room only once it is whole, so half-sent bodies can keep each other out. `flow/staged.py` has the rule.
 A write that lacks room drops the bodies that have had no piece for two minutes, and then the uploads whose names come after its own, the last
 first. A result goes before all of them. Nothing is dropped unless that is enough, nor where the bodies that are being stored will free enough.
-Each piece asks for room for its own body once more, which the request that uses it will need.
+Each piece asks for room for its own body once more, which the request that uses it will need. A body that is turned away, and would be
+even with no other there, goes after all others on that node.
 
 ## What was weighed
 

@@ -1,5 +1,10 @@
 """Bodies in pieces, on a disk with little room."""
 
+import itertools
+
+import pytest
+
+from exactmerge.formats.api import Problem
 from exactmerge.limits import MIB
 from tests.client.federation import Federation
 from tests.ops.test_proxies import balancer
@@ -43,3 +48,32 @@ def test_a_sites_pieces_go_once_their_round_is_published(federation):
     assert holders() == [True, True]
     federation.advance()
     until(lambda: holders() == [False, True], "the site's pieces to go")
+
+
+def test_a_body_that_could_never_fit_loses_its_place(start_cluster, tmp_path):
+    federation = Federation(start_cluster(nodes=1, settings={"disk_bytes": 8 * MIB}), tmp_path, width=384)
+    large, small = (federation.admin.add_site(federation.model, name) for name in ("large", "small"))
+
+    def sent(token, name, most=10_000):
+        return next((at for at in range(most) if not stage(federation, token, name, at * len(PIECE))), most)
+
+    fitting = sent(large, "0" * 64)
+    assert sent(small, "f" * 64, most := fitting * 3 // 4) == most
+    sent(large, "0" * 64)
+    assert request(federation.cluster.url, "GET", f"/v1/staged/{'f' * 64}", small).json == [[0, most * len(PIECE)]]
+
+
+@pytest.mark.parametrize("requests_before", range(3))
+def test_a_balancer_that_goes_round_does_not_give_every_try_to_a_full_node(cluster, tmp_path, requests_before):
+    """A repeat that lacks only one piece, or only its last request, is as many requests as there are nodes."""
+    federation, turns = Federation(cluster, tmp_path, width=256), itertools.count(requests_before)
+    trained = federation.train(federation.site("a").pull(rank=64))
+
+    def objection(asked):
+        is_full = next(turns) % 3 == 0
+        if len(asked.body) > 40_000:
+            return 413
+        return is_full and asked.command == "PUT" and Problem("unavailable", "disk_full", "no room")
+
+    with balancer(cluster, objection) as url:
+        assert federation.site("a", url, patience_s=5).push(trained, examples=5).round == 1

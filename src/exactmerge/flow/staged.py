@@ -1,15 +1,16 @@
 """Which bodies that arrive in pieces make way when a disk is short of room.
 
 A body frees its room only once it is whole, and its pieces lie on any nodes. So all nodes put bodies in one order, that
-of their names, and the first can always be finished. See journal/disk-room.md.
+of their names, so that the first can be finished. One that would not fit even alone goes last. See journal/disk-room.md.
 """
 
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Iterable, Mapping
 from typing import NamedTuple, TypeVar
 
 K = TypeVar("K", bound=Hashable)
 
 FIRST = ""  # the name of a write that goes before every body
+LAST = "~"  # before a name, puts it after every other
 LEFT_S = 120.0  # without a new piece, after which a body has no place in the order
 
 
@@ -19,6 +20,11 @@ class Waiting(NamedTuple):
     idle_s: float
     is_upload: bool  # The admin's are stored under other names, and so could be dropped for their own sake.
     is_being_stored: bool  # so that it is about to go anyway
+
+
+def is_too_large(bodies: Iterable[Waiting], name: str, lack: int) -> bool:
+    """Whether a write of this name would lack room even with no other body there."""
+    return lack > sum(body.size for body in bodies if body.name != name)
 
 
 def to_drop(bodies: Mapping[K, Waiting], name: str, lack: int) -> list[K]:

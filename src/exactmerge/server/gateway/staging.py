@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from exactmerge import limits
 from exactmerge.errors import Unavailable
-from exactmerge.flow.staged import Waiting, to_drop
+from exactmerge.flow.staged import LAST, Waiting, is_too_large, to_drop
 from exactmerge.formats.staging import Range, gaps, joined
 from exactmerge.rounds.room import Need, Request
 from exactmerge.server import host
@@ -62,6 +62,7 @@ class Staging:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._bodies: dict[str, _Pieces] = {}
+        self._too_large: dict[str, str] = {}  # each owner's last such name, which outlasts its pieces
         self._deleting: set[asyncio.Task[None]] = set()
         store.writer.drop_staged = self._make_way
 
@@ -100,13 +101,20 @@ class Staging:
             return
         await self._deletions()
         storing, now = {partial.blob.hash for partial in disk.arriving}, host.now()
+        too_large = set(self._too_large.values())
+
+        def place(name: str) -> str:
+            return LAST + name if name in too_large else name
 
         def waiting(name: str, pieces: _Pieces) -> Waiting:
-            return Waiting(name, pieces.size, now - pieces.added_at, pieces.model_id is not None, name in storing)
+            idle_s = now - pieces.added_at
+            return Waiting(place(name), pieces.size, idle_s, pieces.model_id is not None, name in storing)
 
         bodies = {key: waiting(key.partition(".")[2], pieces) for key, pieces in self._bodies.items()}
         with suppress(OSError):  # The write is turned away by a disk that cannot say what it lacks.
-            for key in to_drop(bodies, name, disk.lack(request)):
+            if is_too_large(bodies.values(), place(name), lack := disk.lack(request)):
+                self._too_large |= {key.partition(".")[0]: name for key in bodies if key.endswith(f".{name}")}
+            for key in to_drop(bodies, place(name), lack):
                 self.discard(key)
         await self._deletions()
 
