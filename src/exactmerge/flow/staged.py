@@ -1,7 +1,8 @@
 """Which bodies that arrive in pieces make way when a disk is short of room.
 
 A body frees its room only once it is whole, and its pieces lie on any nodes. So all nodes put bodies in one order, that
-of their names, so that the first can be finished. One that would not fit even alone goes last. See journal/disk-room.md.
+of their names, so that the first can be finished. One that would not fit even alone goes last.
+See journal/disk-room.md.
 """
 
 from collections.abc import Hashable, Iterable, Mapping
