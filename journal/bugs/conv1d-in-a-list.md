@@ -20,3 +20,4 @@ them.
 
 **A wrong first try:** It took every call inside an assigned expression for a member of a list. `Conv1D(...).to(dtype)`, which had been right, and a layer in any
 wrapper then counted nowhere. A model-run test of the change found that. Only the plain forms now explain a use, and all others count as unnamed.
+A further test built the Conv1D in a helper, while another class gave its name to a Linear. So an unnamed use now puts named layers of the other kind in doubt too.

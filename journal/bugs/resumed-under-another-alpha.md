@@ -13,10 +13,14 @@ which is also when the harm is greatest.
 
 The first fix [marked the start of each further scale](marked-start-has-other-bytes.md), which told the pulls apart however hard they were trained. It broke promise 6, and was undone.
 
+A model-run test of this fix went back to the scale of the first pull and resumed the second's checkpoint, which passed. The scales are now in the order of their last pulls.
+It also found `train` refused, with no way to vouch, after a pull at another alpha in its folder. `train` resumes nothing, so it now drops the other scales.
+
 **Test:** `test_a_checkpoint_that_is_resumed_under_another_alpha_is_refused` in `tests/client/test_wrong_starts.py`. `tests/train/test_resumed.py` has
 a real Trainer and a Learner.
 
-**Cost:** A site that raises its alpha within an early round, and then rightly doubles the start, is refused. It needs `--assume-start`, or the first alpha for that round.
+**Cost:** A site that pulls again at a higher alpha, and then rightly grows its start by half the difference, needs `--assume-start`. With scales a third apart that happened up to round 6,
+and in 12 of 36 such pushes in all. 0.5.0 accepts them. The refusal stays, since the bug was silent and this is loud.
 
 **Still open:** In an early round, a checkpoint that has doubled its start passes at half the scale. And the two pulls must be in one workspace, and the push too. So a checkpoint that is
 carried to a new workspace with another alpha passes, as does a push with curl.

@@ -248,6 +248,7 @@ def test_a_models_code_shows_which_of_its_square_layers_are_conv1d(tmp_path):
         ("self.block = Residual(layer=Conv1D(8, 8))", "block.inner", None),
         ("self.block = nn.Sequential(OrderedDict([('mix', Conv1D(8, 8))]))", "block.mix", None),
         ("self.heads = nn.ModuleDict({name: Conv1D(8, 8) for name in names})", "heads.notes", None),
+        ("self.mix = square(8); other.mix = nn.Linear(8, 8); square = lambda d: Conv1D(d, d)", "block.mix", None),
         ("kind = Conv1D; self.mix = kind(8, 8)", "mix", None),
         ("from layers import Conv1D as Dense; self.mix = Dense(8, 8)", "mix", None),
         ("setattr(self, 'mix', Conv1D(8, 8))", "mix", None),

@@ -175,9 +175,11 @@ def test_a_norm_of_ones_that_is_loaded_in_16_bits_does_not_undo_the_round_before
     assert site.push(trained(start, np.float32), examples=1).round == 2
 
 
-def test_a_checkpoint_that_is_resumed_under_another_alpha_is_refused(federation):
+@pytest.mark.parametrize("first", [16, 32])
+def test_a_checkpoint_that_is_resumed_under_another_alpha_is_refused(federation, first):
     federation.advance(step=1e-2)
     site = federation.site()
+    site.pull(rank=8, alpha=first)
     checkpoint = load_file(federation.train(site.pull(rank=8, alpha=16), 1e-5) / WEIGHTS)
     resumed = federation.train(site.pull(rank=8, alpha=32), 1e-5)
     save_file(checkpoint, resumed / WEIGHTS)

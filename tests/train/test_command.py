@@ -7,7 +7,7 @@ import time
 import pytest
 import torch
 
-from exactmerge import Refused
+from exactmerge import Refused, Site
 from exactmerge.cli.main import run
 from exactmerge.train import Round, loading, privacy
 from examples.clinic_notes import CLINICS, training_notes
@@ -28,6 +28,13 @@ def command(federation, tmp_path, capsys):
         return code, [json.loads(line) for line in out.splitlines() if line.startswith('{"round"')], err
 
     return train
+
+
+def test_a_pull_at_another_alpha_in_its_folder_does_not_stop_a_round(federation, command, tmp_path):
+    assert command("--rounds", 1)[0] == 0
+    federation.close()
+    Site(federation.url, federation.token("site"), tmp_path / "site").pull(rank=2, alpha=1.9)
+    assert command("--rounds", 1)[0] == 0
 
 
 def after_each_push(monkeypatch, action):

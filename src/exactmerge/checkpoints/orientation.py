@@ -19,9 +19,8 @@ class Built:
 
     def of(self, module: str) -> set[bool]:
         *_, name = ["", *(part for part in module.split(".") if not part.isdecimal())]
-        if module.rpartition(".")[2] == name:
-            return self.alone[name]
-        return self.listed[name] and self.listed[name] | self.unnamed
+        named = self.alone[name] if module.rpartition(".")[2] == name else self.listed[name]
+        return named and named | self.unnamed  # The name may be another class's.
 
 
 def _name(node: ast.AST) -> str:

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 from exactmerge.client import files
 from exactmerge.client.settings import EPSILON
+from exactmerge.client.site.scales import forget_scales
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import reserve_s
 from exactmerge.durable import exists
@@ -109,6 +110,9 @@ class Job:
             turns = self._learner.rounds(count, until=options.until, adjust=self._adjust)
             while (self._budget is None or self._budget.rounds_left) and (round := next(turns, None)):
                 self._check_privacy(self._latest())
+                if self._group.leads:
+                    with files.disk_errors(self._site.workspace.folder, "this round"):
+                        forget_scales(self._site.workspace)
                 result = self._train_privately(round, self._budget) if self._budget else self._train(round)
                 rounds.append(round)
                 if self._group.leads:

@@ -37,7 +37,7 @@ class History(Document, frozen=True):
     seen_manifest: str | None = None  # of `seen`, since a cluster that was restored gives that number again
     seen_forks: tuple[tuple[int, float], ...] = ()  # that led to `seen`, and outlast the cluster's copy of it
     sent: tuple[Sent, ...] = ()  # the adapters that were accepted, or may have been
-    scales: tuple[Scaled, ...] = ()  # at which the newest starts were pulled, in turn
+    scales: tuple[Scaled, ...] = ()  # at which the newest starts were pulled, in the order of their last pulls
 
     @property
     def last_pulled(self) -> int | None:
@@ -71,10 +71,9 @@ class History(Document, frozen=True):
         return replace(self.saw(version), pulls=(*self.pulls, Pulled(version, at_ns, rank))[-PULLS_KEPT:])
 
     def scaled(self, manifest: str, rank: int, scale: float) -> "History":
-        if (new := Scaled(manifest, rank, scale)) in self.scales:
-            return self
-        kept = [*dict.fromkeys(each.manifest for each in self.scales)][-SCALED_VERSIONS_KEPT:]
-        return replace(self, scales=(*(each for each in self.scales if each.manifest in (*kept, manifest)), new))
+        new = Scaled(manifest, rank, scale)
+        kept = {manifest, *[*dict.fromkeys(each.manifest for each in self.scales)][-SCALED_VERSIONS_KEPT:]}
+        return replace(self, scales=(*(each for each in self.scales if each != new and each.manifest in kept), new))
 
     def scales_of(self, manifest: str, rank: int) -> list[float]:
         return [each.scale for each in self.scales if (each.manifest, each.rank) == (manifest, rank)]

@@ -7,6 +7,7 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from exactmerge.arithmetic.ancestry import multiplies_its_start
 from exactmerge.arithmetic.types import Factors
@@ -22,6 +23,11 @@ def note_scale(scaling: Scaling, space: Workspace, version: Unfolded, stamp: Sta
     if stamp.rank and manifest.learnt:
         scale = float(scaling.scale_at(stamp.rank))
         space.remember(lambda history: history.scaled(stamp.manifest, stamp.rank, scale), manifest.origin)
+
+
+def forget_scales(space: Workspace) -> None:
+    """For a trainer that resumes nothing, and so is sure to begin at the newest pull."""
+    space.remember(lambda history: replace(history, scales=history.scales[-1:]))
 
 
 @np.errstate(all="ignore")
@@ -42,6 +48,6 @@ def check_scale(records: Sequence[Factors | None], space: Workspace, version: Un
                 f"the factors seem to have begun at a pull with a scale of {pulled:g} and now have {wrong[0]:g}, which "
                 f"would multiply what earlier rounds taught by {wrong[0] / pulled:.3g}. A Trainer does this when it "
                 "resumes a checkpoint from before alpha or rslora was changed. Train again from the new pull, with an "
-                "empty output_dir. If they did begin there, push with --assume-start, or use the first alpha",
+                "empty output_dir. If they did begin there, push with --assume-start (assume_start=True)",
                 "wrong_start",
             )
