@@ -163,6 +163,25 @@ def test_and_after_a_later_version_was_pinned_in_a_line_that_is_lost():
     assert toy.model().pins == {8} and superseding.lacks(taken, snapshot(toy), {}) is None
 
 
+@pytest.mark.xfail(strict=True, reason="an acceptance that no version followed is taken for an unlisted fork")
+def test_and_after_a_restore_made_up_for_an_earlier_acceptance():
+    toy = Toy(keep_versions=2)
+    advance(toy, 1)
+    early = dict(toy.keys)
+    advance(toy, 1)
+    first, noted, toy.keys = snapshot(toy), note(toy), early
+    accept(toy, noted)
+    restore_in_place(toy, first)
+    advance(toy, 2)
+    later = dict(toy.keys)
+    advance(toy, 2)
+    taken = snapshot(toy)
+    advance(toy, 3)
+    noted, toy.keys = note(toy), later
+    accept(toy, noted)
+    assert toy.model().version == 9 and superseding.lacks(taken, snapshot(toy), {}) is None
+
+
 def test_resumed_versions_are_kept_by_the_policy_that_they_were_kept_by():
     toy = Toy(keep_versions=3)
     copy = dict(toy.keys)
