@@ -8,6 +8,10 @@ entries in the upload's place. Nothing was written after that, and no member sai
 
 **Cause:** The start rules counted b and c as two of four. The promotion lay past c's commit mark, so its etcd counted them as two of three.
 
-**Fix:** None yet.
+**Fix:** A log now tells whose promotion lies past its commit mark. Members that are behind must be no majority without that voter either.
+Beside a quorum nothing changes: the earlier voters that are outside it are too few to elect anyone.
 
 **Test:** `test_a_member_that_is_put_back_to_a_promotion_elects_nobody_among_the_earlier_voters` in `tests/deploy/test_changes_of_voters.py`.
+
+**Cost:** After a power cut just after a promotion from three voters to four, two of the first three may both be behind. One of them then waits, so the
+quorum needs the new member.

@@ -31,7 +31,6 @@ def removing(name, index, voters="abd"):
     return with_log(stopped(name, (2, index), voters), leaving=ord("c"))
 
 
-@pytest.mark.xfail(strict=True, reason="the rules count the promoted voter, and etcd does not")
 @pytest.mark.parametrize(("voters", "missed"), [("abcd", "b"), ("abcefd", "be")])
 def test_a_member_that_is_put_back_to_a_promotion_elects_nobody_among_the_earlier_voters(tmp_path, voters, missed):
     standings = {name: running(stopped(name, (2, 20), voters)) for name in voters}
@@ -39,18 +38,30 @@ def test_a_member_that_is_put_back_to_a_promotion_elects_nobody_among_the_earlie
     assert "c" not in starters(standings | {"c": just_promoted(tmp_path, "c", voters)})
 
 
-@pytest.mark.xfail(strict=True, reason="every voter counts as behind the one that leaves")
+def test_a_majority_starts_after_a_power_cut_just_after_a_promotion(tmp_path):
+    standings = {name: just_promoted(tmp_path, name, "abcd") for name in "bcd"} | {"a": stopped("a", (2, 5), "abcd")}
+    for order in permutations("abcd"):
+        started = starters(standings, order)
+        assert len(started) == 3 and started > {"a", "d"}
+
+
 def test_the_voters_start_though_the_leader_that_they_remove_has_the_newest_log():
     standings = {name: removing(name, 12 if name == "c" else 9) for name in "abcd"}
     for order in permutations("abcd"):
         assert starters(standings, order, retired={"c"}) == set("abcd")
 
 
-@pytest.mark.xfail(strict=True, reason="every voter counts as behind the one that leaves")
 def test_a_voter_that_missed_a_replacement_starts_though_the_removed_leader_has_the_newest_log():
     standings = {name: running(removing(name, 9)) for name in "ad"}
     standings |= {"b": stopped("b", (2, 5)), "c": stopped("c", (2, 12), "abd", vouched=True)}
     assert starters(standings, retired={"c"}) == set("abd")
+
+
+@pytest.mark.parametrize(("voters", "blank"), [("ab", ""), ("abd", "d")])
+def test_the_log_of_a_leaver_still_counts_if_one_rollback_could_hide_a_write_of_it(voters, blank):
+    standings = {name: BLANK if name in blank else removing(name, 9, voters) for name in voters}
+    leaver = {"c": running(removing("c", 12, voters))}
+    assert len(starters(standings | leaver) - {"c"}) <= 1
 
 
 @pytest.mark.xfail(strict=True, reason="etcd needs three of four, and two that are behind may be two of three")

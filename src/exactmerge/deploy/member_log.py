@@ -10,7 +10,7 @@ import os
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache
 from itertools import pairwise
 from pathlib import Path
@@ -39,6 +39,7 @@ class Log:
     last_fact: tuple[int, int] = (0, 0)  # No entry after this position writes a fact.
     read_error: str = ""  # If there is one, nothing else is known: the log may be whole, and the newest.
     leaving: int = 0  # a voter whose removal lies past the commit mark, and whom etcd therefore still counts
+    joining: frozenset[int] = frozenset()  # voters whose promotion lies past it, and whom etcd does not count yet
 
     @property
     def has_own_facts(self) -> bool:
@@ -52,6 +53,11 @@ class Log:
     @property
     def counted(self) -> frozenset[int]:
         return self.voters | {self.leaving} if self.leaving else self.voters
+
+    @property
+    def electorates(self) -> tuple[frozenset[int], ...]:
+        """Among whom its etcd may count votes, as its commit mark moves on to its end."""
+        return self.counted - self.joining, self.counted, self.voters
 
     @property
     def is_outside(self) -> bool:
@@ -212,7 +218,8 @@ def _log_from(data: Path, files: Iterable[Sequence[bytes]]) -> Log:
     used = position[0] > 1 or bool(files_in(data / "member/snap", ".snap"))
     last_fact = max(fact or (0, 0), (snapshot_term, snapshot_index), *snapshots)  # A snapshot may hold any.
     term, leaving = max(term, position[0]), min(counted - voters, default=0) if voters else 0
-    return Log(member_id, position, used, frozenset(voters), ledger_id, term, committed, last_fact, leaving=leaving)
+    log = Log(member_id, position, used, frozenset(voters), ledger_id, term, committed, last_fact)
+    return replace(log, leaving=leaving, joining=frozenset(voters - counted))
 
 
 def commit_all(data: Path) -> None:

@@ -15,7 +15,8 @@ machine's memory vouches for its log. Any other start is made safe whatever was 
 - Between a recovered ledger and the one that it was made of, member_branches.py decides.
 
 Majorities are those of the voters that the logs name. The settings only say whom to ask. etcd counts a voter until
-it knows its removal as committed, so such a voter may start too.
+it knows its removal as committed, so such a voter may start too. It counts no voter before it knows its promotion as
+committed, so those behind must be no majority without that one either.
 """
 
 import dataclasses
@@ -269,22 +270,36 @@ class _Ledger:
     def __init__(self, logs: Mapping[str, Standing], survey: Survey) -> None:
         self.logs, self._survey = logs, survey
         self.newest = max(logs, key=lambda name: (logs[name].log.position, name))
-        self._position, named = logs[self.newest].log.position, logs[self.newest].log.voters
+        named = logs[self.newest].log.voters
         self._named, self._leaving = named, logs[self.newest].log.leaving
         self.voting = {name: each for name, each in logs.items() if each.log.member_id in named or not named}
         leavers = {name: each for name, each in logs.items() if each.log.member_id == self._leaving}
         self.counted = self.voting | {name: each for name, each in leavers.items() if not each.log.is_outside}
         self.size = len(named) or survey.seats
         self.could_elect = len(self.voting) > self.size // 2
+        self._complete = self._with_every_write()
+        self._position = logs[self._complete].log.position
         unheard = len(survey.silent) + max(0, self.size - survey.seats)
         # So few voters may all have been rolled back to the middle of a growth, and would not know of the rest.
         self.absent = unheard if self.size <= survey.seats // 2 else min(unheard, self.size - len(self.voting))
         # A candidate that still runs may hold a vote which its giver has forgotten.
         self._term = max((each.log.term for each in self.voting.values() if each.running), default=0)
 
+    def _with_every_write(self) -> str:
+        """The newest, unless that one is being removed, and all that stay answer.
+
+        A majority of four has two of the three that stay, so what all three lack was never committed. That holds for
+        any odd number but one, whose disk may be the one that was rolled back.
+        """
+        leaves = any(each.log.leaving == self.logs[self.newest].log.member_id for each in self.logs.values())
+        if not leaves or len(self.voting) < self.size or self.size == 1 or self.size % 2 == 0:
+            return self.newest
+        staying = max(self.voting, key=lambda name: (self.logs[name].log.position, name))
+        return staying if self.logs[staying].log.voters == self._named else self.newest
+
     def ahead_of(self, standing: Standing) -> set[str]:
         if standing.log.position < self._position:
-            return {self.newest}
+            return {self._complete}
         return {name for name, each in self.voting.items() if each.running and each.log.term > standing.log.term}
 
     def removed_unheard(self, log: Log) -> int:
@@ -324,7 +339,7 @@ class _Ledger:
         counts = [
             (len(ids & voters) + self.removed_unheard(log), len(voters))
             for log in behind
-            for voters in (log.voters, log.counted)
+            for voters in log.electorates
             if newcomer.member_id in voters and log.position >= newcomer.position
         ]
         if self.absent or not (self._leaving and all(log.voters for log in behind)):  # whose voters are not known
