@@ -7,7 +7,7 @@
 
 **Cause:** A forced start removes the other members, and leaves a learner a learner.
 
-**Fix:** The recovery appends the member's own promotion to the copy of its log.
+**Fix:** The recovery makes the member a voter in the copy of its log, [under a new id](recover-from-removed-member.md).
 
 **Test:** `test_a_ledger_is_recovered_from_a_member_that_has_its_log_and_no_vote_yet` in `tests/ledger/test_growth.py`.
 

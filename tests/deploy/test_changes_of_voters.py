@@ -6,8 +6,18 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
-from exactmerge.deploy.member_log import ADD_VOTER, LogReader, _message
-from exactmerge.deploy.member_rules import Survey, without_quorum
+from exactmerge.deploy.member_log import (
+    ADD_VOTER,
+    METADATA,
+    REMOVE,
+    LogReader,
+    _checksum,
+    _message,
+    _number,
+    _part,
+    _records,
+    commit_all,
+)
 from tests.deploy.test_member_branches import once_recovered, recovered
 from tests.deploy.test_member_log import LogFile
 from tests.deploy.test_member_rules import BLANK, running, starters, stopped
@@ -70,10 +80,19 @@ def test_all_voters_start_after_a_power_cut_during_the_removal_of_one_that_stays
     assert starters(standings, retired={"c"}) == set("abd")
 
 
-@pytest.mark.xfail(strict=True, reason="etcd cannot be forced to start under an id that its log has removed")
-def test_a_recovery_from_a_removed_member_is_not_advised():
-    standings = {"a": stopped("a", (2, 9), "d"), "d": BLANK}
-    assert "a, once with --recover" not in without_quorum(Survey("d", standings, retired={"a"})).reason
+def test_a_removed_member_that_is_to_go_on_alone_votes_under_a_new_id_and_its_checksums_hold(tmp_path):
+    own, file = 2**63 + 5, LogFile(tmp_path)
+    file.content, file.checksum = b"", 0
+    file.add(METADATA, _message({1: own, 2: 9}))
+    for index, (change, member) in enumerate([(ADD_VOTER, own), (ADD_VOTER, 7), (REMOVE, own)], 1):
+        file.add_entry(2, index, _message({2: change, 3: member}))
+    file.write()
+    commit_all(tmp_path)
+    log, checksum = LogReader(tmp_path).read(), 0
+    assert log.votes and log.member_id != own and log.committed == 4
+    for record, _ in _records(file.path.read_bytes()):
+        checksum = _checksum(_part(record, 3), checksum)
+        assert checksum == _number(record, 2)
 
 
 @pytest.mark.xfail(strict=True, reason="the member that runs may hold the later ledger")

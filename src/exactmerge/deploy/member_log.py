@@ -23,6 +23,7 @@ MEMBERSHIP = 1  # a kind of entry
 ADD_VOTER, REMOVE = 0, 1  # kinds of change in membership
 CASTAGNOLI = 0x82F63B78
 SECTOR_BYTES = 512
+UNSEEN_BITS = 0x061C693626  # Flipping these in five bytes changes no CRC-32C, and no byte's top bit.
 # Any of the ledger's keys but those that nodes write anew by themselves, and that of an empty write.
 FACT_KEY = re.compile(re.escape(ROOT) + rb"(?!\0|(?:node|alive|beat|blob|history)/)")
 
@@ -226,6 +227,7 @@ def commit_all(data: Path) -> None:
     """Append a state {1: term, 2: vote, 3: commit mark} whose mark is at the log's last entry.
 
     Only for a log that is to go on alone. An entry is on disk before it is acknowledged; its mark is not.
+    A member that has no vote gets one, under a new id.
     """
     file = max(data.glob("member/wal/*.wal"))
     content = file.read_bytes()
@@ -241,18 +243,29 @@ def commit_all(data: Path) -> None:
         out.truncate(end)
         log, added = read_log(data), []
         term, index = max(log.position[0], _number(state, 1)), log.position[1]
-        for change in _making_voter(log.member_id) if log.voters and not log.votes else ():
-            index += 1
+        if log.voters and not log.votes:
+            index, change = index + 1, _making_voter(_give_new_id(data, log.member_id))
             added.append((ENTRY, _message({1: MEMBERSHIP, 2: term, 3: index, 4: change})))
         added.append((STATE, _message({1: term, 2: _number(state, 2), 3: max(index, _number(state, 3))})))
         out.seek(end)
         out.write(b"".join(_frames(added, _number(last, 2))))
 
 
-def _making_voter(member_id: int) -> list[bytes]:
-    """etcd refuses the first change if the log has added this member, and the second unless it is a learner."""
-    abouts = ({"id": member_id, "peerURLs": ["http://localhost:0"], "isPromote": each} for each in (False, True))
-    return [_message({2: ADD_VOTER, 3: member_id, 4: json.dumps(about).encode()}) for about in abouts]
+def _give_new_id(data: Path, member_id: int) -> int:
+    """etcd never adds an id that the log has removed. Each file begins with it, under checksums that still hold."""
+    old = _message({1: member_id})
+    new = (int.from_bytes(old, "little") ^ UNSEEN_BITS << 8).to_bytes(len(old), "little")
+    for path in files_in(data / "member/wal", ".wal"):
+        with path.open("r+b") as file:
+            head = file.read(SECTOR_BYTES)
+            file.seek(0)
+            file.write(head.replace(old, new, 1))
+    return _number(new, 1)
+
+
+def _making_voter(member_id: int) -> bytes:
+    about = {"id": member_id, "peerURLs": ["http://localhost:0"]}
+    return _message({2: ADD_VOTER, 3: member_id, 4: json.dumps(about).encode()})
 
 
 def _frames(records: Iterable[tuple[int, bytes]], checksum: int) -> Iterator[bytes]:
