@@ -412,6 +412,27 @@ def test_nor_where_an_earlier_release_made_the_fork_and_listed_none(folder_has):
     assert superseding.lacks(folder, snapshot(toy), {}) == "version 1 of model m"
 
 
+@pytest.mark.parametrize("is_restored_since", [False, True])
+def test_nor_where_that_release_published_the_last_version_of_the_folder(is_restored_since):
+    toy = Toy(keep_versions=1, keep_uploads=0)
+    start = dict(toy.keys)
+
+    def go_on_as_earlier_release(rounds):
+        advance(toy, rounds)
+        toy.put("model/m", replace(toy.model().round, forks=(), eras=()))
+
+    go_on_as_earlier_release(1)
+    advance(toy, 1)
+    original, toy.keys = snapshot(toy), start
+    toy.put("log/old", Action(0.5, "restore", "m: version 0"))
+    go_on_as_earlier_release(1)
+    if is_restored_since:
+        restore_in_place(toy, snapshot(toy))
+    folder = snapshot(toy)
+    restore_in_place(toy, original)
+    assert superseding.lacks(folder, snapshot(toy), {}) == "version 1 of model m"
+
+
 def test_a_backup_goes_on_after_its_models_were_restored_one_by_one_elsewhere():
     toy, standby = Toy(), Toy()
     assert toy.commit(admin.logged(Transaction((), (Put("drain/a", b"1"),)), 1, "drain", "a"))

@@ -163,7 +163,6 @@ def test_and_after_a_later_version_was_pinned_in_a_line_that_is_lost():
     assert toy.model().pins == {8} and superseding.lacks(taken, snapshot(toy), {}) is None
 
 
-@pytest.mark.xfail(strict=True, reason="an acceptance that no version followed is taken for an unlisted fork")
 def test_and_after_a_restore_made_up_for_an_earlier_acceptance():
     toy = Toy(keep_versions=2)
     advance(toy, 1)
@@ -176,6 +175,26 @@ def test_and_after_a_restore_made_up_for_an_earlier_acceptance():
     later = dict(toy.keys)
     advance(toy, 2)
     taken = snapshot(toy)
+    advance(toy, 3)
+    noted, toy.keys = note(toy), later
+    accept(toy, noted)
+    assert toy.model().version == 9 and superseding.lacks(taken, snapshot(toy), {}) is None
+
+
+@pytest.mark.xfail(strict=True, reason="an acceptance that no version followed is taken for an unlisted fork")
+def test_and_after_a_second_acceptance_made_up_for_the_first():
+    toy = Toy(keep_versions=2)
+    advance(toy, 1)
+    early = dict(toy.keys)
+    advance(toy, 1)
+    newer, noted, toy.keys = dict(toy.keys), note(toy), early
+    accept(toy, noted)
+    first, toy.keys = snapshot(toy), newer
+    accept(toy, noted)
+    advance(toy, 2)
+    later = dict(toy.keys)
+    advance(toy, 2)
+    taken = superseding.carried_over(first, snapshot(toy))
     advance(toy, 3)
     noted, toy.keys = note(toy), later
     accept(toy, noted)

@@ -69,10 +69,17 @@ class Descent:
         return not (self._since_own and self._has_unlisted_fork())
 
     def _has_unlisted_fork(self) -> bool:
-        """Whether the backup's own history may have parted from another where its `forks` does not show it."""
+        """Whether the backup's own history may have parted from another where its `forks` does not show it.
+
+        Not where a restore followed and both have an era for the next version, whose release lists every fork.
+        """
         listed = {version for version, _ in self.was.round.forks}
+        eras = (self.was.round.eras, self.now.round.eras)
+        first_with_era = max(min((number for number, _ in each), default=self.was.round.number) for each in eras)
         positions = put_back_at(self.old_log, self.was.name)
-        return any(not at.mark and at.version < self.was.version and at.version not in listed for at in positions)
+        last_restore = max((index for index, at in enumerate(positions) if at.mark), default=-1)
+        doubtful = (at for index, at in enumerate(positions) if index > last_restore or at.version + 1 < first_with_era)
+        return any(not at.mark and at.version < self.was.version and at.version not in listed for at in doubtful)
 
     def has_round(self) -> bool:
         """Whether the round that was under way went on from all that the backup has of it."""
