@@ -44,12 +44,34 @@ def test_a_late_twin_changes_nothing_whatever_the_first_one_did(federation):
     assert ask("PATCH", "policy", "policy", {"min_sites": 2}).json["min_sites"] == 3
 
 
-def test_a_close_on_a_condition_is_not_denied_long_after_it_landed(federation):
+def test_a_close_on_a_false_condition_does_not_pass_for_done_once_the_round_is_published(federation):
+    ask, admin, model = asker(federation), federation.admin, federation.model
+    admin.set_policy(model, keep_versions=2)
+    for site in map(federation.site, "ab"):
+        site.push(federation.train(site.pull(rank=4)), examples=1)
+    assert ask("POST", "rounds/1/close?if_uploads=1", "early").json["code"] == "conflict"
+    admin.close_round(model, wait=True)
+    for key in ("early", "late", None):
+        assert ask("POST", "rounds/1/close?if_uploads=1", key).json.get("code") == "conflict"
+    for false in ("if_enough=false", "if_hold=true", "if_hold=false&if_uploads=3"):
+        assert ask("POST", f"rounds/1/close?{false}").json.get("code") == "conflict"
+    assert ask("POST", "rounds/1/close?if_uploads=2&if_enough=true&if_hold=false").json["sites"] == 2
+    admin.rollback(model, 1, round=2, wait=True)
+    assert ask("POST", "rounds/2/close?if_enough=true").json.get("code") == "conflict"
+    for number in (3, 4):
+        admin.rollback(model, 0, round=number, wait=True)
+    assert wait_until(lambda: 1 not in site.latest().kept, 60)
+    assert ask("POST", "rounds/1/close?if_uploads=2").json.get("code") == "forgotten"
+    assert ask("POST", "rounds/1/close").json["published"]
+
+
+@pytest.mark.parametrize("condition", ["if_hold=false", "if_uploads=1"])
+def test_a_close_on_a_condition_is_not_denied_long_after_it_landed(federation, condition):
     ask, admin, model, site = asker(federation), federation.admin, federation.model, federation.site()
     admin.set_policy(model, keep_versions=2, keep_uploads=0)
     site.push(federation.train(site.pull(rank=4)), examples=1)
     revision = request(federation.cluster.url, "GET", "/v1/me", federation.cluster.admin_token).json["revision"]
-    close = partial(ask, "POST", f"rounds/1/close?if_hold=false&wait=20&revision={revision}", "lost")
+    close = partial(ask, "POST", f"rounds/1/close?{condition}&wait=20&revision={revision}", "lost")
     assert close().status == 200
     for number in (2, 3):
         admin.rollback(model, 0, round=number, wait=True)

@@ -7,7 +7,7 @@ a change does as well, but most changes to them do not matter to it. So the send
 from collections.abc import Collection
 from typing import NamedTuple
 
-from exactmerge.errors import Refused
+from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.rounds import obstacles
 from exactmerge.rounds.intents import Decide
 from exactmerge.rounds.ledger import Guard, NotWritten, Transaction
@@ -33,6 +33,23 @@ def _difference(model: Model, number: int, expected: Expected, leaving: Collecti
     if expected.enough not in (None, left >= least):
         return f"would now be left with {obstacles.counted(left, 'upload')}, and a version needs {least}"
     return None
+
+
+def check_closed_so(model: Model, number: int, expected: Expected) -> None:
+    """A close of a published round has nothing left to do, and passes only if the version is what its sender meant."""
+    if not 0 < number <= model.version or (expected.uploads, expected.enough) == (None, None):
+        return
+    if number not in model.versions:
+        raise ExactMergeError(
+            f"version {number} of {model.name} is no longer kept, so the cluster cannot tell how many uploads it had",
+            "forgotten",
+        )
+    sites = model.versions[number].sites
+    if expected.uploads not in (None, sites) or expected.enough not in (None, sites > 0):
+        raise Refused(
+            f"round {number} of {model.name} has been published, with {obstacles.counted(sites, 'upload')}; look again",
+            "conflict",
+        )
 
 
 def _relied_on(view: View, name: str, expected: Expected) -> list[Guard]:

@@ -12,7 +12,7 @@ from exactmerge.formats.manifest import Receipts
 from exactmerge.formats.names import SiteName, check_site_name
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, metrics_csv
 from exactmerge.rounds import admin, charges, intents, placement, refusals, report, rules
-from exactmerge.rounds.expecting import Expected, as_expected
+from exactmerge.rounds.expecting import Expected, as_expected, check_closed_so
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.retention import CLOSING
 from exactmerge.rounds.view import View
@@ -79,12 +79,17 @@ async def close_round(call: Call) -> api.Closed:
     name, number, query = call.model.name, call.number("round"), call.query(EndingQuery)
 
     def decide(view: View) -> Transaction | None:
+        check_closed_so(view.model(name), number, query.expected)
         now = host.wall()
         return admin.logged(rules.close(view, name, number, now), now, "close", f"{name}: round {number}")
 
-    if query.if_hold is not None or not 0 < number <= call.model.version:
-        mark = CLOSING if query.if_hold is None else ""  # Any other's repeat is judged again, and needs its outcome.
-        await change(call, ROUND, as_expected(name, number, query.expected, decide), step="close", mark=mark)
+    checked = as_expected(name, number, query.expected, decide)
+    # A condition that held at the close may not hold of the version, so a repeat needs the first attempt's outcome.
+    needs_outcome = query.expected != Expected() and api.REQUEST_HEADER in call.request.headers
+    if needs_outcome or not 0 < number <= call.model.version:
+        await change(call, ROUND, checked, step="close", mark="" if needs_outcome else CLOSING)
+    else:
+        checked(call.services.view)
     return await _closed(call, number, query.wait)
 
 
