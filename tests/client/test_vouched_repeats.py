@@ -46,6 +46,18 @@ def test_a_form_that_was_vouched_for_is_known_without_that_by_either_route(feder
             federation.close()
 
 
+def test_a_form_that_was_vouched_for_and_set_aside_is_told_so_without_that(federation):
+    federation.advance()
+    rebuilt, query = federation.train(federation.site().pull(rank=4)), "&version=1&rank=4"
+    (rebuilt / CONFIG).write_text(json.dumps(json.loads((rebuilt / CONFIG).read_text()) | {"revision": None}))
+    assert curl(federation, rebuilt, f"{query}&assume_start=true")["round"] == 2
+    federation.admin.exclude(federation.model, ["a"])
+    assert curl(federation, rebuilt, query)["code"] == "set_aside"
+    federation.admin.rollback(federation.model, 1, wait=True)
+    federation.advance()
+    assert curl(federation, rebuilt, query)["code"] == "set_aside"
+
+
 def finding(federation, site, adapter):
     *_, last = check(
         federation.urls, federation.tokens[site.name], federation.cluster.ca, site.workspace.folder, adapter

@@ -1,7 +1,6 @@
 """Pushing PEFT's own two files, for curl: the node does what the Python client would."""
 
 import asyncio
-import contextlib
 import math
 from collections.abc import AsyncIterator, Coroutine
 from functools import partial
@@ -168,8 +167,11 @@ async def push_adapter(call: Call) -> Receipt:
         """A form that is refused as it stands may have been accepted with `assume_start`."""
         await services.mirror.sync()
         if (latest := call.model.receipt(call.site or "")) and latest.round > start.version:
-            with contextlib.suppress(Refused):
+            try:
                 return await incoming_of(start, *await spool.read(lambda: convert(start, True))).receipt()
+            except Refused as answer:
+                if answer.code == "set_aside":
+                    raise
         return None
 
     async with (
