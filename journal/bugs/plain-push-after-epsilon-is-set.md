@@ -14,4 +14,4 @@ unless it sends the metric `epsilon`. A repeat asks for its receipt by the adapt
 `test_no_byte_of_a_push_without_noise_leaves_while_the_settings_name_an_epsilon`.
 
 **Cost.** A site that adds its own noise must send the metric. Noise does not show in an adapter, so the site is taken
-at its word, and an upload by plain HTTP has no client to stop it.
+at its word. A form has no client to stop it, so [the node does](plain-form-after-epsilon-is-set.md).

@@ -9,9 +9,9 @@ import msgspec
 from msgspec import Meta, Struct
 
 from exactmerge.errors import Refused, quote
+from exactmerge.formats.review import EPSILON
 
 Count = Annotated[int, Meta(ge=1)]
-EPSILON = "epsilon"
 PRIVACY = (EPSILON, "delta")
 
 
@@ -30,10 +30,6 @@ class Settings(Struct, frozen=True):
 def plain(name: str) -> str:
     """A setting may be spelled as its option is."""
     return name.replace("-", "_")
-
-
-def asked_epsilon(settings: Mapping[str, Any]) -> Any:
-    return next((value for name, value in settings.items() if name.lower() == EPSILON), None)
 
 
 def one_setting(name: str, value: Any) -> Settings:
@@ -57,7 +53,7 @@ def remarks(settings: Mapping[str, Any]) -> list[str]:
             found.append(
                 "a setting cannot make sites train privately, since each keeps its own budget. While epsilon is set, "
                 "`train` refuses to run without --epsilon, and so do `push` and a Learner, unless they send the "
-                "metric epsilon"
+                "metric epsilon. A push with curl needs that metric too"
             )
         elif name.lower() in PRIVACY:
             found.append(f"`train` does not follow the setting {name}; each site gives its own --{name.lower()}")

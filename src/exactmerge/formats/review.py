@@ -1,13 +1,14 @@
 """What sites say of their training, what an admin tells them, and what the admin reads about a round."""
 
-from collections.abc import Sequence
-from typing import Annotated, Literal
+from collections.abc import Mapping, Sequence
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
 # Metrics as JSON. They are no part of the upload, so a repeat with others is the same upload. They are not in the URL,
 # which proxies write to their logs.
 METRICS_HEADER = "Exactmerge-Metrics"
+EPSILON = "epsilon"  # the setting that asks for private training, and the metric that says what a site has spent
 BASE_BITS = "base_bits"  # the metric by which a site says that its base is quantized
 # The metric that marks an upload as private, and by which the cluster remembers for a site whose budget file is lost.
 PRIVATE_ROUNDS = "private_rounds"
@@ -20,6 +21,10 @@ Bounded = Annotated[float, Meta(ge=-1e30, le=1e30)]
 Metrics = Annotated[dict[Key, Bounded], Meta(max_length=METRICS_A_PUSH)]
 Setting = bool | Annotated[int, Meta(ge=-(1 << 53), le=1 << 53)] | Bounded | Annotated[str, Meta(max_length=200)]
 Settings = Annotated[dict[Key, Setting], Meta(max_length=SETTINGS)]
+
+
+def asked_epsilon(settings: Mapping[str, Any]) -> Any:
+    return next((value for name, value in settings.items() if name.lower() == EPSILON), None)
 
 
 class Measures(Struct, frozen=True, omit_defaults=True):

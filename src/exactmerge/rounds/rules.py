@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipt
-from exactmerge.formats.review import Measures
+from exactmerge.formats.review import EPSILON, METRICS_HEADER, Measures, asked_epsilon
 from exactmerge.formats.upload import Cover, adapter_name
 from exactmerge.limits import RECENT_ADAPTERS
 from exactmerge.rounds import exposure, going_back, obstacles, outliers, placement, refusals, report, starts, stretches
@@ -127,6 +127,14 @@ def check_offer(model: Model, offer: Offer) -> None:
             f"the update was rounded by {cover.rounding_error:.3g} of its norm, and the model's upload_tolerance is "
             f"{model.policy.upload_tolerance:g}; push it again",
             "tolerance",
+        )
+    # A pack's client has looked at the settings before it sent anything. A form has no client.
+    asked = asked_epsilon(model.policy.settings)
+    if offer.from_form and asked is not None and EPSILON not in offer.measures.metrics:
+        raise Refused(
+            f"the admin's settings ask for an epsilon of {quote(asked)}, and a push adds no noise. If this adapter was "
+            f"trained privately, send what was spent as the metric {EPSILON}, in the header {METRICS_HEADER}",
+            "not_private",
         )
     obstacles.check_claim(model, cover.site, cover.examples)
     entry = model.entries.get(cover.site)

@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from exactmerge.client import files
-from exactmerge.client.settings import EPSILON
 from exactmerge.client.site.scales import forget_scales
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import reserve_s
@@ -19,7 +18,7 @@ from exactmerge.durable import exists
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.charges import Standing
-from exactmerge.formats.review import PRIVATE_ROUNDS
+from exactmerge.formats.review import EPSILON, PRIVATE_ROUNDS
 from exactmerge.train import payments, steps
 from exactmerge.train.group import own_group
 from exactmerge.train.learner import Learner

@@ -9,11 +9,12 @@ from typing import Any
 import msgspec
 
 from exactmerge.checkpoints.base import select
-from exactmerge.client.settings import PRIVACY, Settings, asked_epsilon, one_setting, plain
+from exactmerge.client.settings import PRIVACY, Settings, one_setting, plain
 from exactmerge.client.site.unfolded import target_list
 from exactmerge.client.units import whole_number
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout
+from exactmerge.formats.review import asked_epsilon
 
 log = logging.getLogger(__name__)
 

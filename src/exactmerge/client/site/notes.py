@@ -8,11 +8,10 @@ from typing import Any
 import msgspec
 
 from exactmerge.checkpoints.companions import code_among
-from exactmerge.client.settings import EPSILON, asked_epsilon
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.review import METRICS_A_PUSH, Metrics
+from exactmerge.formats.review import EPSILON, METRICS_A_PUSH, Metrics, asked_epsilon
 
 log = logging.getLogger(__name__)
 
