@@ -1,5 +1,6 @@
 """Every error says what the caller may conclude. Its `code` is the same in Python and over HTTP."""
 
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
@@ -41,6 +42,16 @@ def unless_landed(landed: Callable[[], str | None]) -> Iterator[None]:
         if not (part := landed()):
             raise
         raise ExactMergeError(f"{part}, and the rest was turned down: {refusal}", refusal.code) from None
+
+
+def clock_advice(failure: str) -> str | None:
+    """If OpenSSL's words say that a certificate is outside its dates. It goes by this machine's clock."""
+    if "certificate is not yet valid" not in failure and "certificate has expired" not in failure:
+        return None
+    return (
+        f"this machine's clock says {time.strftime('%Y-%m-%d %H:%M UTC', time.gmtime())}. Set it if that is wrong; "
+        "otherwise the certificate or its CA's must be renewed (`exactmerge cluster renew`)"
+    )
 
 
 def quote(text: object, limit: int = 200) -> str:

@@ -16,7 +16,8 @@ from exactmerge.deploy.files import TLS_FILES
 from exactmerge.durable import write_private
 
 LIFETIME = datetime.timedelta(days=3650)
-CLOCK_SKEW = datetime.timedelta(days=2)
+# A later start would protect nothing, and shut out a machine whose clock is behind, as after its battery has run out.
+VALID_FROM = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 
 AUTHORITY_KEY = "ca-key.pem"
 
@@ -82,7 +83,7 @@ class Authority:
 def _builder(subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
     now = datetime.datetime.now(datetime.UTC)
     builder = x509.CertificateBuilder(
-        issuer, subject, key.public_key(), x509.random_serial_number(), now - CLOCK_SKEW, now + LIFETIME
+        issuer, subject, key.public_key(), x509.random_serial_number(), VALID_FROM, now + LIFETIME
     )
     return builder.add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
 

@@ -20,7 +20,7 @@ from exactmerge.client.http.attempt import parse as parse
 from exactmerge.client.http.body import Body
 from exactmerge.client.http.links import Connector, Links, tls_context
 from exactmerge.client.http.nodes import Nodes
-from exactmerge.errors import ExactMergeError, Refused, Unavailable
+from exactmerge.errors import ExactMergeError, Refused, Unavailable, clock_advice
 from exactmerge.formats.api import NODES_HEADER, REQUEST_HEADER
 from exactmerge.formats.documents import encode
 
@@ -260,7 +260,9 @@ def _explain(error: Exception, url: str) -> ExactMergeError:
     if isinstance(error, aiohttp.ClientConnectorCertificateError):
         cause = getattr(error.certificate_error, "verify_message", error.certificate_error)
         advice = "give the cluster's CA certificate with --ca or EXACTMERGE_CA, and use the host name that it is for"
-        return Unusable(f"its certificate is not trusted ({cause}); {advice}", "certificate")
+        return Unusable(
+            f"its certificate is not trusted ({cause}); {clock_advice(str(cause)) or advice}", "certificate"
+        )
     if isinstance(error, aiohttp.ClientConnectorSSLError) and "WRONG_VERSION_NUMBER" in str(error):
         return Unusable("it does not speak TLS; check the port, and whether the URL should begin with http://")
     if isinstance(error, aiohttp.ClientConnectorError):

@@ -8,7 +8,7 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
-from exactmerge.errors import Unavailable
+from exactmerge.errors import Unavailable, clock_advice
 from exactmerge.server.ledger.etcd_wire import Failure, Request
 
 CONNECT_S = 1.5
@@ -83,6 +83,7 @@ def _failures(url: str) -> Iterator[None]:
     try:
         yield
     except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
-        raise CallFailed(url, str(error), sent=False) from error
+        advice = clock_advice(str(error))
+        raise CallFailed(url, f"{error}; {advice}" if advice else str(error), sent=False) from error
     except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
         raise CallFailed(url, str(error) or type(error).__name__) from error
