@@ -9,6 +9,7 @@ from exactmerge.errors import Unavailable
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import check_site_name
+from exactmerge.formats.review import RoundMetrics
 from exactmerge.rounds import admin, backup, retention, stretches, superseding, tokens
 from exactmerge.rounds.facts import Cluster, Enrolment, Placed
 from exactmerge.rounds.history import Point
@@ -321,6 +322,11 @@ def advance(toy, rounds):
             assert toy.commit(collecting)
 
 
+def advance_as_earlier_release(toy, rounds):
+    advance(toy, rounds)
+    toy.put("model/m", replace(toy.model().round, forks=(), eras=()))
+
+
 def test_a_backup_of_one_history_is_not_replaced_by_that_of_another():
     toy = Toy(keep_versions=3)
     early = snapshot(toy)
@@ -403,7 +409,7 @@ def test_nor_where_an_earlier_release_made_the_fork_and_listed_none(folder_has):
     start = dict(toy.keys)
     for branch in ("the original", "the fork"):
         toy.keys = dict(start)
-        advance(toy, 1 if branch == folder_has else 5)
+        advance_as_earlier_release(toy, 1 if branch == folder_has else 5)
         if branch == "the fork":
             toy.put("log/old", Action(0.5, "restore", "m: version 0"))
         taken[branch] = snapshot(toy)
@@ -416,21 +422,41 @@ def test_nor_where_an_earlier_release_made_the_fork_and_listed_none(folder_has):
 def test_nor_where_that_release_published_the_last_version_of_the_folder(is_restored_since):
     toy = Toy(keep_versions=1, keep_uploads=0)
     start = dict(toy.keys)
-
-    def go_on_as_earlier_release(rounds):
-        advance(toy, rounds)
-        toy.put("model/m", replace(toy.model().round, forks=(), eras=()))
-
-    go_on_as_earlier_release(1)
+    advance_as_earlier_release(toy, 1)
     advance(toy, 1)
     original, toy.keys = snapshot(toy), start
     toy.put("log/old", Action(0.5, "restore", "m: version 0"))
-    go_on_as_earlier_release(1)
+    advance_as_earlier_release(toy, 1)
     if is_restored_since:
         restore_in_place(toy, snapshot(toy))
     folder = snapshot(toy)
     restore_in_place(toy, original)
     assert superseding.lacks(folder, snapshot(toy), {}) == "version 1 of model m"
+
+
+def two_histories_of_an_earlier_release(evidence):
+    """Every disk was put back, so the log has no line of it. Returns an early and a late backup of each."""
+    toy, taken = Toy(keep_versions=1, keep_uploads=0), []
+    start = dict(toy.keys)
+    for loss in (1.0, 2.0):
+        toy.keys = dict(start)
+        advance_as_earlier_release(toy, 1)
+        if evidence == "means":
+            toy.put("means/m/1", RoundMetrics(1, 1, 1, {"loss": loss}))
+        early = snapshot(toy)
+        advance_as_earlier_release(toy, 3)
+        taken.append((early, snapshot(toy)))
+    return taken
+
+
+@pytest.mark.parametrize(
+    "evidence",
+    ["means", pytest.param("none", marks=pytest.mark.xfail(strict=True, reason="both histories leave the same facts"))],
+)
+def test_nor_where_its_disks_were_put_back_and_the_figures_are_gone(evidence):
+    (folder, own), (_, other) = two_histories_of_an_earlier_release(evidence)
+    assert superseding.lacks(folder, own, {}) is None
+    assert superseding.lacks(folder, other, {}) == "version 1 of model m"
 
 
 def test_a_backup_goes_on_after_its_models_were_restored_one_by_one_elsewhere():

@@ -5,12 +5,13 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
+from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin, resuming, retention, superseding, tokens
 from exactmerge.rounds.facts import Cluster, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.witness import Witness
-from tests.rounds.test_restoring import restore, restore_in_place, snapshot, with_tokens
+from tests.rounds.test_restoring import advance_as_earlier_release, restore, restore_in_place, snapshot, with_tokens
 from tests.rounds.toy import Toy
 
 
@@ -181,7 +182,6 @@ def test_and_after_a_restore_made_up_for_an_earlier_acceptance():
     assert toy.model().version == 9 and superseding.lacks(taken, snapshot(toy), {}) is None
 
 
-@pytest.mark.xfail(strict=True, reason="an acceptance that no version followed is taken for an unlisted fork")
 def test_and_after_a_second_acceptance_made_up_for_the_first():
     toy = Toy(keep_versions=2)
     advance(toy, 1)
@@ -199,6 +199,42 @@ def test_and_after_a_second_acceptance_made_up_for_the_first():
     noted, toy.keys = note(toy), later
     accept(toy, noted)
     assert toy.model().version == 9 and superseding.lacks(taken, snapshot(toy), {}) is None
+
+
+@pytest.mark.parametrize("figures", ["of the folder's history", "gone"])
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_an_earlier_releases_backup_is_not_replaced_once_a_ledger_has_resumed_another_history(is_pinned, figures):
+    """The copy is from the folder's history, and so lacks the line that says where the other one parted from it."""
+    toy = Toy(keep_versions=1, keep_uploads=0)
+    advance_as_earlier_release(toy, 1)
+    if is_pinned:
+        assert toy.commit(admin.set_pin(toy.view(), "m", 1, True, 0))
+    fork = dict(toy.keys)
+    assert toy.commit(toy.accepting("y", "saved"))
+    toy.put("entry/m/y", replace(toy.model().entries["y"], stretch=""))
+    if not is_pinned:
+        advance_as_earlier_release(toy, 1)
+    taken, toy.keys = snapshot(toy), fork
+    advance_as_earlier_release(toy, 5)
+    toy.put("history/m", taken.models[0].history if figures != "gone" else [])
+    toy.put("log/resumed", Action(0.5, "accept_ledger", "m: version 6"))
+    assert superseding.lacks(taken, snapshot(toy), {}).startswith("an upload" if is_pinned else "version 2")
+
+
+@pytest.mark.parametrize("has_resumed_before", [False, True])
+def test_it_goes_on_if_this_release_resumes_a_model_with_the_same_figures(has_resumed_before):
+    toy = Toy(keep_versions=1, keep_uploads=0)
+    copy = dict(toy.keys)
+    advance_as_earlier_release(toy, 1)
+    taken = snapshot(toy)
+    advance_as_earlier_release(toy, 2)
+    toy.put("history/m", taken.models[0].history)
+    if has_resumed_before:
+        toy.put("log/resumed", Action(0.5, "accept_ledger", "m: version 3"))
+    advance(toy, 2)
+    noted, toy.keys = note(toy), copy
+    accept(toy, noted)
+    assert superseding.lacks(taken, snapshot(toy), {}) == ("version 1 of model m" if has_resumed_before else None)
 
 
 def test_resumed_versions_are_kept_by_the_policy_that_they_were_kept_by():

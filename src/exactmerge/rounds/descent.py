@@ -2,23 +2,35 @@
 
 Two histories part only where one of them was put back, and `Round.forks` lists those places for the model's life.
 It travels with the model through every backup and restore, so the order of the restores does not matter. A cluster
-whose disks were all put back at once lists no fork, but its nodes start anew, which `Round.eras` shows. Releases before
-0.6.0 listed neither. For those there are the hashes and the figures that both still have, and the log.
+whose disks were all put back at once lists no fork, but its nodes start anew, which `Round.eras` shows. So the same
+forks and the same era mean the same version. Releases before 0.6.0 listed neither. For those there are the hashes, the
+figures and the means that both still have, and the log.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
 from exactmerge.formats.api import Action
+from exactmerge.formats.review import RoundMetrics
 from exactmerge.rounds import stretches
 from exactmerge.rounds.backup import SavedModel
-from exactmerge.rounds.going_back import Position, forks_at, put_back_at
+from exactmerge.rounds.going_back import ACCEPTANCE, Position, forks_at, put_back_at, went_back_to
 from exactmerge.rounds.starts import is_same_era
 
 
 def _figures(model: SavedModel) -> dict[int, tuple[int, float, int]]:
     return {point.version: (point.sites, point.merge_s, point.download_bytes) for point in model.history}
+
+
+def _means(model: SavedModel) -> dict[int, RoundMetrics]:
+    return {item.round: item for item in model.metrics}
+
+
+def _agree(by_version: Callable[[SavedModel], Mapping[int, object]], was: SavedModel, now: SavedModel) -> bool | None:
+    """On the backup's newest version. None unless both have a record of it."""
+    own, other = by_version(was).get(was.version), by_version(now).get(was.version)
+    return None if own is None or other is None else own == other
 
 
 def builds_on(was: SavedModel, version: int, manifests: Mapping[int, str], forks: Sequence[tuple[int, float]]) -> bool:
@@ -60,26 +72,33 @@ class Descent:
             return False
         if was.version in now.versions:
             return True
-        if not is_same_era(was.round, now.round):
+        verdicts = (is_same_era(was.round, now.round), _agree(_figures, was, now), _agree(_means, was, now))
+        if False in verdicts:
             return False
-        if any(position.version < was.version for position in self._unlisted()):
+        has_same_era, has_same_figures, _ = verdicts
+        return has_same_era or self._has_version_by_log(bool(has_same_figures))
+
+    def _has_version_by_log(self, has_same_figures: bool) -> bool:
+        """Of one that an earlier release has published, or whose era is forgotten."""
+        version, eras = self.was.version, self.now.round.eras
+        if not self._since_own:
+            return True
+        if any(position.version < version for position in self._unlisted()):
             return False
-        if (figures := _figures(now).get(was.version)) and (own := _figures(was).get(was.version)):
-            return figures == own
-        return not (self._since_own and self._has_unlisted_fork())
+        if has_same_figures:  # An earlier release resumed a model with the figures of the ledger's copy.
+            return not any(version < at and not (eras and eras[0][0] <= at) for at in self._accepted_at)
+        return not (self._has_unlisted_fork() or any(version <= at for at in self._accepted_at))
+
+    @cached_property
+    def _accepted_at(self) -> list[int]:
+        """Each may have resumed another history than that of the ledger's copy, whose log does not show the fork."""
+        return went_back_to((line for line in (*self.old_log, *self.news) if line.action == ACCEPTANCE), self.was.name)
 
     def _has_unlisted_fork(self) -> bool:
-        """Whether the backup's own history may have parted from another where its `forks` does not show it.
-
-        Not where a restore followed and both have an era for the next version, whose release lists every fork.
-        """
+        """Whether the backup's own history may have parted from another where its `forks` does not show it."""
         listed = {version for version, _ in self.was.round.forks}
-        eras = (self.was.round.eras, self.now.round.eras)
-        first_with_era = max(min((number for number, _ in each), default=self.was.round.number) for each in eras)
         positions = put_back_at(self.old_log, self.was.name)
-        last_restore = max((index for index, at in enumerate(positions) if at.mark), default=-1)
-        doubtful = (at for index, at in enumerate(positions) if index > last_restore or at.version + 1 < first_with_era)
-        return any(not at.mark and at.version < self.was.version and at.version not in listed for at in doubtful)
+        return any(not at.mark and at.version < self.was.version and at.version not in listed for at in positions)
 
     def has_round(self) -> bool:
         """Whether the round that was under way went on from all that the backup has of it."""
@@ -92,6 +111,8 @@ class Descent:
         if not self._since_own:
             return True
         if any(position.version == own.version for position in self._unlisted()):
+            return False
+        if not was.round.eras and any(own.version < at for at in self._accepted_at):
             return False
         forks = tuple(fork for fork in self.now.round.forks if fork[0] == own.version)
         if forks == forks_at(self.old_log, was.name, own.version):

@@ -6,7 +6,8 @@ from typing import NamedTuple
 
 from exactmerge.formats.api import Action
 
-ACTIONS = ("restore", "accept_ledger")
+ACCEPTANCE = "accept_ledger"
+ACTIONS = ("restore", ACCEPTANCE)
 
 
 class Position(NamedTuple):

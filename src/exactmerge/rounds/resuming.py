@@ -17,13 +17,14 @@ from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin, backup, retention, starts, stretches, tokens
 from exactmerge.rounds.backup import Backup, SavedModel
 from exactmerge.rounds.facts import Copies, Enrolment, Entry, Reach, Round, blob_prefix
+from exactmerge.rounds.going_back import ACCEPTANCE
+from exactmerge.rounds.history import Point
 from exactmerge.rounds.ledger import Delete, Guard, NotWritten, Put, Transaction
 from exactmerge.rounds.starts import Runs
 from exactmerge.rounds.tokens import Trace
 from exactmerge.rounds.view import Model, View
 from exactmerge.rounds.witness import Witness
 
-ACTION = "accept_ledger"
 TRACES_OF_DELETED = 20_000  # A restore in place begins with a deletion, so the newest stay.
 
 Rule = Callable[[View], Transaction | None]
@@ -77,7 +78,7 @@ def _is_left_behind(view: View, saved: SavedModel) -> bool:
     if model.version >= saved.version:
         return False
     moves = [(line.action, backup.went_back_to([line], saved.name)) for line in view.log.values()]
-    return [move for move in moves if move[1]][-1:] == [(ACTION, [model.version])]
+    return [move for move in moves if move[1]][-1:] == [(ACCEPTANCE, [model.version])]
 
 
 def _valid(model_id: str, sites: Mapping[str, Enrolment]) -> dict[Ended, Enrolment]:
@@ -134,7 +135,7 @@ def note(view: View, now: float, before: Note | None = None) -> Note:
     homes = {saved.round.model_id: Home.of(view, saved.round.model_id) for saved in whole.models}
     homes |= {saved.round.model_id: before.homes[saved.round.model_id] for saved in left}
     # Also those that this ledger lacks, since the next copy to be tried may have them.
-    acceptances = dict.fromkeys(line for line in (*before.log, *whole.log) if line.action == ACTION)
+    acceptances = dict.fromkeys(line for line in (*before.log, *whole.log) if line.action == ACCEPTANCE)
     noted = Note(
         **asdict(replace(whole, log=list(acceptances))),
         left=left,
@@ -203,7 +204,9 @@ class _Mending:
         return model if model and model.round.model_id == model_id and model.version >= 0 else None
 
     def _is_decision(self, line: Action) -> bool:
-        return line.action == ACTION and line not in self.known and bool(backup.went_back_to([line], self.seen.name))
+        return (
+            line.action == ACCEPTANCE and line not in self.known and bool(backup.went_back_to([line], self.seen.name))
+        )
 
     def _decided(self, view: View) -> list[int]:
         """The versions that other nodes have taken the model on from."""
@@ -307,13 +310,22 @@ class _Mending:
             writes += [
                 Put(key, encode(following)),
                 Put(f"policy/{model.name}", encode(policy)),
+                Put(f"history/{model.name}", encode(self._figures(view))),
                 Delete(f"held/{model.name}"),
                 Delete(f"result/{model.name}/", prefix=True),
             ]
         elif self._decided(view):
             return None
         transaction = Transaction(tuple(guards), tuple(writes))
-        return admin.logged(transaction, self.now, ACTION, backup.at_version(model.name, version))
+        return admin.logged(transaction, self.now, ACCEPTANCE, backup.at_version(model.name, version))
+
+    def _figures(self, view: View) -> list[Point]:
+        """Those before an acceptance may be another history's, and a backup can tell that only by its line."""
+        since = max(self._lost_acceptances(view), default=0)
+        return [point for point in self.seen.history if point.version >= since]
+
+    def _lost_acceptances(self, view: View) -> list[int]:
+        return backup.went_back_to(self.known.difference(view.log.values()), self.seen.name)
 
     def _recall(self, view: View, sites: Sequence[str]) -> Transaction | None:
         """The receipts for versions that were resumed, so that no site is told that its upload did not count."""

@@ -49,10 +49,12 @@ def eras(view: View, current: Round) -> tuple[tuple[int, str], ...]:
     return (*current.eras, (current.number, mark(view)))[-ERAS:] if is_new else current.eras
 
 
-def is_same_era(was: Round, now: Round) -> bool:
-    """Whether the same starts have published the newest version of `was` in both. True once that is forgotten."""
+def is_same_era(was: Round, now: Round) -> bool | None:
+    """Whether the same starts have published the newest version of `was` in both. None if unnoted or forgotten."""
     until = tuple(era for era in now.eras if era[0] < was.number)
-    return until[-1:] == was.eras[-1:] or (not until and len(now.eras) == ERAS)
+    if not until and (not was.eras or len(now.eras) == ERAS):
+        return None
+    return until[-1:] == was.eras[-1:]
 
 
 def _runs_of(own: tuple[Start, ...]) -> tuple[tuple[Start, Start], ...]:
