@@ -14,6 +14,7 @@ from types import SimpleNamespace
 import pytest
 
 from exactmerge import Refused, Site
+from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
 from exactmerge.durable import write_reserved
 from exactmerge.server.files import Files
@@ -85,6 +86,24 @@ def test_a_second_copy_is_mended_from_what_the_node_knew_before_it_accepted_the_
     assert site.latest().manifest == newest
     with pytest.raises(Refused):
         leaver.whoami()
+
+
+def test_a_copy_from_before_a_restore_in_place_leaves_the_versions_that_were_made_since(federation):
+    cluster, admin, model = federation.cluster, federation.admin, federation.model
+    back_up(admin, federation.folder / "backup")
+    federation.advance(3)
+    copy_ledger(federation)
+    admin.delete_model(model, admin.model_status(model).id)
+    restore(admin, federation.folder / "backup")
+    push(federation, "since")
+    federation.close()
+    newest = admin.latest(model).manifest
+    put_ledger_back(federation)
+    up(cluster.dir, accept_ledger=True)
+    assert admin.latest(model).manifest == newest
+    push(federation, "after")
+    federation.close()
+    assert admin.latest(model).version == 2
 
 
 def test_a_node_follows_what_it_has_seen_with_a_write_of_its_own(federation):

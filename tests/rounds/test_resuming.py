@@ -142,6 +142,96 @@ def test_a_note_from_before_a_restore_does_not_undo_it(key, value, noted_by):
     assert toy.keys == before
 
 
+def given_up(by, rounds):
+    """A copy at version 3, whose model went back to version 1 and on from there. And a note from before that."""
+    toy = Toy(keep_versions=3)
+    advance(toy, 1)
+    early, taken = dict(toy.keys), snapshot(toy)
+    assert toy.commit(toy.accepting("y", "gone", metrics={"loss": 1.0}))
+    advance(toy, 2)
+    assert toy.commit(admin.set_pin(toy.view(), "m", 3, True, 0))
+    assert toy.commit(toy.accepting("z", "open"))
+    copy, away = dict(toy.keys), note(toy)
+    if by == "a restore":
+        restore_in_place(toy, taken)
+    else:
+        toy.keys = early
+        accept(toy, away)
+    advance(toy, rounds)
+    return toy, copy, away
+
+
+def listed(toy):
+    (saved,) = snapshot(toy).models
+    blobs = {blob for blob, copies in toy.view().blobs.items() if copies.kind == "version" or blob.round > 1}
+    entries = {site: entry.upload for site, entry in saved.entries.items()}
+    return saved.version, saved.versions, saved.metrics, entries, blobs
+
+
+GIVEN_UP = [*(("a restore", rounds) for rounds in (0, 1, 2, 3, 6)), *(("a ledger", rounds) for rounds in (2, 3, 6))]
+
+
+@pytest.mark.parametrize("order", ["own", "own own", "own away own", "away own"])
+@pytest.mark.parametrize(("by", "rounds"), GIVEN_UP)
+def test_a_copy_from_a_history_that_was_given_up_leaves_the_model_that_the_disks_have(by, rounds, order):
+    toy, copy, away = given_up(by, rounds)
+    *facts, blobs = listed(toy)
+    notes, toy.keys = {"own": note(toy, away), "away": away}, copy
+    for each in order.split():
+        accept(toy, notes[each])
+    assert listed(toy) == (*facts, {blob for blob in blobs if not blob.hash.startswith("upload")})
+    assert toy.model().pins <= toy.model().versions.keys()
+    advance(toy, 1)
+
+
+def test_a_node_that_was_away_does_not_bring_that_history_back_for_its_higher_number():
+    toy = Toy(keep_versions=8)
+    first = dict(toy.keys)
+    advance(toy, 1)
+    copy = dict(toy.keys)
+    advance(toy, 5)
+    away, toy.keys = note(toy), first
+    accept(toy, away)
+    advance(toy, 2)
+    own, versions, toy.keys = note(toy, away), toy.model().versions, copy
+    for noted in (own, away):
+        accept(toy, noted)
+    assert toy.model().versions == versions
+
+
+@pytest.mark.parametrize("because", ["other nodes have its version", "it has accepted an upload"])
+@pytest.mark.parametrize(("by", "rounds"), GIVEN_UP)
+def test_but_the_copy_stands_if_it_is_in_use(by, rounds, because):
+    toy, copy, away = given_up(by, min(rounds, 3))
+    noted, toy.keys = note(toy, away), copy
+    toy.start("a", now=1)
+    if because == "it has accepted an upload":
+        assert toy.commit(toy.accepting("x", "since"))
+        toy.stop("a")
+    versions = toy.model().versions
+    accept(toy, noted)
+    assert toy.model().version == 3 and toy.model().versions[3] == versions[3]
+
+
+def test_and_if_its_version_is_above_all_that_a_wrong_copy_has_made_anew():
+    toy, copy, away = given_up("a ledger", 1)
+    noted, toy.keys = note(toy, away), copy
+    accept(toy, noted)
+    assert toy.model().versions[3] == away.models[0].versions[3] and toy.model().version == 3
+
+
+def test_a_restore_is_not_forgotten_with_the_first_copy_from_before_it():
+    toy = Toy()
+    first, taken = dict(toy.keys), snapshot(toy)
+    advance(toy, 2)
+    second = dict(toy.keys)
+    restore_in_place(toy, taken)
+    noted, toy.keys = note(toy), first
+    noted, toy.keys = accept(toy, noted), second
+    accept(toy, noted)
+    assert list(toy.model().versions) == [0]
+
+
 def test_a_backup_goes_on_after_its_model_was_resumed():
     toy = Toy(keep_versions=3)
     copy = dict(toy.keys)

@@ -2,6 +2,7 @@
 
 The node remembers each model as a backup would list it. A ledger at one of the recent versions is taken as it is. An
 older one lists versions that the disks have let go, so its model resumes from the newest version that the node saw.
+So does one from a history that was given up, by a restore or an earlier acceptance, once the disks have let that go.
 An operator may try several copies in turn, so a note keeps what an accepted ledger lacks until its model moves on.
 """
 
@@ -26,6 +27,7 @@ from exactmerge.rounds.view import Model, View
 from exactmerge.rounds.witness import Witness
 
 TRACES_OF_DELETED = 20_000  # A restore in place begins with a deletion, so the newest stay.
+NO_VERSION = -1  # in `Round.resumed_from`, for a copy whose history was given up
 
 Rule = Callable[[View], Transaction | None]
 
@@ -161,7 +163,7 @@ def steps(noted: Note, view: View, now: float) -> Iterator[Rule]:
     marks = {_mark(token) for token, _ in noted.ended} | {Put(*mark) for mark in noted.marks.items()}
     yield from (partial(_put_back, marks=some) for some in backup.batches(sorted(marks, key=lambda mark: mark.key)))
     for seen in noted.furthest:
-        yield from _Mending(seen, noted, frozenset(noted.log), now).steps()
+        yield from _Mending(seen, noted, frozenset(noted.log), now).steps(view)
 
 
 def _put_back(view: View, marks: Sequence[Put]) -> Transaction | None:
@@ -183,17 +185,20 @@ class _Mending:
     known: frozenset[Action]  # earlier acceptances
     now: float
 
-    def steps(self) -> Iterator[Rule]:
+    def steps(self, view: View) -> Iterator[Rule]:
         seen = self.seen
         yield from (partial(self._end_older_token, site=site) for site in seen.sites)
         # Listed first, since a node deletes any blob of a past round that the ledger does not list.
         yield from (partial(self._list, facts=facts) for facts in backup.batches(self._kept_facts()))
         yield self._decide
+        yield from (partial(self._correct, facts=facts) for facts in backup.batches(self._kept_facts()))
+        yield from (partial(self._clear, keys=keys) for keys in backup.batches(self._unknown_keys(view)))
         yield from (partial(self._recall, sites=sites) for sites in backup.batches(list(seen.entries)))
         yield from (partial(self._forget, number=number) for number in range(seen.version))
         # The note may be from just before the last uploads expired.
         expired = range(1, max(seen.uploads_from, seen.round.number - seen.policy.keep_uploads))
         yield from (partial(self._forget_uploads, numbers=numbers) for numbers in backup.batches(expired))
+        yield self._count_deletions
 
     def _model(self, view: View) -> Model | None:
         """None also if it was restored after this node saw it, here or on another cluster."""
@@ -217,7 +222,52 @@ class _Mending:
         model = self._model(view)
         if model is None or model.version > max(self._decided(view), default=model.version):
             return None
-        return None if model.version < self.seen.version and self._has_new_upload(view, model) else model
+        if self._has_new_fork(view, model):
+            return None
+        is_given_up = self._is_given_up(view, model)
+        if model.version >= self.seen.version and not is_given_up:
+            return model
+        if self._has_new_upload(view, model):
+            return None
+        return model if is_given_up or self._lacks_deletion(view) or not self._has_other_upload(model) else None
+
+    def _is_given_up(self, view: View, model: Model) -> bool:
+        """Whether the model was put back after the ledger's copy was made, and the copy's version is gone since.
+
+        A restore begins with a deletion of all files. After an acceptance, a version goes once its number is made anew.
+        """
+        kept = self.seen.versions.get(model.version)
+        if kept and kept.manifest == model.versions[model.version].manifest:
+            return False
+        if model.version <= self.seen.version:
+            is_gone = self._lacks_deletion(view) or bool(self._lost_acceptances(view))
+        else:
+            is_gone = self._lacks_deletion(view) and set(self._decided(view)) <= {model.version}
+        return is_gone and not self._is_served(view, model)
+
+    def _lacks_deletion(self, view: View) -> bool:
+        model_id = self.seen.round.model_id
+        return self.noted.homes[model_id].deletions > Home.of(view, model_id).deletions
+
+    def _lost_acceptances(self, view: View) -> list[int]:
+        return backup.went_back_to(self.known.difference(view.log.values()), self.seen.name)
+
+    def _started_since(self, view: View) -> set[str]:
+        is_unknown = partial(starts.is_unknown, highest=self.noted.starts, noted=self.noted.runs)
+        return {node for node in view.members if is_unknown(node, starts.last(view, node))}
+
+    def _is_served(self, view: View, model: Model) -> bool:
+        """Whether nodes that were away, or were put back too, have found the ledger's newest version on their disks."""
+        nodes, prefix = self._started_since(view), blob_prefix(model.round.model_id, model.version, "version")
+        blobs = (blob for blob, copies in view.blobs.items() if blob.key(copies.kind).startswith(prefix))
+        return bool(nodes) and all(nodes.intersection(view.live_holders(blob)) for blob in blobs)
+
+    def _has_new_fork(self, view: View, model: Model) -> bool:
+        """Whether another node has resumed the model in a history that began after this note's was given up."""
+        if model.round.resumed_from is None or not self._decided(view) or self._lacks_deletion(view):
+            return False
+        times = {line.time for line in self.known}
+        return any(fork not in self.seen.round.forks and fork[1] not in times for fork in model.round.forks)
 
     def _has_new_upload(self, view: View, model: Model) -> bool:
         """One from after the recovery: it came after an acceptance, or the history in the note cannot have had it.
@@ -229,12 +279,13 @@ class _Mending:
         if any(is_unknown(*taker) for taker in takers) or any(map(self._is_from_strangers, model.entries.values())):
             return True
         lines = [view.revision_of(f"log/{name}") for name, line in view.log.items() if self._is_decision(line)]
-        unknown = [view.incarnation(node) for node in view.members if is_unknown(node, starts.last(view, node))]
-        since = min(lines + unknown, default=view.revision)
+        since = min([*lines, *map(view.incarnation, self._started_since(view))], default=view.revision)
         # An acceptance itself writes the entries of past rounds.
         sites = [receipt.site for receipt in model.accepted] if lines else model.entries
-        if any(view.revision_of(f"entry/{model.name}/{site}") > since for site in sites):
-            return True
+        return any(view.revision_of(f"entry/{model.name}/{site}") > since for site in sites)
+
+    def _has_other_upload(self, model: Model) -> bool:
+        """That one is new too, unless the model was put back after the ledger's copy was made."""
         noted = self.seen.entries
         return not all(
             site in noted and (entry.round < noted[site].round or entry.upload == noted[site].upload)
@@ -249,10 +300,14 @@ class _Mending:
 
     def _copy_version(self, view: View, model: Model) -> int:
         """Where the model was in the ledger's copy, though a node with an older note may have resumed it since."""
+        if self._is_given_up(view, model):
+            return NO_VERSION
         resumed_from = model.round.resumed_from
         return model.version if resumed_from is None or not self._decided(view) else resumed_from
 
     def _is_stranded(self, view: View, model: Model) -> bool:
+        if self._is_given_up(view, model):
+            return True
         between = range(self._copy_version(view, model), self.seen.version + 1)
         return model.version < self.seen.version and not set(between) <= self.seen.versions.keys()
 
@@ -314,18 +369,69 @@ class _Mending:
                 Delete(f"held/{model.name}"),
                 Delete(f"result/{model.name}/", prefix=True),
             ]
+            if following.resumed_from == NO_VERSION:
+                writes += self._displacing(view)
         elif self._decided(view):
             return None
         transaction = Transaction(tuple(guards), tuple(writes))
         return admin.logged(transaction, self.now, ACCEPTANCE, backup.at_version(model.name, version))
+
+    def _displacing(self, view: View) -> list[Put | Delete]:
+        """What must go with a history that was given up before a round can open. The rest follows in batches."""
+        seen, model_id = self.seen, self.seen.round.model_id
+        return [
+            Put(f"version/{seen.name}/{seen.version}", encode(seen.versions[seen.version])),
+            Delete(f"entry/{seen.name}/", prefix=True),
+            Delete(blob_prefix(model_id, seen.round.number), prefix=True),
+            *self._deletions(view),
+        ]
+
+    def _deletions(self, view: View) -> list[Put]:
+        """Their count tells another copy, or a note, from before the restore."""
+        model_id = self.seen.round.model_id
+        count = Put(f"deleted/{model_id}", encode(self.noted.homes[model_id].deletions))
+        return [count] if self._lacks_deletion(view) else []
+
+    def _count_deletions(self, view: View) -> Transaction | None:
+        return backup.put_new(view, self._deletions(view), f"model/{self.seen.name}") if self._untouched(view) else None
 
     def _figures(self, view: View) -> list[Point]:
         """Those before an acceptance may be another history's, and a backup can tell that only by its line."""
         since = max(self._lost_acceptances(view), default=0)
         return [point for point in self.seen.history if point.version >= since]
 
-    def _lost_acceptances(self, view: View) -> list[int]:
-        return backup.went_back_to(self.known.difference(view.log.values()), self.seen.name)
+    def _in_its_place(self, view: View) -> Model | None:
+        """The model, if it has resumed at this note's version in the place of a history that was given up."""
+        model, version = self._model(view), self.seen.version
+        if not model or model.version != version or model.round.resumed_from != NO_VERSION:
+            return None
+        return model if model.versions[version].manifest == self.seen.versions[version].manifest else None
+
+    def _correct(self, view: View, facts: Sequence[Put]) -> Transaction | None:
+        """That history had other versions, and other means, by the same numbers."""
+        if not (model := self._in_its_place(view)):
+            return None
+        numbered = [fact for fact in facts if fact.key.startswith(("version/", "means/")) and fact.key in view.raw]
+        return backup.put_new(view, numbered, f"model/{model.name}")
+
+    def _unknown_keys(self, view: View) -> list[str]:
+        """Of what the ledger lists, and the note does not."""
+        seen, model = self.seen, self._model(view)
+        if model is None:
+            return []
+        own, means = set(map(seen.id_of, seen.blobs)), {item.round for item in seen.metrics}
+        blobs = (blob for blob in view.blobs if blob.model_id == seen.round.model_id and blob not in own)
+        numbers = sorted(model.versions.keys() - seen.versions.keys())
+        return [
+            *(f"{table}/{seen.name}/{number}" for number in numbers for table in ("pin", "version")),
+            *(f"means/{seen.name}/{number}" for number in sorted(model.means.keys() - means)),
+            *(blob.key(view.blobs[blob].kind) for blob in blobs if blob.round != seen.round.number),
+        ]
+
+    def _clear(self, view: View, keys: Sequence[str]) -> Transaction | None:
+        deletes = tuple(Delete(key) for key in keys if key in view.raw)
+        model = self._in_its_place(view)
+        return Transaction((view.unchanged(f"model/{model.name}"),), deletes) if model and deletes else None
 
     def _recall(self, view: View, sites: Sequence[str]) -> Transaction | None:
         """The receipts for versions that were resumed, so that no site is told that its upload did not count."""
