@@ -12,8 +12,8 @@ back. These options were weighed by reading; only the last was built.
 | Name each backup's last log line, and trace the lineage | Earlier releases' backups have no such name, nor has a deleted model that a folder carries along |
 | Compare the states, and let the log explain each difference | Chosen. It works for earlier releases' backups too |
 
-A pin, a field of the policy, a cap or a token may differ only if a new line in the log sets it to its present value. Any
-line about the item would not do: a cap of 500 that became 600, and then went back to none with the restore, has one. So
+A pin, a field of the policy, a cap or a token may differ only if the log's last line about it sets it to its present value. For a token,
+or a pin that is gone, that line must be newer than the folder. Any line about the item would not do: a cap of 500 that became 600, and then went back to none with the restore, has one. So
 an admin can also clear a refusal by making the change again.
 
 The round that was under way is compared with the present round, or with its version's receipts. So a site that pushes
@@ -39,6 +39,7 @@ The log misses disks that are all put back within the round, and cannot follow a
 Versions were first judged by the log's restores too: any to a lower number had made the folder's anew. That missed a restore to
 a higher number of another history. They are now judged by the model's own `forks`. A digest of every version would also show a cluster whose disks
 were all put back, at any age, but the ledger would grow with the rounds. `eras` shows that too, and grows only with the restarts.
+Where both have the same era and forks, the log is not asked.
 
 The first version of this knew of a restore only from the log, and so was blind once 10,000 later actions had pushed that
 line out. A saved model now names its cluster and its count of deletions. If those have changed and the log does not say

@@ -159,6 +159,31 @@ def test_a_change_that_was_taken_back_excuses_no_loss(change):
     assert (superseding.lacks(nightly, snapshot(toy), {}) or "").startswith(change)
 
 
+@pytest.mark.parametrize("change", OPPOSITES)
+def test_a_backup_that_has_gone_back_on_a_change_is_replaced_once_the_change_is_restored(change):
+    toy = with_uploads()
+    early = snapshot(toy)
+    assert toy.commit(CHANGES[change](toy.view(), 1))
+    late = snapshot(toy)
+    restore_in_place(toy, early)
+    nightly = snapshot(toy)
+    restore_in_place(toy, late)
+    assert superseding.lacks(nightly, snapshot(toy), {}) is None
+
+
+def test_an_unpinning_is_kept_and_excuses_no_later_backup_that_has_the_pin():
+    toy = with_uploads()
+    assert toy.commit(admin.set_pin(toy.view(), "m", 1, True, 1))
+    pinned = snapshot(toy)
+    assert toy.commit(admin.set_pin(toy.view(), "m", 1, False, 2))
+    unpinned = snapshot(toy)
+    restore_in_place(toy, pinned)
+    nightly = snapshot(toy)
+    assert superseding.lacks(unpinned, nightly, {}).startswith("the unpinning of version 1")
+    restore_in_place(toy, unpinned)
+    assert superseding.lacks(nightly, snapshot(toy), {}).startswith("the pin of version 1")
+
+
 def test_a_restore_is_noticed_after_its_line_has_left_the_log():
     toy = with_uploads()
     early = snapshot(toy)

@@ -55,15 +55,22 @@ def _lacks_of_tokens(was: SavedModel, now: SavedModel, news: Sequence[Action], w
             yield f"the end of a token of site {quote(site)} of model {was.name}"
 
 
-def _lacks_of_settings(was: SavedModel, now: SavedModel, news: Sequence[Action]) -> Iterator[str]:
-    """Each must be as it was, or as the admin has last set it since."""
-    lead = f"{was.name}: "
-    done = [(line.action, _escaped(line.detail).removeprefix(lead)) for line in news if line.detail.startswith(lead)]
+def _lacks_of_settings(descent: Descent) -> Iterator[str]:
+    """Each must be as it was, or as the admin has last set it: the backup may be the one that has gone back."""
+    was, now, lead = descent.was, descent.now, f"{descent.was.name}: "
+
+    def actions(log: Sequence[Action]) -> list[tuple[str, str]]:
+        return [(line.action, _escaped(line.detail).removeprefix(lead)) for line in log if line.detail.startswith(lead)]
+
+    done, since = actions([*descent.old_log, *descent.news]), actions(descent.news)
     pinnings = {detail: action for action, detail in done if action in ("pin", "unpin")}
     for number in sorted(set(was.pins) ^ {number for number in now.pins if number <= was.version}):
-        action, undone = ("pin", "unpinning") if number in now.pins else ("unpin", "pin")
-        if pinnings.get(f"version {number}") != action:
-            yield f"the {undone} of version {number} of model {was.name}"
+        version = f"version {number}"
+        if number in now.pins and pinnings.get(version) == "unpin":
+            yield f"the unpinning of {version} of model {was.name}"
+        # The backup may have the last copy, so only what came after it can excuse that.
+        if number in was.pins and not (pinnings.get(version) == "unpin" and ("unpin", version) in since):
+            yield f"the pin of {version} of model {was.name}"
     policies = [f", {detail}, " for action, detail in reversed(done) if action == "set_policy"]
     for field, value in asdict(now.policy).items():
         last = next((each for each in policies if f", {field}=" in each), "")
@@ -87,7 +94,7 @@ def _lacks_of(descent: Descent, receipts: Receipts | None) -> Iterator[str]:
     elif went_back or len(news) < LOG_LINES:
         yield from _lacks_of_tokens(was, now, news, went_back)
         if went_back:  # A deletion leaves the log in place, so its old lines no longer show that they are in force.
-            yield from _lacks_of_settings(was, now, news)
+            yield from _lacks_of_settings(descent)
 
 
 def _lost_lines(old: Backup, new: Backup) -> list[Action]:
