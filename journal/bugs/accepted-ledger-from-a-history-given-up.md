@@ -13,7 +13,8 @@ removes every file. It is so after an acceptance that the ledger lacks, once tha
 follow in batches. An acceptance also writes back the count of deletions, so a note from before the restore no longer moves the model, and the next copy is judged alike. A note from before another acceptance
 leaves a resumed model that has a fork which it never saw.
 
-The copy stands if nodes that have started since hold all of its newest version, or if it has accepted an upload.
+The copy stands if nodes that have started since hold all of its newest version, or if it has accepted an upload. Where it stands above
+the wrong history's newest version, those of its older versions that were made anew are no longer listed.
 
 | Also weighed | Why not |
 |---|---|
@@ -23,6 +24,6 @@ The copy stands if nodes that have started since hold all of its newest version,
 
 **Test:** `test_a_copy_from_a_history_that_was_given_up_leaves_the_model_that_the_disks_have` and the four after it in `tests/rounds/test_resuming.py`.
 `test_a_copy_from_before_a_restore_in_place_leaves_the_versions_that_were_made_since` in `tests/ops/test_remembering.py`.
-A random test of the rules, with a model of the disks, found no lost newest version in about 2,900 acceptances. In nine of them, each after several put-backs, an older version stayed listed without its files until it expired.
+A random test of the rules, with a model of the disks, found no listed version without its files in about 3,000 acceptances.
 
 **Cost:** To undo a restore with a disk from before it, that node must start first. Files that outlast a deletion, because the restore began within a second, are not used.

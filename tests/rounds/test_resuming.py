@@ -217,7 +217,7 @@ def test_and_if_its_version_is_above_all_that_a_wrong_copy_has_made_anew():
     toy, copy, away = given_up("a ledger", 1)
     noted, toy.keys = note(toy, away), copy
     accept(toy, noted)
-    assert toy.model().versions[3] == away.models[0].versions[3] and toy.model().version == 3
+    assert toy.model().versions == {number: away.models[0].versions[number] for number in (0, 1, 3)}
 
 
 def test_a_restore_is_not_forgotten_with_the_first_copy_from_before_it():

@@ -194,7 +194,7 @@ class _Mending:
         yield from (partial(self._correct, facts=facts) for facts in backup.batches(self._kept_facts()))
         yield from (partial(self._clear, keys=keys) for keys in backup.batches(self._unknown_keys(view)))
         yield from (partial(self._recall, sites=sites) for sites in backup.batches(list(seen.entries)))
-        yield from (partial(self._forget, number=number) for number in range(seen.version))
+        yield from (partial(self._forget, number=number) for number in range(seen.version + 1))
         # The note may be from just before the last uploads expired.
         expired = range(1, max(seen.uploads_from, seen.round.number - seen.policy.keep_uploads))
         yield from (partial(self._forget_uploads, numbers=numbers) for numbers in backup.batches(expired))
@@ -236,14 +236,16 @@ class _Mending:
 
         A restore begins with a deletion of all files. After an acceptance, a version goes once its number is made anew.
         """
-        kept = self.seen.versions.get(model.version)
-        if kept and kept.manifest == model.versions[model.version].manifest:
-            return False
         if model.version <= self.seen.version:
-            is_gone = self._lacks_deletion(view) or bool(self._lost_acceptances(view))
-        else:
-            is_gone = self._lacks_deletion(view) and set(self._decided(view)) <= {model.version}
+            return self._was_made_anew(view, model, model.version)
+        is_gone = self._lacks_deletion(view) and set(self._decided(view)) <= {model.version}
         return is_gone and not self._is_served(view, model)
+
+    def _was_made_anew(self, view: View, model: Model, number: int) -> bool:
+        """Of a number that the note has come to. The ledger's version is then gone, unless other nodes have it."""
+        if (kept := self.seen.versions.get(number)) and kept.manifest == model.versions[number].manifest:
+            return False
+        return (self._lacks_deletion(view) or bool(self._lost_acceptances(view))) and not self._is_served(view, model)
 
     def _lacks_deletion(self, view: View) -> bool:
         model_id = self.seen.round.model_id
@@ -450,7 +452,9 @@ class _Mending:
     def _forget(self, view: View, number: int) -> Transaction | None:
         """A version that the old ledger lists, and the disks have let go."""
         model = self._model(view)
-        if not model or number not in model.versions or number in self.seen.versions or number >= model.version:
+        if not model or number not in model.versions or number >= model.version:
+            return None
+        if number in self.seen.versions and not self._was_made_anew(view, model, number):
             return None
         keys = (f"version/{model.name}/{number}", f"pin/{model.name}/{number}")
         blobs = Delete(blob_prefix(model.round.model_id, number, "version"), prefix=True)
