@@ -16,8 +16,7 @@ A model-run test of that fix found that the notes now kept the names, token hash
 ended tokens, and the newest 20,000 others. An acceptance now ends any token that has such a mark, which also serves a node that joined
 too late to see the token itself.
 
-**Cost:** Up to 2 MB in a note. A token past those 20,000 is not known to a later revocation. A site that is revoked in the wrong copy stays so in the right one,
-even if it was let back in between them, since to revoke it again would have written nothing. That is an expected failure.
+**Cost:** Up to 2 MB in a note. A token past those 20,000 is not known to a later revocation. It also brought a [bug of its own](wrong-copy-revokes-a-later-token.md).
 
 **Test:** `test_a_revocation_or_rotation_also_ends_a_token_that_only_a_later_copy_has` in `tests/rounds/test_resuming.py`, and
 `test_a_note_keeps_only_digests_of_deleted_models_and_only_so_many` with those after it.

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import admin, resuming, retention, superseding, tokens
+from exactmerge.rounds import admin, intents, resuming, retention, superseding, tokens
 from exactmerge.rounds.facts import Cluster, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.witness import Witness
@@ -574,7 +574,6 @@ def test_but_not_one_that_the_admin_has_brought_back():
     assert token_of(toy, "x") == "x"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to revoke it again in the wrong copy writes nothing")
 def test_a_site_that_was_let_back_in_keeps_its_token_after_a_wrong_copy_from_before_that():
     toy = with_tokens("xy")
     set_token(toy, "x", None)
@@ -584,6 +583,40 @@ def test_a_site_that_was_let_back_in_keeps_its_token_after_a_wrong_copy_from_bef
     noted, toy.keys = accept(toy, noted), right
     accept(toy, noted)
     assert token_of(toy, "x") == "second"
+
+
+@pytest.mark.parametrize("revoked_again", ["before the wrong copy is up", "before it is accepted", "after that"])
+def test_but_not_if_it_was_revoked_again(revoked_again):
+    def revoke_at(moment):
+        if moment == revoked_again:
+            intent = intents.Intent("m", intents.about(intents.SITES, "x"), toy.revision, "request")
+            assert toy.commit(intents.once(toy.view(), intent, lambda view: admin.set_token(view, "m", "x", None, 0)))
+
+    toy = with_tokens("xy")
+    set_token(toy, "x", None)
+    wrong = dict(toy.keys)
+    set_token(toy, "x", "second")
+    right, taken, noted = dict(toy.keys), snapshot(toy), note(toy)
+    revoke_at("before the wrong copy is up")
+    noted, toy.keys = note(toy, noted), wrong
+    revoke_at("before it is accepted")
+    noted = accept(toy, noted)
+    revoke_at("after that")
+    assert not tokens.after_restore(toy.view(), "m", "m1", taken.models[0].sites, None)["x"].token_hash
+    noted, toy.keys = note(toy, noted), right
+    accept(toy, noted)
+    assert token_of(toy, "x") is None
+
+
+def test_a_node_that_was_away_lifts_no_revocation_that_it_never_saw():
+    toy = with_tokens("xy")
+    for token_hash in (None, "second"):
+        set_token(toy, "x", token_hash)
+    away = note(toy)
+    set_token(toy, "x", None)
+    before = tokens.marks(toy.view())
+    accept(toy, away)
+    assert tokens.marks(toy.view()) == before
 
 
 def uploads(toy):

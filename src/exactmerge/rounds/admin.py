@@ -161,7 +161,8 @@ def _set_token(
 
 def set_token(view: View, name: str, site: str, token_hash: str | None, now: float) -> Transaction | None:
     changed = tokens.with_token(_enrolment(view, name, site), token_hash)
-    return _set_token(view, name, site, changed, now, [tokens.given(view.model(name).round.model_id, site, token_hash)])
+    marks = tokens.giving(view, view.model(name).round.model_id, site, token_hash)
+    return _set_token(view, name, site, changed, now, marks)
 
 
 def end_token_again(view: View, name: str, site: str, now: float, was_used: bool) -> Transaction | None:

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import encode
+from exactmerge.formats.pack import digest
 from exactmerge.rounds.facts import Outcome
 from exactmerge.rounds.ledger import Guard, Is, NotWritten, Put, Transaction
 from exactmerge.rounds.retention import LOG_LINES
@@ -18,6 +19,7 @@ from exactmerge.rounds.view import View
 
 Decide = Callable[[View], Transaction | None]
 REVISION_REQUIRED = "revision_required"
+SITES = "site/"
 
 
 @dataclass(frozen=True)
@@ -35,6 +37,11 @@ class Intent:
     def name(self) -> str:
         """Of its outcome."""
         return self.prefix + self.request
+
+
+def about(kind: str, name: object) -> str:
+    """The subject for one site, pin, node or name. It is kept after they are gone, so it does not name them."""
+    return f"{kind}{digest(ascii(name).encode())[:16]}/"
 
 
 def revision_required() -> Refused:

@@ -160,6 +160,7 @@ def steps(noted: Note, view: View, now: float) -> Iterator[Rule]:
     yield from (
         partial(_end_token, token=token, was_used=used, now=now) for token, used in _to_end(noted, view).items()
     )
+    yield from list(tokens.liftings(view, noted.marks))
     marks = {_mark(token) for token, _ in noted.ended} | {Put(*mark) for mark in noted.marks.items()}
     yield from (partial(_put_back, marks=some) for some in backup.batches(sorted(marks, key=lambda mark: mark.key)))
     for seen in noted.furthest:

@@ -3,10 +3,13 @@
 `token/MODELID/ended/HASH` marks each such token. Releases before 0.6.0 did not keep the hashes of those that they
 ended, so for their backups `token/MODELID/last/SITE` says which token a site had instead. A restore in place can take
 away a token that a later revocation is meant to end, so `token/MODELID/given/SITE` says which one the admin last gave
-the site, if any. All three outlive the model, and so hold only digests.
+the site, if any. `token/MODELID/lifted/LINE` says which token let a site back in after the revocation with that line in
+the log, so that a ledger from between the two is known to be the older. All four outlive the model, and so hold only
+digests.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 from itertools import islice
 from typing import NamedTuple
 
@@ -17,7 +20,8 @@ from exactmerge.errors import quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.rounds.facts import Enrolment
-from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.intents import SITES, about
+from exactmerge.rounds.ledger import NotWritten, Put, Transaction
 from exactmerge.rounds.view import Model, View
 
 ENDINGS = ("revoke_token", "rotate_token")  # in the log
@@ -61,6 +65,41 @@ def _last(model_id: str, site: str, token_hash: str | None) -> Put:
 
 def given(model_id: str, site: str, token_hash: str | None) -> Put:
     return Put(f"token/{model_id}/given/{_site(site)}", encode(token_hash))
+
+
+def _revocations(view: View) -> dict[int, str]:
+    """Their lines in the log, by revision."""
+    return {view.revision_of(f"log/{line}"): line for line, item in view.log.items() if item.action == "revoke_token"}
+
+
+def _lifted(model_id: str, line: str) -> str:
+    return f"token/{model_id}/lifted/{line}"
+
+
+def giving(view: View, model_id: str, site: str, token_hash: str | None) -> list[Put]:
+    """The marks of the admin's word on a site's token."""
+    mark = given(model_id, site, token_hash)
+    line = _revocations(view).get(view.revision_of(mark.key)) if token_hash else None
+    return [mark, Put(_lifted(model_id, line), mark.value)] if line else [mark]
+
+
+def liftings(view: View, noted: Mapping[str, bytes]) -> Iterator[Callable[[View], Transaction | None]]:
+    """For an older ledger: the revocations in it that these marks know to have been lifted since."""
+    lines = _revocations(view)
+    for model in view.models.values():
+        for site in model.sites:
+            key = given(model.round.model_id, site, None).key
+            revision = view.revision_of(key)
+            if revision in lines and (value := noted.get(_lifted(model.round.model_id, lines[revision]))):
+                yield partial(_lift, mark=Put(key, value), requests=f"{model.name}/{about(SITES, site)}", at=revision)
+
+
+def _lift(view: View, mark: Put, requests: str, at: int) -> Transaction | None:
+    """Not after another request about the site: to revoke it again leaves nothing but that request's outcome."""
+    outcomes = (f"outcome/{name}" for name in view.outcomes if name.startswith(requests))
+    if any(view.revision_of(key) > at for key in (mark.key, *outcomes)):
+        return None
+    return Transaction((view.unchanged(mark.key), NotWritten(f"outcome/{requests}", at)), (mark,))
 
 
 def _contradicts(view: View, note: Put) -> bool:

@@ -9,23 +9,20 @@ from exactmerge.formats.api import REQUEST_HEADER
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.rounds import intents
+from exactmerge.rounds.intents import SITES as SITES
 from exactmerge.rounds.intents import Decide, Intent
+from exactmerge.rounds.intents import about as about
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
 from exactmerge.server.gateway.call import Call, Number
 
-ROUND, POLICY, SITES = "round/", "policy/", "site/"
+ROUND, POLICY = "round/", "policy/"
 NAMES = "name/"  # of models, which a creation or a restore takes
 DELETING = "delete-"
 
 
 class ChangeQuery(Struct):
     revision: Number | None = None  # from /v1/me, before the first attempt; needed if the change could undo another
-
-
-def about(kind: str, name: object) -> str:
-    """The subject for one site, pin, node or name. It is kept after they are gone, so it does not name them."""
-    return f"{kind}{digest(ascii(name).encode())[:16]}/"
 
 
 def _would_write(view: View, decide: Decide) -> bool:
