@@ -1,6 +1,6 @@
 # A ledger from before a restore left its model with no version on any disk
 
-**Found by:** a model's reading of the rules for accepting a ledger, and then shown on a local cluster.
+**Found by:** a model's reading of the rules for accepting a ledger, and at the same time a model-run test of the operator's tools.
 
 **How it showed:** The ledger was copied at version 3. A backup of version 1 was restored in place, and the model went on to another version 2, or 4. The copy was accepted.
 The model stood at the copy's version 3, of which no node had a file, and the nodes erased the newer versions as unlisted. Only a backup could bring the model back.
@@ -16,14 +16,16 @@ leaves a resumed model that has a fork which it never saw.
 The copy stands if nodes that have started since hold all of its newest version, or if it has accepted an upload. Where it stands above
 the wrong history's newest version, those of its older versions that were made anew are no longer listed.
 
+A copy from between the deletion and the restore had the nodes erase all of the model's files at once. Its mark of the deletion is now removed, so it merely lacks the model, and the files stay for ten minutes.
+
 | Also weighed | Why not |
 |---|---|
 | Refuse such a copy | It may be the only one, and the other models need it |
 | Clear the copy's facts before the decision | A node that turns out to hold the copy's version would be left with a mix of both histories |
 | Give up the copy after any lost acceptance | Files above the wrong history's newest version are still on the disks, and the right copy works |
 
-**Test:** `test_a_copy_from_a_history_that_was_given_up_leaves_the_model_that_the_disks_have` and the four after it in `tests/rounds/test_resuming.py`.
+**Test:** `test_a_copy_from_a_history_that_was_given_up_leaves_the_model_that_the_disks_have` and the five after it in `tests/rounds/test_resuming.py`.
 `test_a_copy_from_before_a_restore_in_place_leaves_the_versions_that_were_made_since` in `tests/ops/test_remembering.py`.
-A random test of the rules, with a model of the disks, found no listed version without its files in about 3,000 acceptances.
+A random test of the rules, with a model of the disks, always left the newest version whole in about 3,000 acceptances. One of them, the fourth in its run, left an older version listed without its files.
 
 **Cost:** To undo a restore with a disk from before it, that node must start first. Files that outlast a deletion, because the restore began within a second, are not used.

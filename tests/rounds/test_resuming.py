@@ -232,6 +232,38 @@ def test_a_restore_is_not_forgotten_with_the_first_copy_from_before_it():
     assert list(toy.model().versions) == [0]
 
 
+def test_a_copy_from_between_a_deletion_and_a_restore_only_lacks_the_model():
+    toy = Toy(keep_versions=3)
+    taken, away = snapshot(toy), note(toy)
+    delete(toy)
+    wrong = dict(toy.keys)
+    accept(toy, away)
+    assert toy.view().gone == {"m1"}
+    restore(toy, taken.models[0])
+    right = dict(toy.keys)
+    advance(toy, 6)
+    noted, toy.keys = note(toy), wrong
+    noted = accept(toy, noted)
+    assert not toy.view().gone
+    toy.keys = right
+    accept(toy, noted)
+    assert toy.model().version == 6
+
+
+def test_a_merge_that_was_under_way_in_the_copy_is_no_longer_listed():
+    toy = Toy(keep_versions=3)
+    assert toy.commit(toy.accepting("y", "y")) and toy.commit(toy.closing())
+    assert toy.commit(toy.recording(0, "abandoned"))
+    copy = dict(toy.keys)
+    assert toy.commit(admin.rollback(toy.view(), "m", 1, 0, True, 0))
+    toy.finish()
+    assert toy.commit(admin.set_pin(toy.view(), "m", 1, True, 0))
+    advance(toy, 6)
+    noted, toy.keys = note(toy), copy
+    accept(toy, noted)
+    assert toy.view().blobs.keys() == set(map(noted.models[0].id_of, noted.models[0].blobs))
+
+
 def test_a_backup_goes_on_after_its_model_was_resumed():
     toy = Toy(keep_versions=3)
     copy = dict(toy.keys)

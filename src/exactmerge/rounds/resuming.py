@@ -189,6 +189,7 @@ class _Mending:
     def steps(self, view: View) -> Iterator[Rule]:
         seen = self.seen
         yield from (partial(self._end_older_token, site=site) for site in seen.sites)
+        yield self._undelete
         # Listed first, since a node deletes any blob of a past round that the ledger does not list.
         yield from (partial(self._list, facts=facts) for facts in backup.batches(self._kept_facts()))
         yield self._decide
@@ -327,6 +328,14 @@ class _Mending:
             return None
         return admin.end_token_again(view, name, site, self.now, was_used=not self.seen.sites[site].unused)
 
+    def _undelete(self, view: View) -> Transaction | None:
+        """For a copy from between a deletion and a restore. The files of a deleted model would go at once."""
+        model_id = self.seen.round.model_id
+        was, home, key = self.noted.homes[model_id], Home.of(view, model_id), f"deleted/{model_id}"
+        if model_id not in view.gone or was.cluster != home.cluster or was.deletions < home.deletions:
+            return None
+        return Transaction((view.unchanged(key), view.unchanged(f"model/{self.seen.name}")), (Delete(key),))
+
     def _kept_facts(self) -> list[Put]:
         """Blobs are listed with no holder. Each node that has one on its disk then checks it and says so."""
         seen, blobs = self.seen, (blob for blob in self.seen.blobs if blob.kind == "version")
@@ -403,22 +412,22 @@ class _Mending:
         since = max(self._lost_acceptances(view), default=0)
         return [point for point in self.seen.history if point.version >= since]
 
-    def _in_its_place(self, view: View) -> Model | None:
-        """The model, if it has resumed at this note's version in the place of a history that was given up."""
+    def _resumed(self, view: View) -> Model | None:
+        """The model, if it has resumed at this note's version."""
         model, version = self._model(view), self.seen.version
-        if not model or model.version != version or model.round.resumed_from != NO_VERSION:
+        if not model or model.version != version or model.round.resumed_from is None:
             return None
         return model if model.versions[version].manifest == self.seen.versions[version].manifest else None
 
     def _correct(self, view: View, facts: Sequence[Put]) -> Transaction | None:
-        """That history had other versions, and other means, by the same numbers."""
-        if not (model := self._in_its_place(view)):
+        """A copy from another history has other versions, and other means, by the same numbers."""
+        if not (model := self._resumed(view)):
             return None
         numbered = [fact for fact in facts if fact.key.startswith(("version/", "means/")) and fact.key in view.raw]
         return backup.put_new(view, numbered, f"model/{model.name}")
 
     def _unknown_keys(self, view: View) -> list[str]:
-        """Of what the ledger lists, and the note does not."""
+        """Of what the ledger lists and the note does not, such as a merge that was under way."""
         seen, model = self.seen, self._model(view)
         if model is None:
             return []
@@ -433,7 +442,7 @@ class _Mending:
 
     def _clear(self, view: View, keys: Sequence[str]) -> Transaction | None:
         deletes = tuple(Delete(key) for key in keys if key in view.raw)
-        model = self._in_its_place(view)
+        model = self._resumed(view)
         return Transaction((view.unchanged(f"model/{model.name}"),), deletes) if model and deletes else None
 
     def _recall(self, view: View, sites: Sequence[str]) -> Transaction | None:
