@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from exactmerge.formats.api import Action
 from exactmerge.formats.review import PRIVATE_ROUNDS
 from exactmerge.rounds import admin, exposure, report
 from tests.rounds.test_obstacles import BOTH, FIRST, exclude, publish
@@ -172,6 +173,25 @@ def test_the_start_of_an_earlier_releases_version_is_found_by_the_record_of_the_
     roll_back(toy, 0)
     upload(toy, "abc")
     assert "version 3 has the same start" in exposed(toy)["d"]
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_or_by_the_log_of_a_discard_unless_a_restore_has_undone_that(is_undone):
+    toy = Toy(sites="abcd")
+    if is_undone:
+        toy.put("log/discard", Action(0, "discard", "m: version 1 restores 0"))
+        toy.put("log/restore", Action(0, "restore", "m: version 0"))
+        upload(toy, "a")
+        publish(toy)
+    else:
+        roll_back(toy, 0)
+    upload(toy, "abcd")
+    publish(toy)
+    as_of_an_earlier_release(toy)
+    del toy.keys["version/m/1"]
+    roll_back(toy, 0)
+    upload(toy, "abc")
+    assert list(exposed(toy)) == ([] if is_undone else ["d"])
 
 
 @pytest.mark.parametrize("is_excluded", [False, True])

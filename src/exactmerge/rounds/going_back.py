@@ -1,4 +1,4 @@
-"""What the admin log says of the points to which restores, and older ledgers, have put a model back."""
+"""What the admin log says of the points to which restores, older ledgers and rollbacks have put a model back."""
 
 import re
 from collections.abc import Iterable
@@ -8,6 +8,7 @@ from exactmerge.formats.api import Action
 
 ACCEPTANCE = "accept_ledger"
 ACTIONS = ("restore", ACCEPTANCE)
+MOVES = {*ACTIONS, "create_model", "discard", "rollback"}
 
 
 class Position(NamedTuple):
@@ -46,6 +47,18 @@ def put_back_at(log: Iterable[Action], name: str) -> list[Position]:
 
 def went_back_to(log: Iterable[Action], name: str) -> list[int]:
     return [position.version for position in put_back_at(log, name)]
+
+
+def restored_by(log: Iterable[Action], name: str, number: int) -> int | None:
+    """The version whose weights this one repeats, if the log says so and the model has not gone back on it since."""
+    found, lead = None, f"{name}: "
+    for line in (line for line in log if line.action in MOVES and line.detail.startswith(lead)):
+        if line.action in ("discard", "rollback"):
+            said = re.match(rf"version {number} restores (\d+)", line.detail.removeprefix(lead))
+            found = int(said[1]) if said else found
+        elif line.action == "create_model" or any(version < number for version in went_back_to([line], name)):
+            found = None
+    return found
 
 
 def forks_at(log: Iterable[Action], name: str, version: int) -> tuple[tuple[int, float], ...]:

@@ -68,6 +68,7 @@ class Model:
     held: Version | None = None
     refusals: dict[str, Refusals] = field(default_factory=dict)
     means: dict[int, RoundMetrics] = field(default_factory=dict)
+    log: dict[str, Action] = field(default_factory=dict, repr=False)  # the view's own, of all models
     joined: set[str] = field(default_factory=set)  # sites that may have pulled, whether or not they are revoked
     obstacles: list[Obstacle] | None = None  # kept by obstacles.of, until something changes
     exposed: dict[str, str] | None = None  # likewise, by exposure.under_way
@@ -335,6 +336,6 @@ class View:
         elif table in ("model", "policy", "site", "entry", "result", "version", "pin", "held", "refusal", "means"):
             name, _, item = rest.partition("/")
             if name not in self.models and value is not None:
-                self.models[name] = Model(name)
+                self.models[name] = Model(name, log=self.log)
             if name in self.models:
                 self.models[name].apply(table, item, value)
