@@ -8,7 +8,7 @@ worked, though the restore said that it could not.
 **Cause.** The notes of ended tokens are written at a deletion, and 0.5.0 writes none.
 
 **Fix.** For an earlier release's backup and a site with no note, the restore reads the admin log. A revocation or rotation
-between the backup's revision and the deletion ends the token. The log is bounded, so for such a backup the warning says that
+between the backup's revision and the deletion ends the token. The log is bounded, so the warning says that
 it depends on a record that may be gone.
 
 **Test.** `tests/rounds/test_restoring.py`: `test_and_one_that_an_earlier_release_has_ended_before_it_deleted_the_model`.

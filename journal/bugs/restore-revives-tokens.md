@@ -20,7 +20,9 @@ last token says nothing of order.
 **What stays open.** On empty disks no fix is possible. Take two histories that are the same up to the backup, and in
 one of which a token is then revoked. After the loss of every disk, the restore has the same input in both. It must
 admit the token in the first, since a restore keeps tokens, and so it admits it in the second. Only a record outside
-both the cluster and the backup can tell them apart. `restore` warns of it.
+both the cluster and the backup can tell them apart. To restore every site as revoked would be safe, but all of them would need new tokens after each disaster.
+`restore` warns of it. The warning first made an exception for tokens ended "on this cluster", which an operator who had rebuilt it from the same `cluster/` folder could take to
+cover that case. It now names empty disks.
 
 **Test.** `tests/rounds/test_restoring.py`: `test_a_token_that_this_cluster_has_ended_stays_dead_through_any_restore`
 and the two after it, and `test_a_revoked_token_stays_dead_after_a_restore_on_empty_disks`, which is expected to fail.

@@ -250,6 +250,21 @@ def test_a_copy_from_between_a_deletion_and_a_restore_only_lacks_the_model():
     assert toy.model().version == 6
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node cannot tell which of two clusters is the later")
+def test_a_copy_from_the_cluster_before_a_restore_on_empty_disks_has_no_newer_version_erased():
+    first, toy = Toy(), Toy()
+    taken = snapshot(first)
+    advance(first, 3)
+    toy.put("cluster", Cluster("new", 3))
+    restore_in_place(toy, taken)
+    toy.revision += 100
+    advance(toy, 2)
+    noted, toy.keys = note(toy), dict(first.keys)
+    accept(toy, noted)
+    view, (saved,) = toy.view(), noted.models
+    assert all(blob in view.blobs or not retention.is_settled(view, blob) for blob in map(saved.id_of, saved.blobs))
+
+
 def test_a_merge_that_was_under_way_in_the_copy_is_no_longer_listed():
     toy = Toy(keep_versions=3)
     assert toy.commit(toy.accepting("y", "y")) and toy.commit(toy.closing())

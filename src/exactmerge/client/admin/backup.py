@@ -352,9 +352,9 @@ def _is_there(admin: Admin, saved: SavedModel) -> bool:
 def _warn_of_restore(admin: Admin, model: SavedModel) -> None:
     """The cluster may not know what came after the backup, so only the admin can judge these."""
     log.warning(
-        "tokens of %s that were revoked or rotated since the backup work again%s; revoke or rotate them once more",
+        "tokens of %s that were revoked or rotated since the backup work again, unless this ledger still has a record "
+        "of that, which one begun on empty disks has not; revoke or rotate them once more",
         model.name,
-        ", unless that was on this cluster" if model.life else ", unless this cluster still has a record of that",
     )
     log.warning(
         "if sites have already pulled a version %d of %s, making it anew with one site more or less will give away "
