@@ -265,6 +265,17 @@ def test_a_copy_from_the_cluster_before_a_restore_on_empty_disks_has_no_newer_ve
     assert all(blob in view.blobs or not retention.is_settled(view, blob) for blob in map(saved.id_of, saved.blobs))
 
 
+def test_the_open_round_of_a_copy_gets_its_whole_time_again():
+    toy = Toy(round_every_s=600)
+    assert toy.commit(toy.accepting("y", "y"))
+    copy = dict(toy.keys)
+    advance(toy, 1)
+    noted, toy.keys, now = note(toy), copy, toy.revision
+    for _ in range(2):
+        accept(toy, noted)
+        assert (toy.model().deadline, len(toy.model().accepted)) == (now + 600, 1)
+
+
 def test_a_merge_that_was_under_way_in_the_copy_is_no_longer_listed():
     toy = Toy(keep_versions=3)
     assert toy.commit(toy.accepting("y", "y")) and toy.commit(toy.closing())

@@ -385,6 +385,8 @@ class _Mending:
                 writes += self._displacing(view)
         elif self._decided(view):
             return None
+        elif model.round.open and version <= self.seen.version:  # Overdue, it would make a version anew at once.
+            writes.append(Put(key, encode(replace(model.round, opened_at=self.now))))
         transaction = Transaction(tuple(guards), tuple(writes))
         return admin.logged(transaction, self.now, ACCEPTANCE, backup.at_version(model.name, version))
 
