@@ -261,8 +261,7 @@ def test_a_copy_from_the_cluster_before_a_restore_on_empty_disks_has_no_newer_ve
     advance(toy, 2)
     noted, toy.keys = note(toy), dict(first.keys)
     accept(toy, noted)
-    view, (saved,) = toy.view(), noted.models
-    assert all(blob in view.blobs or not retention.is_settled(view, blob) for blob in map(saved.id_of, saved.blobs))
+    assert toy.model().versions[2] == noted.models[0].versions[2]  # The files of any other version 2 are deleted.
 
 
 def test_the_open_round_of_a_copy_gets_its_whole_time_again():
