@@ -14,6 +14,14 @@ other option, but training can outweigh a start, or come to look like one. They 
 The first fix looked once, at the first forward pass with gradients on. A model-run test of the sites' changes ran the model before LoftQ, as PEFT's
 notebook does, and the shared model gained LoftQ's whole start. Its hook also [kept the model from being pickled](round-model-not-pickled.md).
 
+A model-run test of the clients then applied LoftQ after two steps, when the copy had been taken. LoftQ gives each factor new memory. So each backward pass, and the push,
+looks at the address of B, which needs no value from a GPU. Where that is new and the product has moved by half, the matrix is copied again. Such matrices are judged among themselves, so one is enough.
+A cast or another device leaves the product alone. Refusing on the jump itself was the other option, but a start from the gradient's SVD jumps too, and is right.
+
+The copy also stayed with its round, and `train` keeps every round for its exit code. A round now lets go of it when it ends.
+
 **Test:** `tests/train/test_loftq.py`.
 
-**Cost:** Where a 4-bit model's adapter starts at zero, one copy of it, and a push rebuilds a few matrices of the base.
+**Cost:** Where a 4-bit model's adapter starts at zero, one copy of it, and a push rebuilds a few matrices of the base. An optimizer that gives the factors new memory in each step has them copied to the host each time.
+
+**Still open:** LoftQ's factors are not seen if they are loaded from a file after some steps, since that writes into the old memory.

@@ -218,12 +218,19 @@ class LiveModel:
     def records(self, stamp: Stamp) -> list[Factors | None]:
         """A copy of what was trained, as an upload has it."""
         records: list[Factors | None] = [None] * len(self._layout.matrices)
-        for matrix, wrapper in self._wrappers.items():
-            b, a = (as_array(factor.float()) for factor in self._factors(matrix))
-            records[matrix] = Factors(b, a, wrapper.scaling[ADAPTER_NAME], stamp.start_rank(self._layout, matrix))
+        for matrix in self._wrappers:
+            records[matrix] = self.record(matrix, stamp)
         for matrix, start in self._whole_starts.items():
             records[matrix] = whole_factors(self._layout.matrices[matrix], as_array(self._wholes[matrix]), start)
         return records
+
+    def record(self, matrix: int, stamp: Stamp) -> Factors:
+        b, a = (as_array(factor.float()) for factor in self._factors(matrix))
+        return Factors(b, a, self._wrappers[matrix].scaling[ADAPTER_NAME], stamp.start_rank(self._layout, matrix))
+
+    def factors(self) -> dict[int, tuple[torch.Tensor, torch.Tensor]]:
+        """The parameters B and A, by matrix."""
+        return {matrix: self._factors(matrix) for matrix in self._wrappers}
 
     def trained(self) -> list[torch.Tensor]:
         """The parameters that an upload carries."""

@@ -178,7 +178,7 @@ class Round:
     def end(self) -> None:
         self._over = True
         self._deadline.end()
-        self._beginning.remove()
+        self._beginning.end()
         self._losses.remove()
 
     def _under_way(self) -> "Round | None":
