@@ -7,7 +7,9 @@ import pytest
 
 from exactmerge.arithmetic.types import BFLOAT16
 from exactmerge.checkpoints.rounded import Extra, check_not_rounded
+from exactmerge.checkpoints.whole import whole_factors
 from exactmerge.errors import Refused
+from exactmerge.formats.layout import Matrix
 
 
 def check(trained, start, original, onward=0.0):
@@ -40,11 +42,47 @@ def test_training_in_the_pulled_dtype_passes_and_so_does_a_cast_that_was_saved(s
             assert check(start.astype(dtype) + change.astype(dtype), start, start.copy) is None
 
 
+def change_sent(trained, start):
+    factors = whole_factors(Matrix("w", "w", "whole", "F32", len(start) // 32, 32), trained, start)
+    return (factors.b.astype("f8") @ factors.a).reshape(-1) if factors else np.zeros(len(start))
+
+
+@pytest.mark.parametrize("step", [0, 3e-3])
+@pytest.mark.parametrize(
+    ("pulled", "loaded", "saved"),
+    [(np.float32, BFLOAT16, np.float16), (np.float16, BFLOAT16, np.float16), (np.float32, np.float16, BFLOAT16)],
+)
+def test_a_cast_through_both_halves_is_no_change(pulled, loaded, saved, step):
+    start, change = tensors(step)
+    began = (start := start.astype(pulled)).astype(loaded).astype(BFLOAT16)
+    trained = (began + change).astype(BFLOAT16).astype(saved)
+    assert check(trained, start, start.copy) is None
+    assert np.array_equal(change_sent(trained, start), trained.astype("f8") - began.astype("f8"))
+
+
+@pytest.mark.parametrize("step", [1e-5, 1e-3, 3e-3, 1e-2])
+@pytest.mark.parametrize("half", [BFLOAT16, np.float16])
+def test_one_cast_is_not_taken_for_two(half, step):
+    for seed in range(100):
+        start, change = tensors(step, seed)
+        trained = (start + change).astype(half)
+        assert np.array_equal(change_sent(trained, start), trained.astype("f8") - start.astype(half).astype("f8"))
+
+
+@pytest.mark.parametrize("pulled", [np.float32, np.float16])
+def test_its_rounding_to_bfloat16_shows_after_training_in_float16(pulled):
+    start, change = tensors(1e-3)
+    start = start.astype(pulled)
+    with pytest.raises(Refused, match="through bfloat16"):
+        check((start.astype(BFLOAT16) + change).astype(np.float16), start, start.copy)
+
+
 @pytest.mark.parametrize("size", [1e-5, 1e-4, 1e-3, 3e-3, 1e-2])
 @pytest.mark.parametrize("undone", [0.3, 0.6, 1, 1.4, 2])
 def test_a_site_that_trains_against_the_others_is_not_taken_to_have_rounded(size, undone):
     _, learnt = tensors(size)
-    assert check(1 + (1 - undone) * learnt, 1 + learnt, ones, -0.1) is None
+    for dtype in (np.float32, np.float16):
+        assert check((1 + (1 - undone) * learnt).astype(dtype), 1 + learnt, ones, -0.1) is None
 
 
 def test_the_rounding_of_a_norm_shows_once_it_has_left_its_ones_behind():

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from exactmerge.arithmetic.types import FLOATS, Array
+from exactmerge.checkpoints.whole import as_held
 from exactmerge.errors import Refused
 
 ROUNDING_DEVIATIONS = 5.0  # from chance, at which a change is taken to hold the start's rounding
@@ -107,12 +108,17 @@ def _lag_behind(extras: Sequence[Extra], half: str, onward: float) -> str | None
 @np.errstate(all="ignore")  # Values that are not finite are refused with the rest of the upload's.
 def check_not_rounded(extras: Sequence[Extra], onward: Callable[[], float]) -> None:
     """`onward` gives the cosine of the factors' update with what earlier rounds taught."""
-    # A narrower one is saved as it was held, and `whole_factors` allows for that.
+    # `whole_factors` allows for the dtype that was saved, and for a cast that the saved values show for certain.
     wide = [extra._replace(original=cache(extra.original)) for extra in extras if extra.trained.itemsize >= 4]
+    in_float16 = [
+        extra._replace(start=as_held(extra.start, extra.trained))
+        for extra in extras
+        if extra.trained.dtype == np.float16
+    ]
     pulled_wide = [extra for extra in wide if extra.start.itemsize >= 4]
     cosine = onward() if pulled_wide else 0.0
-    for half in ("BF16", "F16"):
-        module = next((extra.module for extra in wide if _shows_rounding(extra, half)), None)
+    for half, wider in (("BF16", wide + in_float16), ("F16", wide)):
+        module = next((extra.module for extra in wider if _shows_rounding(extra, half)), None)
         if module := module or (_lag_behind(pulled_wide, half, cosine) if cosine > LEAST_ONWARD else None):
             raise Refused(
                 f"{module} has been through {FLOATS[half]} before it was trained, and was not pulled in that. The "

@@ -5,12 +5,13 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from exactmerge.arithmetic.types import Array, Factors
+from exactmerge.arithmetic.types import BFLOAT16, Array, Factors
 from exactmerge.checkpoints.architecture import MATRIX_DTYPES, Architecture
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import WHOLE_COLUMNS, Matrix, Tensor
 
 BIAS = "bias"  # As an extra, it means every bias.
+LEAST_SIGNS = 16  # entries that show a second cast
 
 
 def within(name: str, extras: Sequence[str]) -> bool:
@@ -56,6 +57,23 @@ def _was_drawn_anew(trained: Array, start: Array) -> bool:
     return before.size >= 256 and size / 4 < float(after @ after) < 4 * size and abs(float(after @ before)) < size / 4
 
 
+@np.errstate(all="ignore")
+def as_held(start: Array, trained: Array) -> Array:
+    """The start in the dtype that was saved, by way of the other 16-bit one if the trained values show that."""
+    direct = start.astype(trained.dtype)
+    if trained.itemsize != 2:
+        return direct
+    is_float16 = trained.dtype == np.float16
+    twice = start.astype(BFLOAT16 if is_float16 else np.float16).astype(trained.dtype)
+    differ = twice != direct
+    if is_float16:  # Seven of its values in eight are none of bfloat16's.
+        shown = np.count_nonzero(differ) >= LEAST_SIGNS and np.array_equal(trained.astype(BFLOAT16), trained)
+    else:  # These entries began halfway between the two, so training alone ends at either as often.
+        at_twice, at_direct = (int(np.count_nonzero(differ & (trained == each))) for each in (twice, direct))
+        shown = at_twice - at_direct > math.sqrt(LEAST_SIGNS * (at_twice + at_direct))
+    return twice if shown else direct
+
+
 @np.errstate(all="ignore")  # Values that are not finite are refused with the rest of the upload's.
 def whole_factors(spec: Matrix, trained: Array, start: Array, assume_start: bool = False) -> Factors | None:
     """Factors whose product is `trained - start`, or None if that is zero. `start` is the tensor as it was pulled.
@@ -68,7 +86,7 @@ def whole_factors(spec: Matrix, trained: Array, start: Array, assume_start: bool
             "base as it is, and train again",
             "wrong_start",
         )
-    after, before = (values.reshape(spec.rows, spec.columns) for values in (trained, start.astype(trained.dtype)))
+    after, before = (values.reshape(spec.rows, spec.columns) for values in (trained, as_held(start, trained)))
     change = after.astype(np.float64) - before.astype(np.float64)
     if not change.any():
         return None
