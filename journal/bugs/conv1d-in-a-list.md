@@ -20,4 +20,7 @@ them.
 
 **A wrong first try:** It took every call inside an assigned expression for a member of a list. `Conv1D(...).to(dtype)`, which had been right, and a layer in any
 wrapper then counted nowhere. A model-run test of the change found that. Only the plain forms now explain a use, and all others count as unnamed.
-A further test built the Conv1D in a helper, while another class gave its name to a Linear. So an unnamed use now puts named layers of the other kind in doubt too.
+A further test built the Conv1D in a helper, while another class gave its name to a Linear. Putting all named layers in doubt for that was a second wrong try: with
+`fan_in_fan_out` stated, a plain square Linear was merged transposed, as the next test found. A name is now in doubt only if the code also gives it something that is not plainly a layer.
+And the statement never overrules the kind that the code names, so such a layer, or one in a list, is no target
+(`test_a_conv1d_that_the_code_hides_does_not_turn_a_linear_layer_round`).

@@ -263,6 +263,25 @@ def test_a_square_layer_is_not_taken_for_its_neighbours_kind_however_the_code_bu
     assert found == {name: is_conv1d, "up": False}
 
 
+@pytest.mark.parametrize("stated", [None, True])
+@pytest.mark.parametrize(
+    ("more", "name", "is_conv1d"),
+    [
+        ("self.gate = None", "gate", False),
+        ("other.gate = scaled(Conv1D(8, 8))", "gate", None),
+        ("other.gate = nn.Linear(8, 8) if new else square(8)", "gate", None),
+        ("other.add_module('gate', layer)", "gate", None),
+        ("other['gate'] = layer", "gate", None),
+        ("other.gate, other.size = layer, 8", "gate", None),
+        ("self.gates = nn.ModuleList([nn.Linear(8, 8)])", "gates.0", None),
+    ],
+)
+def test_a_conv1d_that_the_code_hides_does_not_turn_a_linear_layer_round(more, name, is_conv1d, stated):
+    shapes = {f"{each}.{part}": shape for each in (name, "mix") for part, shape in (("weight", (8, 8)), ("bias", (8,)))}
+    code = f"self.gate = nn.Linear(8, 8); self.mix = scaled(Conv1D(8, 8)); {more}"
+    assert are_conv1d([name, "mix"], shapes, code, stated) == {name: is_conv1d, "mix": stated}
+
+
 def test_biases_show_the_kinds_of_layer_and_where_both_occur_a_square_one_is_not_guessed(tmp_path):
     layers = {"c_fc": Conv1D(16, 8), "c_proj": Conv1D(8, 8)}
     own_code(tmp_path, {}, **layers)
