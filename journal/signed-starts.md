@@ -40,7 +40,7 @@ training. Columns are ranks, and a cell has how many 0.5.0 refuses and how many 
 
 | Refused in 0.5.0, and now | Of | 1 | 2 | 3 | 4 | 8 | 16 |
 |---|---|---|---|---|---|---|---|
-| WRONG: one fresh matrix | 60 | 55, **60** | 55, **60** | 60, **60** | 60, **60** | 60, **60** | 60, **60** |
+| WRONG: one fresh matrix | 60 | 55, **58** | 55, **59** | 60, **60** | 60, **60** | 60, **60** | 60, **60** |
 | WRONG: resumed from 2 or 3 versions back | 42 | 22, **42** | 38, **42** | 42, **42** | 42, **42** | 42, **42** | 42, **42** |
 | WRONG: resumed from an undone version | 72 | 0, **72** | 5, **69** | 72, **72** | 72, **72** | 72, **72** | 72, **72** |
 | WRONG: resumed from the restored version | 72 | 0, **72** | 0, **72** | 0, **72** | 0, **72** | 0, **72** | 0, **72** |
@@ -52,7 +52,7 @@ training. Columns are ranks, and a cell has how many 0.5.0 refuses and how many 
 | right, components reversed | 36 | 0, **0** | 1, **1** | 1, **1** | 0, **0** | 1, **1** | 0, **0** |
 
 No row of right starts rose. The reversed ones that are refused were so before.
-Rank 1 has 14 rows here, and owes its figures to the rules for [few signs](bugs/few-signs.md) and [lone rows](bugs/one-fresh-matrix.md). A real model has hundreds of rows.
+Rank 1 has 14 rows here, and owes its figures to the rule for [few signs](bugs/few-signs.md). A real model has hundreds of rows.
 The misses are checkpoints whose rows the rounds since had turned far. The thresholds were chosen with these cases in view.
 
 | What lost | Why |
@@ -84,19 +84,19 @@ passes here, and is refused by its digest.
 | Refused in 0.5.0, and now | Of | 2e-05 | 0.0002 | 0.002 | 0.01 |
 |---|---|---|---|---|---|
 | WRONG: resumed for  10% more | 16 | 0, **8** | 0, **8** | 0, **7** | 0, **3** |
-| WRONG: resumed for  15% more | 16 | 0, **0** | 3, **3** | 1, **3** | 0, **3** |
+| WRONG: resumed for  15% more | 16 | 0, **8** | 3, **11** | 1, **8** | 0, **3** |
 | WRONG: resumed for  25% more | 16 | 8, **8** | 8, **8** | 4, **4** | 0, **0** |
 | WRONG: resumed for 100% more | 16 | 16, **16** | 16, **16** | 14, **14** | 10, **10** |
 | WRONG: resumed with no step left | 16 | 0, **0** | 0, **0** | 0, **0** | 0, **0** |
 | right, 10% more, shuffled | 16 | 0, **0** | 2, **2** | 3, **3** | 0, **0** |
 | right, 10% more, the same order | 16 | 0, **0** | 2, **2** | 2, **2** | 0, **0** |
-| right, one more step, the same order | 16 | 0, **0** | 0, **0** | 0, **0** | 0, **0** |
+| right, one more step, the same order | 16 | 0, **4** | 0, **0** | 0, **0** | 0, **0** |
 | right, other batches | 16 | 0, **0** | 0, **0** | 0, **0** | 0, **0** |
 | right, the same batches | 16 | 0, **0** | 0, **0** | 0, **0** | 0, **0** |
 | right, twice the steps | 16 | 16, **16** | 16, **16** | 14, **14** | 5, **5** |
 
-Resumed ones refused rose from 80 to 111 of 256, and right ones stay at 60 of 384. Whatever 0.5.0 refused is refused still. One kind of right one
-is newly refused and is not in the table: a step added to more than about 65 on the same batches, at a rate such as 2e-5. At so low a rate
+Resumed ones refused rose from 80 to 132 of 256, and right ones from 60 to 64 of 384. Whatever 0.5.0 refused is refused still. One kind of right one
+is newly refused: a step added to 60 or more on the same batches, at a rate such as 2e-5. At so low a rate
 it is the same arithmetic as resuming for a step. For the same reason no test of the factors can be certain here.
 
 The new rule is for the end of a decaying schedule, which is a Trainer's default. It moves B by about 1%, with a cosine of 0.4 to 0.9 to B.

@@ -1,6 +1,6 @@
 """How many wrong starts pass, and how many right ones are refused, in 0.5.0 and now. For journal/signed-starts.md.
 
-python journal/code/wrong_starts.py pulled|fresh [CACHE]     from the repository's root, which has 0.5.0 in its history
+python journal/code/wrong_starts.py pulled|hard|fresh [CACHE]     from the repository's root, with 0.5.0 in its history
 """
 
 import itertools
@@ -10,6 +10,7 @@ import sys
 import types
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -77,7 +78,7 @@ def drawn(shape, rank, seed):
     return [np.zeros((shape[0], rank), "f4"), a.astype("f4")]
 
 
-def pulled_run(case):
+def pulled_run(case, times=1):
     """Each version's heads, without signs, and what the first site trains from it."""
     rank, sites, rate = case
     llama, versions = Llama(), []
@@ -90,7 +91,7 @@ def pulled_run(case):
         frozen = list(map(sum, zip(bases, residuals, tails, strict=True)))
 
         def train(pairs, site, first, steps=20, frozen=frozen):
-            return llama.train(frozen, pairs, site, range(first, first + steps), rate)
+            return llama.train(frozen, pairs, site, range(times * first, times * (first + steps)), rate)
 
         sent = [train(begun, site, 100 * number) for site in range(sites)]
         version = {"heads": list(heads), "once": sent[0], "twice": train(sent[0], 0, 100 * number + 20), "fresh": []}
@@ -111,11 +112,11 @@ def with_signs(pair, matrix, version):
     return pair[0] * signs, pair[1] * signs[:, None]
 
 
-def is_refused(module, trained, began, claimed, older, restores):
+def is_refused(module, trained, began, claimed, older, restores, vouched=False):
     """`claimed` is a version's number and heads, and `older` has others' by number. `began` is the true number."""
     is_new = module is ancestry
     sign = with_signs if is_new else lambda pair, *_: pair
-    judge = module.Ancestry(claimed[0], False, restores)
+    judge = module.Ancestry(claimed[0], vouched, restores)
     try:
         for at, pair in enumerate(trained):
             factors = Factors(*sign(pair, at, began), SCALE, len(pair[1]))
@@ -177,6 +178,20 @@ def pulled_verdicts(numbered):
     ]
 
 
+def hard_verdicts(numbered):
+    _, ((rank, *_), versions) = numbered
+    modules = released("ancestry"), ancestry
+    return [
+        (
+            (name + ", vouched for" * vouched, rank),
+            [is_refused(module, trained, 0, (0, version["heads"]), {}, None, vouched) for module in modules],
+        )
+        for version, vouched in itertools.product(versions[1:], (False, True))
+        for name, each in (("right", (version["once"], version["twice"])), ("WRONG: one fresh", version["fresh"]))
+        for trained in each
+    ]
+
+
 def fresh_run(case):
     """The first two matrices of a rank-0 site's upload, and of each kind of upload that may follow it."""
     rate, steps, decays, share = case
@@ -226,6 +241,7 @@ def fresh_verdicts(numbered):
 def main(kind, cache=None):
     run, verdicts, cases = {
         "pulled": (pulled_run, pulled_verdicts, (RANKS, (1, 3), (2e-4, 3e-3, 1e-2))),
+        "hard": (partial(pulled_run, times=4), hard_verdicts, (RANKS, (1,), (8e-3, 1.5e-2, 2.5e-2))),
         "fresh": (fresh_run, fresh_verdicts, ((2e-5, 2e-4, 2e-3, 1e-2), (20, 60), (True, False), (1, 0.1))),
     }[kind]
     found = defaultdict(list)

@@ -92,13 +92,21 @@ def test_one_fresh_matrix_that_has_learnt_its_start_again_is_refused_and_a_reord
     assert "layer 3: the factors did not start from" in refusal(pairs, 5, vouched=True)
 
 
-@pytest.mark.parametrize("rank", [1, 2])
-def test_few_rows_that_hard_training_has_carried_off_may_be_vouched_for(rank):
+@pytest.mark.parametrize("rank", [1, 2, 3, 4, 8])
+def test_rows_that_hard_training_has_carried_off_may_be_vouched_for(rank):
     pairs = [trained(at, 5, rank) for at in range(MATRICES)]
     b, a = pairs[3]
     astray = RANDOM.normal(0, 1, a.shape)
     pairs[3] = [b, a + astray - astray @ np.linalg.pinv(a) @ a]
     assert "push with --assume-start" in refusal(pairs, 5)
+    assert refusal(pairs, 5, vouched=True) == ""
+
+
+@pytest.mark.xfail(strict=True, reason="a matrix that has lost both its rows and its product looks like a fresh one")
+def test_they_may_be_vouched_for_where_training_has_also_taken_back_most_of_the_product():
+    pairs = [trained(at, 5, 4) for at in range(MATRICES)]
+    b, a = pairs[3]
+    pairs[3] = [b / 4, a + RANDOM.normal(0, 1, a.shape)]
     assert refusal(pairs, 5, vouched=True) == ""
 
 

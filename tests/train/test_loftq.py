@@ -1,11 +1,13 @@
 """LoftQ starts an adapter from what quantizing lost, which the merged model never lost."""
 
+import dataclasses
 import io
+import weakref
 from functools import partial
 
 import pytest
 import torch
-from peft import LoraConfig, get_peft_model, replace_lora_weights_loftq
+from peft import LoraConfig, PeftModel, get_peft_model, replace_lora_weights_loftq
 from transformers import AutoModelForCausalLM, BitsAndBytesConfig
 
 from exactmerge import Refused, Site
@@ -73,6 +75,31 @@ def test_a_learner_refuses_it_where_a_callback_kept_few_layers(federation, tiny_
         round.push(5)
 
 
+@pytest.mark.parametrize(("layers", "later_steps"), [(("_proj",), 3), (TWO[:1], 3), (("_proj",), 0)])
+def test_a_learner_refuses_it_after_some_steps(federation, tiny_model, layers, later_steps):
+    learner = federation.learner("site", rank=8, load=in_4_bits)
+    round = next(learner.rounds())
+    train(learner, round, count=2)
+    replace_lora_weights_loftq(round.model, str(tiny_model()), callback=partial(keeps, layers))
+    if later_steps:
+        train(learner, round, count=later_steps)
+    with pytest.raises(Refused, match="LoftQ"):
+        round.push(5)
+
+
+def test_new_memory_alone_is_not_taken_for_it(federation, tiny_model):
+    learner = federation.learner("site", rank=8, load=in_4_bits)
+    round = next(learner.rounds())
+    train(learner, round, count=2)
+    replace_lora_weights_loftq(round.model, str(tiny_model()), callback=partial(keeps, ()))
+    for _ in range(4):
+        round.model(input_ids=TOKENS, labels=TOKENS).loss.backward()
+        for factor in learner.live.trained():
+            factor.data, factor.grad = factor.data - factor.grad, None
+    round.model.bfloat16()
+    assert round.push(5)
+
+
 @pytest.mark.parametrize("layers", [TWO, pytest.param(TWO[:1], marks=OUTVOTED)], ids=len)
 def test_a_folder_is_refused_where_a_callback_kept_few_layers(federation, tiny_model, tmp_path, layers):
     site = Site(federation.url, federation.token("site"), federation.folder / "site")
@@ -83,6 +110,39 @@ def test_a_folder_is_refused_where_a_callback_kept_few_layers(federation, tiny_m
     model.save_pretrained(tmp_path / "trained")
     with pytest.raises(Refused, match="LoftQ"):
         site.push(tmp_path / "trained", examples=5)
+
+
+@pytest.mark.parametrize("borrowed", ["LoftQ", "PiSSA"])
+def test_a_folder_is_refused_where_it_replaced_a_pulled_adapter_in_round_1(federation, tiny_model, tmp_path, borrowed):
+    site = Site(federation.url, federation.token("site"), federation.folder / "site")
+    start = site.pull(rank=8)
+
+    def trained(model):
+        model.train()(input_ids=TOKENS, labels=TOKENS).loss.backward()
+        torch.optim.AdamW(model.parameters(), 1e-4).step()
+        model.peft_config["default"].init_lora_weights = True
+        model.save_pretrained(tmp_path / "trained")
+        return tmp_path / "trained"
+
+    if borrowed == "LoftQ":
+        model = PeftModel.from_pretrained(in_4_bits(start.base), start.adapter, is_trainable=True)
+        replace_lora_weights_loftq(model, str(tiny_model()))
+    else:
+        config = dataclasses.replace(LoraConfig.from_pretrained(start.adapter), init_lora_weights="pissa")
+        model = get_peft_model(AutoModelForCausalLM.from_pretrained(start.base), config)
+    with pytest.raises(Refused, match=borrowed):
+        site.push(trained(model), examples=5)
+    model = PeftModel.from_pretrained(in_4_bits(start.base), start.adapter, is_trainable=True)
+    assert site.push(trained(model), examples=5).round == 1
+
+
+def test_a_round_that_is_over_keeps_no_copy_of_the_adapter(federation):
+    learner = federation.learner("site", rank=8, load=in_4_bits)
+    for round in learner.rounds(1):
+        train(learner, round)
+        round.push(5)
+        copy = weakref.ref(next(filter(None, round._beginning._records)).b)
+    assert copy() is None
 
 
 @pytest.mark.parametrize("options", [{}, {"load": in_4_bits}], ids=["plain", "4 bits"])

@@ -84,10 +84,25 @@ def onward(pairs: Iterable[tuple[Factors, Head]]) -> float:
     return along / math.sqrt(updates * heads) if updates * heads > 0 else 0.0
 
 
+def _row_cosines(factors: Factors, head: Head) -> Array:
+    shared = min(factors.rank, factors.start_rank)
+    return _dots(_unit(factors.a[:shared]), _unit(head.a[:shared]))
+
+
+def _are_kept(factors: Factors, cosines: Array) -> bool:
+    kept = np.abs(cosines[factors.a[: len(cosines)].any(axis=1)]) >= _least_cosine(factors.a.shape[1])
+    return bool(kept.any() and 2 * kept.sum() >= len(kept))
+
+
+@np.errstate(all="ignore")
+def keeps_its_rows(factors: Factors, head: Head) -> bool:
+    """Whether half of A's rows are still those that were pulled."""
+    return _are_kept(factors, _row_cosines(factors, head))
+
+
 def has_lost_its_start(factors: Factors, head: Head, cosines: Array) -> bool:
     """`cosines` are those of A's rows with their starts."""
-    kept = np.abs(cosines[factors.a[: len(cosines)].any(axis=1)]) >= _least_cosine(factors.a.shape[1])
-    if kept.any() and 2 * kept.sum() >= len(kept):
+    if _are_kept(factors, cosines):
         return False
     return not _holds_half(factors, head.b[:, : factors.start_rank], head.a[: factors.start_rank])
 
@@ -233,7 +248,7 @@ class Ancestry:
     _on_their_side: int = 0  # matrices
     _astray: int = 0  # and the rest
     _relearnt: str | None = None  # one of those, which holds its start's product without the rows of its start
-    _most_rows: int = 0  # that any of those shares with its start
+    _surely_fresh: str | None = None  # one like that with more than a few rows, which do not even lean to their starts
 
     def __post_init__(self) -> None:
         self._signs = Signs(self.version)
@@ -282,16 +297,18 @@ class Ancestry:
             self._signs.add(matrix, [1.0] * min(shared, FIRST_ROWS))
             self._on_their_side += 1
             return
-        cosines = _dots(_unit(factors.a[:shared]), _unit(head.a[:shared]))
+        cosines = _row_cosines(factors, head)
         if has_lost_its_start(factors, head, cosines):
             raise self._lost_start(module)
         self._signs.add(matrix, cosines.tolist())
         if _is_on_its_side(cosines, factors.a.shape[1]):
             self._on_their_side += 1
         else:
-            self._astray, self._most_rows = self._astray + 1, max(self._most_rows, shared)
-            if not self._relearnt and head.b[:, : factors.start_rank].any() and not _spans_its_start(factors, head):
-                self._relearnt = module
+            self._astray += 1
+            is_sure = shared > FEW_ROWS and cosines.sum() <= 0
+            is_news = not (self._surely_fresh if is_sure else self._relearnt)
+            if is_news and head.b[:, : factors.start_rank].any() and not _spans_its_start(factors, head):
+                self._relearnt, self._surely_fresh = module, module if is_sure else None
 
     def _lost_start(self, module: str, way_out: str = "") -> Refused:
         return Refused(
@@ -365,10 +382,10 @@ class Ancestry:
         # A trainer that mixes components anew, or trains until many rows are lost, does so in more than a few matrices.
         if not self._relearnt or self._on_their_side < 3 * self._astray:
             return
-        if self._most_rows > FEW_ROWS:
-            raise self._lost_start(self._relearnt)
+        if self._surely_fresh:
+            raise self._lost_start(self._surely_fresh)
         if not self.vouched:
-            way_out = ". At so low a rank hard training can mislead: if all was loaded, push with --assume-start"
+            way_out = ". Very hard training can mislead: if all was loaded, push with --assume-start"
             raise self._lost_start(self._relearnt, way_out)
 
     def finish(self) -> None:

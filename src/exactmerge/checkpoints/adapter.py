@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from exactmerge import limits
-from exactmerge.arithmetic.ancestry import multiplies_its_start, onward
+from exactmerge.arithmetic.ancestry import keeps_its_rows, multiplies_its_start, onward
 from exactmerge.arithmetic.borrowing import borrowed_from
 from exactmerge.arithmetic.types import FLOATS, Array, Factors, Head
 from exactmerge.checkpoints import mlx
@@ -115,7 +115,7 @@ def read_adapter(
     check_nothing_dropped(options, layout, saved, text_only)
     if not assume_start:
         check_not_rounded(extras, lambda: _onward({at: records[at] for at in pairs if at in learnt}, head))
-        _check_began_at_zero(records, layout, base_matrix, original or base_matrix)
+        _check_began_at_zero(_begun_afresh(records, layout, learnt, head), layout, base_matrix, original or base_matrix)
     return Adapter(records, stamped)
 
 
@@ -298,15 +298,23 @@ def _check_stamp(
     return found == start and not vouched
 
 
-def _check_began_at_zero(
-    records: list[Factors | None], layout: Layout, base_matrix: Callable[[int], Array], original: Callable[[int], Array]
-) -> None:
-    """The config need not show the initialisation, since PEFT's own recipes reset or bypass `init_lora_weights`."""
-    fresh = {
+def _begun_afresh(
+    records: list[Factors | None], layout: Layout, learnt: Collection[int], head: Callable[[int], Head] | None
+) -> dict[int, Factors]:
+    """A pulled start that no round has trained is zero, so the cluster lets other factors take its place."""
+    return {
         matrix: factors
         for matrix, factors in enumerate(records)
-        if factors and not factors.start_rank and layout.matrices[matrix].kind in ("linear", "conv1d")
+        if factors
+        and layout.matrices[matrix].kind in ("linear", "conv1d")
+        and (not factors.start_rank or (head and matrix not in learnt and not keeps_its_rows(factors, head(matrix))))
     }
+
+
+def _check_began_at_zero(
+    fresh: dict[int, Factors], layout: Layout, base_matrix: Callable[[int], Array], original: Callable[[int], Array]
+) -> None:
+    """The config need not show the initialisation, since PEFT's own recipes reset or bypass `init_lora_weights`."""
     if not (found := borrowed_from(fresh, base_matrix, original)):
         return
     matrix, source = found
