@@ -14,4 +14,5 @@ keeps its model, and so the mark. The test of `baseline-evaluation-trains-in-bf1
 
 **Cost:** It relies on a private name of accelerate's, which that test watches. A Trainer that has trained, casts the model for
 `bf16_full_eval` and trains again still averages nothing, since torch's wrapper does not outlast a cast. `push` refuses that, and a
-new Trainer in each round works.
+new Trainer in each round works. 0.5.0 refuses it too. The wrapper is the Trainer's, which no callback can reach.
+`test_a_kept_trainer_in_two_processes_trains_on_after_it_has_cast_the_model` is the expected failure.

@@ -117,6 +117,16 @@ def test_a_learner_in_two_processes_holds_each_version_in_both(launcher, cluster
         torch.testing.assert_close(torch.load(tmp_path / "two" / f"{position}.pt"), expected, rtol=0, atol=1e-4)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="what averages the gradients does not outlast a cast")
+def test_a_kept_trainer_in_two_processes_trains_on_after_it_has_cast_the_model(cluster, tiny_model, tmp_path, launch):
+    federation = Federation(cluster, tmp_path, tiny_model(), close_at=1)
+    process = launch(federation.token("two"), *TORCHRUN, Path(__file__).with_name("kept_trainer.py"), tmp_path / "two")
+    output, _ = process.communicate(timeout=400)
+    assert "refused: the processes hold different adapters" not in output
+    if process.returncode or "refused" in output:
+        pytest.fail(output)
+
+
 def free_port():
     with socket.create_server(("127.0.0.1", 0)) as listener:
         return listener.getsockname()[1]
