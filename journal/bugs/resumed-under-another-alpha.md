@@ -13,14 +13,18 @@ which is also when the harm is greatest.
 
 The first fix [marked the start of each further scale](marked-start-has-other-bytes.md), which told the pulls apart however hard they were trained. It broke promise 6, and was undone.
 
-A model-run test of this fix went back to the scale of the first pull and resumed the second's checkpoint, which passed. The scales are now in the order of their last pulls.
+A model-run test of this fix went back to the scale of the first pull and resumed the second's checkpoint, which passed. Putting the scales in the order of their last pulls
+let a refused adapter pass after one more pull, as the next test found. The workspace now keeps its last 64 changes of scale, in turn.
 It also found `train` refused, with no way to vouch, after a pull at another alpha in its folder. `train` resumes nothing, so it now drops the other scales.
+
+A site that pulled, pulled again at a higher alpha and trained from that was refused in 12 of 36 rounds, which 0.5.0 accepts. But no checkpoint can have begun at an adapter that was
+replaced before anything read it. Such a pull no longer counts, provided that the file system has noted the reads of the current adapter and base. All 36 pass.
 
 **Test:** `test_a_checkpoint_that_is_resumed_under_another_alpha_is_refused` in `tests/client/test_wrong_starts.py`. `tests/train/test_resumed.py` has
 a real Trainer and a Learner.
 
-**Cost:** A site that pulls again at a higher alpha, and then rightly grows its start by half the difference, needs `--assume-start`. With scales a third apart that happened up to round 6,
-and in 12 of 36 such pushes in all. 0.5.0 accepts them. The refusal stays, since the bug was silent and this is loud.
+**Cost:** A site that has loaded one pull, pulls again at a higher alpha, and then rightly grows its start by half the difference, needs `--assume-start`. With scales a third apart that happens up to round 6.
+So it does after an unread pull where reads are not noted, and for a Learner. 0.5.0 accepts them. The refusal stays, since the bug was silent and this is loud.
 
 **Still open:** In an early round, a checkpoint that has doubled its start passes at half the scale. And the two pulls must be in one workspace, and the push too. So a checkpoint that is
 carried to a new workspace with another alpha passes, as does a push with curl.

@@ -1,6 +1,7 @@
 """Adapters that would count an update twice, erase earlier rounds, or bring back one that was undone."""
 
 import json
+import os
 import shutil
 
 import numpy as np
@@ -187,6 +188,32 @@ def test_a_checkpoint_that_is_resumed_under_another_alpha_is_refused(federation,
         site.push(resumed, examples=1)
     *_, finding = check(federation.urls, federation.tokens["a"], federation.cluster.ca, site.workspace.folder, resumed)
     assert (finding.state, "multiply" in finding.message) == ("failed", True)
+
+
+def test_it_stays_refused_after_one_more_pull_at_the_first_alpha(federation):
+    federation.advance(step=1e-2)
+    site = federation.site()
+    checkpoint = load_file(federation.train(site.pull(rank=8, alpha=16), 1e-5) / WEIGHTS)
+    save_file(checkpoint, (resumed := federation.train(site.pull(rank=8, alpha=32), 1e-5)) / WEIGHTS)
+    for _ in range(2):
+        site.pull(rank=8, alpha=16)
+        with pytest.raises(Refused, match="multiply what earlier rounds taught by 2"):
+            site.push(resumed, examples=1)
+
+
+def test_it_is_refused_where_the_trainers_reads_are_not_noted(federation):
+    def train_unnoted(start):
+        before = (start.adapter / WEIGHTS).stat()
+        trained = federation.train(start, 1e-5)
+        os.utime(start.adapter / WEIGHTS, ns=(before.st_atime_ns, before.st_mtime_ns))
+        return trained
+
+    federation.advance(step=1e-2)
+    site = federation.site()
+    checkpoint = load_file(train_unnoted(site.pull(rank=8, alpha=16)) / WEIGHTS)
+    save_file(checkpoint, (resumed := train_unnoted(site.pull(rank=8, alpha=32))) / WEIGHTS)
+    with pytest.raises(Refused, match="multiply what earlier rounds taught by 2"):
+        site.push(resumed, examples=1)
 
 
 @pytest.mark.parametrize("fate", ["discarded", "rolled back", "counted", "rolled back and forward"])

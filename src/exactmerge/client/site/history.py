@@ -8,7 +8,7 @@ from exactmerge.formats.documents import Document
 
 PULLS_KEPT = 64
 SENT_KEPT = 256
-SCALED_VERSIONS_KEPT = 8
+SCALES_KEPT = 64
 
 
 class Pulled(Struct, frozen=True):
@@ -21,6 +21,7 @@ class Scaled(Struct, frozen=True):
     manifest: str
     rank: int
     scale: float
+    pulls: int = 1  # in a row, less those that were replaced unread
 
 
 class Sent(Struct, frozen=True):
@@ -37,7 +38,7 @@ class History(Document, frozen=True):
     seen_manifest: str | None = None  # of `seen`, since a cluster that was restored gives that number again
     seen_forks: tuple[tuple[int, float], ...] = ()  # that led to `seen`, and outlast the cluster's copy of it
     sent: tuple[Sent, ...] = ()  # the adapters that were accepted, or may have been
-    scales: tuple[Scaled, ...] = ()  # at which the newest starts were pulled, in the order of their last pulls
+    scales: tuple[Scaled, ...] = ()  # at which the newest starts were pulled, in turn
 
     @property
     def last_pulled(self) -> int | None:
@@ -71,12 +72,23 @@ class History(Document, frozen=True):
         return replace(self.saw(version), pulls=(*self.pulls, Pulled(version, at_ns, rank))[-PULLS_KEPT:])
 
     def scaled(self, manifest: str, rank: int, scale: float) -> "History":
-        new = Scaled(manifest, rank, scale)
-        kept = {manifest, *[*dict.fromkeys(each.manifest for each in self.scales)][-SCALED_VERSIONS_KEPT:]}
-        return replace(self, scales=(*(each for each in self.scales if each != new and each.manifest in kept), new))
+        if (last := self.scales_of(manifest, rank)[-1:]) and last[0].scale == scale:
+            return self._counted(manifest, rank, scale, 1)
+        return replace(self, scales=(*self.scales, Scaled(manifest, rank, scale))[-SCALES_KEPT:])
 
-    def scales_of(self, manifest: str, rank: int) -> list[float]:
-        return [each.scale for each in self.scales if (each.manifest, each.rank) == (manifest, rank)]
+    def never_read(self, manifest: str, rank: int, scale: float) -> "History":
+        """Of a pull that has been replaced."""
+        return self._counted(manifest, rank, scale, -1)
+
+    def _counted(self, manifest: str, rank: int, scale: float, more: int) -> "History":
+        for place, each in reversed([*enumerate(self.scales)]):
+            if (each.manifest, each.rank, each.scale) == (manifest, rank, scale):
+                counted = replace(each, pulls=each.pulls + more)
+                return replace(self, scales=(*self.scales[:place], counted, *self.scales[place + 1 :]))
+        return self
+
+    def scales_of(self, manifest: str, rank: int) -> list[Scaled]:
+        return [each for each in self.scales if (each.manifest, each.rank) == (manifest, rank)]
 
     def sending(self, adapter: Sent, vouched: bool) -> "History":
         """Refuses an adapter that went as another site's, unless it is `vouched` for."""

@@ -36,11 +36,14 @@ def check_scale(records: Sequence[Factors | None], space: Workspace, version: Un
     manifest = version.published.manifest
     scales = space.history(manifest.origin).scales_of(stamp.manifest, stamp.rank)
     learnt = {matrix: each for matrix in manifest.learnt if (each := records[matrix]) and each.start_rank}
-    for place, pulled in enumerate(scales):
+    for place, earlier in enumerate(scales[:-1]):
+        if not earlier.pulls and space.shows_reads():
+            continue  # No checkpoint can have begun there.
+        pulled, later = earlier.scale, {each.scale for each in scales[place + 1 :]}
         wrong = [
             factors.scale
             for matrix, factors in learnt.items()
-            if any(math.isclose(factors.scale, later) for later in scales[place + 1 :])
+            if any(math.isclose(factors.scale, scale) for scale in later - {pulled})
             and multiplies_its_start(factors, version.start_of(matrix, factors.start_rank), pulled)
         ]
         if 2 * len(wrong) > len(learnt):
