@@ -15,7 +15,8 @@ The first fix [marked the start of each further scale](marked-start-has-other-by
 
 A model-run test of this fix went back to the scale of the first pull and resumed the second's checkpoint, which passed. Putting the scales in the order of their last pulls
 let a refused adapter pass after one more pull, as the next test found. The workspace now keeps its last 64 changes of scale, in turn.
-It also found `train` refused, with no way to vouch, after a pull at another alpha in its folder. `train` resumes nothing, so it now drops the other scales.
+It also found `train` refused, with no way to vouch, after a pull at another alpha in its folder. `train` resumes nothing, so it skips this check. At first it dropped the other scales as a round began.
+Pulls during the round then still refused a private one that had been charged (`test_pulls_at_other_alphas_during_a_private_round_do_not_waste_its_charge`), and later pushes of a folder lacked the scales.
 
 A site that pulled, pulled again at a higher alpha and trained from that was refused in 12 of 36 rounds, which 0.5.0 accepts. But no checkpoint can have begun at an adapter that was
 replaced before anything read it. Such a pull no longer counts, provided that the file system has noted the reads of the current adapter and base. All 36 pass.

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from exactmerge import ExactMergeError, Refused, Site
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.transport import route
+from exactmerge.client.site import scales
 from exactmerge.train import Round, payments, privacy, steps
 from tests.train.federation import train
 from tests.train.test_command import after_each_push, command
@@ -54,6 +55,23 @@ def test_an_epsilon_that_is_set_during_a_round_stops_its_plain_push(federation, 
     code, _, said = command("--rounds", 1)
     assert (code, federation.admin.round_report(federation.model).sites) == (3, [])
     assert "give --epsilon" in said
+
+
+def test_pulls_at_other_alphas_during_a_private_round_do_not_waste_its_charge(
+    federation, command, tmp_path, monkeypatch
+):
+    site = Site(federation.url, federation.token("site"), tmp_path / "site")
+
+    def look():
+        for alpha in (3.999, 4):
+            (site.pull(rank=2, alpha=alpha).adapter / "adapter_model.safetensors").read_bytes()
+
+    assert command(*PRIVATE, "--until", 1)[0] == 0
+    federation.close()
+    after_first_steps(monkeypatch, privacy, look)
+    monkeypatch.setattr(scales, "multiplies_its_start", lambda *_: True)  # Noise makes that a toss-up.
+    code, lines, _ = command(*PRIVATE, "--until", 2)
+    assert (code, [line["accepted"] for line in lines], charged(tmp_path / "site")) == (0, [True], 2)
 
 
 def test_a_round_that_closes_under_a_hold_is_not_charged(federation, command, tmp_path, monkeypatch):

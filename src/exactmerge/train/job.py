@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from exactmerge.client import files
-from exactmerge.client.site.scales import forget_scales
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import reserve_s
 from exactmerge.durable import exists
@@ -76,7 +75,7 @@ class Job:
         self._budget: Budget | None = None
         self._cut_for: tuple[int, bool] | None = None
         self._pieces: list[Piece] = []
-        self._site = site
+        self._site, site.workspace.may_resume = site, False
         if not self._group.leads:
             logging.getLogger("exactmerge.train").setLevel(logging.ERROR)
         self._read()
@@ -109,9 +108,6 @@ class Job:
             turns = self._learner.rounds(count, until=options.until, adjust=self._adjust)
             while (self._budget is None or self._budget.rounds_left) and (round := next(turns, None)):
                 self._check_privacy(self._latest())
-                if self._group.leads:
-                    with files.disk_errors(self._site.workspace.folder, "this round"):
-                        forget_scales(self._site.workspace)
                 result = self._train_privately(round, self._budget) if self._budget else self._train(round)
                 rounds.append(round)
                 if self._group.leads:

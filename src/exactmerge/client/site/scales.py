@@ -7,7 +7,6 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
-from msgspec.structs import replace
 
 from exactmerge.arithmetic.ancestry import multiplies_its_start
 from exactmerge.arithmetic.types import Factors
@@ -25,16 +24,11 @@ def note_scale(scaling: Scaling, space: Workspace, version: Unfolded, stamp: Sta
         space.remember(lambda history: history.scaled(stamp.manifest, stamp.rank, scale), manifest.origin)
 
 
-def forget_scales(space: Workspace) -> None:
-    """For a trainer that resumes nothing, and so is sure to begin at the newest pull."""
-    space.remember(lambda history: replace(history, scales=history.scales[-1:]))
-
-
 @np.errstate(all="ignore")
 def check_scale(records: Sequence[Factors | None], space: Workspace, version: Unfolded, stamp: Stamp) -> None:
     """Refuse factors that have the scale of one pull, and are nearer to the start of an earlier one."""
     manifest = version.published.manifest
-    scales = space.history(manifest.origin).scales_of(stamp.manifest, stamp.rank)
+    scales = space.history(manifest.origin).scales_of(stamp.manifest, stamp.rank) if space.may_resume else []
     learnt = {matrix: each for matrix in manifest.learnt if (each := records[matrix]) and each.start_rank}
     for place, earlier in enumerate(scales[:-1]):
         if not earlier.pulls and space.shows_reads():

@@ -70,6 +70,7 @@ class Workspace:
         self.earlier = EarlierStarts(self._private / "earlier")
         self.sketches = Sketches(self._private / "sketches.json")
         self.pushes = Pushes(self._private / "pushes.json")
+        self.may_resume = True  # whether this process may push what began at a checkpoint
 
     def create(self) -> None:
         for folder in (self._starts, self.pieces.folder, self.outbox.folder):
