@@ -32,6 +32,7 @@ BUSY_PATIENCE = 20  # A cluster that says it is busy is working through a rush, 
 QUIET_S = 2.5
 FIRST_BACKOFF_S, LONGEST_BACKOFF_S = 0.05, 2.0
 MENTION_AFTER_S = 5.0
+MOST_SKIPPED = 3  # of a balancer's turns, after a node with a full disk
 MOST_ASKED = 6  # other nodes at once, when one is silent
 # Refusals that speak only of the present. They cannot tell whether an earlier attempt took effect, or still will.
 INCONCLUSIVE = frozenset({"unauthorized", "forbidden", "not_found", "too_few_sites", "proxy"})
@@ -195,8 +196,16 @@ class Transport:
                 # Time in a node's queue has spaced the attempts already, and by now another node may be idle.
                 queued_s = now - began_at if failure.code == "busy" else 0.0
                 await asyncio.sleep(min(jittered(max(backoff_s, asked_s)) - queued_s, left_s))
+                if failure.code == "disk_full":
+                    await self._skip_turns(url)
             if was_silent:
                 answering, _ = await self.ask_around(url, "/live", lane) or (None, None)
+
+    async def _skip_turns(self, url: str) -> None:
+        """A repeat is a fixed number of requests, so a balancer that goes round can bring each to a full node."""
+        with contextlib.suppress(ExactMergeError, aiohttp.ClientError, OSError):
+            for _ in range(random.randint(0, MOST_SKIPPED)):
+                await self._attempt(url, QUIET_S).read("GET", "/live")
 
     async def ask_around(self, silent: str, path: str, lane: int = 0) -> tuple[str, bytes] | None:
         """The first other node to answer, and its answer. Nodes often fail together, so a late one has the next asked.
