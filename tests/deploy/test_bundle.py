@@ -20,14 +20,14 @@ from exactmerge import Admin
 from exactmerge.cli.main import run
 from exactmerge.deploy import bundle
 from exactmerge.deploy.member_config import load_member_config
-from exactmerge.deploy.ports import take_ports
+from exactmerge.deploy.ports import ports_in_a_row, take_ports
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.names import token_hash, token_matches
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.node.config import load_config
 from tests.client.federation import make_base
-from tests.ledger.members import eventually, ports_in_a_row
+from tests.ledger.members import eventually
 from tests.ops.tools import request
 
 

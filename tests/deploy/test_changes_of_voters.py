@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from exactmerge.deploy.member_log import (
     ADD_VOTER,
+    ENTRY,
     METADATA,
     REMOVE,
     LogReader,
@@ -17,7 +18,9 @@ from exactmerge.deploy.member_log import (
     _part,
     _records,
     commit_all,
+    commit_through,
 )
+from exactmerge.deploy.member_rules import Survey, without_quorum
 from tests.deploy.test_member_branches import once_recovered, recovered
 from tests.deploy.test_member_log import LogFile
 from tests.deploy.test_member_rules import BLANK, running, starters, stopped
@@ -38,7 +41,7 @@ def just_promoted(folder, name, voters):
 
 def removing(name, index, voters="abd"):
     """Its log has the removal of c, past its commit mark."""
-    return with_log(stopped(name, (2, index), voters), leaving=ord("c"))
+    return with_log(stopped(name, (2, index), voters), leaving=ord("c"), leaving_at=9)
 
 
 @pytest.mark.parametrize(("voters", "missed"), [("abcd", "b"), ("abcefd", "be")])
@@ -74,10 +77,68 @@ def test_the_log_of_a_leaver_still_counts_if_one_rollback_could_hide_a_write_of_
     assert len(starters(standings | leaver) - {"c"}) <= 1
 
 
-@pytest.mark.xfail(strict=True, reason="etcd needs three of four, and two that are behind may be two of three")
-def test_all_voters_start_after_a_power_cut_during_the_removal_of_one_that_stays_off():
-    standings = {"a": removing("a", 12), "b": removing("b", 9), "c": None, "d": removing("d", 9)}
-    assert starters(standings, retired={"c"}) == set("abd")
+STAYERS = {"a": removing("a", 12), "b": removing("b", 9), "c": None, "d": removing("d", 9)}
+
+
+def test_a_removal_that_three_of_four_have_logged_is_committed_so_two_of_three_suffice():
+    assert all(Survey(name, STAYERS, {"c"}).proves_removal for name in "abd")
+    marked = STAYERS | {"a": stopped("a", (2, 12), "abd")}
+    assert starters(marked, retired={"c"}) == {"a", "d"}
+
+
+@pytest.mark.parametrize(
+    "b",
+    [
+        None,
+        stopped("b", (2, 8), "abcd"),
+        stopped("b", (3, 12), "abcd"),
+        with_log(STAYERS["b"], term=3),
+        with_log(STAYERS["b"], ledger_id=2),
+        with_log(STAYERS["b"], member_id=ord("e")),
+        STAYERS["d"],
+    ],
+    ids=["silent", "behind", "another leader's", "has voted since", "another ledger's", "no voter", "heard twice"],
+)
+def test_a_removal_that_may_be_undone_is_not_taken_for_committed(b):
+    assert not Survey("a", STAYERS | {"b": b}, {"c"}).proves_removal
+
+
+def test_the_leaver_is_a_witness_to_its_removal_and_does_not_mark_it():
+    standings = STAYERS | {"b": stopped("b", (2, 8), "abcd"), "c": removing("c", 9)}
+    assert [Survey(name, standings, {"c"}).proves_removal for name in "ac"] == [True, False]
+
+
+def test_a_member_that_waits_for_a_leaver_says_so():
+    standings = STAYERS | {"b": stopped("b", (2, 8), "abcd")}
+    assert "being removed" in without_quorum(Survey("b", standings, {"c"})).reason
+    plain = {name: stopped(name, (2, index)) for name, index in zip("abc", (9, 5, 7), strict=True)}
+    assert "--without a" in without_quorum(Survey("b", plain)).reason
+
+
+@pytest.mark.xfail(strict=True, reason="b may have forgotten writes that a alone has, and c may run and vote")
+def test_three_start_after_a_power_cut_during_a_removal_that_only_two_have_logged_while_the_leaver_stays_off():
+    assert starters(STAYERS | {"b": stopped("b", (2, 8), "abcd")}, retired={"c"}) == set("abd")
+
+
+def test_a_removal_is_marked_as_committed_without_what_follows_and_the_file_keeps_its_length(tmp_path):
+    file = LogFile(tmp_path)
+    for index, (change, member) in enumerate([(ADD_VOTER, 5), (ADD_VOTER, 7), (ADD_VOTER, 8), (REMOVE, 5)], 1):
+        file.add_entry(2, index, _message({2: change, 3: member}))
+    file.add(ENTRY, _message({2: 2, 3: 5}))
+    file.content += (1024).to_bytes(8, "little") + b"torn" * 100 + bytes(4096)
+    file.write()
+    size, before = file.path.stat().st_size, LogReader(tmp_path).read()
+    commit_through(tmp_path, before.leaving_at)
+    assert LogReader(tmp_path).read() == dataclasses.replace(before, committed=4, leaving=0, leaving_at=0)
+    assert file.path.stat().st_size == size and b"torn" not in file.path.read_bytes()
+
+
+def test_a_promotion_that_follows_the_members_removal_makes_no_voter(tmp_path):
+    file = LogFile(tmp_path)
+    for index, (change, member) in enumerate([(ADD_VOTER, 7), (REMOVE, 5), (ADD_VOTER, 5)], 1):
+        file.add_entry(2, index, _message({2: change, 3: member}))
+    file.write()
+    assert LogReader(tmp_path).read().alone
 
 
 def test_a_removed_member_that_is_to_go_on_alone_votes_under_a_new_id_and_its_checksums_hold(tmp_path):
@@ -95,7 +156,9 @@ def test_a_removed_member_that_is_to_go_on_alone_votes_under_a_new_id_and_its_ch
         assert checksum == _number(record, 2)
 
 
-@pytest.mark.xfail(strict=True, reason="the member that runs may hold the later ledger")
-def test_a_ledger_that_most_of_its_voters_have_left_holds_nobody_back_though_its_last_member_runs():
+def test_a_ledger_is_deserted_only_once_most_of_its_voters_have_left_it():
     standings = {name: recovered(name=name, voters="ab") for name in "ab"} | {"c": running(once_recovered("c"))}
-    assert starters(standings) >= {"a", "b"}
+    assert [Survey("c", standings).branches.is_deserted(ledger) for ledger in (2, 3)] == [False, True]
+    for b in (None, BLANK, once_recovered("b")):
+        assert not Survey("c", standings | {"b": b}).branches.is_deserted(3)
+    assert not Survey("c", standings | {"c": running(once_recovered("c", "c"))}).branches.is_deserted(3)

@@ -115,7 +115,7 @@ def test_a_voter_is_leaving_until_its_removal_is_marked_as_committed(tmp_path):
     before = LogReader(tmp_path).read()
     assert before.awaits_leaver and before.counted == {5, 7}
     commit_all(tmp_path)
-    assert LogReader(tmp_path).read() == dataclasses.replace(before, committed=3, leaving=0)
+    assert LogReader(tmp_path).read() == dataclasses.replace(before, committed=3, leaving=0, leaving_at=0)
 
 
 def test_an_entry_of_zeros_is_not_taken_for_a_torn_one(tmp_path):

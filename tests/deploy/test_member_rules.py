@@ -120,7 +120,8 @@ def test_logs_are_still_compared_among_those_that_go_on_without_a_member():
 def test_a_majority_is_of_the_voters_and_not_of_the_seats():
     standings = {"a": stopped("a", (2, 5)), "b": stopped("b", (2, 5)), "c": BLANK, "d": BLANK, "e": BLANK}
     assert starters(standings) == {"a", "b"}
-    assert starters(standings | {"c": stopped("c", (2, 5)), "d": None, "e": None}) == {"a", "b", "c"}
+    standings = {name: stopped(name, (2, 5), vouched=name != "c") for name in "abc"}
+    assert starters(standings | {"d": None, "e": None}) == {"a", "b", "c"}
 
 
 def test_a_running_learner_is_not_taken_for_a_voter():
@@ -290,10 +291,29 @@ def test_a_founder_that_is_put_back_whole_to_before_the_growth_does_not_serve():
     assert decide("a", {"a": stopped("a", (2, 10), voters="a")}) is not Start.RESUME
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells it from a growth whose new members have not been started")
 def test_three_of_five_from_before_the_growth_do_not_go_on_while_the_new_members_are_silent():
     """Member c missed the growth, and the disks of a and b were put back."""
-    assert not starters({name: stopped(name, (2, 5)) for name in "abc"} | {"d": None, "e": None})
+    first = {name: stopped(name, (2, 5)) for name in "abc"}
+    assert not starters(first | {"d": None, "e": None})
+    assert starters(first | {"c": running(first["c"]), "d": None, "e": None}) == {"c"}
+    assert starters(first | {"d": None, "e": None}, given_up={"d", "e"}) == set("abc")
+    assert starters(first | {"d": BLANK, "e": BLANK}) == set("abc")
+
+
+@pytest.mark.parametrize("b", [BLANK, stopped("b", (2, 5))])
+def test_one_member_whose_settings_list_five_holds_back_two_whose_settings_are_old(b):
+    standings = {"a": stopped("a", (2, 5), seats=3), "b": replace(b, seats=5), "c": stopped("c", (2, 5), seats=3)}
+    assert not starters(standings) and "copy the current file" in without_quorum(Survey("a", standings)).reason
+
+
+def test_a_replacement_that_the_settings_lack_is_not_taken_for_a_growth():
+    assert starters({name: stopped(name, (2, 5), "abd", seats=3) for name in "abd"} | {"c": None}) == set("abd")
+
+
+@pytest.mark.xfail(strict=True, reason="every byte on the three machines is as in a ledger that has never grown")
+def test_three_of_five_whose_settings_are_all_from_before_the_growth_do_not_go_on():
+    """Member c missed the growth and its new file, a and b were put back whole, and the new members are down."""
+    assert not starters({name: stopped(name, (2, 5), seats=3) for name in "abc"})
 
 
 @pytest.mark.parametrize("faulty", "abc")

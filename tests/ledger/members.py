@@ -17,7 +17,7 @@ from exactmerge.deploy.certificates import Authority
 from exactmerge.deploy.local_plan import member_text, revise
 from exactmerge.deploy.member_config import load_member_config
 from exactmerge.deploy.member_memory import note_path
-from exactmerge.deploy.ports import take_ports
+from exactmerge.deploy.ports import ports_in_a_row
 from exactmerge.durable import write_private
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Is, Put, Transaction
@@ -30,13 +30,6 @@ def eventually(condition, timeout_s=60):
         assert time.monotonic() < deadline_s, f"{condition} is still false after {timeout_s} s"
         time.sleep(0.05)
     return result
-
-
-def ports_in_a_row():
-    """As `cluster init` gives a member."""
-    while (ports := take_ports(3))[2] != ports[0] + 2:
-        pass
-    return tuple(ports)
 
 
 class Members:

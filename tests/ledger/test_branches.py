@@ -86,12 +86,12 @@ def test_two_ledgers_that_have_both_taken_writes_do_not_both_go_on_once_they_mee
     scene.check_whole()
 
 
-def go_back_to_a_snapshot(scene):
-    """All are stopped, and member 0 holds a snapshot that lacks the last writes."""
+def go_back_to_a_snapshot(scene, stopped=(0, 1, 2)):
+    """Member 0 then holds a snapshot that lacks the last writes."""
     snapshot, peer, kept = str(scene.folder / "snapshot"), scene.config(0).seat.peer_url, dict(scene.written)
     eventually(lambda: scene.etcdctl(0, "snapshot", "save", snapshot) is not None)
     scene.write()
-    scene.cut_power(0, 1, 2)
+    scene.cut_power(*stopped)
     scene.wipe(0)
     options = [f"--data-dir={scene.data(0) / 'etcd'}", "--name=ledger0", f"--initial-cluster=ledger0={peer}"]
     options.append(f"--initial-advertise-peer-urls={peer}")
@@ -110,6 +110,24 @@ def test_a_second_recovery_from_a_snapshot_takes_in_a_member_that_kept_the_first
         scene.check_whole()
         eventually(lambda: Data(scene.data(2)).partings())
     assert not kept_their_logs(scene, 2)
+
+
+def test_a_member_that_ran_on_through_a_second_recovery_does_not_keep_the_others_from_starting(scene):
+    """It is cut off, as the pause makes it seem, until the others have rebooted."""
+    for stopped in ((0, 1, 2), (0, 1)):
+        go_back_to_a_snapshot(scene, stopped)
+        scene.wipe(*stopped[1:])
+        if 2 not in stopped:
+            scene.supervisor(2).suspend()
+        scene.start(0, options=["--recover"])
+        scene.start(*stopped[1:])
+        scene.wait(*stopped)
+        scene.write(*stopped)
+        eventually(lambda: Data(scene.data(1)).partings() and Data(scene.data(2)).partings())
+    scene.cut_power(0, 1)
+    scene.supervisor(2).resume()
+    scene.start(0, 1)
+    scene.check_whole()
 
 
 def test_old_members_that_return_do_not_undo_a_recovery_from_a_snapshot(scene):

@@ -88,6 +88,34 @@ def test_two_members_from_before_a_growth_do_not_both_run_their_old_logs(scene):
     scene.check_whole()
 
 
+@pytest.mark.parametrize("scene", [{"count": 5}], indirect=True)
+def test_three_members_from_before_a_growth_wait_for_the_two_that_hold_its_writes(scene):
+    """Member 2 misses the growth, and the disks of the other two are put back."""
+    scene.start(1, 2)
+    scene.wait(1, 2)
+    scene.copy_disk(0)
+    scene.copy_disk(1)
+    scene.cut_power(2)
+    give_settings(scene, 5, 1, 3, 4)
+    scene.start(3, 4)
+    scene.wait(3, 4)
+    scene.write(3, 4)
+    assert scene.held_by(3) == scene.held_by(4)
+    scene.cut_power(0, 1, 3, 4)
+    for i in range(3):
+        scene.log(i).write_text("")
+    scene.roll_back(0)
+    scene.roll_back(1)
+    scene.start(0, 1, 2)
+    advice = ["copy the current file here", "--without ledger3 ledger4", "copy the current file here"]
+    eventually(lambda: all(map(scene.said, range(3), advice)) or any(map(scene.etcd, range(3))))
+    assert not any(map(scene.etcd, range(3)))
+    scene.kill(0, 2)
+    give_settings(scene, 5, 0, 2)
+    scene.start(0, 2, 3, 4)
+    scene.check_whole()
+
+
 def test_the_founder_may_be_restarted_with_its_new_settings_before_the_others_have_joined(scene):
     scene.kill(0)
     scene.start(0, 1)

@@ -14,10 +14,11 @@ from exactmerge.deploy.member_data import Data
 from exactmerge.deploy.member_log import read_log
 from exactmerge.deploy.member_rules import Enrolled
 from exactmerge.deploy.member_seats import Seats
+from exactmerge.deploy.ports import ports_in_a_row
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.seals import sealed
-from tests.ledger.members import Scene, eventually, ports_in_a_row
+from tests.ledger.members import Scene, eventually
 
 
 @pytest.fixture

@@ -202,6 +202,9 @@ class Connection:
     async def compact(self, revision: int) -> None:
         await self._call(self._ledger.compact, revision, is_write=True)
 
+    async def troubles(self) -> list[str]:
+        return []
+
     def suspect(self) -> None:
         self._ledger.lag_s.pop(self._process.machine, None)
 

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from exactmerge.deploy.files import TLS_FILES, toml_text
 from exactmerge.deploy.member_config import Seat, url_of
-from exactmerge.deploy.ports import take_ports
+from exactmerge.deploy.ports import ports_in_a_row, take_ports
 from exactmerge.durable import write_private
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.names import new_secret, token_hash
@@ -106,7 +106,6 @@ def member_settings(plan: Plan, name: str) -> dict[str, object]:
 
 
 def _first_plan(ledger: LedgerKind, tls: bool) -> Plan:
-    ports = take_ports(3 * MEMBERS) if ledger == "etcd" else []
     return Plan(
         id=secrets.token_hex(8),
         ledger=ledger,
@@ -114,7 +113,7 @@ def _first_plan(ledger: LedgerKind, tls: bool) -> Plan:
         admin_token=new_secret("ema"),
         peer_secret=new_secret("emp"),
         nodes={},
-        members={f"ledger{i}": (ports[3 * i], ports[3 * i + 1], ports[3 * i + 2]) for i in range(len(ports) // 3)},
+        members={f"ledger{i}": ports_in_a_row() for i in range(MEMBERS) if ledger == "etcd"},
         settings={},
     )
 

@@ -16,7 +16,7 @@ from exactmerge.deploy.member_branches import Branches, dispute
 from exactmerge.deploy.member_calls import CALL_S, Caller, Calls, Roll, accepts_connections, answering
 from exactmerge.deploy.member_config import MemberConfig, etcd_settings, load_member_config, require_etcd
 from exactmerge.deploy.member_data import Data
-from exactmerge.deploy.member_log import commit_all
+from exactmerge.deploy.member_log import commit_all, commit_through
 from exactmerge.deploy.member_memory import Memory
 from exactmerge.deploy.member_rules import Decision, Quorum, Start, Survey
 from exactmerge.deploy.member_seats import Seats
@@ -85,7 +85,7 @@ async def _serve(config: MemberConfig, version: tuple[int, ...], recover: bool) 
     async with aclosing(Calls(config)) as calls:
         supervisor = _Supervisor(config, version, calls, recover)
         answers = {"standing": supervisor.answer, "greeting": supervisor.greeted, "without": supervisor.give_up}
-        async with answering(config, answers):
+        async with answering(config, answers, supervisor.trouble):
             greeting = asyncio.create_task(supervisor.keep_greeting())
             try:
                 await supervisor.supervise()
@@ -113,6 +113,13 @@ class _Supervisor:
         self._stops = 0  # the failures that only its data can explain
         self._hindered = False  # whether etcd last failed since its disk was full, or could not be read
         self._last_said = ""
+        self._wait_reason = ""
+        self._hindrance = ""  # why etcd last failed, until it follows a leader
+
+    def trouble(self) -> str:
+        told = [f"waits: {self._wait_reason}"] if self._wait_reason else []
+        told += [f"could not run: {self._hindrance}"] if self._hindrance else []
+        return f"The ledger member {self._config.name} {'. It '.join(told)}" if told else ""
 
     async def keep_greeting(self) -> None:
         while True:
@@ -148,7 +155,7 @@ class _Supervisor:
         damaged = self._stops >= STOPS_OF_DAMAGE and not self._running
         partings = await asyncio.to_thread(self._data.partings) if look.log.member_id else {}
         state = (self._running, vouched, recovered, founding, damaged, partings, self._memory.note.stands_back)
-        return Standing(self._config.cluster, self._id, look.log, *state)
+        return Standing(self._config.cluster, self._id, look.log, *state, len(self._config.members))
 
     async def _survey(self) -> Survey:
         others = self._seats.others
@@ -191,6 +198,7 @@ class _Supervisor:
                 continue
             decision = self._decide(survey, quorum, at_own_seat)
             self._say(f"{decision.start.name.lower().replace('_', ' ')}: {decision.reason}")
+            self._wait_reason = decision.reason if decision.start is Start.WAIT else ""
             if quorum and decision.start is Start.REJOIN:
                 with suppress(CallFailed):
                     return decision.start, await self._enrol_as_learner(quorum, survey)
@@ -273,6 +281,8 @@ class _Supervisor:
         before = await self._standing()
         if before.log.awaits_leaver:  # Every majority of two had this member, so no entry of its log can be undone.
             await asyncio.to_thread(commit_all, self._data.live)
+        elif before.log.leaving and (await self._survey()).proves_removal:
+            await asyncio.to_thread(commit_through, self._data.live, before.log.leaving_at)
         await asyncio.to_thread(self._memory.vouch, start is Start.RECOVER or before.recovered)
         founding = self._data.founding() if start is Start.FOUND else None
         settings = etcd_settings(self._config, self._data.live, peers, founding, self._version)
@@ -281,7 +291,7 @@ class _Supervisor:
         try:
             processes.record(etcd.pid, self._config.pid_file)
         except Unavailable as error:
-            log.error("%s; it stays a member", error)
+            self._note_hindrance(str(error))
             await etcd.wait()
             return
         self._running, self._last_said, started_s = True, "", time.monotonic()
@@ -310,11 +320,15 @@ class _Supervisor:
         elif ended.result() < 0:
             raise ExactMergeError(f"etcd was ended by {signal.Signals(-ended.result()).name}")
         elif not self._rolled_back and (hindrance := await asyncio.to_thread(self._data.hindrance)):
-            log.error("etcd stopped by itself, and %s; it stays a member", hindrance)
+            self._note_hindrance(f"etcd stopped by itself, and {hindrance}")
             self._hindered = True
         else:
             log.error("etcd stopped by itself, with status %d", ended.result())
             self._stops += 1
+
+    def _note_hindrance(self, cause: str) -> None:
+        self._hindrance = f"{cause}; it stays a member, and goes on once that is mended in {self._config.dir}"
+        log.error("%s", self._hindrance)
 
     async def _keep_note(self) -> None:
         while True:
@@ -323,19 +337,30 @@ class _Supervisor:
 
     async def _until_outside(self, began_alone: bool) -> str:
         """Returns, with the reason, if etcd is no use as it runs. The next start decides what follows."""
+        was_stuck = False
         while True:
             has_leader = False
             with suppress(CallFailed):
                 has_leader = bool((await self._calls.status(self._config.seat.client_url)).leader)
+            if has_leader:
+                self._hindrance = ""
             survey = await self._survey() if self._seats.others else None
             if survey and (reason := await self._follow_recoveries(survey.branches)):
                 return reason
+            is_outnumbered = survey and not has_leader and 2 * len(survey.silent) >= survey.seats
+            self._wait_reason = rules.no_quorum_without(survey.silent) if survey and is_outnumbered else ""
+            is_stuck = bool(survey and not has_leader and survey.proves_removal)
+            if is_stuck and was_stuck:  # Not at once, since a leader that is removed leaves an election behind.
+                return "etcd still counts a member whose removal is committed"
+            was_stuck = is_stuck
             if survey and (began_alone or not has_leader):
                 own = survey.own.log
                 if survey.is_fork(own):
                     return f"{survey.rivals(own.member_id, own.position)[0]} has a log that knows of other voters"
                 if own.awaits_leaver and not has_leader:
                     return "it is the last voter, and etcd still waits for the one that has left"
+                if not has_leader and survey.branches.is_deserted(own.ledger_id):
+                    return "its ledger has no leader, and its members have left it for a recovered one"
                 began_alone = began_alone and (own.alone or not own.member_id)
                 if own.member_id and not has_leader:
                     quorum = await self._calls.quorum(self._seats.others.values(), survey.is_the_ledger)

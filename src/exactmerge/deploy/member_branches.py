@@ -14,6 +14,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cached_property
 
+from msgspec.structs import replace
+
 from exactmerge.deploy.member_log import Log
 from exactmerge.deploy.member_standing import Parting, Standing
 
@@ -80,6 +82,11 @@ class Branches:
         voters = min((len(each.log.voters) for each in old.members.values()), default=0)
         left = voters - (self._seats - len(new.members))
         return len(new.members) >= self._majority and left > voters // 2 and not old.runs
+
+    def is_deserted(self, ledger_id: int) -> bool:
+        """Whether it would count as replaced if its members stopped. Only they can tell that it has no leader."""
+        stopped = {name: replace(each, running=False) for name, each in self[ledger_id].members.items()}
+        return ledger_id in Branches({**self._heard, **stopped}, self._seats).replaced
 
     def rivals(self, ledger_id: int) -> list[Branch]:
         own = self[ledger_id]

@@ -18,6 +18,7 @@ from exactmerge.errors import ExactMergeError
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger.etcd_gateway import CallFailed, Gateway
+from exactmerge.server.ledger.supervisors import TROUBLE
 
 CALL_S = 2.0
 SLOW_CALL_S = 60.0
@@ -139,8 +140,13 @@ Answer = Callable[[Caller], Awaitable[Any]]
 
 
 @asynccontextmanager
-async def answering(config: MemberConfig, answers: Mapping[str, Answer]) -> AsyncIterator[None]:
-    """Answer the other supervisors. The calls have the form of etcd's, so one client makes both."""
+async def answering(
+    config: MemberConfig, answers: Mapping[str, Answer], trouble: Callable[[], str]
+) -> AsyncIterator[None]:
+    """Answer the other supervisors, and the nodes. The calls have the form of etcd's, so one client makes both."""
+
+    async def tell_trouble(_: web.Request) -> web.Response:
+        return web.json_response(trouble())
 
     async def answer(request: web.Request) -> web.Response:
         try:
@@ -159,6 +165,7 @@ async def answering(config: MemberConfig, answers: Mapping[str, Answer]) -> Asyn
         tls.verify_mode = ssl.CERT_REQUIRED
     application = web.Application()
     application.add_routes(web.post(f"/v3/{path}", answer) for path in answers)
+    application.router.add_post(f"/v3/{TROUBLE}", tell_trouble)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     try:

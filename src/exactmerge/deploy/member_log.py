@@ -1,5 +1,5 @@
 """Reads from an etcd member's write-ahead log who it is, how far its Raft log goes, and who votes in it.
-For a member that is to go on alone, it also marks the whole of a log as committed.
+It also moves a log's commit mark, where etcd could not learn what is committed.
 
 etcd cannot be asked, since it answers nothing until it has joined in an election. A log file is a series of frames:
 8 bytes of length and padding, then a protobuf record {1: kind, 2: checksum, 3: body}.
@@ -40,6 +40,7 @@ class Log:
     last_fact: tuple[int, int] = (0, 0)  # No entry after this position writes a fact.
     read_error: str = ""  # If there is one, nothing else is known: the log may be whole, and the newest.
     leaving: int = 0  # a voter whose removal lies past the commit mark, and whom etcd therefore still counts
+    leaving_at: int = 0  # the index of that removal
     joining: frozenset[int] = frozenset()  # voters whose promotion lies past it, and whom etcd does not count yet
 
     @property
@@ -220,15 +221,20 @@ def _log_from(data: Path, files: Iterable[Sequence[bytes]]) -> Log:
     last_fact = max(fact or (0, 0), (snapshot_term, snapshot_index), *snapshots)  # A snapshot may hold any.
     term, leaving = max(term, position[0]), min(counted - voters, default=0) if voters else 0
     log = Log(member_id, position, used, frozenset(voters), ledger_id, term, committed, last_fact)
-    return replace(log, leaving=leaving, joining=frozenset(voters - counted))
+    removals = (at for at, change in changes.items() if (_number(change, 2), _number(change, 3)) == (REMOVE, leaving))
+    return replace(log, leaving=leaving, leaving_at=min(removals, default=0), joining=frozenset(voters - counted))
 
 
 def commit_all(data: Path) -> None:
-    """Append a state {1: term, 2: vote, 3: commit mark} whose mark is at the log's last entry.
+    """Only for a log that is to go on alone. An entry is on disk before it is acknowledged; its mark is not.
 
-    Only for a log that is to go on alone. An entry is on disk before it is acknowledged; its mark is not.
     A member that has no vote gets one, under a new id.
     """
+    commit_through(data, None)
+
+
+def commit_through(data: Path, entry: int | None) -> None:
+    """Append a state {1: term, 2: vote, 3: commit mark} whose mark is at this index. None is for `commit_all`."""
     file = max(data.glob("member/wal/*.wal"))
     content = file.read_bytes()
     records = list(_records(content))
@@ -240,10 +246,12 @@ def commit_all(data: Path) -> None:
     last, end = records[-1]
     state = next((_part(record, 3) for record, _ in reversed(records) if record[1] == STATE), b"")
     with file.open("r+b") as out:
-        out.truncate(end)
+        out.seek(end)  # The file keeps its length, which is the room that etcd has reserved.
+        out.write(bytes(len(content[end:].rstrip(b"\0"))))
+        out.flush()
         log, added = read_log(data), []
-        term, index = max(log.position[0], _number(state, 1)), log.position[1]
-        if log.voters and not log.votes:
+        term, index = max(log.position[0], _number(state, 1)), min(log.position[1], entry or log.position[1])
+        if entry is None and log.voters and not log.votes:
             index, change = index + 1, _making_voter(_give_new_id(data, log.member_id))
             added.append((ENTRY, _message({1: MEMBERSHIP, 2: term, 3: index, 4: change})))
         added.append((STATE, _message({1: term, 2: _number(state, 2), 3: max(index, _number(state, 3))})))
@@ -320,12 +328,12 @@ def _message(fields: Mapping[int, int | bytes]) -> bytes:
 
 
 def _after(voters: set[int], changes: Mapping[int, bytes]) -> set[int]:
-    for _, change in sorted(changes.items()):
-        if _number(change, 2) == ADD_VOTER:  # A promotion is written so, too.
-            voters = voters | {_number(change, 3)}
-        elif _number(change, 2) == REMOVE:
-            voters = voters - {_number(change, 3)}
-    return voters
+    """A promotion is written as an addition. etcd rejects that of a member which it has removed."""
+
+    def named(kind: int) -> set[int]:
+        return {_number(change, 3) for change in changes.values() if _number(change, 2) == kind}
+
+    return (voters | named(ADD_VOTER)) - named(REMOVE)
 
 
 def _newest_snapshot(data: Path) -> tuple[tuple[int, int], set[int]]:

@@ -14,9 +14,9 @@ machine's memory vouches for its log. Any other start is made safe whatever was 
   member has a log that says otherwise, or if an operator has just recovered the ledger from it.
 - Between a recovered ledger and the one that it was made of, member_branches.py decides.
 
-Majorities are those of the voters that the logs name. The settings only say whom to ask. etcd counts a voter until
-it knows its removal as committed, so such a voter may start too. It counts no voter before it knows its promotion as
-committed, so those behind must be no majority without that one either.
+Majorities are those of the voters that the logs name. The settings only say whom to ask, and whether the ledger may
+have grown. etcd counts a voter until it knows its removal as committed, so such a voter may start too. It counts no
+voter before it knows its promotion as committed, so those behind must be no majority without that one either.
 """
 
 import dataclasses
@@ -135,6 +135,22 @@ class Survey:
     def is_fork(self, log: Log) -> bool:
         return log.alone and bool(self.rivals(log.member_id, log.position))
 
+    @property
+    def proves_removal(self) -> bool:
+        """Whether the logs show that the removal which lies past its own commit mark is committed.
+
+        This is Raft's own rule: most voters have taken it from one leader, before they heard of any later term.
+        """
+        own = self.own.log
+        holders = {
+            log.member_id
+            for log in (each.log for each in self.heard.values())
+            if log.ledger_id == own.ledger_id
+            and log.term == log.position[0] == own.position[0]
+            and log.position[1] >= own.leaving_at
+        }
+        return bool(own.leaving and own.votes) and all(len(holders & ids) > len(ids) // 2 for ids in own.electorates)
+
 
 def can_spare(voters: Sequence[Enrolled], leaving: int, live: Collection[int]) -> bool:
     """Whether those that answer would be a majority once this member is removed."""
@@ -232,21 +248,41 @@ def without_quorum(survey: Survey, damaged: bool = False, hindered: bool = False
         return Decision(Start.RESUME, "its log is among the newest")
     if ledger.removed_unheard(own.log) and len(ledger.starters() & ledger.voting.keys()) <= ledger.size // 2:
         return _wait_for(survey.unheard, "which may still run, and elect a leader with it among the earlier voters")
-    ahead = ", ".join(sorted(ledger.ahead_of(own)))
-    return Decision(Start.WAIT, f"it may have forgotten what {ahead} holds, so the others elect a leader first")
+    return _wait_behind(sorted(ledger.ahead_of(own)), ledger)
+
+
+def _wait_behind(names: Sequence[str], ledger: "_Ledger") -> Decision:
+    ahead = ", ".join(names)
+    if ledger.needs_leaver:
+        advice = f"start the member that was being removed, or if that is lost, restart {ahead} once with --recover"
+    else:
+        advice = f"mend what keeps {ahead} from running, or stop it and run {_word_against(names)}"
+    why = f"it may have forgotten what {ahead} holds, so the others elect a leader first"
+    return Decision(Start.WAIT, f"{why}; if that lasts, {advice}")
+
+
+def _word_against(names: Sequence[str]) -> str:
+    return f"`exactmerge ledger-member --config ledger.toml --without {' '.join(names)}` on a host that waits"
 
 
 def _wait_for(names: Sequence[str], why: str) -> Decision:
     advice = (
-        "if that member still runs an earlier release, restart it with this one, and "
-        f"if it is lost, run `ledger-member --without {' '.join(names)}`"
+        "start that member, or if it still runs an earlier release, restart it with this one; "
+        f"if it is lost, run {_word_against(names)}"
     )
     return Decision(Start.WAIT, f"no word from {', '.join(names)}, {why}; {advice}")
 
 
+def no_quorum_without(silent: Sequence[str]) -> str:
+    return (
+        f"there is no quorum without {', '.join(silent)}; bring back what is down or cut off, "
+        "or if most members are lost, restart the newest that is left once with --recover"
+    )
+
+
 def _no_majority(survey: Survey, ledger: "_Ledger | None") -> Decision:
     if survey.silent:
-        return Decision(Start.WAIT, f"there is no quorum without {', '.join(survey.silent)}")
+        return Decision(Start.WAIT, no_quorum_without(survey.silent))
     if survey.own.log.alone and not ledger:
         rival = survey.rivals(survey.own.log.member_id, survey.own.log.position)[0]
         return Decision(Start.WAIT, f"{rival} also holds a ledger of its own; move one's data folder away")
@@ -279,11 +315,18 @@ class _Ledger:
         self.could_elect = len(self.voting) > self.size // 2
         self._complete = self._with_every_write()
         self._position = logs[self._complete].log.position
-        unheard = len(survey.silent) + max(0, self.size - survey.seats)
-        # So few voters may all have been rolled back to the middle of a growth, and would not know of the rest.
-        self.absent = unheard if self.size <= survey.seats // 2 else min(unheard, self.size - len(self.voting))
+        self.absent = self._absent()
         # A candidate that still runs may hold a vote which its giver has forgotten.
         self._term = max((each.log.term for each in self.voting.values() if each.running), default=0)
+
+    def _absent(self) -> int:
+        """How many voters may be among those that do not answer."""
+        survey = self._survey
+        seats = max(survey.seats, *(each.seats for each in survey.heard.values()))
+        # Most of so few voters may have been rolled back to before a growth, which the rest had missed.
+        if self.size <= survey.seats // 2 or self.size // 2 < (seats - 1) // 2:
+            return len(survey.silent) + seats - survey.seats
+        return min(len(survey.silent) + max(0, self.size - survey.seats), self.size - len(self.voting))
 
     def _with_every_write(self) -> str:
         """The newest, unless that one is being removed, and all that stay answer.
@@ -296,6 +339,13 @@ class _Ledger:
             return self.newest
         staying = max(self.voting, key=lambda name: (self.logs[name].log.position, name))
         return staying if self.logs[staying].log.voters == self._named else self.newest
+
+    @property
+    def needs_leaver(self) -> bool:
+        """Whether too few may start for etcd, which still counts a voter that does not run."""
+        starting = {self.logs[name].log.member_id for name in self.starters()}
+        counted = self.logs[self.newest].log.counted
+        return self._leaving in counted - starting and len(starting & counted) <= len(counted) // 2
 
     def ahead_of(self, standing: Standing) -> set[str]:
         if standing.log.position < self._position:

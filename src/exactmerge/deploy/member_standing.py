@@ -24,6 +24,7 @@ class Standing(Struct, frozen=True):
     damaged: bool = False  # whether its etcd is stopped, and has been found unable to run from its data
     partings: dict[int, Parting] = {}  # by the id of each ledger that its own was recovered from
     stands_back: bool = False  # whether it has left its place among those that start to another, since it last ran
+    seats: int = 0  # how many members its settings list
 
     def emptied(self) -> "Standing":
         return replace(self, log=Log(), running=False, vouched=False)

@@ -32,6 +32,15 @@ def take_ports(count: int) -> list[int]:
     raise Refused(f"fewer than {count} of the ports {PORTS.start} to {PORTS.stop - 1} are free")
 
 
+def ports_in_a_row() -> tuple[int, int, int]:
+    """For a ledger member, so that a node finds its supervisor."""
+    for _ in PORTS:
+        first, second, third = take_ports(3)
+        if third == first + 2:
+            return first, second, third
+    raise Refused(f"no three ports in a row are free from {PORTS.start} to {PORTS.stop - 1}")
+
+
 def require_free(host: str, *urls: str) -> None:
     for port in (urlsplit(url).port for url in urls):
         try:

@@ -91,6 +91,9 @@ class Ledger(Protocol):
     async def compact(self, revision: int) -> None:
         """Forget the history before a revision. Repeating it is harmless."""
 
+    async def troubles(self) -> list[str]:
+        """For an operator: what each member that does not run is waiting for, and what ends that."""
+
     def suspect(self) -> None:
         """The member that gave the last snapshot seems stale, damaged or stuck, so later calls try another."""
 

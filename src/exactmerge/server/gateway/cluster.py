@@ -45,17 +45,18 @@ async def me(call: Call) -> Identity:
 @routes.add("GET", "/v1/status", Access.ADMIN, answer=ClusterStatus, current=False)
 async def cluster_status(call: Call) -> ClusterStatus:
     """Nodes, copies and models. It answers without a quorum too, and then says so in `problem`."""
-    services, problem = call.services, None
+    services, problem, troubles = call.services, None, []
     try:
         await services.mirror.sync()
     except Unavailable as error:
-        problem = str(error)
+        problem, troubles = str(error), await services.mirror.ledger.troubles()
     usage = {services.store.node: services.usage(), **await services.store.peers.ask_all("GET", "usage", Usage)}
     models = []
     for name in sorted(services.view.models):
         with suppress(Refused):  # It was deleted meanwhile.
             models.append(await status_of(services, name))
     problem = services.mirror.whole_problem or problem or services.problem()
+    problem = problem and ".\n".join([problem, *troubles])
     return status.cluster_status(services.view, services.store.node, problem, usage, models)
 
 

@@ -18,6 +18,7 @@ from typing import Any, TypeVar
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Change, Snapshot, Transaction
 from exactmerge.server.ledger import etcd_wire as wire
+from exactmerge.server.ledger import supervisors
 from exactmerge.server.ledger.bounds import CALL_DEADLINE_S, check_transaction
 from exactmerge.server.ledger.etcd_gateway import CallFailed, Gateway
 
@@ -143,6 +144,9 @@ class EtcdLedger:
         except CallFailed as failure:
             if _not_compacted(failure):
                 raise
+
+    async def troubles(self) -> list[str]:
+        return await supervisors.troubles(self._gateway, [member.url for member in self._members])
 
     def suspect(self) -> None:
         (self._source or self._member()).failed_s = time.monotonic()

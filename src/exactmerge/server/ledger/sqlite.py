@@ -179,6 +179,9 @@ class SqliteLedger:
         if not await self._writer.call(partial(Tables.compact, revision=revision)):
             raise Unavailable(f"the ledger has not reached revision {revision}")
 
+    async def troubles(self) -> list[str]:
+        return []
+
     def suspect(self) -> None:
         """There is only the one file."""
 
