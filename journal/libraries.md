@@ -9,6 +9,7 @@ other releases, to find what it only assumed.
 schedule of 42 faults. 3.5 needed no change. Three members also went from 3.4.23 through 3.5.16 to 3.5.30 one at a time,
 and kept their writes and their ids. Neither Debian nor conda-forge had a build of 3.6 or 3.7, so those were only read.
 For 0.5.0, `tests/ledger` and `tests/deploy` were repeated on 3.5.16 and 3.5.30, and all 124 passed on each. The fault runs were not.
+For 0.6.0 the two folders passed on both again, with the new writes to etcd's log. conda-forge still had nothing after 3.4.16.
 
 **Read.** Mainly 3.6.14, with 3.4.23, 3.5.33 and 3.7.1 for what differs, and the changelogs.
 

@@ -23,5 +23,18 @@ the rule in `tests/deploy/test_member_rules.py`.
 **Cost:** A member whose machine was off during a change of voters rejoins, which takes about 2 s and the current `ledger.toml`.
 If it is needed for a quorum while the removed member is silent, it waits for `--without`.
 
-**Limit:** If two of the first three members lose their disks or go back to before a growth to five, the third missed it, and both new
-members are silent, nothing tells that from a growth that has not begun. A test of the rule shows it, and is expected to fail.
+## Three of five, with the new members silent
+
+Two of the first three members lost their disks or went back to before a growth to five, the third had missed it, and both new members were down. The
+three went on without all later writes. Their logs are those of a growth that has not begun, so that was left at first.
+
+But a sole voter already waits in that state, and three now do: if any member that answers has five seats, the silent ones count as voters. Members tell each other
+how many seats their settings list, so one current file is enough. `test_three_members_from_before_a_growth_wait_for_the_two_that_hold_its_writes` in
+`tests/ledger/test_growth.py` shows it on real members.
+
+**Cost:** If two of three voters reboot while the settings list five, they wait for the other two or for `--without`. That is so between the first two steps of a growth, and
+while two members of five are given up and not replaced.
+
+**No fix is possible** if all three have the old settings too. Compare a ledger of three that was switched off on Monday with one that grew on Tuesday while c was off, and
+whose hosts a and b were then put back whole to Monday. With d and e down, every byte on a, b and c, and every packet that they get, is the same. The first must start. A test
+of the rule shows it, and is expected to fail.

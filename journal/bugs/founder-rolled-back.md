@@ -18,5 +18,6 @@ greetings have a loop of their own, so that no slow call delays them. The wait p
 **Test:** `test_a_founder_whose_settings_are_rolled_back_too_gets_nobody_to_give_up_a_log` and the one after it, in `tests/ledger/test_growth.py`.
 
 **Cost:** Each member greets the others every second, and a ledger of one member starts 5 s later after a reboot. One part cannot be mended: if no
-member reaches it, such a founder is, bit for bit, a sound cluster of one host. So is its node, whose notes went back with it. Making it wait would stop
+member reaches it, such a founder is, bit for bit, a sound cluster of one host. So is its node, whose notes went back with it. A host that was switched off on Monday, and one
+that grew on Tuesday and was put back to Monday, have the same disk, no memory, and hear the same silence. Neither has an address to ask. Making the second wait would stop
 every such cluster at each reboot. What it accepts in that time is set aside. `tests/deploy/test_member_rules.py` has that as an expected failure.

@@ -21,4 +21,8 @@ anything. It now counts that as a failed start.
 **Test:** `test_a_damaged_member_keeps_no_place_among_those_that_start` and the test of a full disk after it, in
 `tests/deploy/test_member_rules.py`. `tests/ledger/test_waiting.py` shows both on real members.
 
-**Cost:** If the full member's log alone is the newest, the others still wait until it has room. It may hold a write that one of them has forgotten.
+**Cost:** If the full member's log alone is the newest, the others wait until its etcd can run. No start rule can do better. Either its last entries were never committed, or
+another member confirmed them and was rolled back. Commit marks lag, so all three logs are the same in both cases, and in the second the others' election loses a write.
+
+On a real full disk that wait ended by itself, three times of three: etcd has reserved its log, and ran long enough to be elected and hand its entries on. On a read-only disk
+it lasted. There `status` names the member and `--without`, and both that and mending the disk ended the wait.

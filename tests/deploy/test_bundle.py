@@ -9,6 +9,7 @@ import sys
 import urllib.request
 from contextlib import ExitStack, closing, contextmanager, suppress
 from http.client import HTTPSConnection
+from itertools import pairwise
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -20,6 +21,7 @@ from exactmerge import Admin
 from exactmerge.cli.main import run
 from exactmerge.deploy import bundle
 from exactmerge.deploy.member_config import load_member_config
+from exactmerge.deploy.member_seats import Seats
 from exactmerge.deploy.ports import ports_in_a_row, take_ports
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.names import token_hash, token_matches
@@ -136,6 +138,32 @@ def test_replacing_a_host_that_ran_from_its_folder_deletes_none_of_its_data(tmp_
     new = Path(bundle.add(tmp_path, successor, replaces="b").folders[-1].dir)
     assert (data / "only-copy").read_text() == "kept"
     assert load_config(new / "node.toml").url == "https://d:7420" and (new / "certificate.pem").exists()
+
+
+def test_a_replaced_node_beside_the_only_member_is_given_both_members_and_told_to_drain(tmp_path, capsys):
+    bundle.init(tmp_path, ["a"])
+    path = tmp_path / "hosts/a/node.toml"
+    path.write_text("threads = 7\n" + path.read_text())
+    assert run(["cluster", "add", "--dir", str(tmp_path), "d", "--replaces", "a"]) == 0
+    assert (load_config(path).etcd, load_config(path).threads) == (("https://a:7479", "https://d:7479"), 7)
+    said = capsys.readouterr().out
+    assert f"{path.parent} -> a" in said and "exactmerge nodes drain a" in said
+
+
+def test_of_two_members_that_list_each_other_as_retired_only_the_later_is_right(tmp_path):
+    def takes_for_retired(own, other):
+        seats = Seats(own, {})
+        seats.note_edition(other.seat, other.edition)
+        return other.seat.peer_url in seats.retired_urls
+
+    bundle.init(tmp_path, ["n"], ["a"])
+    held = {"a": load_member_config(tmp_path / "hosts/a/ledger.toml")}
+    for old, new in pairwise("aadaeda"):
+        bundle.add(tmp_path, new, replaces=old)
+        own = held[new] = load_member_config(tmp_path / f"hosts/{new}/ledger.toml")
+        assert own.edition == 0 or old != new
+        for other in (held[name] for name in held.keys() - {new}):
+            assert takes_for_retired(own, other) and not takes_for_retired(other, own)
 
 
 def test_a_changed_admin_token_is_the_one_that_new_hosts_get(tmp_path):

@@ -6,10 +6,13 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from exactmerge.deploy import bundle
+from exactmerge.deploy.owners import require_access
+from exactmerge.errors import Refused
 from tests.ledger.members import Scene, eventually
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="giving files to another user takes root")
@@ -39,6 +42,12 @@ def test_root_is_told_to_repair_as_the_services_user(tmp_path, command, option, 
     done = subprocess.run(arguments, capture_output=True, text=True, timeout=30)
     assert done.returncode == 3 and "runuser -u nobody --" in done.stderr
     assert list((host / "data").rglob("*")) == [host / "data" / name]
+
+
+def test_a_read_only_disk_is_not_taken_for_a_wrong_owner(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_flag=os.ST_RDONLY))
+    with pytest.raises(Refused, match="read-only file system"):
+        require_access(tmp_path)
 
 
 def test_a_member_that_may_not_read_its_data_says_so_and_stays_a_voter():

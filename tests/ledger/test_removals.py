@@ -122,6 +122,23 @@ def test_the_log_reader_agrees_with_etcd_on_a_promotion_that_follows_the_members
         assert log_of(scene, 0).voters == set(scene.voters(0).values())
 
 
+def test_a_member_that_is_replaced_by_one_at_an_address_that_it_has_as_retired_stays_out(tmp_path):
+    with Scene(tmp_path, count=1) as scene:
+        first = scene.config_path(0).read_text()
+        scene.start(0)
+        scene.write()
+        scene.start(new := replace_member(scene, 0))
+        eventually(lambda: list(scene.voters(new)) == ["new"])
+        scene.cut_power(0)
+        scene.wipe(0)
+        scene.config_path(0).write_text(f'edition = 3\nretired = ["{scene.config(new).seat.peer_url}"]\n{first}')
+        scene.log(new).write_text("")
+        scene.start(0)
+        eventually(lambda: scene.said(new, "unless this machine was replaced") or scene.said(new, "rejoin:"))
+        assert not scene.said(new, "rejoin:") and list(scene.voters(0)) == ["ledger0"]
+        assert scene.held_by(0) == sorted(scene.written.values())
+
+
 def test_a_ledger_is_recovered_from_a_member_that_has_been_replaced(tmp_path):
     with Scene(tmp_path, count=1) as scene:
         scene.start(0)

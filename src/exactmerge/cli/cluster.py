@@ -107,6 +107,11 @@ def _add(args: argparse.Namespace) -> None:
     if len(written.folders) > 1:
         lines.append("Start the new host first. Then restart the others with their new files, one at a time.")
     if args.replaces:
+        name = shlex.quote(args.replaces)
+        lines.append(
+            f"If the old host's node still runs, it may have the only copies. Run `exactmerge nodes drain {name}`, "
+            "and keep that host until `exactmerge status` says drained."
+        )
         command = f"exactmerge cluster rotate --dir {shlex.quote(str(args.dir))}"
         lines.append(f"The old host still has a certificate and the peer secret. To end both, run: {command}")
     if written.members == 1 and written.copies == 3:

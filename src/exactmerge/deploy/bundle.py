@@ -105,7 +105,8 @@ def add(dir: Path, host: str, replaces: str | None = None) -> Written:
     else:
         members.append(hosts.parse_host(host, hosts.MEMBER_PORT, before.data))
     hosts.check_apart(nodes, members)
-    record = replace(before, nodes=nodes, members=members, retired=before.retired + lost)
+    left = [old for old in lost if _seat(old) not in map(_seat, members)]
+    record = replace(before, nodes=nodes, members=members, retired=before.retired + left)
     return _write(dir, authority, before, record, replaced=replaces)
 
 
@@ -205,9 +206,12 @@ def _write(
 ) -> Written:
     admin_hash = _admin_hash(dir, before or record)
     old, new = _settings(before, admin_hash) if before else {}, _settings(record, admin_hash)
-    if replaced:
-        _clear(dir / "hosts" / replaced, replaced in new, len(record.members) == 1 and "ledger.toml" in old[replaced])
     folders = []
+    if before and replaced:
+        has_the_ledger = len(record.members) == 1 and "ledger.toml" in old[replaced]
+        _clear(dir / "hosts" / replaced, replaced in new, has_the_ledger)
+        if has_the_ledger and replaced not in new and "node.toml" in old[replaced]:
+            folders.append(_follow_ledger(dir, old[replaced]["node.toml"], *before.members, *record.members))
     for name, address in {host.name: host.address for host in (*record.nodes, *record.members)}.items():
         folder, changed = dir / "hosts" / name, []
         if reissue or name not in old or not (folder / TLS_FILES["certificate"]).exists():
@@ -221,6 +225,13 @@ def _write(
     urls = [url_of(node.address, node.port, tls=True) for node in record.nodes]
     copies, members = min(3, len(record.nodes)), len(record.members)
     return Written(urls, copies, members, str(dir / TLS_FILES["ca"]), str(dir / TOKEN_FILE), folders)
+
+
+def _follow_ledger(dir: Path, settings: dict[str, object], old: Host, new: Host) -> Folder:
+    """A replaced node may have the only copies, and hands them on only while it reaches the ledger."""
+    folder, urls = dir / "hosts" / old.name, [_seat(member).client_url for member in (old, new)]
+    update_settings(folder / "node.toml", settings, settings | {"etcd": urls})
+    return Folder(old.name, old.address, str(folder), ["node.toml"])
 
 
 def _clear(folder: Path, is_reused: bool, has_the_ledger: bool) -> None:
@@ -237,6 +248,7 @@ def _clear(folder: Path, is_reused: bool, has_the_ledger: bool) -> None:
 def _settings(record: Record, admin_hash: str) -> dict[str, dict[str, dict[str, object]]]:
     """By folder and by file."""
     seats = {member.name: _seat(member) for member in record.members}
+    ever = [_seat(member) for member in (*record.retired, *record.members)]
     folders: dict[str, dict[str, dict[str, object]]] = {}
     for node in record.nodes:
         folders.setdefault(node.name, {})["node.toml"] = {
@@ -260,6 +272,7 @@ def _settings(record: Record, admin_hash: str) -> dict[str, dict[str, dict[str, 
             "dir": f"{member.data or 'data'}/ledger",
             "pid_file": f"{member.data or 'data'}/etcd.pid",
             "retired": [_seat(old).peer_url for old in record.retired if _seat(old) not in seats.values()] or None,
+            "edition": len(ever) if len(set(ever)) < len(ever) else None,
             "tls": TLS_FILES,
             "members": msgspec.to_builtins(seats),
         }

@@ -127,6 +127,7 @@ class _Supervisor:
             await asyncio.sleep(GREET_S)
 
     async def greeted(self, caller: Caller) -> bool:
+        self._seats.note_edition(caller.seat, caller.edition)
         if self._seats.meet(caller.name, caller.seat):
             log.warning("%s is a member that this ledger.toml does not list; copy the current file here", caller.name)
             await asyncio.to_thread(self._memory.learn, self._seats.all)
@@ -155,7 +156,8 @@ class _Supervisor:
         damaged = self._stops >= STOPS_OF_DAMAGE and not self._running
         partings = await asyncio.to_thread(self._data.partings) if look.log.member_id else {}
         state = (self._running, vouched, recovered, founding, damaged, partings, self._memory.note.stands_back)
-        return Standing(self._config.cluster, self._id, look.log, *state, len(self._config.members))
+        config = self._config
+        return Standing(config.cluster, self._id, look.log, *state, len(config.members), config.edition)
 
     async def _survey(self) -> Survey:
         others = self._seats.others
@@ -166,7 +168,9 @@ class _Supervisor:
         for name in self._config.retired_seats:
             if (each := standings[name]) and each.supervisor in current:
                 standings[name] = None
-        return Survey(self._config.name, standings, self._config.retired_seats, set(self._seats.given_up))
+            elif each:
+                self._seats.note_edition(others[name], each.edition)
+        return Survey(self._config.name, standings, self._seats.retired, set(self._seats.given_up))
 
     async def supervise(self) -> None:
         while self._failures < MOST_FAILURES:
@@ -230,7 +234,7 @@ class _Supervisor:
         decision = rules.beside_rival(survey, quorum) or rules.beside_quorum(survey, damaged, quorum)
         if decision.start is not Start.REJOIN:
             return decision
-        listed = {*(seat.peer_url for seat in config.members.values()), *config.retired}
+        listed = {*(seat.peer_url for seat in config.members.values()), *self._seats.retired_urls}
         if strangers := {member.peer_urls[0] for member in quorum.members} - listed:
             return Decision(
                 Start.WAIT,

@@ -46,6 +46,7 @@ class Caller(Struct, frozen=True):
     name: str
     seat: Seat
     without: list[str] = []  # an operator's word: the seats not to wait for
+    edition: int = 0  # of its settings
 
 
 class Calls:
@@ -63,7 +64,8 @@ class Calls:
             raise CallFailed(url, "it does not answer") from None
 
     async def tell(self, seat: Seat, path: str, reply: type[T], without: Iterable[str] = ()) -> T:
-        caller = Caller(self._config.cluster, self._config.name, self._config.seat, list(without))
+        config = self._config
+        caller = Caller(config.cluster, config.name, config.seat, list(without), config.edition)
         return await self.call(seat.supervisor_url, path, msgspec.to_builtins(caller), reply)
 
     async def standing(self, seat: Seat) -> Standing | None:

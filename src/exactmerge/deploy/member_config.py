@@ -39,6 +39,7 @@ class MemberConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     cluster: str  # tells this ledger's members from those of any other
     members: dict[str, Seat]
     retired: tuple[str, ...] = ()  # the peer URLs of members whose machines were replaced
+    edition: int = 0  # rises with each change of members, once a retired address has been used again
     host: str = "127.0.0.1"  # to listen on
     dir: Path
     pid_file: Path  # of etcd itself

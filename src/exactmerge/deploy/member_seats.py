@@ -9,7 +9,8 @@ from exactmerge.deploy.member_rules import Enrolled
 
 class Seats:
     def __init__(self, config: MemberConfig, remembered: Mapping[str, Seat]) -> None:
-        self._name = config.name
+        self._name, self._edition = config.name, config.edition
+        self.retired = config.retired_seats
         self.all = config.members | config.retired_seats
         self.given_up: set[str] = set()  # by an operator, until they answer or are removed
         self._voters_then: frozenset[int] = frozenset()
@@ -26,6 +27,15 @@ class Seats:
             return False
         self.all[urlsplit(seat.peer_url).netloc if name in self.all else name] = seat
         return True
+
+    @property
+    def retired_urls(self) -> set[str]:
+        return {seat.peer_url for seat in self.retired.values()}
+
+    def note_edition(self, seat: Seat, edition: int) -> None:
+        """A member with later settings is not the one that these have retired, though it has that one's address."""
+        if edition > self._edition:
+            self.retired = {name: each for name, each in self.retired.items() if each.peer_url != seat.peer_url}
 
     def give_up(self, names: Iterable[str], voters: frozenset[int]) -> None:
         self.given_up.update(names)

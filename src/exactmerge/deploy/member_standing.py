@@ -25,6 +25,7 @@ class Standing(Struct, frozen=True):
     partings: dict[int, Parting] = {}  # by the id of each ledger that its own was recovered from
     stands_back: bool = False  # whether it has left its place among those that start to another, since it last ran
     seats: int = 0  # how many members its settings list
+    edition: int = 0  # of its settings
 
     def emptied(self) -> "Standing":
         return replace(self, log=Log(), running=False, vouched=False)

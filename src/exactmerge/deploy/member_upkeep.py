@@ -92,7 +92,7 @@ class Upkeep:
 
     async def _remove_leavers(self, voters: Sequence[Enrolled], others: Sequence[Enrolled]) -> None:
         """A replaced member leaves once its successor votes. One that was given up must not return with its log."""
-        retired = self._config.retired if len(voters) > len(self._config.members) else ()
+        retired = self._seats.retired_urls if len(voters) > len(self._config.members) else ()
         leavers = [voter for voter in others if voter.peer_urls[0] in retired or self._seats.is_given_up(voter)]
         if not leavers:
             self._seats.given_up.clear()

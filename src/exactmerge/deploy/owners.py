@@ -24,6 +24,8 @@ def require_same_user(*made_by_service: Path) -> None:
 def require_access(folder: Path) -> None:
     """Otherwise data that belongs to another user would be taken for data that is gone."""
     paths = [folder] if folder.exists() else []
+    if paths and os.statvfs(folder).f_flag & os.ST_RDONLY:
+        raise Refused(f"{folder} is on a read-only file system; mend its disk, and mount it for writing")
     for path in paths:
         if not os.access(path, os.R_OK | os.W_OK, effective_ids=True):
             raise Refused(f"this user may not read and write {path}; give it {folder} with `chown -R`")
