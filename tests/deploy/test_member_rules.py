@@ -198,6 +198,18 @@ def test_a_quorum_of_one_counts_against_a_grown_log_only_if_an_operator_has_reco
         assert Survey("c", {"a": founder, "b": own, "c": BLANK}).is_the_ledger(quorum) is counts
 
 
+def test_a_quorum_of_replaced_machines_counts_only_until_their_successors_have_another_ledger():
+    def counts(name, voters="abc", **standings):
+        quorum = Quorum("", [Enrolled(ord(each), [f"https://{each}:1"]) for each in voters], (2, 9), ledger_id=1)
+        standings = dict.fromkeys("def", BLANK) | standings | dict.fromkeys(retired := {"a:1", "b:1", "c:1"})
+        return Survey(name, standings, retired).is_the_ledger(quorum)
+
+    anew = stopped("d", (2, 5), "def", ledger=2)
+    assert counts("d") and counts("e", d=stopped("d", (2, 5), "abcd"))
+    assert not counts("d", d=anew) and not counts("e", d=anew) and not counts("d", "bcf", d=anew)
+    assert counts("e", "bcf", d=anew) and counts("d", "cef", d=anew)
+
+
 QUORUM = Quorum("", [*(Enrolled(voter, []) for voter in (1, 3, 4)), Enrolled(2, [], is_learner=True)], (3, 20))
 
 

@@ -62,6 +62,18 @@ async def test_a_member_that_answers_probes_and_no_write_is_left(scene, monkeypa
     assert await ledger.commit(WRITE) == 7
 
 
+async def test_a_call_that_runs_out_of_time_in_a_repeat_names_what_the_members_answered(scene, monkeypatch):
+    ledger, first, second = scene
+    first.writes, second.writes = "fail", "fail"
+    monkeypatch.setattr(etcd, "CALL_DEADLINE_S", 3)
+    call = asyncio.create_task(ledger.commit(WRITE))
+    while not call.done() and not all(member.failed_s for member in ledger._members):
+        await asyncio.sleep(0.01)
+    first.writes, second.writes = "hang", "hang"
+    with pytest.raises(Unavailable, match="too many requests"):
+        await call
+
+
 async def test_a_watch_is_on_the_member_that_gave_its_snapshot(scene):
     ledger, first, second = scene
     revision, first.writes = (await ledger.snapshot()).revision, "fail"

@@ -25,6 +25,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from functools import cached_property
 from typing import NamedTuple
+from urllib.parse import urlsplit
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -130,7 +131,17 @@ class Survey:
     def is_the_ledger(self, quorum: Quorum) -> bool:
         if quorum.ledger_id in self.branches.replaced or self.branches.stopping(quorum.ledger_id):
             return False
+        if self._is_given_up(quorum):
+            return False
         return len(quorum.voters) > 1 or not self.rivals(quorum.voters[0].id, quorum.position)
+
+    def _is_given_up(self, quorum: Quorum) -> bool:
+        """Whether it is a quorum of replaced machines, whose successors have a ledger of their own."""
+        retired = [any(urlsplit(url).netloc in self.retired for url in voter.peer_urls) for voter in quorum.voters]
+        # Once a successor has joined it, one stray log must not keep the next from joining.
+        asked = self.heard.keys() - set(self.retired) if all(retired) else self.heard.keys() & {self.name}
+        logs = [self.heard[name].log for name in asked]
+        return 2 * sum(retired) > len(retired) and any(log.votes and log.ledger_id != quorum.ledger_id for log in logs)
 
     def is_fork(self, log: Log) -> bool:
         return log.alone and bool(self.rivals(log.member_id, log.position))

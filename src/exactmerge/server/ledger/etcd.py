@@ -180,6 +180,7 @@ class EtcdLedger:
         self, path: str, request: wire.Request, reply: type[T], retry: Callable[[CallFailed], bool]
     ) -> tuple[_Member, T]:
         """The answer, and who gave it."""
+        started_s = time.monotonic()
         async with self._deadline() as deadline, self._slots:
             while True:
                 member = self._member()
@@ -193,8 +194,9 @@ class EtcdLedger:
                     await asyncio.sleep(RETRY_PAUSE_S)
                 except asyncio.CancelledError:
                     if deadline.expired():
+                        if member.failed_s < started_s:  # Otherwise it has said why, and time ran out in a repeat.
+                            self._last_failure = f"the member at {member.url} kept the call waiting"
                         member.failed_s = time.monotonic()
-                        self._last_failure = f"the member at {member.url} kept the call waiting"
                     raise
                 else:
                     assert isinstance(answer, wire.Reply)
