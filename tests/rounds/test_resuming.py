@@ -264,6 +264,18 @@ def test_a_copy_from_the_cluster_before_a_restore_on_empty_disks_has_no_newer_ve
     assert toy.model().versions[2] == noted.models[0].versions[2]  # The files of any other version 2 are deleted.
 
 
+def test_a_model_resumes_if_the_copy_was_rolling_back_to_a_version_that_has_expired_since():
+    toy = Toy(keep_versions=3)
+    advance(toy, 3)
+    assert toy.commit(admin.rollback(toy.view(), "m", 4, 1, True, 0))
+    copy = dict(toy.keys)
+    toy.finish()
+    assert toy.commit(retention.collect(toy.view(), "m"))
+    noted, versions, toy.keys = note(toy), toy.model().versions, copy
+    accept(toy, noted)
+    assert toy.model().versions == versions and toy.model().round.open
+
+
 def test_the_open_round_of_a_copy_gets_its_whole_time_again():
     toy = Toy(round_every_s=600)
     assert toy.commit(toy.accepting("y", "y"))

@@ -312,8 +312,8 @@ class _Mending:
     def _is_stranded(self, view: View, model: Model) -> bool:
         if self._is_given_up(view, model):
             return True
-        between = range(self._copy_version(view, model), self.seen.version + 1)
-        return model.version < self.seen.version and not set(between) <= self.seen.versions.keys()
+        needed = {*range(self._copy_version(view, model), self.seen.version + 1), model.round.restores} - {None}
+        return model.version < self.seen.version and not needed <= self.seen.versions.keys()
 
     def _end_older_token(self, view: View, site: str) -> Transaction | None:
         """Releases before 0.6.0 did not list ended tokens, so one that they wrote is compared with the note.
