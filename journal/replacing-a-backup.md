@@ -12,8 +12,8 @@ back. These options were weighed by reading; only the last was built.
 | Name each backup's last log line, and trace the lineage | Earlier releases' backups have no such name, nor has a deleted model that a folder carries along |
 | Compare the states, and let the log explain each difference | Chosen. It works for earlier releases' backups too |
 
-A pin, a field of the policy, a cap or a token may differ only if the log's last line about it sets it to its present value. For a token,
-or a pin that is gone, that line must be newer than the folder. Any line about the item would not do: a cap of 500 that became 600, and then went back to none with the restore, has one. So
+A pin, a field of the policy, a cap or a token may differ only if the log's last line about it sets it to its present value. For a pin
+that is gone, and as a rule for a token, that line must be newer than the folder. Any line about the item would not do: a cap of 500 that became 600, and then went back to none with the restore, has one. So
 an admin can also clear a refusal by making the change again.
 
 The round that was under way is compared with the present round, or with its version's receipts. So a site that pushes

@@ -10,8 +10,10 @@ It was the same for a pin, and for a field of the policy.
 **Fix:** The last line about the setting counts, whichever log has it. A pin that the folder lacks needs no line, unless the last one unpins it. A pin that only the folder has still needs a new line, since the folder
 may have that version's last copy.
 
-The test's one refusal for a token stays. There the folder has the site shut out, and the cluster has it with a token that no new line gave it. Nothing in the folder shows that this token was never ended. `site rotate` clears that refusal.
+A token went the same way: a restore from before a rotation shut the site out, and a later restore brought the new token back. That passes if the folder's last line about the site is a rotation, and the ledger is the folder's
+own and has all its lines. Another ledger admits tokens that have ended, so there the refusal stays, and `site rotate` clears it.
 
-**Test:** `test_a_backup_that_has_gone_back_on_a_change_is_replaced_once_the_change_is_restored` and the one after it in `tests/rounds/test_restoring.py`.
+**Test:** `test_a_backup_that_has_gone_back_on_a_change_is_replaced_once_the_change_is_restored` and the one after it in `tests/rounds/test_restoring.py`,
+and there `test_a_backup_whose_site_a_restore_had_shut_out_goes_on_once_this_cluster_has_its_newest_token`.
 
 **Cost:** None.

@@ -300,6 +300,25 @@ def test_a_backup_goes_on_once_its_deleted_model_is_back_without_an_ended_token(
     assert superseding.lacks(nightly, snapshot(toy), {}) is None
 
 
+@pytest.mark.parametrize("cluster", ["id", "new"])
+def test_a_backup_whose_site_a_restore_had_shut_out_goes_on_once_this_cluster_has_its_newest_token(cluster):
+    """A new cluster admits any token, even one that had ended."""
+    toy = with_tokens("xy")
+    weekly, empty = snapshot(toy), dict(toy.keys)
+    assert toy.commit(admin.set_token(toy.view(), "m", "x", "second", 1))
+    second = snapshot(toy)
+    assert toy.commit(admin.set_token(toy.view(), "m", "x", "third", 2))
+    third = snapshot(toy)
+    restore_in_place(toy, weekly)
+    nightly = snapshot(toy)
+    if cluster == "new":
+        toy.keys = empty
+        toy.put("cluster", Cluster(cluster, 3))
+    restore_in_place(toy, third if cluster == "id" else second)
+    now = replace(snapshot(toy), log=list(dict.fromkeys([*nightly.log, *snapshot(toy).log])))
+    assert valid_tokens(toy) == "xy" and (superseding.lacks(nightly, now, {}) is None) == (cluster == "id")
+
+
 def test_a_standby_takes_the_tokens_of_each_newer_backup_and_revives_none_with_an_older():
     toy, standby, taken = with_tokens("xy"), Toy(), []
     for token_hash in ("second", None, "third"):

@@ -44,12 +44,27 @@ def _lacks_of_round(descent: Descent, receipts: Receipts | None) -> Iterator[str
             yield f"an upload of site {quote(site)} to {where}"
 
 
-def _lacks_of_tokens(was: SavedModel, now: SavedModel, news: Sequence[Action], went_back: bool) -> Iterator[str]:
+def _rotated_here(descent: Descent) -> set[str]:
+    """The details of the backup's rotations that no revocation followed, if this ledger knows all that they ended.
+
+    A restore may have shut such a site out of the backup. Any token that a later restore let it have is its newest.
+    """
+    was_on, now_on = (model.life.partition(".")[0] for model in (descent.was, descent.now))
+    last = {line.detail: line.action for line in descent.old_log if line.action in ENDINGS}
+    rotated = {_escaped(detail) for detail, action in last.items() if action == "rotate_token"}
+    return rotated if was_on == now_on and not descent.has_lost_lines else set()
+
+
+def _lacks_of_tokens(descent: Descent) -> Iterator[str]:
+    was, now, news, went_back = descent.was, descent.now, descent.news, bool(descent.put_back)
+    rotated = _rotated_here(descent)
     ended = {_escaped(line.detail) for line in news if line.action in ENDINGS}
     readmitted = {_escaped(line.detail) for line in news if line.action == "rotate_token"}
     for site, enrolment in was.sites.items():
         token_hash = now.sites[site].token_hash
-        is_explained = _escaped(f"{was.name}: {quote(site)}") in (readmitted if token_hash else ended)
+        named = _escaped(f"{was.name}: {quote(site)}")
+        is_back = enrolment.token_hash is None and named in rotated and token_hash not in enrolment.ended
+        is_explained = is_back or named in (readmitted if token_hash else ended)
         is_later = enrolment.token_hash in now.sites[site].ended  # A deleted model is older than the backup's log.
         if token_hash != enrolment.token_hash and (token_hash or went_back) and not (is_explained or is_later):
             yield f"the end of a token of site {quote(site)} of model {was.name}"
@@ -92,7 +107,7 @@ def _lacks_of(descent: Descent, receipts: Receipts | None) -> Iterator[str]:
     if missing := was.sites.keys() - now.sites.keys():
         yield f"site {quote(min(missing))} of model {was.name}"
     elif went_back or len(news) < LOG_LINES:
-        yield from _lacks_of_tokens(was, now, news, went_back)
+        yield from _lacks_of_tokens(descent)
         if went_back:  # A deletion leaves the log in place, so its old lines no longer show that they are in force.
             yield from _lacks_of_settings(descent)
 
