@@ -25,3 +25,4 @@ The cluster now has the same facts of that version as if nothing had been put ba
 `test_nor_where_its_disks_were_put_back_and_the_figures_are_gone` in `tests/rounds/test_restoring.py`, whose case without means is expected to fail.
 
 **Cost:** In the first two cases a folder of the cluster's own history is refused too, as nothing tells it from the other. The way out is a new folder.
+So is a folder with an earlier release's uploads, once their round was restored from a later backup and has expired: the last test in `tests/rounds/test_restoring.py`, which is expected to fail.

@@ -593,3 +593,16 @@ def test_the_log_decides_for_uploads_that_an_earlier_release_has_accepted(restor
     restore_in_place(toy, taken[restored])
     advance(toy, 2)
     assert (superseding.lacks(taken["nightly"], snapshot(toy), {}) is None) == (restored == "nightly")
+
+
+@pytest.mark.xfail(strict=True, reason="counts of uploads compare only within a life, which that release did not note")
+def test_and_lets_such_a_backup_go_on_after_a_restore_of_its_round_with_more_uploads(monkeypatch):
+    toy = with_uploads("", keep_versions=1, keep_uploads=0)
+    with monkeypatch.context() as earlier:
+        earlier.setattr(stretches, "current", lambda view, model: "")
+        assert toy.commit(toy.accepting("y", "y"))
+    taken = snapshot(toy)
+    assert toy.commit(toy.accepting("z", "z"))
+    restore_in_place(toy, snapshot(toy))
+    advance(toy, 2)
+    assert superseding.lacks(replace(taken, models=[replace(taken.models[0], life="")]), snapshot(toy), {}) is None

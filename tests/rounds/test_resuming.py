@@ -220,6 +220,19 @@ def test_and_if_its_version_is_above_all_that_a_wrong_copy_has_made_anew():
     assert toy.model().versions == {number: away.models[0].versions[number] for number in (0, 1, 3)}
 
 
+def test_a_copy_whose_open_round_was_made_anew_is_mended_too():
+    toy = Toy(keep_versions=2, keep_uploads=0)
+    advance(toy, 2)
+    first = dict(toy.keys)
+    assert toy.commit(toy.accepting("y", "y"))
+    second, noted, toy.keys = dict(toy.keys), note(toy), first
+    noted = accept(toy, noted)
+    advance(toy, 1)
+    noted, toy.keys = note(toy, noted), second
+    accept(toy, noted)
+    assert sorted(toy.model().versions) == [0, 2]
+
+
 def test_a_restore_is_not_forgotten_with_the_first_copy_from_before_it():
     toy = Toy()
     first, taken = dict(toy.keys), snapshot(toy)

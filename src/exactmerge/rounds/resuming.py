@@ -226,12 +226,11 @@ class _Mending:
             return None
         if self._has_new_fork(view, model):
             return None
-        is_given_up = self._is_given_up(view, model)
-        if model.version >= self.seen.version and not is_given_up:
+        if model.version >= self.seen.version and not self._is_given_up(view, model):
             return model
         if self._has_new_upload(view, model):
             return None
-        return model if is_given_up or self._lacks_deletion(view) or not self._has_other_upload(model) else None
+        return None if self._has_other_upload(model) and not self._was_put_back(view, model) else model
 
     def _is_given_up(self, view: View, model: Model) -> bool:
         """Whether the model was put back after the ledger's copy was made, and the copy's version is gone since.
@@ -247,6 +246,10 @@ class _Mending:
         """Of a number that the note has come to. The ledger's version is then gone, unless other nodes have it."""
         if (kept := self.seen.versions.get(number)) and kept.manifest == model.versions[number].manifest:
             return False
+        return self._was_put_back(view, model)
+
+    def _was_put_back(self, view: View, model: Model) -> bool:
+        """After the ledger's copy was made, and on the disks too."""
         return (self._lacks_deletion(view) or bool(self._lost_acceptances(view))) and not self._is_served(view, model)
 
     def _lacks_deletion(self, view: View) -> bool:
