@@ -7,7 +7,8 @@
 **Cause:** Certificates began two days before they were made.
 
 **Fix:** They begin in 1970. A site at 50 years back and a node at 3 days back then worked with a cluster on etcd. Where a certificate is outside its dates all the same, a site's
-error and that of a node or member that calls the ledger say what the machine's clock reads.
+error and that of a node or member that calls the ledger say what the machine's clock reads. A member at first dropped that error, and took the others for silent,
+as a model-run test of this fix found. It now logs it once.
 
 **Test:** `tests/deploy/test_certificate_dates.py`.
 

@@ -11,6 +11,7 @@ from exactmerge.deploy import certificates
 from exactmerge.deploy.files import TLS_FILES
 from exactmerge.server.ledger.etcd_gateway import CallFailed, Gateway
 from exactmerge.server.node.config import Tls
+from tests.ledger.members import Members, eventually
 
 
 def issued(folder):
@@ -44,3 +45,10 @@ def test_a_site_and_a_node_name_their_clock_if_a_certificate_is_outside_its_date
             await gateway.close()
 
     asyncio.run(connect())
+
+
+def test_a_ledger_member_names_its_clock_if_the_certificates_have_expired(tmp_path, monkeypatch):
+    monkeypatch.setattr(certificates, "LIFETIME", datetime.timedelta(days=-1))
+    with Members(tmp_path, tls=True) as members:
+        members.start(0)
+        eventually(lambda: "this machine's clock says" in members.log(0).read_text())

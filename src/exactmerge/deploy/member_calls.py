@@ -1,6 +1,7 @@
 """What a member's supervisor asks of etcd and of the other supervisors."""
 
 import asyncio
+import logging
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager, suppress
@@ -14,7 +15,7 @@ from msgspec import Struct, field
 from exactmerge.deploy.member_config import MemberConfig, Seat
 from exactmerge.deploy.member_rules import Enrolled, Quorum
 from exactmerge.deploy.member_standing import Standing
-from exactmerge.errors import ExactMergeError
+from exactmerge.errors import ExactMergeError, clock_advice
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger.etcd_gateway import CallFailed, Gateway
@@ -24,6 +25,8 @@ CALL_S = 2.0
 SLOW_CALL_S = 60.0
 
 T = TypeVar("T")
+
+log = logging.getLogger(__name__)
 
 
 class Roll(Struct):
@@ -53,6 +56,7 @@ class Calls:
     def __init__(self, config: MemberConfig) -> None:
         self._config = config
         self._gateway = Gateway(config.tls.client_context() if config.tls else None)
+        self._has_named_clock = False
 
     async def aclose(self) -> None:
         await self._gateway.close()
@@ -62,6 +66,11 @@ class Calls:
             return await asyncio.wait_for(self._gateway.call(url, path, request, reply), timeout_s)
         except TimeoutError:
             raise CallFailed(url, "it does not answer") from None
+        except CallFailed as failure:
+            if clock_advice(failure.reason) and not self._has_named_clock:  # The others would only seem silent.
+                self._has_named_clock = True
+                log.error("%s", failure)
+            raise
 
     async def tell(self, seat: Seat, path: str, reply: type[T], without: Iterable[str] = ()) -> T:
         config = self._config
