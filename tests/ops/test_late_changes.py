@@ -65,6 +65,24 @@ def test_a_close_on_a_false_condition_does_not_pass_for_done_once_the_round_is_p
     assert ask("POST", "rounds/1/close").json["published"]
 
 
+def test_a_close_of_a_published_round_is_never_stale(federation):
+    ask, site = asker(federation), federation.site()
+    site.push(federation.train(site.pull(rank=4)), examples=1)
+    revision = request(federation.cluster.url, "GET", "/v1/me", federation.cluster.admin_token).json["revision"]
+    for key in ("first", "second"):
+        assert ask("POST", f"rounds/1/close?if_uploads=1&wait=20&revision={revision}", key).json.get("published")
+
+
+def test_a_repeat_finds_an_outcome_that_is_named_as_in_earlier_releases(federation):
+    """A close without a condition still names it so, and a name does not depend on the query."""
+    ask, site = asker(federation), federation.site()
+    federation.admin.set_policy(federation.model, hold=True)
+    site.push(federation.train(site.pull(rank=4)), examples=1)
+    revision = request(federation.cluster.url, "GET", "/v1/me", federation.cluster.admin_token).json["revision"]
+    for condition in ("", "&if_uploads=1"):
+        assert ask("POST", f"rounds/1/close?revision={revision}{condition}", "lost").status in (200, 202)
+
+
 @pytest.mark.parametrize("condition", ["if_hold=false", "if_uploads=1"])
 def test_a_close_on_a_condition_is_not_denied_long_after_it_landed(federation, condition):
     ask, admin, model, site = asker(federation), federation.admin, federation.model, federation.site()

@@ -32,15 +32,24 @@ def _would_write(view: View, decide: Decide) -> bool:
         return False
 
 
+def _request_name(call: Call, content: object = None) -> str:
+    """Requests with the same key, route and content are one request, whichever nodes they reach."""
+    key = call.request.headers.get(REQUEST_HEADER) or secrets.token_hex(16)
+    return digest(encode([ascii(key), call.request.method, ascii(call.request.path), content]))[:32]
+
+
+def has_outcome(call: Call, subject: str, mark: str) -> bool:
+    """Of an earlier attempt at this change to a model."""
+    return Intent(call.model.name, subject, 0, mark + _request_name(call)).name in call.services.view.outcomes
+
+
 async def change(
     call: Call, subject: str, decide: Decide, content: object = None, step: str = "", once: bool = True, mark: str = ""
 ) -> None:
-    """Requests with the same key, route and content are one request, whichever nodes they reach."""
     request, stated = call.request, call.query(ChangeQuery).revision
-    key = request.headers.get(REQUEST_HEADER) or secrets.token_hex(16)
     is_of_name = subject.startswith(NAMES)
     mark = DELETING if is_of_name and request.method == "DELETE" else mark
-    name = mark + digest(encode([ascii(key), request.method, ascii(request.path), content]))[:32]
+    name = mark + _request_name(call, content)
     model = None if is_of_name else request.match_info.get("model")  # A name outlives its models.
     intent = Intent(model, subject, call.revision if stated is None else stated, name)
     # Any late change could reach a later model of the name. One to a round, or of new sites, can undo nothing else.

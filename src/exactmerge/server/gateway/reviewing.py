@@ -19,7 +19,7 @@ from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.access import check_site_token
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes, Wait
-from exactmerge.server.gateway.changing import ROUND, ChangeQuery, change
+from exactmerge.server.gateway.changing import ROUND, ChangeQuery, change, has_outcome
 from exactmerge.server.store.blobs import Store
 
 A_ROUND = MODEL + "/rounds/{round}"
@@ -85,9 +85,11 @@ async def close_round(call: Call) -> api.Closed:
 
     checked = as_expected(name, number, query.expected, decide)
     # A condition that held at the close may not hold of the version, so a repeat needs the first attempt's outcome.
-    needs_outcome = query.expected != Expected() and api.REQUEST_HEADER in call.request.headers
-    if needs_outcome or not 0 < number <= call.model.version:
-        await change(call, ROUND, checked, step="close", mark="" if needs_outcome else CLOSING)
+    # Before 0.6.0 every close's outcome had the mark.
+    is_keyed = query.expected != Expected() and api.REQUEST_HEADER in call.request.headers
+    mark = "" if is_keyed and not has_outcome(call, ROUND, CLOSING) else CLOSING
+    if not 0 < number <= call.model.version or (is_keyed and has_outcome(call, ROUND, mark)):
+        await change(call, ROUND, checked, step="close", mark=mark)
     else:
         checked(call.services.view)
     return await _closed(call, number, query.wait)
