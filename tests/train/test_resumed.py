@@ -149,3 +149,46 @@ def test_a_folder_that_vanishes_beside_the_adapter_does_not_fail_the_push(tmp_pa
     monkeypatch.setattr(os, "scandir", scandir_too_late)
     check_not_resumed(tmp_path / "adapter", SimpleNamespace(pulls=[SimpleNamespace(version=1, at_ns=1)]), 1)
     assert scanned
+
+
+def from_the_pulled_config(site, rank, out, steps=5, rate=1e-4):
+    start = site.pull(rank=rank)
+    base, config = AutoModelForCausalLM.from_pretrained(start.base), LoraConfig.from_pretrained(start.adapter)
+    torch.manual_seed(42)
+    model = get_peft_model(base, config)
+    optimizer = torch.optim.AdamW(model.parameters(), rate)
+    for _ in range(steps):
+        model(input_ids=TOKENS, labels=TOKENS).loss.backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    model.save_pretrained(out)
+    return out
+
+
+LENGTHENED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its rows are as long as pulled ones")
+
+
+@pytest.mark.parametrize(("steps", "rate"), [(5, 1e-4), pytest.param(30, 5e-3, marks=LENGTHENED)])
+def test_factors_that_are_drawn_from_one_seed_in_each_round_are_refused(federation, site, tmp_path, steps, rate):
+    site.push(from_the_pulled_config(site, 8, tmp_path / "trained", steps, rate), examples=1)
+    federation.close()
+    with pytest.raises(Refused, match="made afresh"):
+        site.push(from_the_pulled_config(site, 8, tmp_path / "trained", steps + 1, rate), examples=1)
+
+
+@pytest.mark.parametrize("was_fresh", [False, True])
+def test_a_checkpoint_is_refused_after_a_change_between_a_pulled_and_a_fresh_adapter(federation, was_fresh):
+    learner = federation.learner("site", rank=8, fresh=was_fresh)
+    rounds = learner.rounds(2)
+    train(learner, round := next(rounds))
+    saved = checkpoint(round)
+    round.push(examples=1)
+    federation.close()
+    learner.fresh = not was_fresh
+    set_peft_model_state_dict((round := next(rounds)).model, saved)
+    train(learner, round)
+    with pytest.raises(Refused, match="resume"):
+        round.push(examples=1)
+    learner.load_newest()
+    train(learner, round)
+    assert round.push(examples=1).round == 2

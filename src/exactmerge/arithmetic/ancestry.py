@@ -24,6 +24,7 @@ KEPT_DEVIATIONS = 4.0
 KEPT_COSINE = 0.6  # which is enough however short the rows are
 QUICK_COMPONENTS = 4  # The SVD of a round can leave fewer than these as they were, in one matrix of many.
 SHORT_ROW = 0.8  # A pulled row of A has length 1, and one that PEFT draws has 0.58.
+SHORTEST_DRAWN = 0.5
 CORNER = 4  # rows of B and columns of A, which nearly always show that training has moved them
 # On a scale from -1, for the claimed start, to 1 for an older one.
 RESUMED_LEANING = 1 / 3
@@ -122,6 +123,20 @@ def _spans_its_start(factors: Factors, head: Head) -> bool:
     overlaps = rows @ starts.T
     held = np.sort(np.sum(overlaps * (np.linalg.pinv(rows @ rows.T, hermitian=True) @ overlaps), axis=0))[::-1]
     return bool(held[: np.count_nonzero(rows.any(axis=1))].mean() >= 0.5) if rows.any() else False
+
+
+def _looks_drawn(factors: Factors) -> bool:
+    """Whether the rows of A are as long as PEFT draws them."""
+    rows = factors.a.astype(np.float64)
+    lengths = np.sqrt(_dots(rows, rows))
+    return bool(lengths.min() > SHORTEST_DRAWN and lengths.max() < SHORT_ROW)
+
+
+def began_at(rows: Array, pulled: Array) -> bool:
+    """Whether these values of A still hold those of a pulled start, at their full length."""
+    rows, pulled = rows.astype(np.float64), pulled.astype(np.float64)
+    held, size = np.vdot(rows, pulled), np.linalg.norm(pulled)
+    return bool(held > max(SHORT_ROW * size, KEPT_COSINE * np.linalg.norm(rows)) * size)
 
 
 def repeats_the_tail(factors: Factors, head: Head) -> bool:
@@ -249,6 +264,8 @@ class Ancestry:
     _astray: int = 0  # and the rest
     _relearnt: str | None = None  # one of those, which holds its start's product without the rows of its start
     _surely_fresh: str | None = None  # one like that with more than a few rows, which do not even lean to their starts
+    _drawn: int = 0  # matrices that are astray, with rows of the length that PEFT draws
+    _drawn_over: str | None = None  # one of those that earlier rounds have trained
 
     def __post_init__(self) -> None:
         self._signs = Signs(self.version)
@@ -309,6 +326,9 @@ class Ancestry:
             is_news = not (self._surely_fresh if is_sure else self._relearnt)
             if is_news and head.b[:, : factors.start_rank].any() and not _spans_its_start(factors, head):
                 self._relearnt, self._surely_fresh = module, module if is_sure else None
+            if _looks_drawn(factors):
+                self._drawn += 1
+                self._drawn_over = module if head.b[:, : factors.start_rank].any() else self._drawn_over
 
     def _lost_start(self, module: str, way_out: str = "") -> Refused:
         return Refused(
@@ -388,11 +408,18 @@ class Ancestry:
             way_out = ". Very hard training can mislead: if all was loaded, push with --assume-start"
             raise self._lost_start(self._relearnt, way_out)
 
+    def _check_drawn(self) -> None:
+        """A head that grew from one seed's rows spans them, so the next draw passes for its components mixed anew."""
+        if self._drawn_over and 3 * self._drawn >= self._on_their_side + self._astray and not self.vouched:
+            way_out = ". Only if your trainer shortens and mixes the pulled rows of A, push with --assume-start"
+            raise self._lost_start(self._drawn_over, way_out)
+
     def finish(self) -> None:
         if earlier := self._signs.earlier_start():
             self._check_signs_of(*earlier)
         self.check_descent()
         self._check_relearnt()
+        self._check_drawn()
         if not (self._moved or self.vouched):
             raise Refused(
                 "the adapter did not move from its start, so it would only dilute the other sites' updates. Check "

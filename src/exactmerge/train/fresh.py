@@ -16,6 +16,7 @@ from exactmerge.formats.pack import digest
 
 DEVIATIONS = 6.0  # Another row comes so near a mark once in a billion times.
 MATRICES, COLUMNS = 16, 256  # that are compared
+LEFT_COSINE, CLOSE_COSINE = 0.4, 0.6  # the mean over those
 
 
 def mark(site: str, version: int, matrix: int, columns: int) -> Array:
@@ -24,17 +25,28 @@ def mark(site: str, version: int, matrix: int, columns: int) -> Array:
     return np.random.default_rng(seed).standard_normal(columns) / math.sqrt(columns)
 
 
-def check_marks(first_rows: Mapping[int, Array], site: str, version: int) -> None:
-    """Refuse an adapter that was drawn for an earlier version. One that the user drew has no mark, and passes."""
+def _sample(first_rows: Mapping[int, Array]) -> dict[int, Array]:
+    """Each has length 1."""
     chosen = itertools.islice(first_rows.items(), 0, None, math.ceil(len(first_rows) / MATRICES))
     rows = {matrix: row[:COLUMNS].astype(np.float64) for matrix, row in chosen if row[:COLUMNS].any()}
+    return {matrix: row / np.linalg.norm(row) for matrix, row in rows.items()}
+
+
+def check_marks(first_rows: Mapping[int, Array], site: str, version: int, pulled: Mapping[int, Array]) -> None:
+    """Refuse an adapter that was drawn for an earlier version. One that the user drew has no mark, and passes.
+
+    `pulled` has the first rows as they were loaded, unless the adapter is fresh. A head can have grown from a mark, so
+    then the rows must have left those and lie close to the mark.
+    """
+    rows, starts = _sample(first_rows), _sample(pulled) if pulled else {}
+    if pulled and sum(row @ starts[at] for at, row in rows.items() if at in starts) >= LEFT_COSINE * len(rows):
+        return
 
     def has_mark_of(number: int) -> bool:
-        along = (
-            mark(site, number, matrix, len(row)) @ row * math.sqrt(len(row)) / np.linalg.norm(row)
-            for matrix, row in rows.items()
-        )
-        return bool(sum(along) > DEVIATIONS * math.sqrt(len(rows)))
+        cosines = np.array([mark(site, number, matrix, len(row)) @ row for matrix, row in rows.items()])
+        deviations = cosines @ np.sqrt([len(row) for row in rows.values()])
+        is_close = not pulled or cosines.sum() > CLOSE_COSINE * len(rows)
+        return bool(deviations > DEVIATIONS * math.sqrt(len(rows)) and is_close)
 
     if (drawn_for := next(filter(has_mark_of, range(version, -1, -1)), version)) != version:
         raise Refused(

@@ -90,6 +90,7 @@ class Learner:
         self.loaded: Unfolded | None = None  # in the first process
         self._saved_base: SavedBase | None = None
         self._loads, self._ready = 0, False
+        self._pulled_rows: dict[int, Array] = {}
         self._round: weakref.ref[Round] | None = None  # A cycle would keep the model in memory.
         records = None
         if isinstance(held_out, str | Path):  # Several processes would each get a part of a pipe.
@@ -146,8 +147,7 @@ class Learner:
         """Refuse a model or tokenizer that has changed in a way that no upload carries. `push` calls this."""
         self.live.check()
         self._setup.check()
-        if not self._stamp.rank:
-            check_marks(self.live.first_rows(), self.site.name, self._stamp.version)
+        check_marks(self.live.first_rows(), self.site.name, self._stamp.version, self._pulled_rows)
 
     def rounds(
         self,
@@ -227,6 +227,7 @@ class Learner:
         for matrix in () if shape.rank else shape.matrices:
             columns = self.layout.matrices[matrix].columns
             self.live.set_first_row(matrix, mark(self.site.name, self._stamp.version, matrix, columns))
+        self._pulled_rows = self.live.first_rows() if shape.rank else {}
         self._saved_base = SavedBase(self._stamp, self.loaded.write_base if self.loaded else None, self._files)
         save_with_base(self.live.model, self._saved_base)
         self._ready = True

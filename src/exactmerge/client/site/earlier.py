@@ -9,11 +9,12 @@ from pathlib import Path
 import numpy as np
 from msgspec import DecodeError, msgpack
 
-from exactmerge.arithmetic.ancestry import FEW_ROWS, SAMPLED_COLUMNS, SAMPLED_VALUES, Ancestry
+from exactmerge.arithmetic.ancestry import FEW_ROWS, SAMPLED_COLUMNS, SAMPLED_VALUES, Ancestry, began_at
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import write_whole
 from exactmerge.client.site.unfolded import Unfolded
+from exactmerge.errors import Refused
 
 STARTS_KEPT = 64
 Sample = dict[int, bytes]  # by matrix, a corner of the head's A in float32
@@ -44,9 +45,11 @@ class EarlierStarts:
                     path.unlink(missing_ok=True)
 
     def check(self, records: Sequence[Factors | None], version: Unfolded, stamp: Stamp, vouched: bool) -> None:
-        """Refuse factors that descend from an earlier start of the same rank."""
+        """Refuse factors that descend from an earlier start of their rank."""
+        if not (stamp.rank or vouched):
+            self._check_fresh(records, stamp)
         by_matrix: dict[int, dict[int, bytes]] = {}
-        for number, sample in self._before(stamp):
+        for number, sample in self._before(stamp, stamp.rank):
             for matrix, data in sample.items():
                 by_matrix.setdefault(matrix, {})[number] = data
         ancestry = Ancestry(stamp.version, vouched, version.published.manifest.restores)
@@ -63,12 +66,28 @@ class EarlierStarts:
                     ancestry.compare(factors, head, older)
         ancestry.check_descent()
 
+    @np.errstate(all="ignore")
+    def _check_fresh(self, records: Sequence[Factors | None], stamp: Stamp) -> None:
+        """A site that has changed to rank 0 may have resumed a checkpoint of an adapter that it pulled."""
+        corners = {matrix: each.a[:, :SAMPLED_COLUMNS] for matrix, each in enumerate(records) if each}
+        for number, sample in self._before(stamp, "*"):
+            alike = [at for at, data in sample.items() if at in corners and len(data) == 4 * corners[at].size]
+            pulled = np.frombuffer(b"".join(sample[at] for at in alike), "<f4")
+            if alike and began_at(np.hstack([corners[at].astype(np.float32).ravel() for at in alike]), pulled):
+                raise Refused(
+                    f"the factors descend from the adapter that was pulled at version {number}, and are not fresh, so "
+                    "an old update would count again. A Trainer does this when it resumes an earlier round's "
+                    "checkpoint. Train again with an empty output_dir. Only if B began at zero on this pull, push "
+                    "with --assume-start (assume_start=True)",
+                    "wrong_start",
+                )
+
     def _listed(self, prefix: str) -> list[tuple[int, Path]]:
         paths = self._folder.glob(f"{prefix}.*")
         return sorted((int(path.suffix[1:]), path) for path in paths if path.suffix[1:].isdecimal())
 
-    def _before(self, stamp: Stamp) -> Iterator[tuple[int, Sample]]:
-        for number, path in self._listed(f"{stamp.model_id}.r{stamp.rank}"):
+    def _before(self, stamp: Stamp, rank: int | str) -> Iterator[tuple[int, Sample]]:
+        for number, path in self._listed(f"{stamp.model_id}.r{rank}"):
             try:
                 if number < stamp.version:
                     yield number, msgpack.decode(path.read_bytes(), type=Sample)
