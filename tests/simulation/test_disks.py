@@ -309,9 +309,49 @@ def file_hangs_in_a_bare_quorum(cluster):
     return outcome
 
 
-@pytest.mark.xfail(strict=True, reason="each read of the file takes one of its node's threads for good")
 def test_rounds_go_on_past_a_file_that_hangs_on_a_node_that_the_quorum_needs():
     assert simulate(file_hangs_in_a_bare_quorum) == "done"
+
+
+def upload_hangs_in_a_bare_quorum(cluster):
+    other, bad, gone = cluster.add_nodes(3)
+    _, sites = create(cluster, sites=3, layers=2)
+    gone.kill()
+    for site in sites:
+        push(site)
+    hanging = hang(bad, 1)
+    for node in (other, bad):  # They begin their sums again.
+        node.kill()
+        node.start()
+    time.sleep(5)
+    closed = Admin(other.url, cluster.token).close_round("notes", 1, wait=True, timeout=120)
+    wait_until(lambda: not set(hanging) & set(files(bad).values()), 120)
+    return len(hanging), closed.published
+
+
+def test_a_copy_that_hangs_is_read_elsewhere_and_replaced():
+    assert simulate(upload_hangs_in_a_bare_quorum) == (3, True)
+
+
+def last_copy_hangs(cluster):
+    (node,) = cluster.add_nodes(1, copies=1)
+    _, (site,) = create(cluster, layers=2)
+    push(site)
+    before, hanging, admin = set(files(node)), hang(node, 0), cluster.admin()
+    node.kill()
+    node.start()
+    time.sleep(5)
+    admin.close_round("notes", 1)
+    time.sleep(120)
+    seen = admin.latest("notes").version, before <= set(files(node))
+    for file in hanging:
+        file.hangs = False
+    time.sleep(60)
+    return seen, admin.latest("notes").version, admin.status().blobs_unreachable
+
+
+def test_a_last_copy_that_hangs_is_kept_and_counts_again_once_it_answers():
+    assert simulate(last_copy_hangs) == ((0, True), 1, 0)
 
 
 def limit(nodes, size):

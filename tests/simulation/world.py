@@ -328,6 +328,7 @@ class Threads:
         self.count, self._process, self._idle = count, process, count
         self._most_cores = count if name == "merge" else 1
         self._waiting: deque[Thread] = deque()
+        self.another = lambda: Threads(process, count, name, niceness)
 
     def run(self, function: Callable, *args: object, **options: object) -> asyncio.Future:
         def work():

@@ -14,9 +14,9 @@ from exactmerge.server.store.meter import Meters
 
 @pytest.mark.parametrize("step", ["append", "commit"])
 async def test_a_cancelled_write_leaves_no_unknown_file(tmp_path, monkeypatch, step):
-    files = Files()
+    files, threads = Files(), Threads(4, "disk")
     disk, reached, go_on = (
-        Disk(tmp_path, None, Meters().written, files, *[Threads(4, "disk")] * 2),
+        Disk(tmp_path, None, Meters().written, files, threads, threads),
         threading.Event(),
         threading.Event(),
     )
@@ -40,7 +40,7 @@ async def test_a_cancelled_write_leaves_no_unknown_file(tmp_path, monkeypatch, s
     writing.cancel()
     await asyncio.sleep(0.1)
     go_on.set()
-    await asyncio.to_thread(disk.threads.shutdown)
+    await asyncio.to_thread(threads.shutdown)
     await asyncio.sleep(0.1)
     files.close()
     assert {path.name for path in tmp_path.glob("*/*")} == set(map(str, disk.blobs))

@@ -91,7 +91,8 @@ async def test_only_the_newest_blobs_stay_cached_and_all_read_back_whole(tmp_pat
     monkeypatch.setattr(disk, "WARM_BYTES", 500)
     let_go = []
     monkeypatch.setattr(File, "uncache", lambda file: let_go.append(os.fstat(file.fd).st_ino))
-    store, blobs = disk.Disk(tmp_path, None, Meter(), files, *[Threads(4, "disk")] * 2), []
+    threads = Threads(4, "disk")
+    store, blobs = disk.Disk(tmp_path, None, Meter(), files, threads, threads), []
     for number in range(4):
         parts = [bytes([number]) * 40, b"", b"other"]
         header = Header.of(parts)
@@ -99,7 +100,7 @@ async def test_only_the_newest_blobs_stay_cached_and_all_read_back_whole(tmp_pat
         partial = store.begin(blobs[-1], header.total_size)
         await partial.append(lambda pack=(header.raw, *parts): pack)
         await partial.commit()
-    store.threads.shutdown()
+    threads.shutdown()
     assert sorted(let_go) == sorted(store.path(blob).stat().st_ino for blob in blobs[:2])
     for number, blob in enumerate(blobs):
         assert store.read_parts(blob, [2, 0, 1])[1] == [b"other", bytes([number]) * 40, b""]

@@ -35,11 +35,14 @@ def _be_nice(niceness: int) -> None:
 
 
 class Threads(ThreadPoolExecutor):
-    """A node uses `count`, `run`, `submit` for what nobody waits for, and `map` from within another thread's work."""
+    """A node uses `count`, `run`, `another` for a like pool, `submit` for what nobody waits for, and `map` from
+    within another thread's work.
+    """
 
     def __init__(self, count: int, name: str, niceness: int = 0) -> None:
         super().__init__(count, name, partial(_be_nice, niceness) if niceness else None)
         self.count = count
+        self.another = partial(Threads, count, name, niceness)
 
     def run(self, function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> "asyncio.Future[T]":
         return asyncio.get_running_loop().run_in_executor(self, partial(function, *args, **kwargs))

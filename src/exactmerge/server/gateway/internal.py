@@ -13,9 +13,9 @@ from exactmerge.formats.api import Usage
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import Header
 from exactmerge.rounds.facts import BlobId, BlobKind
-from exactmerge.server.files import File
 from exactmerge.server.gateway.call import Access, Call, Number, Routes
 from exactmerge.server.store.disk import Span, header_of
+from exactmerge.server.store.hanging import WatchedFile
 from exactmerge.server.store.holdings import Finding
 from exactmerge.server.store.intake import Source
 
@@ -66,7 +66,7 @@ def blob_in_path(call: Call) -> BlobId:
         raise Refused("that is not the name of a blob") from error
 
 
-async def _send(call: Call, file: File, spans: list[Span]) -> web.StreamResponse:
+async def _send(call: Call, file: WatchedFile, spans: list[Span]) -> web.StreamResponse:
     response = await call.start(sum(size for _, size in spans))
     async for data in call.services.store.disk.stream(file, spans):
         await call.write(data)
@@ -80,12 +80,12 @@ async def get_blob(call: Call) -> web.StreamResponse:
     if call.query(BackgroundQuery).background and not store.health.has_room():
         raise Unavailable("the node is busy with sites", "busy")
 
-    def find() -> tuple[File, Header]:
+    def find() -> tuple[WatchedFile, Header]:
         file = store.disk.open(blob)
         return file, header_of(file, blob)
 
     try:
-        file, header = await store.disk.run(find)
+        file, header = await store.disk.read([store.disk.path(blob)], find)
     except Unavailable:
         store.holdings.check(blob)
         raise
@@ -99,7 +99,7 @@ async def get_slices(call: Call) -> web.StreamResponse:
     disk, asked = call.services.store.disk, call.query(SlicesQuery)
     blobs = [BlobId.parse(name) for name in asked.blobs.split(",")]
     parts = [int(part) for part in asked.parts.split(",") if part]
-    data = await disk.run(lambda: disk.read_slices(blobs, parts))
+    data = await disk.read(list(map(disk.path, blobs)), lambda: disk.read_slices(blobs, parts))
     response = await call.start(len(data))
     await call.write(data)
     return response

@@ -3,7 +3,7 @@
 import asyncio
 import errno
 import functools
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import groupby
 from pathlib import Path
@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from exactmerge import failpoints
 from exactmerge.errors import Damaged, Refused, Unavailable
+from exactmerge.flow.hangs import Read
 from exactmerge.formats import pack
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.limits import MIB
@@ -19,6 +20,8 @@ from exactmerge.rounds.room import Request, Reserve
 from exactmerge.server import host
 from exactmerge.server.files import File, Files
 from exactmerge.server.host import Threads
+from exactmerge.server.store.crew import Crew
+from exactmerge.server.store.hanging import Reads, WatchedFile
 from exactmerge.server.store.meter import Meter
 from exactmerge.server.store.waiting import spawn
 from exactmerge.server.workers import Workers
@@ -48,14 +51,18 @@ NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 SHORTAGES = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # of the process or the machine, and no fault of a file
 
 
-def read_exactly(file: File, offset: int, size: int) -> bytes:
+def read_exactly(file: WatchedFile, offset: int, size: int) -> bytes:
     data = file.read(offset, size)
     if len(data) != size:
         raise Damaged("a stored blob is cut short")
     return data
 
 
-def header_of(file: File, blob: BlobId) -> Header:
+def _read_spans(file: WatchedFile, spans: Sequence[Span]) -> list[bytes]:
+    return [read_exactly(file, *span) for span in spans]
+
+
+def header_of(file: WatchedFile, blob: BlobId) -> Header:
     try:
         start = file.read(0, USUAL_HEADER_BYTES)
         size = pack.header_size(start)
@@ -83,9 +90,9 @@ class _Stored(NamedTuple):
     is_cold: bool
 
 
-def _read_runs(files: Files, stored: _Stored, parts: Sequence[int]) -> tuple[Header, list[bytes]]:
+def _read_runs(reads: Reads, stored: _Stored, parts: Sequence[int]) -> tuple[Header, list[bytes]]:
     """The parts' bytes, unchecked, with neighbours joined."""
-    file = files.open(stored.path)
+    file = reads.open(stored.path)
     if stored.is_cold:
         file.expect_seeks()
     header = header_of(file, stored.blob)
@@ -96,8 +103,8 @@ def _read_runs(files: Files, stored: _Stored, parts: Sequence[int]) -> tuple[Hea
     return header, runs
 
 
-def _read_slices(files: Files, blobs: Sequence[_Stored], parts: Sequence[int]) -> memoryview:
-    found = (_read_runs(files, stored, parts) for stored in blobs)
+def _read_slices(reads: Reads, blobs: Sequence[_Stored], parts: Sequence[int]) -> memoryview:
+    found = (_read_runs(reads, stored, parts) for stored in blobs)
     return memoryview(b"".join(data for header, runs in found for data in (header.raw, *runs)))
 
 
@@ -114,7 +121,7 @@ class Disk:
     ) -> None:
         """Bytes move on the few `threads`. The many `waiters` do what mostly waits, such as syncs."""
         self.folder, self.meter, self._limit = folder, meter, limit_bytes
-        self.files, self.threads, self.waiters = files, threads, waiters
+        self.files, self.reads, self.threads, self.waiters = files, Reads(files), Crew(threads), Crew(waiters)
         self._workers = workers or Workers()
         self.blobs: dict[BlobId, int] = {}
         self.aside: dict[BlobId, int] = {}  # files in `blobs/` that do not count: damaged, unreadable or unsynced
@@ -130,7 +137,7 @@ class Disk:
         self._to_look_for: list[BlobId] = []
         self.cut: dict[Path, tuple[BlobId, int]] = {}
         self._litter: dict[Path, int] = {}  # unwanted files in `partial/` whose removal failed. Threads add to it.
-        self.calls: set[object] = set()  # one for each that a thread is in just now; see `watched`
+        self.calls: set[object] = set()  # one for each that a thread is in just now; see `_watched`
         self.make_folders()
         with suppress(OSError):
             for name in files.names(folder / FORMS):
@@ -233,21 +240,23 @@ class Disk:
     def path(self, blob: BlobId) -> Path:
         return self.folder / "blobs" / str(blob)
 
-    def open(self, blob: BlobId) -> File:
-        return self.files.open(self.path(blob))
+    def open(self, blob: BlobId) -> WatchedFile:
+        return self.reads.open(self.path(blob))
 
     def _stored(self, blob: BlobId) -> _Stored:
         return _Stored(blob, self.path(blob), is_cold=blob not in self._warm)
 
     def read_parts(self, blob: BlobId, parts: Sequence[int]) -> tuple[Header, list[memoryview]]:
-        """Each part, checked. Like the next three it blocks, so call it through `run`."""
-        header, runs = _read_runs(self.files, self._stored(blob), parts)
+        """Each part, checked. Like the next three it blocks, so call it through `read` or `run`."""
+        header, runs = _read_runs(self.reads, self._stored(blob), parts)
         pairs = zip(runs, _neighbours(parts), strict=True)
         return header, [part for data, run in pairs for part in header.split(data, run)]
 
     def read_slices(self, blobs: Sequence[BlobId], parts: Sequence[int]) -> memoryview:
         """Each blob's header and those of its parts, end to end and unchecked."""
-        work = functools.partial(_read_slices, self.files, list(map(self._stored, blobs)), parts)
+        for blob in blobs:  # A worker does not know which files hang.
+            self.reads.check(self.path(blob))
+        work = functools.partial(_read_slices, self.reads, list(map(self._stored, blobs)), parts)
         return self._workers.call(work) if len(blobs) >= MANY_BLOBS else work()
 
     def digests(self, data: Buffer, sizes: Sequence[int]) -> list[str]:
@@ -259,8 +268,8 @@ class Disk:
         is_worth_a_trip = calls >= MANY_CALLS and size <= min(calls * SHORT_BYTES, MOST_COPIED_BYTES)
         return self._workers.call(work) if is_worth_a_trip else work()
 
-    def watched(self, work: Callable[[], T]) -> T:
-        """On a thread, which nothing can end if a file hangs. The node's health sees how long it takes."""
+    def _watched(self, work: Callable[[], T]) -> T:
+        """On a thread, which nothing can end if the disk hangs. The node's health sees how long it takes."""
         self.calls.add(call := object())
         try:
             return work()
@@ -269,11 +278,22 @@ class Disk:
 
     async def run(self, work: Callable[[], T], on: Runner | None = None) -> T:
         try:
-            result: T = await (on(work) if on else self.threads.run(self.watched, work))
+            result: T = await (on(work) if on else self.threads.run(self._watched, work))
             return result
         except OSError as error:
             cause = f"a node's disk failed: {error.strerror}"
             raise self._full(cause) if error.errno in NO_ROOM else Unavailable(cause) from error
+
+    async def read(self, paths: Collection[Path], work: Callable[[], T]) -> T:
+        """Like `run`, for work that only reads these files. It is given up if one of them hangs."""
+        return await self.run(functools.partial(self._watched, work), functools.partial(self.threads.read, paths))
+
+    def look_for_hangs(self) -> list[Read]:
+        """Frees whoever waits for a read that hangs, or for its thread. Returns those that were not known."""
+        if found := self.reads.look():
+            self.threads.renew(self.reads.hangs)
+            self.waiters.renew(self.reads.hangs)
+        return found
 
     def _full(self, cause: str) -> Unavailable:
         self._full_until = host.now() + FULL_FOR_S
@@ -364,7 +384,8 @@ class Disk:
             size = self.blobs.get(blob) or self.aside.get(blob, 0)
             self.unlist(blob)
             self._removals[blob] = spawn(self._remove(blob, size))
-            await asyncio.shield(self._removals[blob])
+            if not self.reads.hangs(self.path(blob)):  # On some file systems the removal waits for that read.
+                await asyncio.shield(self._removals[blob])
 
     async def _remove(self, blob: BlobId, size: int) -> None:
         try:
@@ -411,14 +432,14 @@ class Disk:
     async def read_start(self, path: Path, size: int) -> AsyncIterator[bytes]:
         """Of a file that `longest_start` gave. One that fails is not offered again, or no push could get past it."""
         try:
-            async for data in self.stream(await self.run(lambda: self.files.open(path)), [(0, size)]):
+            async for data in self.stream(await self.read([path], lambda: self.reads.open(path)), [(0, size)]):
                 yield data
         except Unavailable as error:
             offered = {*self.cut, *(partial.path for partial in self.arriving), *map(self.path, self.blobs)}
             self._bad_starts = (self._bad_starts & offered) | {path}
             raise Unavailable(f"the upload must start over: {error}", "resume") from error
 
-    async def stream(self, file: File, spans: Sequence[Span]) -> AsyncIterator[bytes]:
+    async def stream(self, file: WatchedFile, spans: Sequence[Span]) -> AsyncIterator[bytes]:
         """The spans' bytes, unchecked, in few trips to a thread."""
         steps = [
             (at, min(STEP_BYTES, offset + size - at))
@@ -429,7 +450,7 @@ class Disk:
         for number, step in enumerate(steps, 1):
             batch.append(step)
             if number == len(steps) or sum(size for _, size in batch) >= STEP_BYTES:
-                for data in await self.run(lambda: [read_exactly(file, *span) for span in batch]):  # noqa: B023
+                for data in await self.read([file.path], functools.partial(_read_spans, file, batch)):
                     yield data
                 batch = []
 
@@ -497,6 +518,7 @@ class Partial:
             nonlocal is_renamed
             self._disk.files.rename(self.path, target)
             is_renamed = True
+            self._disk.reads.note_new_file(target)
             self._disk.sync_names()
 
         self.is_committing = True
@@ -528,7 +550,8 @@ class Partial:
         done = 0
         while done < self.size:
             if self._file and done < self.written:
-                async for stored in self._disk.stream(self._file, [(done, self.written - done)]):
+                file = WatchedFile(self._disk.reads, self.path, self._file)
+                async for stored in self._disk.stream(file, [(done, self.written - done)]):
                     done += len(stored)
                     yield stored
             else:

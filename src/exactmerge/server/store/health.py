@@ -104,16 +104,17 @@ class Health:
         silent = asked.difference(await self._peers.ask_all("GET", "load?padding=0", Load, asked))
         self._silent, self._unreached = silent, silent & self._silent
 
-    def _look_at_calls(self) -> None:
+    async def look_at_calls(self) -> None:
+        for path in sorted({read.path for read in self._disk.look_for_hangs() if read.path}):
+            log.warning("%s hangs, so other copies are read in its place", path)
         was_stuck = self._soundness.is_stuck
-        self._soundness.see_calls(host.now(), self._disk.calls.copy())
+        self._soundness.see_calls(host.now(), [*self._disk.calls.copy(), *self._disk.reads.under_way.copy()])
         if self._soundness.is_stuck and not was_stuck:
             log.error("a file in %s hangs, so this node steps aside; check its disk", self._disk.folder)
         elif was_stuck and not self._soundness.is_stuck:
             log.warning("no file in %s hangs any more", self._disk.folder)
 
     async def try_disk(self) -> None:
-        self._look_at_calls()
         had_failed = self._soundness.has_failed(host.now())
         self._soundness.begin(host.now())
         is_written = await self._disk.waiters.run(self._disk.takes_writes)

@@ -78,7 +78,7 @@ class Holdings:
 
     async def _read(self, blob: BlobId) -> Finding:
         try:
-            size = await self._disk.waiters.run(self._whole_size, blob)
+            size = await self._disk.waiters.read([self._disk.path(blob)], partial(self._whole_size, blob))
         except FileNotFoundError:
             return "absent"
         except Damaged:
@@ -114,13 +114,12 @@ class Holdings:
             self._disk.set_aside(blob)
 
     def _whole_size(self, blob: BlobId) -> int:
-        watched = self._disk.watched
-        file = watched(partial(self._disk.open, blob))
+        file = self._disk.open(blob)
         file.uncache()  # Test the disk, not the page cache.
-        header = watched(partial(header_of, file, blob))
+        header = header_of(file, blob)
         checker = Checker(header)
         for offset in range(len(header.raw), header.total_size, STEP_BYTES):
-            checker.feed(watched(partial(read_exactly, file, offset, min(STEP_BYTES, header.total_size - offset))))
+            checker.feed(read_exactly(file, offset, min(STEP_BYTES, header.total_size - offset)))
         if file.read(header.total_size, 1):
             raise Damaged("a stored blob is padded")
         return header.total_size

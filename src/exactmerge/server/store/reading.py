@@ -40,7 +40,7 @@ class Reader:
     async def read_with_header(self, blob: BlobId, parts: Sequence[int]) -> tuple[Header, list[memoryview]]:
         if blob in self._disk.blobs:
             try:
-                return await self._disk.run(lambda: self._disk.read_parts(blob, parts))
+                return await self._disk.read([self._disk.path(blob)], lambda: self._disk.read_parts(blob, parts))
             except Unavailable:
                 self._holdings.check(blob)
 

@@ -4,8 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from exactmerge.flow.constants import RETURN_S, SILENCE_S
-from exactmerge.limits import MIB
+from exactmerge.flow.constants import RETURN_S, SILENCE_S, SLOWEST_BYTES_PER_S
 from exactmerge.rounds import placement, retention, room
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.ledger import Transaction
@@ -17,7 +16,6 @@ from exactmerge.server.store.repair import Repair
 from exactmerge.server.store.waiting import all_of, spawn
 
 SWEPT_BLOBS_PER_S = 2000  # A large table is looked through less often.
-SLOWEST_BYTES_PER_S = 1 * MIB  # at which a peer may read its copy
 STUCK_FILE_S = 600.0  # before a file that could not be removed is tried again
 
 log = logging.getLogger(__name__)

@@ -126,7 +126,10 @@ class _Reading:
     async def _read_here(self, blobs: Sequence[BlobId]) -> None:
         disk = self._store.disk
         try:
-            slices = await disk.run(lambda: _unpack(disk, disk.read_slices(blobs, self._parts), blobs, self._parts))
+            slices = await disk.read(
+                list(map(disk.path, blobs)),
+                lambda: _unpack(disk, disk.read_slices(blobs, self._parts), blobs, self._parts),
+            )
         except ExactMergeError as error:
             self._suspects.update(blobs)
             raise Damaged(str(error)) from error

@@ -5,7 +5,7 @@ import logging
 from collections.abc import Callable
 from functools import partial
 
-from exactmerge.flow.constants import DISK_TRY_S, RETURN_S, TICK_S
+from exactmerge.flow.constants import DISK_TRY_S, HANG_LOOK_S, RETURN_S, TICK_S
 from exactmerge.limits import MIB
 from exactmerge.rounds import placement, retention
 from exactmerge.rounds.facts import BlobId
@@ -44,6 +44,7 @@ class Upkeep:
             forever(self._shedding.make_room, 0.5, "making room for the rounds"),
             forever(self._store.health.look_for_peers, RETURN_S, "the look for peers"),
             forever(self._store.health.try_disk, DISK_TRY_S, "the trial of the disk"),
+            forever(self._store.health.look_at_calls, HANG_LOOK_S, "the look for files that hang"),
             forever(self._reclaim, 1, "the removal of what a round has dropped"),
             forever(self._purge, 1, "the removal of deleted models and litter"),
             forever(self._scrub, 10, "the scrub"),

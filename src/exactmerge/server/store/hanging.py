@@ -1,0 +1,66 @@
+"""Reads of stored files, watched so that no more are begun of a file that hangs. flow/hangs.py says which does."""
+
+import errno
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+from exactmerge.flow.hangs import Hangs, Read
+from exactmerge.server.files import File, Files
+
+T = TypeVar("T")
+
+
+def hung_error() -> OSError:
+    return OSError(errno.EIO, "the file hangs")
+
+
+class Reads:
+    def __init__(self, files: Files) -> None:
+        self._files, self._hangs = files, Hangs()
+        self.under_way: dict[Read, None] = {}  # Threads add to it.
+
+    def __reduce__(self) -> tuple[type["Reads"], tuple[Files]]:
+        """Nobody watches a worker process's. If it falls silent, the node repeats its work on a thread."""
+        return type(self), (self._files,)
+
+    def look(self) -> list[Read]:
+        return self._hangs.look(self.under_way.copy())
+
+    def hangs(self, path: Path) -> bool:
+        return path in self._hangs
+
+    def note_new_file(self, path: Path) -> None:
+        for read in self.under_way.copy():
+            if read.path == path:
+                read.path = None
+
+    def check(self, path: Path) -> None:
+        if self.hangs(path):
+            raise hung_error()
+        if self._hangs.are_too_many:
+            raise OSError(errno.EMFILE, "too many files hang")
+
+    def watched(self, path: Path, size: int, call: Callable[[], T]) -> T:
+        self.check(path)
+        self.under_way[read := Read(path, size)] = None
+        try:
+            return call()
+        finally:
+            del self.under_way[read]
+
+    def open(self, path: Path) -> "WatchedFile":
+        return WatchedFile(self, path, self.watched(path, 0, partial(self._files.open, path)))
+
+
+class WatchedFile:
+    def __init__(self, reads: Reads, path: Path, file: File) -> None:
+        self._reads, self.path, self._file = reads, path, file
+        self.expect_seeks = file.expect_seeks
+
+    def read(self, offset: int, size: int) -> bytes:
+        return self._reads.watched(self.path, size, partial(self._file.read, offset, size))
+
+    def uncache(self) -> None:
+        self._reads.watched(self.path, 0, self._file.uncache)
