@@ -27,18 +27,48 @@ def round_through_restarts(cluster, restarted, skew_s):
     return time.monotonic() - began
 
 
-@pytest.mark.parametrize(
-    ("restarted", "skew_s"),
-    [
-        (1, 3600),
-        (2, 3600),
-        (1, -3600),
-        (3, 0),
-        pytest.param(3, 3600, marks=pytest.mark.xfail(strict=True, reason="no node saw the round open")),
-    ],
-)
+@pytest.mark.parametrize(("restarted", "skew_s"), [(1, 3600), (2, 3600), (1, -3600), (3, 0), (3, 3600), (3, -3600)])
 def test_a_round_lasts_its_time_through_restarts(restarted, skew_s):
     assert EVERY_S <= simulate(round_through_restarts, restarted, skew_s) < EVERY_S + 10
+
+
+def round_through_an_outage(cluster, before_s, after_s):
+    """Each node's clock is off by so much, before and after all were down. They start in their order."""
+    nodes = cluster.add_nodes(len(before_s), copies=len(before_s))
+    for node, skew_s in zip(nodes, before_s, strict=True):
+        node.machine.skew_s = skew_s
+    began = time.monotonic()
+    _, (site,) = create(cluster, round_every_s=EVERY_S)
+    push(site)
+    for node in nodes:
+        node.kill()
+    time.sleep(40)
+    for node, skew_s in zip(nodes, after_s, strict=True):
+        node.machine.skew_s = skew_s
+        node.start()
+        time.sleep(10)
+    wait_until(lambda: any(model.version for model in cluster.ledger.view().models.values()), 3 * EVERY_S, 1.0)
+    return time.monotonic() - began
+
+
+RIGHT = (0, 0, 0)
+ONE_WRONG = [tuple(skew_s * (node == wrong) for node in range(3)) for skew_s in (3600, -3600) for wrong in range(3)]
+
+
+@pytest.mark.parametrize(
+    ("before_s", "after_s"),
+    [
+        ((0,), (0,)),
+        (RIGHT, RIGHT),
+        *((RIGHT, skews_s) for skews_s in ONE_WRONG),
+        *((skews_s, RIGHT) for skews_s in ONE_WRONG),
+        *((skews_s, skews_s) for skews_s in ONE_WRONG),
+        pytest.param((0,), (3600,), marks=pytest.mark.xfail(strict=True, reason="it is just like an hour's outage")),
+    ],
+    ids=str,
+)
+def test_a_round_lasts_its_time_through_an_outage_of_every_node(before_s, after_s):
+    assert EVERY_S <= simulate(round_through_an_outage, before_s, after_s) < EVERY_S + 10
 
 
 def time_left_by_a_slow_clock(cluster):

@@ -12,7 +12,9 @@ from exactmerge.flow.constants import PROBE_BYTES
 from exactmerge.formats.api import Usage
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import Header
+from exactmerge.rounds.ages import Reckoning
 from exactmerge.rounds.facts import BlobId, BlobKind
+from exactmerge.server import host
 from exactmerge.server.gateway.call import Access, Call, Number, Routes
 from exactmerge.server.store.disk import Span, header_of
 from exactmerge.server.store.hanging import WatchedFile
@@ -158,6 +160,13 @@ async def usage(call: Call) -> Usage:
 async def summed(call: Call) -> int:
     """How many of a round's uploads this node has added for one matrix."""
     return call.services.summed(call.path("name"), call.number("round"), call.number("matrix"))
+
+
+@routes.add("GET", "/peer/age/{name}", Access.PEER)
+async def age(call: Call) -> Reckoning:
+    """How long a model's round has been open, as far as this node can tell."""
+    call.services.check_serving()
+    return call.services.mirror.age(call.path("name")).reckoning(host.now())
 
 
 @routes.add("GET", "/peer/load", Access.PEER)

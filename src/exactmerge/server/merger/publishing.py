@@ -8,7 +8,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Manifest, Origin
 from exactmerge.formats.pack import digest
-from exactmerge.rounds import ages, placement, report, rules
+from exactmerge.rounds import placement, report, rules
 from exactmerge.rounds.facts import Recorded, Round
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
@@ -73,20 +73,13 @@ class Driver:
 
     def __init__(self, store: Store, catalog: Catalog, name: str) -> None:
         self._store, self._catalog, self._mirror, self._name = store, catalog, store.mirror, name
-        view, current = self._mirror.view, self._model.round
-        unseen_s = max(0.0, host.wall() - current.opened_at - self._mirror.seen_open_s(name))
-        was_open_at_start = view.revision_of(f"model/{name}") < view.incarnation(store.node)
-        self._unseen = (current.number, unseen_s if was_open_at_start else 0.0)
 
     @property
     def _model(self) -> Model:
         return self._mirror.view.model(self._name)
 
     def _age_s(self) -> float:
-        number, unseen_s = self._unseen
-        is_timekeeper = ages.has_run_longest(self._mirror.view, self._store.holdings.incarnation)
-        believed_s = unseen_s if is_timekeeper and number == self._model.round.number else 0.0
-        return self._mirror.seen_open_s(self._name) + believed_s
+        return self._mirror.age(self._name).believed_s(host.now(), self._mirror.view, self._store.holdings.incarnation)
 
     def _is_due(self) -> bool:
         return rules.is_due(self._model, self._age_s())

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
@@ -12,6 +13,7 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.pack import digest
 from exactmerge.rounds import resuming
+from exactmerge.rounds.ages import Which
 from exactmerge.rounds.resuming import Note
 from exactmerge.rounds.witness import Mark, SeenAction, Witness
 from exactmerge.server import host
@@ -20,7 +22,9 @@ from exactmerge.server.store.disk import Disk
 
 T = TypeVar("T")
 
-WITNESS, MODELS = "witness.json", "models.json"  # each one line of JSON, and one with its digest and padding
+# Each is one line of JSON, and one with its digest and padding.
+WITNESS, MODELS, OPENINGS = "witness.json", "models.json", "openings.json"
+CLOCK_STEP_S = 1.0  # from which the time of day has been set
 
 log = logging.getLogger(__name__)
 
@@ -100,6 +104,26 @@ async def keep_models(store: Store, unsaved: set[str]) -> None:
             await _save(store, MODELS, noted, unsaved)
             saved = state
         await asyncio.sleep(1)
+
+
+def load_openings(disk: Disk) -> dict[Which, float]:
+    with suppress(OSError):
+        return dict(_load(disk, OPENINGS, list[tuple[Which, float]]) or ())
+    return {}
+
+
+async def keep_openings(store: Store) -> None:
+    """By this node's own time of day, so that after a restart it does not matter how far that is from another's."""
+    mirror, openings = store.mirror, {}
+    for name, model in mirror.view.models.items():
+        if model.deadline is not None and (age := mirror.age(name)).is_whole:
+            openings[age.which] = host.wall() - age.at_least_s(host.now())
+        elif (which := Which.of(model.round)) in mirror.openings:
+            openings[which] = mirror.openings[which]
+    if any(abs(at - mirror.openings.get(which, -math.inf)) > CLOCK_STEP_S for which, at in openings.items()):
+        mirror.openings = openings
+        with suppress(OSError, Unavailable):  # The ledger's time of the opening then serves.
+            await _save(store, OPENINGS, list(openings.items()), set())
 
 
 async def mend_ledger(store: Store, unsaved: set[str]) -> None:

@@ -27,8 +27,16 @@ from exactmerge.server.host import Host
 from exactmerge.server.merger.job import Tools
 from exactmerge.server.merger.publishing import Driver
 from exactmerge.server.merger.scheduler import Scheduler
+from exactmerge.server.merger.timekeeping import learn_age
 from exactmerge.server.node.config import NodeConfig
-from exactmerge.server.node.folder import keep_models, keep_witness, load_witness, mend_ledger
+from exactmerge.server.node.folder import (
+    keep_models,
+    keep_openings,
+    keep_witness,
+    load_openings,
+    load_witness,
+    mend_ledger,
+)
 from exactmerge.server.node.membership import Membership
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
@@ -60,6 +68,7 @@ class Node:
         waiters = host.threads(WAITING_THREADS, "sync", 0)
         disk = Disk(config.dir, config.disk_bytes, meters.written, host.files, movers, waiters, host.workers)
         mirror = Mirror(host.ledger, config.name, Witness() if accept_ledger else load_witness(disk))
+        mirror.openings = load_openings(disk)
         self.store = Store(
             config.name, mirror, disk, Peers(config.name, mirror, config.peer_secret, host.connector), meters
         )
@@ -163,6 +172,7 @@ async def _work(membership: Membership, tools: Tools, services: Services, accept
         forever(services.admission.pace_a_burst, 0, "pacing uploads"),
         forever(lambda: keep_witness(tools.store, services.unsaved), 1, "saving what this node has seen"),
         forever(lambda: keep_models(tools.store, services.unsaved), 1, "saving this node's note of the models"),
+        forever(lambda: keep_openings(tools.store), 1, "noting when the rounds opened"),
         Upkeep(tools.store).run(),
         _tend_models(tools, services),
     )
@@ -202,6 +212,7 @@ async def _tend_models(tools: Tools, services: Services) -> None:
                     tended[name, view.generation(model)] = [
                         tasks.create_task(Scheduler(tools, name).run()),
                         tasks.create_task(forever(Driver(store, catalog, name).step, 0, "moving the round on")),
+                        tasks.create_task(forever(partial(learn_age, store, name), 0, "learning the round's age")),
                         tasks.create_task(forever(partial(warm_early, store, catalog, name), 0, "reading results")),
                     ]
                 elif model.version > versions.get(name, 0) and not store.health.is_degraded():

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from exactmerge import failpoints
 from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.flow.constants import RETURN_S
-from exactmerge.rounds.ages import Age
+from exactmerge.rounds.ages import Age, Which
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.ledger import Change, Ledger, Put, Transaction
 from exactmerge.rounds.seals import DamagedFact, sealed
@@ -54,7 +54,8 @@ class Mirror:
         self.changed = Signal()
         self.milestone = Signal()  # only for changes of any model's round, and of the nodes
         self._signals: dict[str, Signals] = {}
-        self._ages: dict[str, Age] = defaultdict(Age)
+        self._ages: dict[str, Age] = {}
+        self.openings: dict[Which, float] = {}  # of rounds, by this node's own time of day, as its last run noted them
         self._node, self._witness = node, witness
         self._absent_since: dict[str, float] = {}
         self._awaited: Counter[str] = Counter()  # the hashes of blobs that work is waiting for a holder of
@@ -128,9 +129,18 @@ class Mirror:
             self._signals[model] = Signals()
         return self._signals[model]
 
+    def age(self, model: str) -> Age:
+        """Of its round under way. Ask only once this node has joined."""
+        view, which = self.view, Which.of(self.view.model(model).round)
+        if model not in self._ages or self._ages[model].which != which:
+            saw_it_open = view.revision_of(f"model/{model}") > view.incarnation(self._node)
+            by_clock_s = host.wall() - self.openings.get(which, which.opened_at)
+            self._ages[model] = Age(which, host.now(), saw_it_open, by_clock_s)
+        return self._ages[model]
+
     def seen_open_s(self, model: str) -> float:
-        """How long this node has known the model's round under way."""
-        return self._ages[model].at_least_s(self.view.model(model).round, host.now())
+        """How long the model's round under way has been open for certain."""
+        return self.age(model).at_least_s(host.now())
 
     def wake_all(self) -> None:
         self._holders_changed.fire()
