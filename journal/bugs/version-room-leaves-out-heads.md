@@ -11,5 +11,7 @@ rank 256 took 0.96 of it, and at rank 8 at most 0.6. On a full disk, a round who
 
 **Test:** `test_the_room_that_is_kept_for_a_version_holds_its_heads_too` in `tests/ops/test_answers.py`.
 
-**Cost:** A little more room stays free: 5% for bfloat16 matrices of 4096 x 4096 at rank 256. The figure is stored when a model is created, so
-older models keep theirs.
+**Cost:** A little more room stays free: 5% for bfloat16 matrices of 4096 x 4096 at rank 256. The figure is stored when a model is created.
+
+**Older models:** They begin with the old figure. That cannot overfill a disk, since every write is checked, but on a full one a round of small matrices could wait for
+room. So each publish raises the figure to what its results took, if that is more (`test_the_room_for_a_version_grows_to_what_the_last_one_took`). Until then the old one holds.

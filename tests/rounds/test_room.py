@@ -1,5 +1,8 @@
 """What each kind of write leaves free on a disk."""
 
+import pytest
+from msgspec.structs import replace
+
 from exactmerge.rounds import placement, retention, room
 from exactmerge.rounds.facts import BlobId, Copies, Presence
 from exactmerge.rounds.room import Need, Reserve
@@ -79,3 +82,12 @@ def test_merged_uploads_make_way_first_and_the_round_under_way_never():
         *(("upload", number) for number in (1, 2, 3)),
         *(("version", number) for number in (1, 2, 0, 3)),
     ]
+
+
+@pytest.mark.parametrize(("estimate", "after"), [(1, 2), (100, 100)])
+def test_the_room_for_a_version_grows_to_what_the_last_one_took(estimate, after):
+    """Each of the toy's two results takes a byte."""
+    toy = Toy()
+    toy.put("model/m", replace(toy.model().round, version_bytes=estimate))
+    toy.round()
+    assert room.reserve(toy.view(), "a", Need.NEW).own_bytes == after

@@ -42,6 +42,12 @@ def version_bytes(layout: Layout) -> int:
     )
 
 
+def next_version_bytes(view: View, model: Model) -> int:
+    """At a publish. The estimate rises if a version has passed it, as can one from before 0.6.0."""
+    results = (model.blob(recorded.blob) for recorded in model.results.values() if model.round.number)
+    return max(model.round.version_bytes, sum(view.blobs[blob].size for blob in results if blob in view.blobs))
+
+
 def need_of(view: View, blob: BlobId, kind: BlobKind) -> Need:
     """Of a blob that is being written for the first time."""
     has_rounds = any(model.round.model_id == blob.model_id and model.version >= 0 for model in view.models.values())

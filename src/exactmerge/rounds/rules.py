@@ -15,7 +15,18 @@ from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.review import EPSILON, METRICS_HEADER, Measures, asked_epsilon
 from exactmerge.formats.upload import Cover, adapter_name
 from exactmerge.limits import RECENT_ADAPTERS
-from exactmerge.rounds import exposure, going_back, obstacles, outliers, placement, refusals, report, starts, stretches
+from exactmerge.rounds import (
+    exposure,
+    going_back,
+    obstacles,
+    outliers,
+    placement,
+    refusals,
+    report,
+    room,
+    starts,
+    stretches,
+)
 from exactmerge.rounds.facts import (
     BlobId,
     BlobKind,
@@ -297,8 +308,9 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         precedent = obstacles.precedent_after_discard(model)
     set_aside = {site: entry.round for site, entry in sorted(model.entries.items()) if model.is_set_aside(site)}
     whole = current.discarded if current.restores is None else current.discarded | {current.number}
+    version_bytes = room.next_version_bytes(view, model)
     following = replace(
-        Round(current.model_id, current.layout, current.version_bytes, current.number + 1, True, version.published_at),
+        Round(current.model_id, current.layout, version_bytes, current.number + 1, True, version.published_at),
         precedent=precedent,
         weights=view.weights,
         exposed=exposure.after_publish(model),
