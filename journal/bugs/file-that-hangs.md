@@ -8,12 +8,23 @@ site's turn 30 to 50 s more, for good. With another node down, pushes and rounds
 **Cause:** The trial of the disk reads only its own file. Each read of the hung one kept one of the node's few threads, until none was left for uploads.
 The scrub stopped at it too.
 
-**Fix:** The node sees how long each call on those threads, and each step of a check, has been under way. After 60 s it steps aside and logs it, until
-the call returns. A read that is only that slow does no harm by this, since nothing is given up.
+**Fix:** A first fix only had the node step aside after 60 s, which a node that the quorum needs cannot do. Now each read of a stored file is watched. One that
+outlasts 10 s, and a second for each MiB, marks its file as hung:
 
-**Still open:** A node that the quorum needs cannot step aside, and its threads run out as before. To fail the read after a time limit would not give the
-thread back, and a round takes them all before any limit is over. It would take a pool that replaces stuck threads and worker processes. That is an expected failure.
+- Whoever waits for that file gets an error, and later reads of it fail at once. From there it is a copy that cannot be read: others are read in its place,
+  and the repair renames a new one over it. A last copy is kept, and counts again when the read returns.
+- The pools are replaced, and work that had not begun moves to the new ones. While 64 reads hang, no more are begun, and the node still stores.
+- The node still steps aside after 60 s, unless a file hangs on every other node too: a balancer would then find none.
 
-**Test:** `test_so_does_one_on_whose_sound_disk_a_file_hangs` in `tests/simulation/test_disks.py`.
+Looks are counted, and not seconds, so that a paused node finds no file hung.
 
-**Cost:** One hung file takes its whole node out of service, though its other copies still count.
+Not taken: one reader of a file at a time, which would slow sound nodes and still lose a thread to each file. Nor a semaphore before a large pool, which
+puts a turn of the loop between any two calls.
+
+**Test:** `tests/store/test_hanging.py`, and `test_rounds_go_on_past_a_file_that_hangs_on_a_node_that_the_quorum_needs` with its neighbours in
+`tests/simulation/test_disks.py`. On three real nodes, with one dead and all 14 files of version 0 hung on another, the first round took 55 s and the
+next five 1 s each. All 14 were replaced, and the audit passed.
+
+**Cost:** Each batch of hung files holds work up for 10 s or more, once. One that is first read in a worker process takes 30 s more, and that worker is lost until a restart.
+A sound read that is slower than the limit is repeated. One hung file takes its whole node out of service if the others can do without it. A node with a
+hung thread has to be killed to stop. Where the rename over a hung file hangs too, that copy is not replaced.

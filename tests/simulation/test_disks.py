@@ -333,6 +333,20 @@ def test_a_copy_that_hangs_is_read_elsewhere_and_replaced():
     assert simulate(upload_hangs_in_a_bare_quorum) == (3, True)
 
 
+def files_hang_on_every_node(cluster):
+    nodes = cluster.add_nodes(2)
+    load, _ = create(cluster, layers=2)
+    for node, name in zip(nodes, sorted(files(nodes[0])), strict=False):
+        files(node)[name].hangs = True
+    time.sleep(180)
+    return [load.fetch(f"{node.url}/ready", "")[0] for node in nodes], cluster.admin().model_status("notes").waiting_for
+
+
+def test_a_balancer_still_finds_nodes_when_a_file_hangs_on_each():
+    ready, cause = simulate(files_hang_on_every_node)
+    assert ready == [200, 200] and "'node0', 'node1' hang" in cause
+
+
 def last_copy_hangs(cluster):
     (node,) = cluster.add_nodes(1, copies=1)
     _, (site,) = create(cluster, layers=2)

@@ -155,10 +155,12 @@ def test_background_work_yields_to_a_merge_that_is_behind_but_not_to_one_that_is
 async def test_a_busy_node_refuses_only_the_copies_that_can_wait(has_queue, can_wait, is_refused):
     _, health = gate_for()
 
-    async def reach_the_disk(_):
+    async def reach_the_disk(*_):
         raise EOFError
 
-    services = SimpleNamespace(store=SimpleNamespace(health=health, disk=SimpleNamespace(run=reach_the_disk)))
+    services = SimpleNamespace(
+        store=SimpleNamespace(health=health, disk=SimpleNamespace(path=str, read=reach_the_disk))
+    )
     call = SimpleNamespace(services=services, path=lambda _: f"m.1.{0:064x}", query=lambda kind: kind(can_wait))
     health.has_queue = has_queue
     with pytest.raises(Unavailable if is_refused else EOFError):

@@ -5,10 +5,13 @@ from collections.abc import Mapping, Sequence
 from typing import Literal
 
 from exactmerge.formats.api import ClusterStatus, ModelStatus, NodeStatus, SiteStatus, Usage, VersionStatus
+from exactmerge.formats.layout import Layout
 from exactmerge.rounds import obstacles, placement, retention, rules
 from exactmerge.rounds.facts import BlobId, Version
 from exactmerge.rounds.obstacles import counted
 from exactmerge.rounds.view import Model, View
+
+OVERDUE_S = 5.0  # after its deadline, by when a round would have been closed
 
 
 def waiting_for(view: View, model: Model, modules: Sequence[str], lost: list[str], now: float) -> str:
@@ -27,11 +30,25 @@ def hindrances(view: View, model: Model) -> list[str]:
         )
     if failed := sorted(node for node in view.live if view.presence[node].failed):
         causes.append(f"The disks of {obstacles.listed(failed)} cannot be written: mend or replace them")
+    if hung := sorted(node for node in view.live if view.presence[node].hangs and not view.presence[node].failed):
+        causes.append(f"The disks of {obstacles.listed(hung)} hang on some files: mend or replace them")
+    if apart := sorted(node for node in view.live if view.presence[node].cut_off):
+        causes.append(f"Most other nodes do not answer {obstacles.listed(apart)}: mend the network")
+    if model.round.open and (troubles := _troubles(view, model)):
+        causes.append(f"Storing uploads {troubles}")
     if (remaining := model.valid_tokens) < min(least, len(model.sites)):
         causes.append(obstacles.too_few_remain(model.name, remaining, least, model.policy.close_at))
     elif in_vain := waits_in_vain(model):
         causes.append(in_vain)
     return causes
+
+
+def lack_of_mergers(view: View, layout: Layout) -> str | None:
+    """If no node that merges has the memory for the model's largest matrix."""
+    merging = {node for node in view.live if not view.is_degraded(node)}
+    if merging and merging <= placement.too_small(view, layout):
+        return f"more memory: {placement.lack_of_memory(view, layout, min(merging))}"
+    return None
 
 
 def waits_in_vain(model: Model) -> str | None:
@@ -60,7 +77,6 @@ def _missing(view: View, blobs: Sequence[BlobId]) -> str:
 
 
 def _next_step(view: View, model: Model, modules: Sequence[str], lost: list[str], now: float) -> str:
-    matrices = len(modules)
     if len(view.live) < view.quorum:
         return f"a storage quorum: {len(view.live)} of {len(view.members)} nodes are up and {view.quorum} are needed"
     if (serving := len(placement.serving(view))) < view.quorum:
@@ -90,23 +106,49 @@ def _next_step(view: View, model: Model, modules: Sequence[str], lost: list[str]
     if model.held:
         return f"an admin's approval of its version: `exactmerge round approve {model.name}`"
     if not model.round.open:
-        missing = [matrix for matrix in range(matrices) if not rules.has_result(view, model, matrix)]
-        step = f"the merge of {len(missing)} of {matrices} matrices" if missing else "the manifest to be stored"
-        return step + _troubles(view, model)
+        troubles = _troubles(view, model)
+        return _merge_step(view, model, len(modules)) + (f". It {troubles}" if troubles else "")
+    if model.deadline is not None and now > model.deadline + OVERDUE_S:
+        return (
+            "the nodes' own count of its time, though its deadline has passed by this node's clock: check their "
+            f"clocks, or run `exactmerge round close {model.name}`"
+        )
     return _triggers(model, now) or f"an admin to run `exactmerge round close {model.name}`"
+
+
+def _is_merging(model: Model) -> bool:
+    return model.version >= 0 and not (model.round.open or model.held)
+
+
+def _merge_step(view: View, model: Model, matrices: int) -> str:
+    if not matrices:
+        return "the merge. This node cannot read the model's layout just now"
+    if missing := sum(not rules.has_result(view, model, matrix) for matrix in range(matrices)):
+        others = sorted(other.name for other in view.models.values() if other.name != model.name and _is_merging(other))
+        rivals = f", for which the nodes may first need the memory that they use for {obstacles.listed(others)}"
+        return f"the merge of {missing} of {matrices} matrices" + (rivals if others else "")
+    if short := sum(not rules.is_durable(view, model.blob(recorded.blob)) for recorded in model.results.values()):
+        return f"a second copy of {short} of its {matrices} results, which takes another node with room and a link"
+    return "the manifest to be stored"
 
 
 def round_key(model_id: str, number: int) -> str:
     return f"{model_id}/{number}"
 
 
-def _troubles(view: View, model: Model) -> str:
+def trouble_key(model: Model) -> str:
+    """In an open round, a trouble is over once any node has taken another upload."""
     key = round_key(model.round.model_id, model.round.number)
+    return f"{key}/{len(model.accepted)}" if model.round.open else key
+
+
+def _troubles(view: View, model: Model) -> str:
+    key = trouble_key(model)
     nodes = sorted(node for node in view.live if key in view.presence[node].troubles)
     if not nodes:
         return ""
     cause = view.presence[nodes[0]].troubles[key]
-    return f". It has failed again and again on {obstacles.listed(nodes)}, on {nodes[0]} because {cause}"
+    return f"has failed again and again on {obstacles.listed(nodes)}, on {nodes[0]} because {cause}"
 
 
 def _triggers(model: Model, now: float) -> str:

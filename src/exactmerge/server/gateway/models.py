@@ -12,7 +12,7 @@ from exactmerge.errors import Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import api
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
-from exactmerge.rounds import admin, placement, status, tokens
+from exactmerge.rounds import admin, status, tokens
 from exactmerge.rounds.facts import BlobId, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
@@ -44,8 +44,8 @@ async def status_of(services: Services, name: str) -> api.ModelStatus:
     view = services.view
     modules = [spec.module for spec in layout.matrices] if layout else []
     found = status.model_status(view, view.model(name, unfinished=True), modules, host.wall())
-    if layout and view.live and view.live <= placement.too_small(view, layout):
-        return replace(found, waiting_for=f"more memory: {placement.lack_of_memory(view, layout, min(view.live))}")
+    if layout and (lack := status.lack_of_mergers(view, layout)):
+        return replace(found, waiting_for=lack)
     return found
 
 

@@ -3,7 +3,7 @@
 import logging
 
 from exactmerge import failpoints
-from exactmerge.errors import Unavailable
+from exactmerge.errors import ExactMergeError
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Manifest, Origin
@@ -111,8 +111,9 @@ class Driver:
             if await self._still(current, PUBLISH_TURN_S * turn):
                 try:
                     await publish(self._store, self._catalog, self._name)
-                except Unavailable as error:
-                    self._store.health.note_trouble(current.model_id, current.number, f"publishing fails: {error}")
+                except Exception as error:
+                    cause = error if isinstance(error, ExactMergeError) else repr(error)
+                    self._store.health.note_trouble(current.model_id, current.number, f"publishing fails: {cause}")
                     raise
         else:
             await self._mirror.signals(self._name).changed.wait(self._next_look_s(model))

@@ -16,4 +16,4 @@ class Store:
         self.holdings = Holdings(node, mirror, disk)
         self.health = Health(node, mirror, disk, peers, meters)
         self.reader = Reader(self.holdings, mirror, disk, peers, meters)
-        self.writer = Writer(self.holdings, mirror, disk, peers, meters)
+        self.writer = Writer(self.holdings, self.health, mirror, disk, peers, meters)

@@ -310,7 +310,7 @@ class Disk:
         return host.now() < self._tight_until or self.is_full
 
     async def wait_for(self, work: Callable[[], T]) -> T:
-        return await self.run(work, self.waiters.run)
+        return await self.run(functools.partial(self._watched, work), self.waiters.run)
 
     @property
     def used_bytes(self) -> int:

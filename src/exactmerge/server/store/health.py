@@ -15,8 +15,8 @@ from exactmerge.flow.rates import Rate
 from exactmerge.flow.soundness import Soundness
 from exactmerge.flow.troubles import Troubles
 from exactmerge.rounds import placement
-from exactmerge.rounds.facts import Presence
-from exactmerge.rounds.status import round_key
+from exactmerge.rounds.facts import BlobId, Presence
+from exactmerge.rounds.status import round_key, trouble_key
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.store import stopwatch
@@ -76,12 +76,12 @@ class Health:
 
     def presence(self, incarnation: int, capacity: Capacity) -> Presence:
         disk, is_failed = self._disk, self._soundness.has_failed(host.now())
-        is_aside = self.is_failing() or is_failed or self._soundness.is_hung(host.now()) or self._soundness.is_stuck
-        rounds = (model.round for model in self._mirror.view.models.values())
-        closed = {round_key(one.model_id, one.number) for one in rounds if not one.open}
+        view, is_hung, is_stuck = self._mirror.view, self._soundness.is_hung(host.now()), self._soundness.is_stuck
+        # Its other files serve, and if every node stepped aside for one, a balancer would reach none.
+        is_relieved = is_stuck and any(not view.presence[n].hangs for n in placement.serving(view) if n != self._node)
         return Presence(
             incarnation,
-            slow=is_aside,
+            slow=self.is_failing() or is_failed or is_hung or is_relieved,
             capacity=capacity,
             full=disk.is_full and not is_failed,
             tight=disk.is_tight and not is_failed,
@@ -89,12 +89,18 @@ class Health:
             volume=disk.volume,
             cut_off=self._probes.is_cut_off,
             unreached=tuple(sorted(self._unreached)),
-            troubles=self._troubles.told(closed),
+            troubles=self._troubles.told(set(map(trouble_key, view.models.values()))),
+            hangs=is_hung or is_stuck,
         )
 
     def note_trouble(self, model_id: str, number: int, cause: str) -> None:
         """Of work on this round that has failed, and will be tried again."""
         self._troubles.note(host.now(), round_key(model_id, number), cause)
+
+    def note_unstored(self, upload: BlobId, cause: str) -> None:
+        for model in self._mirror.view.models.values():
+            if model.round.open and model.blob(upload.hash) == upload:
+                self._troubles.note(host.now(), trouble_key(model), cause)
 
     async def look_for_peers(self) -> None:
         """A drain must have others read their copies, and a lease does not show that they can be asked."""
@@ -110,7 +116,7 @@ class Health:
         was_stuck = self._soundness.is_stuck
         self._soundness.see_calls(host.now(), [*self._disk.calls.copy(), *self._disk.reads.under_way.copy()])
         if self._soundness.is_stuck and not was_stuck:
-            log.error("a file in %s hangs, so this node steps aside; check its disk", self._disk.folder)
+            log.error("a file in %s hangs, so this node steps aside if it can; check its disk", self._disk.folder)
         elif was_stuck and not self._soundness.is_stuck:
             log.warning("no file in %s hangs any more", self._disk.folder)
 

@@ -15,6 +15,7 @@ from exactmerge.rounds.facts import BlobId, BlobKind, Placed
 from exactmerge.rounds.room import Need, Request
 from exactmerge.server.store import intake
 from exactmerge.server.store.disk import STEP_BYTES, Disk, Partial
+from exactmerge.server.store.health import Health
 from exactmerge.server.store.holdings import Holdings
 from exactmerge.server.store.intake import Source
 from exactmerge.server.store.meter import Meters
@@ -28,8 +29,10 @@ COLD_BYTES = 32 * limits.MIB  # A version's blob above this is not worth the pag
 
 
 class Writer:
-    def __init__(self, holdings: Holdings, mirror: Mirror, disk: Disk, peers: Peers, meters: Meters) -> None:
-        self._node, self._holdings = holdings.node, holdings
+    def __init__(
+        self, holdings: Holdings, health: Health, mirror: Mirror, disk: Disk, peers: Peers, meters: Meters
+    ) -> None:
+        self._node, self._holdings, self._health = holdings.node, holdings, health
         self._mirror, self._disk, self._peers, self._meters = mirror, disk, peers, meters
         self._turns = Counter[tuple[str, int]]()  # results copied so far, in the latest round that had any
         self.refused: dict[Need, Request] = {}  # the last of each kind that copies should make way for
@@ -105,7 +108,12 @@ class Writer:
                 return decode(await response.read(), int, "a peer's answer")
 
         while len(staying()) < self._mirror.view.quorum:
-            node, incarnation = await self._peers.first_of(choose, "send", send)
+            try:
+                node, incarnation = await self._peers.first_of(choose, "send", send)
+            except Unavailable as error:
+                if kind == "upload":
+                    self._health.note_unstored(blob, f"no other node takes a copy: {error}")
+                raise
             holders[node] = incarnation
         return holders
 
