@@ -15,6 +15,9 @@ outlasts 10 s, and a second for each MiB, marks its file as hung:
   and the repair renames a new one over it. A last copy is kept, and counts again when the read returns.
 - The pools are replaced, and work that had not begun moves to the new ones. While 64 reads hang, no more are begun, and the node still stores.
 - The node still steps aside after 60 s, unless a file hangs on every other node too: a balancer would then find none.
+- A node that has stopped waits 5 s for its threads, and then ends without them.
+
+A model-run test of the core had also seen such a file stall another node's drain, and keep its own node from ending on SIGTERM.
 
 Looks are counted, and not seconds, so that a paused node finds no file hung.
 
@@ -26,5 +29,5 @@ puts a turn of the loop between any two calls.
 next five 1 s each. All 14 were replaced, and the audit passed.
 
 **Cost:** Each batch of hung files holds work up for 10 s or more, once. One that is first read in a worker process takes 30 s more, and that worker is lost until a restart.
-A sound read that is slower than the limit is repeated. One hung file takes its whole node out of service if the others can do without it. A node with a
-hung thread has to be killed to stop. Where the rename over a hung file hangs too, that copy is not replaced.
+A sound read that is slower than the limit is repeated. One hung file takes its whole node out of service if the others can do without it.
+Where the rename over a hung file hangs too, that copy is not replaced.

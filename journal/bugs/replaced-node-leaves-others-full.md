@@ -25,3 +25,7 @@ Moving more would take one blob's third copy away for a while to give another it
 but the copies never came to rest: 33 changes of holders in 300 idle seconds, against none. With the new disk as small as the others, 3 were short where 2 had been,
 with 30 changes. A node stops being `tight` 30 s after its last refusal, so each in turn seems to have room for another's copies.
 A sound rule needs each node's free room in the ledger, and should make the new copy before it gives up the old.
+
+**Considered, and not built:** The light node takes a fourth copy of an old blob, only from a holder that lists more bytes than it would then itself, and the heaviest holder lets go. That
+comes to rest, since the sum of the squares of the nodes' bytes falls with each move. But it changes which copy is surplus in every cluster, earlier releases
+would undo each move during an upgrade, and it does nothing for a large disk beside small full ones.

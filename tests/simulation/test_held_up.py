@@ -81,6 +81,18 @@ def test_a_drain_that_needs_a_disk_which_hangs_on_reads_says_what_it_waits_for()
     assert state == "draining" and "until 3 other nodes are up" in problem
 
 
+def drain_beside_a_file_that_hangs(cluster):
+    *staying, leaving, sick = cluster.add_nodes(5)
+    create(cluster, layers=2)
+    held = set(files(leaving))
+    files(sick)[min(held & set(files(sick)))].hangs = True
+    return drain(cluster, leaving, staying[0]), fewest_copies(cluster, [*staying, sick], held)
+
+
+def test_a_drain_ends_beside_a_file_that_hangs():
+    assert simulate(drain_beside_a_file_that_hangs) == ("drained", 3)
+
+
 def two_nodes_die_on_tight_disks(cluster):
     nodes = cluster.add_nodes(6)
     _, (site,) = create(cluster, width=64, keep_versions=25, keep_uploads=1)

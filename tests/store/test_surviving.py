@@ -6,6 +6,7 @@ import shutil
 import signal
 from pathlib import Path
 
+import psutil
 import pytest
 
 from exactmerge import Admin, Refused
@@ -111,3 +112,15 @@ async def test_sums_wait_for_room_and_an_open_round_gives_way_to_a_closed_one():
         assert running == expected
     for task in tasks:
         task.cancel()
+
+
+def test_a_node_ends_when_it_is_told_to_though_a_file_hangs(start_cluster, tmp_path):
+    """To open a pipe that nobody writes to hangs in the kernel. The scrub does."""
+    (node,) = Federation(start_cluster(tmp_path / "c", nodes=1), tmp_path, min_sites=1).cluster.nodes
+    for path in Path(node.dir, "data/blobs").iterdir():
+        os.mkfifo(tmp_path / "pipe")
+        (tmp_path / "pipe").replace(path)
+    until(lambda: "hangs, so other copies" in Path(node.log).read_text(), "the node to notice", 90)
+    process = psutil.Process(node.pid)
+    process.terminate()
+    until(lambda: not process.is_running() or process.status() == psutil.STATUS_ZOMBIE, "the node to end", 60)

@@ -5,6 +5,7 @@ import os
 import resource
 import signal
 import sys
+import threading
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
 from pathlib import Path
@@ -30,13 +31,26 @@ from exactmerge.wire.connector import Loop, connector
 from exactmerge.wire.listener import Listener
 from exactmerge.wire.pumps import Pumps
 
+LINGER_S = 5.0  # for threads to end, once the node has stopped
+
 
 def run(config_path: Path, accept_ledger: bool = False) -> None:
-    """Returns once the node is told to stop."""
+    """Returns once the node is told to stop. The process then ends soon, whatever its threads do."""
     config = load_config(config_path)
     log_to_stderr(config.name)
     tune_process()
     check_enough(resource.getrlimit(resource.RLIMIT_NOFILE)[0])
+    status = 1
+    try:
+        _run(config, accept_ledger)
+        status = 0
+    finally:  # Python would wait for ever for a thread on which a file hangs.
+        timer = threading.Timer(LINGER_S, os._exit, [status])
+        timer.daemon = True
+        timer.start()
+
+
+def _run(config: NodeConfig, accept_ledger: bool) -> None:
     # The merger has threads of its own, and BLAS gives the same bytes only for the same number of threads.
     with (
         threadpoolctl.threadpool_limits(1),
