@@ -325,12 +325,12 @@ def upload_hangs_in_a_bare_quorum(cluster):
         node.start()
     time.sleep(5)
     closed = Admin(other.url, cluster.token).close_round("notes", 1, wait=True, timeout=120)
-    wait_until(lambda: not set(hanging) & set(files(bad).values()), 120)
-    return len(hanging), closed.published
+    is_replaced = wait_until(lambda: not set(hanging) & set(files(bad).values()), 120)
+    return len(hanging), closed.published, bool(is_replaced)
 
 
 def test_a_copy_that_hangs_is_read_elsewhere_and_replaced():
-    assert simulate(upload_hangs_in_a_bare_quorum) == (3, True)
+    assert simulate(upload_hangs_in_a_bare_quorum) == (3, True, True)
 
 
 def files_hang_on_every_node(cluster):
