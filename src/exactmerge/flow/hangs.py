@@ -1,8 +1,7 @@
 """Which of a node's files hang, by the reads that are under way. See journal/bugs/file-that-hangs.md."""
 
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 from dataclasses import dataclass
-from pathlib import Path
 
 from exactmerge.flow.constants import HANG_LOOK_S, HUNG_S, MOST_HUNG_READS, SLOWEST_BYTES_PER_S
 
@@ -11,7 +10,7 @@ from exactmerge.flow.constants import HANG_LOOK_S, HUNG_S, MOST_HUNG_READS, SLOW
 class Read:
     """One call of the system, which nothing can end."""
 
-    path: Path | None  # None once another file has taken that name
+    path: Hashable  # None once another file has taken that name
     size: int
     looks: int = 0  # that found it under way. They are counted since time also passes while the node is paused.
 
