@@ -33,7 +33,7 @@ A body that arrives in pieces frees its room only once it is whole, so half-sent
 A write that lacks room drops the bodies that have had no piece for two minutes, and then the uploads whose names come after its own, the last
 first. A result goes before all of them. Nothing is dropped unless that is enough, nor where the bodies that are being stored will free enough.
 Each piece asks for room for its own body once more, which the request that uses it will need. A body that is turned away, and would be
-even with no other there, goes after all others on that node.
+even with no other there, goes after all others on that node, until the room that it asked for is there.
 
 ## What was weighed
 

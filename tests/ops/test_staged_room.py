@@ -1,12 +1,14 @@
 """Bodies in pieces, on a disk with little room."""
 
 import itertools
+import os
+from pathlib import Path
 
 import pytest
 
 from exactmerge.formats.api import Problem
 from exactmerge.limits import MIB
-from tests.client.federation import Federation
+from tests.client.federation import Federation, make_base
 from tests.ops.test_proxies import balancer
 from tests.ops.tools import request, until
 
@@ -48,6 +50,27 @@ def test_a_sites_pieces_go_once_their_round_is_published(federation):
     assert holders() == [True, True]
     federation.advance()
     until(lambda: holders() == [False, True], "the site's pieces to go")
+
+
+def test_a_body_that_was_short_of_room_for_a_while_has_its_place_again(start_cluster, tmp_path):
+    federation = Federation(start_cluster(nodes=1, settings={"disk_bytes": 8 * MIB}), tmp_path, width=384)
+    large, small = (federation.admin.add_site(federation.model, name) for name in ("large", "small"))
+
+    def sent(token, name, most=10_000):
+        return next((at for at in range(most) if not stage(federation, token, name, at * len(PIECE))), most)
+
+    federation.admin.create_model("filler", base=make_base(tmp_path / "filler", width=256))
+    less = sent(small, "f" * 64)
+    federation.admin.delete_model("filler", filler := federation.admin.latest("filler").model_id)
+    folder = Path(federation.cluster.nodes[0].dir)
+    until(lambda: not any(filler in at + name for at, _, names in os.walk(folder) for name in names), "its files to go")
+    until(lambda: stage(federation, small, "f" * 64, less * len(PIECE)), "the room to be back")
+    sent(large, "0" * 64)
+    assert sent(small, "f" * 64, less + 1) == less + 1
+    sent(large, "0" * 64)
+    assert request(federation.cluster.url, "GET", f"/v1/staged/{'f' * 64}", small).json == [
+        [0, (less + 1) * len(PIECE)]
+    ]
 
 
 def test_a_body_that_could_never_fit_loses_its_place(start_cluster, tmp_path):

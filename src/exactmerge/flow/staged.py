@@ -1,11 +1,11 @@
 """Which bodies that arrive in pieces make way when a disk is short of room.
 
 A body frees its room only once it is whole, and its pieces lie on any nodes. So all nodes put bodies in one order, that
-of their names, so that the first can be finished. One that would not fit even alone goes last.
+of their names, so that the first can be finished. One that would not fit even alone goes last, while that is so.
 See journal/disk-room.md.
 """
 
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Hashable, Mapping
 from typing import NamedTuple, TypeVar
 
 K = TypeVar("K", bound=Hashable)
@@ -23,9 +23,19 @@ class Waiting(NamedTuple):
     is_being_stored: bool  # so that it is about to go anyway
 
 
-def is_too_large(bodies: Iterable[Waiting], name: str, lack: int) -> bool:
-    """Whether a write of this name would lack room even with no other body there."""
-    return lack > sum(body.size for body in bodies if body.name != name)
+class Oversized:
+    """Each owner's last body that lacked room even with no other there, and its need. That outlasts its pieces."""
+
+    def __init__(self) -> None:
+        self._by_owner: dict[str, tuple[str, int]] = {}
+
+    def note(self, owner: str, name: str, needed_bytes: int) -> None:
+        last, most_bytes = self._by_owner.get(owner, (name, 0))
+        self._by_owner[owner] = name, max(needed_bytes, most_bytes if last == name else 0)
+
+    def names(self, room_bytes: int) -> set[str]:
+        """Of those that still do not fit, if a disk without any body has so much room."""
+        return {name for name, needed_bytes in self._by_owner.values() if needed_bytes > room_bytes}
 
 
 def to_drop(bodies: Mapping[K, Waiting], name: str, lack: int) -> list[K]:

@@ -7,13 +7,12 @@ import asyncio
 import shutil
 import tempfile
 from collections.abc import AsyncIterator, Callable, Mapping
-from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
 from exactmerge import limits
 from exactmerge.errors import Unavailable
-from exactmerge.flow.staged import LAST, Waiting, is_too_large, to_drop
+from exactmerge.flow.staged import LAST, Oversized, Waiting, to_drop
 from exactmerge.formats.staging import Range, gaps, joined
 from exactmerge.rounds.room import Need, Request
 from exactmerge.server import host
@@ -62,7 +61,7 @@ class Staging:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._bodies: dict[str, _Pieces] = {}
-        self._too_large: dict[str, str] = {}  # each owner's last such name, which outlasts its pieces
+        self._oversized = Oversized()
         self._deleting: set[asyncio.Task[None]] = set()
         store.writer.drop_staged = self._make_way
 
@@ -100,8 +99,17 @@ class Staging:
         if disk.room_beside(request.reserve) >= request.size:
             return
         await self._deletions()
+        try:
+            lack = disk.lack(request)
+        except OSError:  # The write is turned away by a disk that cannot say what it lacks.
+            return
+        room_bytes = request.size - lack + disk.staged_bytes
+        own = {key: pieces.size for key, pieces in self._bodies.items() if key.endswith(f".{name}")}
+        if (needed_bytes := request.size + sum(own.values())) > room_bytes:
+            for key in own:
+                self._oversized.note(key.partition(".")[0], name, needed_bytes)
         storing, now = {partial.blob.hash for partial in disk.arriving}, host.now()
-        too_large = set(self._too_large.values())
+        too_large = self._oversized.names(room_bytes)
 
         def place(name: str) -> str:
             return LAST + name if name in too_large else name
@@ -111,11 +119,8 @@ class Staging:
             return Waiting(place(name), pieces.size, idle_s, pieces.model_id is not None, name in storing)
 
         bodies = {key: waiting(key.partition(".")[2], pieces) for key, pieces in self._bodies.items()}
-        with suppress(OSError):  # The write is turned away by a disk that cannot say what it lacks.
-            if is_too_large(bodies.values(), place(name), lack := disk.lack(request)):
-                self._too_large |= {key.partition(".")[0]: name for key in bodies if key.endswith(f".{name}")}
-            for key in to_drop(bodies, place(name), lack):
-                self.discard(key)
+        for key in to_drop(bodies, place(name), lack):
+            self.discard(key)
         await self._deletions()
 
     async def _deletions(self) -> None:
