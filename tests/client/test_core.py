@@ -74,6 +74,7 @@ def in_turn(*answers):
     [
         ([(401, "unauthorized")], Refused),
         ([(503, "busy"), (401, "unauthorized")], Refused),
+        ([(503, "behind"), (401, "unauthorized")], ExactMergeError),
         (["cut", (409, "conflict")], Refused),
         (["cut", (401, "unauthorized")], ExactMergeError),
         ([(503, "no_quorum"), (409, "too_few_sites")], Unavailable),
