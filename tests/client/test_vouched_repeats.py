@@ -58,6 +58,22 @@ def test_a_form_that_was_vouched_for_and_set_aside_is_told_so_without_that(feder
     assert curl(federation, rebuilt, query)["code"] == "set_aside"
 
 
+def test_a_form_that_counted_gets_its_receipt_from_a_workspace_that_has_pulled_since(federation):
+    federation.advance()
+    site = federation.site()
+    trained = federation.train(site.pull(rank=4))
+    other, receipt = moved(trained, "unsent", 1, 1e-4), curl(federation, trained)
+    for is_open in (True, False, False):
+        site.pull(rank=2)
+        assert site.push(trained, 1).upload == receipt["upload"]
+        for adapter, examples in [(other, 1), (trained, 2)]:
+            with pytest.raises(Refused, match="started from"):
+                site.push(adapter, examples)
+        if not is_open:
+            site.push(federation.train(site.pull(rank=4)), 1)
+        federation.close()
+
+
 def finding(federation, site, adapter):
     *_, last = check(
         federation.urls, federation.tokens[site.name], federation.cluster.ca, site.workspace.folder, adapter

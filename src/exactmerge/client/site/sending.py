@@ -43,6 +43,11 @@ def _long_past(version: int) -> ExactMergeError:
     return ExactMergeError(message, "forgotten")
 
 
+def told_as_earlier(receipt: Receipt) -> Receipt:
+    log.warning("this adapter was accepted into round %d before, and counts only there", receipt.round)
+    return receipt
+
+
 def send_pack(
     client: Client,
     model: str,
@@ -169,8 +174,7 @@ class Sender:
             except Refused as answer:  # It was set aside there, and an older push may still have counted.
                 receipt, refusal = None, answer
             if receipt:
-                log.warning("this adapter was accepted into round %d before, and counts only there", receipt.round)
-                return receipt
+                return told_as_earlier(receipt)
         raise refusal
 
     def _outcome(self, round: int, adapter: str, refusal: Refused, was_sent: bool = True) -> Receipt | None:

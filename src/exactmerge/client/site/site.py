@@ -9,12 +9,14 @@ from typing import TypeVar
 
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.adapter import Adapter, read_adapter, weights_path
+from exactmerge.checkpoints.options import read_options
 from exactmerge.checkpoints.own_code import naming_steps, refuse_unasked_code
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.addresses import Urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import PATIENCE_S, route
+from exactmerge.client.http.versions import get_latest
 from exactmerge.client.site.changes import Changes, Each
 from exactmerge.client.site.folding import Folding, Scaling
 from exactmerge.client.site.notes import checked_metrics, warn_of_new_code
@@ -23,7 +25,7 @@ from exactmerge.client.site.pushes import saved_digest
 from exactmerge.client.site.resumed import check_not_resumed
 from exactmerge.client.site.saved import check_saved_model
 from exactmerge.client.site.scales import note_scale
-from exactmerge.client.site.sending import Sender
+from exactmerge.client.site.sending import Sender, told_as_earlier
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.watching import Heard, Watcher
 from exactmerge.client.site.workspace import Workspace
@@ -183,6 +185,7 @@ class Site(Client):
         version, saved_as = sender.started_from(stamp), saved_digest(folder)
         with disk_errors(self.workspace.folder, "this push"):
             earlier = self.workspace.pushes.of(saved_as, stamp.model_id, self.name, examples)
+            is_known = bool(earlier)
             if earlier and self._was_saved_since_the_pull(folder, version.published.manifest):
                 # The same seed and records can give an earlier round's bytes again. That is new work, and no repeat.
                 earlier = [pushed for pushed in earlier if pushed.round > stamp.version]
@@ -198,6 +201,10 @@ class Site(Client):
             cover = Cover(self.name, stamp.version, stamp.manifest, examples, read.stamped, assume_start)
             return sender.send(cover, read.records, version, stamp, metrics, exact, saved_as)
         except Refused as refusal:
+            if not is_known and (own := self._read_as_stamped(folder, stamp)):
+                records, version, stamp = own
+                cover = Cover(self.name, stamp.version, stamp.manifest, examples, True, True)
+                return told_as_earlier(sender.withhold(refusal, cover, records, version, stamp))
             return sender.receipt_despite(refusal, earlier)
 
     def push_factors(
@@ -243,6 +250,17 @@ class Site(Client):
     def _read_if_vouched(self, folder: Path, version: Unfolded, stamp: Stamp) -> list[Factors | None] | None:
         with contextlib.suppress(Refused):
             return self._read(folder, version, stamp, assume_start=True).records
+        return None
+
+    def _read_as_stamped(self, folder: Path, pulled: Stamp) -> tuple[list[Factors | None], Unfolded, Stamp] | None:
+        """An adapter from another pull, which curl or another folder may have brought into its own round."""
+        with contextlib.suppress(Refused):
+            own = Stamp.parse(read_options(folder).revision)
+            if own and own != pulled and own.model_id == pulled.model_id:
+                now = self.run(get_latest(self.transport, self.model))
+                if own.version in now.kept and now.receipt and now.receipt.round > own.version:
+                    version = self._sender().started_from(own)
+                    return self._read(folder, version, own, assume_start=True).records, version, own
         return None
 
     def _read_checked(self, folder: Path, version: Unfolded, stamp: Stamp, assume_start: bool) -> Adapter:

@@ -1,0 +1,15 @@
+# An adapter that curl had brought in was refused in a workspace that had pulled since
+
+**Found by:** a model-run test of the clients and connectors.
+
+**How it showed:** `push` gave `wrong_start`, and advised to train again, for an adapter that had counted.
+
+**Cause:** `push` knew an earlier round's adapter only by the workspace's own list of pushes. Any other met the check of its stamp first.
+
+**Fix:** After a refusal, an adapter whose stamp names another pull of the model is read against that start, and its receipt is looked for. Nothing is sent. The refusal stands if the site has
+no upload in that round or since. It also stands for an adapter without a stamp, which names no round, and once the start has expired, against which it would be read. `forgotten`
+was weighed there, but the usual such push is of a stale adapter that was never sent, and the refusal tells its site the cause.
+
+**Test:** `test_a_form_that_counted_gets_its_receipt_from_a_workspace_that_has_pulled_since` in `tests/client/test_vouched_repeats.py`.
+
+**Cost:** The refusal of an adapter from another pull takes a request, so while the cluster is down the answer is that it is unavailable.
