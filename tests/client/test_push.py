@@ -125,6 +125,24 @@ def test_factors_can_come_from_memory(federation):
     np.testing.assert_allclose(change, 2.0**-9, rtol=1e-6)
 
 
+@pytest.mark.filterwarnings("ignore:the matrix subclass")
+def test_what_is_not_factors_is_refused_with_its_cause(federation):
+    site = federation.site()
+    stamp = site.fetch().stamp(0)
+    b, a = np.full((96, 1), 0.25, np.float32), np.full((1, 96), 2.0**-8, np.float32)
+    for record, cause in [
+        ((b, a, 1.0, 0), "Factors or None, not tuple"),
+        (Factors(b.tolist(), a.tolist(), 1.0, 0), "NumPy arrays, not list"),
+        (Factors(b, np.asmatrix(a), 1.0, 0), "NumPy arrays, not matrix"),
+        (Factors(b, np.array(1, np.float32), 1.0, 0), "A has shape"),
+        (Factors(b, a, None, 0), "the scale"),
+        (Factors(b, a, 1.0, 0.0), "the start rank"),
+    ]:
+        with pytest.raises(Refused, match=f"q_proj: .*{cause}"):
+            site.push_factors([record, None, None, None], 1, stamp)
+    assert site.push_factors([Factors(b, a, np.float32(1), np.int64(0)), None, None, None], 1, stamp).round == 1
+
+
 def test_a_cut_upload_resumes_through_another_node(cluster, tmp_path, link):
     federation = Federation(cluster, tmp_path, width=2048, max_rank=256)
     trained = federation.train(federation.site().pull(rank=256), step=1e-5)

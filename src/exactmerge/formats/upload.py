@@ -134,15 +134,29 @@ def adapter_name(factors: str, examples: int) -> str:
     return f"{factors}.{examples}"
 
 
+def _check_types(factors: object, module: str) -> None:
+    if not isinstance(factors, Factors):
+        raise Refused(f"{module}: a record must be Factors or None, not {type(factors).__name__}")
+    for factor in (factors.b, factors.a):
+        if not isinstance(factor, np.ndarray) or isinstance(factor, np.matrix):
+            raise Refused(f"{module}: the factors must be NumPy arrays, not {type(factor).__name__}; use np.asarray")
+    if factors.a.dtype not in _TAGS or factors.b.dtype != factors.a.dtype:
+        raise Refused(f"{module}: both factors must be float32, both float16 or both bfloat16")
+    if not hasattr(factors.scale, "__float__"):
+        raise Refused(f"{module}: the scale must be a number, not {type(factors.scale).__name__}")
+    if not hasattr(factors.start_rank, "__index__"):
+        raise Refused(f"{module}: the start rank must be an int, not {type(factors.start_rank).__name__}")
+
+
 def check_shapes(records: Sequence[Factors | None], layout: Layout) -> None:
     if len(records) != len(layout.matrices):
         raise Refused(f"the upload has {len(records)} records and the model has {len(layout.matrices)} matrices")
     for matrix, (factors, spec) in enumerate(zip(records, layout.matrices, strict=True)):
         if factors is None:
             continue
-        if factors.a.dtype not in _TAGS or factors.b.dtype != factors.a.dtype:
-            raise Refused(f"{spec.module}: both factors must be float32, both float16 or both bfloat16")
-        if (factors.b.shape, factors.a.shape) != ((spec.rows, factors.rank), (factors.rank, spec.columns)):
+        _check_types(factors, spec.module)
+        rank = factors.rank if factors.a.ndim else 0
+        if (factors.b.shape, factors.a.shape) != ((spec.rows, rank), (rank, spec.columns)):
             raise Refused(
                 f"{spec.module}: B has shape {factors.b.shape} and A has shape {factors.a.shape}, but the base needs "
                 f"({spec.rows}, r) and (r, {spec.columns})"
