@@ -260,6 +260,18 @@ def test_a_base_is_saved_once_a_round_and_never_stands_in_for_another(federation
     assert gap(AutoPeftModelForCausalLM.from_pretrained(saved), round.model) < 1e-5
 
 
+def test_with_its_fresh_adapter_off_the_model_is_the_merged_one_extras_too(cluster, tiny_model, tmp_path):
+    federation = Federation(cluster, tmp_path, tiny_model(), extras=["norm"])
+    learner = federation.learner("site", rank=4, fresh=True)
+    for round in learner.rounds(4):
+        train(learner, round)
+        with round.model.disable_adapter():
+            assert gap(round.model, federation.merged()) < 1e-5
+        round.push(5)
+        federation.close()
+        learner.rank = 4 if round.number < 2 else 2
+
+
 def test_a_frozen_reference_adapter_may_be_added_in_each_round(cluster, tiny_model, tmp_path):
     federation = Federation(cluster, tmp_path, tiny_model(), extras=["norm"])
     learner = federation.learner("site", rank=4)

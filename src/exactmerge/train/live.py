@@ -71,6 +71,7 @@ class LiveModel:
         self._body_forwards: dict[Any, Any] = {}  # by their code
         self._wrappers: dict[int, Any] = {}
         self._wholes: dict[int, torch.Tensor] = {}
+        self._originals: dict[int, torch.Tensor] = {}  # of the wholes, which act while the adapter is off
         self._whole_starts: dict[int, Array] = {}
         for number, layer in self._layers.items():
             if isinstance(layer, Conv1D) and layout.matrices[number].kind == "linear":
@@ -133,6 +134,8 @@ class LiveModel:
         weight.data.copy_(tensor.T if spec.transposed else tensor.view(weight.shape))
         if spec.whole:
             self._whole_starts[matrix], weight.grad = as_array(weight), None
+            if matrix in self._originals:
+                self._originals[matrix].data.copy_(weight.data)
         else:
             self._note(matrix)
             if self.is_folded(matrix):
@@ -172,6 +175,8 @@ class LiveModel:
             self._wrappers = {matrix: self._body.get_submodule(name) for matrix, name in modules.items()}
             state, self._lora = self._state(), lora
             self._wholes = {number: state[name] for number, name in self.names.items() if number not in self._layers}
+            spare = {parameter_name(name): each for name, each in self._body.named_parameters() if UNUSED in name}
+            self._originals = {number: spare[name] for number in self._wholes if (name := self.names[number]) in spare}
             factors = (factor for matrix in self._wrappers for factor in self._factors(matrix))
             self._precision.hold(factors, self._wholes.values())
         extras.widen(self.model, self._wholes.values())
