@@ -27,6 +27,9 @@ revisions in both histories. So a start also has its time, which is only compare
 A note rules out no start of a node that it never saw, so an upload that only such nodes took was still undone. That one now counts as new
 if the noted model never came so far in [its stretch](backup-erases-another-history.md).
 
+So does one whose nodes the note saw only later, as when both histories added hosts of the same names: a start before the first noted one is not ruled out either. The stretch
+now decides whenever none of the upload's starts is in the note. A model-run test of the core found that by reading.
+
 **Cost:** About 100 bytes of the ledger for each site. The fields are optional, so the format stays.
 
 **Test:** `test_a_late_node_does_not_undo_what_nodes_that_lacked_nothing_have_done` in `tests/rounds/test_resuming.py`, and those

@@ -507,6 +507,17 @@ def test_a_late_node_does_not_undo_an_upload_that_only_new_nodes_took():
     assert toy.model().version == 0
 
 
+def test_a_late_node_does_not_undo_an_upload_of_new_nodes_whose_names_the_lost_history_had_too():
+    toy, late = recovered_without_the_option(lost_starts="de")
+    for node in "de":
+        toy.start(node)
+    assert toy.commit(toy.accepting("x", "since", nodes="de"))
+    for node in "ab":
+        toy.start(node)
+    accept(toy, late)
+    assert toy.model().version == 0
+
+
 def test_nodes_that_came_and_went_unnoted_do_not_keep_a_model_from_resuming():
     toy = Toy(keep_versions=3)
     for node in "de":

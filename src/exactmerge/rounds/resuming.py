@@ -300,8 +300,9 @@ class _Mending:
         )
 
     def _is_from_strangers(self, entry: Entry) -> bool:
-        """The note can rule out no start of a node that it never saw, but it knows the stretches of its history."""
-        if not entry.taken_by or entry.taken_by.keys() & self.noted.starts.keys():
+        """The note can rule out no start from before it saw that node, but it knows the stretches of its history."""
+        noted = (start in run for node, start in entry.taken_by.items() for run in self.noted.runs.get(node, ()))
+        if not entry.taken_by or any(noted):
             return False
         return stretches.has_reached(self.seen.round, Reach(entry.round, 1, entry.stretch)) is False
 
