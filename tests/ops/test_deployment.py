@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from exactmerge import Refused, Site
+from exactmerge import Admin, Refused, Site
 from exactmerge.client.admin.audit import audit
 from exactmerge.deploy import processes
 from tests.client.federation import Federation, weights
@@ -82,6 +82,23 @@ def test_nodes_are_restarted_added_and_drained_behind_one_url_with_no_failed_upl
         some_more()
     until(lambda: not admin.status().blobs_short_of_copies, "every copy")
     assert [node.name for node in admin.status().nodes] == ["node1", "node2", "node3"]
+
+
+def test_a_node_that_is_forgotten_while_it_runs_is_not_restarted_by_its_unit(start_cluster):
+    cluster = start_cluster(nodes=4)
+    stop(cluster, "node3")
+    command = [sys.executable, "-m", "exactmerge", "node", "--config", Path(cluster.nodes[3].dir, "node.toml")]
+    with Admin(cluster.url, cluster.admin_token) as admin, subprocess.Popen(command) as node:
+        try:
+            until(lambda: admin.status().nodes[3].state != "down", "the node to be back")
+            admin.drain("node3")
+            until(lambda: admin.status().nodes[3].state == "drained", "the drain")
+            admin.forget_node("node3")
+            status = node.wait(60)
+        finally:
+            node.kill()
+    unit = Path(__file__).parents[2] / "deploy-examples" / "exactmerge-node.service"
+    assert f"RestartPreventExitStatus={status}" in unit.read_text().splitlines()
 
 
 def test_a_node_without_a_quorum_is_live_and_not_ready_and_says_why(start_cluster):

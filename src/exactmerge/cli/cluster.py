@@ -6,11 +6,13 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from exactmerge.cli.common import Commands, add_command, add_group, show
+from exactmerge.cli.common import Commands, add_command, add_group, report, show
+from exactmerge.errors import Refused
 
 if TYPE_CHECKING:
     from exactmerge.deploy.bundle import Written
 
+EXIT_REMOVED = 5  # A service manager must not restart the node then, since any start joins.
 HOST_FORM = "HOST[:PORT][,zone=ZONE][,data=FOLDER][,name=NAME][,listen=IP]"
 ACCEPT_LEDGER = "use the ledger even if it lacks changes that were seen before, as after restoring it from a backup"
 
@@ -179,7 +181,7 @@ def _down(args: argparse.Namespace) -> None:
     show(args, {"dir": str(args.dir), "was_running": was_running}, f"{state} Its data stays in {args.dir}.")
 
 
-def _node(args: argparse.Namespace) -> None:
+def _node(args: argparse.Namespace) -> int | None:
     from exactmerge.server.node.tuning import exec_with_tunables
 
     exec_with_tunables()
@@ -189,7 +191,14 @@ def _node(args: argparse.Namespace) -> None:
 
     if args.accept_ledger:
         require_same_user(load_config(args.config).dir)
-    run(args.config, accept_ledger=args.accept_ledger)
+    try:
+        run(args.config, accept_ledger=args.accept_ledger)
+    except Refused as refusal:
+        if refusal.code != "removed":
+            raise
+        report(args, refusal)
+        return EXIT_REMOVED
+    return None
 
 
 def _member(args: argparse.Namespace) -> None:

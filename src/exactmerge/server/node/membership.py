@@ -80,8 +80,10 @@ class Membership:
 
     async def _keep_beating(self) -> None:
         while True:
+            if self._name not in self._mirror.view.members:
+                raise Refused(f"node {self._name} was removed from the cluster; a new start adds it again", "removed")
             if self._mirror.view.incarnation(self._name) != self._joined_as:
-                raise Refused(f"node {self._name} was removed from the cluster, or another process has its name")
+                raise Refused(f"another process has joined the cluster as node {self._name}")
             if not self._store.holdings.incarnation:
                 await self.join()
             try:
