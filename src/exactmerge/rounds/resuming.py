@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict, replace
 
+from exactmerge.errors import Unavailable
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin, backup, retention, starts, stretches, tokens
@@ -156,7 +157,10 @@ def _to_end(noted: Note, view: View) -> dict[Ended, bool]:
 
 
 def steps(noted: Note, view: View, now: float) -> Iterator[Rule]:
-    """In order, for the ledger of this view. Each may be repeated, and by several nodes at once."""
+    """In order, for the ledger of this view. Each may be repeated, and by several nodes at once.
+
+    After `Unavailable`, begin again with the first.
+    """
     yield from (
         partial(_end_token, token=token, was_used=used, now=now) for token, used in _to_end(noted, view).items()
     )
@@ -177,6 +181,16 @@ def _end_token(view: View, token: Ended, was_used: bool, now: float) -> Transact
         if model.version >= 0 and enrolment and enrolment.token_hash == token.token_hash:
             return admin.end_token_again(view, model.name, token.site, now, was_used)
     return None
+
+
+def _unlisting(view: View, model: Model, deletes: Sequence[Delete]) -> Transaction:
+    """A node with a newer note may have just listed these, and be about to resume the model from them.
+
+    Its guards cannot see a deletion, so the policy, which they do watch, is written again.
+    """
+    key = f"policy/{model.name}"
+    guards = (view.unchanged(f"model/{model.name}"), view.unchanged(key))
+    return Transaction(guards, (*deletes, Put(key, encode(model.policy))))
 
 
 @dataclass(frozen=True)
@@ -366,6 +380,8 @@ class _Mending:
         key, version, writes = f"model/{model.name}", model.version, list[Put | Delete]()
         guards: list[Guard] = [view.unchanged(key)]
         if self._is_stranded(view, model):
+            if any(fact.key not in view.raw for fact in self._kept_facts()):
+                raise Unavailable(f"another node has changed the versions of model {model.name} meanwhile", "busy")
             following = Round(was.model_id, was.layout, was.version_bytes, was.number, True, self.now)
             following = replace(following, precedent=was.precedent, exposed=was.exposed, forks=was.forks)
             following = replace(following, dropped_earlier=was.dropped_earlier, discarded=was.discarded)
@@ -384,6 +400,7 @@ class _Mending:
                 Put(f"history/{model.name}", encode(self._figures(view))),
                 Delete(f"held/{model.name}"),
                 Delete(f"result/{model.name}/", prefix=True),
+                *self._deletions(view),
             ]
             if following.resumed_from == NO_VERSION:
                 writes += self._displacing(view)
@@ -401,7 +418,6 @@ class _Mending:
             Put(f"version/{seen.name}/{seen.version}", encode(seen.versions[seen.version])),
             Delete(f"entry/{seen.name}/", prefix=True),
             Delete(blob_prefix(model_id, seen.round.number), prefix=True),
-            *self._deletions(view),
         ]
 
     def _deletions(self, view: View) -> list[Put]:
@@ -449,7 +465,7 @@ class _Mending:
     def _clear(self, view: View, keys: Sequence[str]) -> Transaction | None:
         deletes = tuple(Delete(key) for key in keys if key in view.raw)
         model = self._resumed(view)
-        return Transaction((view.unchanged(f"model/{model.name}"),), deletes) if model and deletes else None
+        return _unlisting(view, model, deletes) if model and deletes else None
 
     def _recall(self, view: View, sites: Sequence[str]) -> Transaction | None:
         """The receipts for versions that were resumed, so that no site is told that its upload did not count."""
@@ -474,8 +490,7 @@ class _Mending:
             return None
         keys = (f"version/{model.name}/{number}", f"pin/{model.name}/{number}")
         blobs = Delete(blob_prefix(model.round.model_id, number, "version"), prefix=True)
-        transaction = Transaction((view.unchanged(f"model/{model.name}"),), (*map(Delete, keys), blobs))
-        return transaction if self._untouched(view) else None
+        return _unlisting(view, model, (*map(Delete, keys), blobs)) if self._untouched(view) else None
 
     def _forget_uploads(self, view: View, numbers: Sequence[int]) -> Transaction | None:
         """Likewise. Those of the ledger's own open round stay listed, so that their sites are asked for them again."""
