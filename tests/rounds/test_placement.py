@@ -86,6 +86,21 @@ def test_matrices_follow_the_nodes_weights():
     assert dealt.pop("node0") in (1, 2) and dealt.pop("node1") in (7, 8) and set(dealt.values()) == {3, 4}
 
 
+@pytest.mark.parametrize("other", ["joins", "is undrained"])
+def test_one_copy_is_not_accepted_once_the_cluster_needs_two(other):
+    toy = Toy("abc")
+    toy.put("cluster", Cluster("id", 1))
+    for node in "bc":
+        assert toy.commit(admin.set_drain(toy.view(), node, True, 0))
+    paused = toy.accepting("x", "one", nodes="a")
+    assert toy.commit(toy.accepting("y", "another", nodes="a"))
+    if other == "joins":
+        toy.start("d")
+    else:
+        assert toy.commit(admin.set_drain(toy.view(), "b", False, 0))
+    assert not toy.commit(paused)
+
+
 def test_copies_follow_the_nodes_but_never_fall_below_the_founding_number():
     toy = Toy("abc")
     toy.stop("c")

@@ -78,6 +78,8 @@ def register(view: View, placed: Placed, kind: BlobKind) -> tuple[tuple[Guard, .
     holders = tuple(dict.fromkeys((*staying, *(known.holders if known else ()))))
     same_nodes = (Is(f"node/{node}", incarnation) for node, incarnation in staying.items())
     guards: tuple[Guard, ...] = (view.unchanged(key), NotWritten("drain/", view.revision), *same_nodes)
+    if view.quorum == 1:  # A node that joins, or whose drain is called off, would make it two.
+        guards += (NotWritten("node/", view.revision), *(view.unchanged(f"drain/{node}") for node in view.draining))
     return guards, Put(key, encode(Copies(kind, placed.size, holders)))
 
 
