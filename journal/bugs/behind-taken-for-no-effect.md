@@ -7,8 +7,8 @@ the client said that the request had no effect.
 
 **Cause:** The client listed `behind` among the answers that a node gives before it does anything.
 
-**Fix:** It is no longer listed, so such a refusal becomes `unknown`.
+**Fix:** It is no longer listed, so such a refusal becomes `unknown`. The last request of a staged body, which was repeated at once after it, had the same mistake.
 
-**Test:** `test_only_a_certain_outcome_is_a_refusal` in `tests/client/test_core.py`.
+**Test:** `test_only_a_certain_outcome_is_a_refusal` in `tests/client/test_core.py`, and the one there for a staged change.
 
 **Cost:** A `behind` that did come before any write leads to `unknown` too.

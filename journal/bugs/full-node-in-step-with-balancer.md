@@ -6,11 +6,13 @@
 
 **Cause:** A repeat that lacks one piece, or only its last request, is three requests. With no other traffic, a balancer that goes round gave the third to the same node each time.
 
-**Fix:** A piece or a last request that a node turns away with `disk_full`, `not_ready` or `behind` is made once more at once. Those answers come before any effect, so
+**Fix:** A piece or a last request that a node turns away with `disk_full` or `not_ready` is made once more at once. Those answers come before any effect, so
 a refusal after one is still final.
 
 That only made the period four. With two full nodes of four, a second model-run test saw 8 of 8 staged pushes give up, and 4 of 8 small ones, whose period is two. Any fixed
 period meets some number of nodes. So before it repeats an attempt that met `disk_full`, a client now also asks for `/live` up to three times, at random.
+
+A later model-run test met the same step with two nodes that were cut off, and answered `not_ready`. Turns are now skipped after any answer that speaks only of its node.
 
 **Test:** `test_a_balancer_that_goes_round_does_not_give_every_try_to_a_full_node` in `tests/ops/test_staged_room.py`, and the one after it.
 

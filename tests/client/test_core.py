@@ -108,6 +108,19 @@ async def test_a_paused_node_is_left_and_then_avoided(serve, paused_url):
     assert asked == [paused_url, well, well]
 
 
+async def test_a_staged_change_that_met_a_node_behind_its_own_write_is_not_called_refused(serve):
+    last = in_turn((503, "behind"), (401, "unauthorized"))
+
+    async def handler(request):
+        if len(await request.read()) > 50_000:
+            return web.Response(status=413)
+        return web.Response(text="[]") if request.path.startswith("/v1/staged/") else await last(request)
+
+    async with Transport(await serve(handler), "token") as transport:
+        with pytest.raises(ExactMergeError, match="may have taken effect"):
+            await transport.ask("POST", "/v1/x", int, "x" * 100_000)
+
+
 async def test_a_busy_node_spares_the_client_those_that_are_down(serve, paused_url):
     async def busy(request):
         body = {"outcome": "unavailable", "code": "busy", "message": "full", "down": [paused_url, "http://unknown"]}

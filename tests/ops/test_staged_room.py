@@ -102,9 +102,9 @@ def test_a_balancer_that_goes_round_does_not_give_every_try_to_a_full_node(clust
         assert federation.site("a", url, patience_s=5).push(trained, examples=5).round == 1
 
 
-@pytest.mark.parametrize("is_staged", [False, True])
+@pytest.mark.parametrize(("is_staged", "code"), [(False, "disk_full"), (True, "disk_full"), (False, "not_ready")])
 @pytest.mark.parametrize("requests_before", range(4))
-def test_nor_to_one_of_two_full_nodes_among_four(cluster, tmp_path, is_staged, requests_before):
+def test_nor_to_one_of_two_full_nodes_among_four(cluster, tmp_path, is_staged, code, requests_before):
     """A repeat is two requests, or four if it is staged. Half of all tries get through, and there is time for 40."""
     federation, turns = Federation(cluster, tmp_path, width=256), itertools.count(requests_before)
     trained, full = federation.train(federation.site("a").pull(rank=64)), (2, 3) if is_staged else (1, 3)
@@ -113,7 +113,7 @@ def test_nor_to_one_of_two_full_nodes_among_four(cluster, tmp_path, is_staged, r
         is_full = next(turns) % 4 in full
         if is_staged and len(asked.body) > 40_000:
             return 413
-        return is_full and asked.command == "PUT" and Problem("unavailable", "disk_full", "no room")
+        return is_full and asked.command == "PUT" and Problem("unavailable", code, "not here")
 
     with balancer(cluster, objection) as url:
         assert federation.site("a", url, patience_s=60).push(trained, examples=5).round == 1

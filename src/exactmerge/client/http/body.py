@@ -23,7 +23,7 @@ LANES = 3  # so that the link is not idle while a piece is answered
 LIMIT_STATUSES = frozenset({400, 403, 413})
 CUTS = 3  # of the very same bytes, after which their size is taken for the cause
 # One node's answers that it has done nothing, where the next behind a balancer may do better.
-LOCAL_CODES = frozenset({"disk_full", "not_ready", "behind"})
+LOCAL_CODES = frozenset({"disk_full", "not_ready"})
 BYTES = {"Content-Type": "application/octet-stream"}
 
 

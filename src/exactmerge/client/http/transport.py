@@ -17,7 +17,7 @@ from exactmerge import limits
 from exactmerge.client.http.addresses import Urls, parse_urls
 from exactmerge.client.http.attempt import DOUBT_S, UNCONNECTED, Attempt, Postponed, Unusable
 from exactmerge.client.http.attempt import parse as parse
-from exactmerge.client.http.body import Body
+from exactmerge.client.http.body import LOCAL_CODES, Body
 from exactmerge.client.http.links import Connector, Links, tls_context
 from exactmerge.client.http.nodes import Nodes
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, clock_advice
@@ -32,7 +32,7 @@ BUSY_PATIENCE = 20  # A cluster that says it is busy is working through a rush, 
 QUIET_S = 2.5
 FIRST_BACKOFF_S, LONGEST_BACKOFF_S = 0.05, 2.0
 MENTION_AFTER_S = 5.0
-MOST_SKIPPED = 3  # of a balancer's turns, after a node with a full disk
+MOST_SKIPPED = 3  # of a balancer's turns, after a node that is full, behind or not ready
 MOST_ASKED = 6  # other nodes at once, when one is silent
 # Refusals that speak only of the present. They cannot tell whether an earlier attempt took effect, or still will.
 INCONCLUSIVE = frozenset({"unauthorized", "forbidden", "not_found", "too_few_sites", "proxy"})
@@ -196,13 +196,13 @@ class Transport:
                 # Time in a node's queue has spaced the attempts already, and by now another node may be idle.
                 queued_s = now - began_at if failure.code == "busy" else 0.0
                 await asyncio.sleep(min(jittered(max(backoff_s, asked_s)) - queued_s, left_s))
-                if failure.code == "disk_full":
+                if failure.code in LOCAL_CODES or failure.code == "behind":
                     await self._skip_turns(url)
             if was_silent:
                 answering, _ = await self.ask_around(url, "/live", lane) or (None, None)
 
     async def _skip_turns(self, url: str) -> None:
-        """A repeat is a fixed number of requests, so a balancer that goes round can bring each to a full node."""
+        """A repeat is a fixed number of requests, so a balancer that goes round can bring each to an unfit node."""
         with contextlib.suppress(ExactMergeError, aiohttp.ClientError, OSError):
             for _ in range(random.randint(0, MOST_SKIPPED)):
                 await self._attempt(url, QUIET_S).read("GET", "/live")
