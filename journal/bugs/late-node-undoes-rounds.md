@@ -28,7 +28,7 @@ A note rules out no start of a node that it never saw, so an upload that only su
 if the noted model never came so far in [its stretch](backup-erases-another-history.md).
 
 So does one whose nodes the note saw only later, as when both histories added hosts of the same names: a start before the first noted one is not ruled out either. The stretch
-now decides whenever none of the upload's starts is in the note. A model-run test of the core found that by reading.
+now decides whenever none of the upload's starts is in the note. A model-run test of the core found that by reading; on five real nodes the model jumped from version 1 to 11 and the upload was lost.
 
 **Cost:** About 100 bytes of the ledger for each site. The fields are optional, so the format stays.
 
