@@ -150,6 +150,23 @@ def test_a_replaced_node_beside_the_only_member_is_given_both_members_and_told_t
     assert f"{path.parent} -> a" in said and "exactmerge nodes drain a" in said
 
 
+def test_a_replaced_node_is_given_the_member_that_corrects_a_mistaken_successor(tmp_path):
+    bundle.init(tmp_path, ["a"])
+    bundle.add(tmp_path, "x", replaces="a")
+    written = bundle.add(tmp_path, "d", replaces="x")
+    assert load_config(tmp_path / "hosts/a/node.toml").etcd == ("https://a:7479", "https://d:7479")
+    assert "a" not in [folder.name for folder in written.folders]  # It may have been forgotten long ago.
+
+
+@pytest.mark.parametrize("nodes", ["a", "abcd"])
+def test_a_host_that_keeps_the_name_of_the_one_it_replaces_is_not_to_be_drained(tmp_path, capsys, nodes):
+    bundle.init(tmp_path, list(nodes))
+    assert run(["cluster", "add", "--dir", str(tmp_path), "e,name=a", "--replaces", "a"]) == 0
+    said = capsys.readouterr().out
+    assert "nodes drain" not in said and "stop and disable the old host's node" in said
+    assert ("copy its data folder" in said) == (nodes == "a")
+
+
 def test_of_two_members_that_list_each_other_as_retired_only_the_later_is_right(tmp_path):
     def takes_for_retired(own, other):
         seats = Seats(own, {})

@@ -98,28 +98,41 @@ def _init(args: argparse.Namespace) -> None:
 
 def _add(args: argparse.Namespace) -> None:
     from exactmerge.deploy.bundle import add
+    from exactmerge.deploy.hosts import NODE_PORT, parse_host
 
     written = add(args.dir, args.host, args.replaces)
     lines = ["Copy each folder to its host, and run these in it:", *_steps(written)]
     if written.members == 1 and any("ledger.toml" in folder.files for folder in written.folders):
         lines.append(
             "The old host has the ledger's only member. Keep it running until the new one has logged its removal. "
-            "If it is lost, see docs/ledger.md: the new member waits, and founds no empty ledger."
+            "If it is lost, see docs/ledger.md: the new member waits, and founds no empty ledger. "
+            "If it never took over from an earlier host, copy that one its node.toml again, and restart its node."
         )
     if len(written.folders) > 1:
         lines.append("Start the new host first. Then restart the others with their new files, one at a time.")
     if args.replaces:
-        name = shlex.quote(args.replaces)
-        lines.append(
-            f"If the old host's node still runs, it may have the only copies. Run `exactmerge nodes drain {name}`, "
-            "and keep that host until `exactmerge status` says drained."
-        )
+        keeps_name = parse_host(args.host, NODE_PORT, None).name == args.replaces
+        lines.append(_old_node_advice(args.replaces, keeps_name, written.copies))
+        lines.append("If the new host has served this cluster before, move its old ledger data folder away first.")
         command = f"exactmerge cluster rotate --dir {shlex.quote(str(args.dir))}"
         lines.append(f"The old host still has a certificate and the peer secret. To end both, run: {command}")
     if written.members == 1 and written.copies == 3:
         command = f"exactmerge cluster grow-ledger --dir {shlex.quote(str(args.dir))}"
         lines.append(f"The ledger is still on one machine. To survive its loss, run: {command}")
     show(args, written, "\n".join(lines))
+
+
+def _old_node_advice(name: str, keeps_name: bool, copies: int) -> str:
+    if not keeps_name:
+        return (
+            "If the old host's node still runs, it may have the only copies. "
+            f"Run `exactmerge nodes drain {shlex.quote(name)}`, and keep that host until `exactmerge status` says "
+            "drained. Then stop and disable its services, and only then forget it."
+        )
+    stop = "Two nodes cannot share a name, so stop and disable the old host's node before the new one starts."
+    if copies == 1:
+        return f"{stop} It has the only copies: copy its data folder (`dir` in node.toml) to the new host in between."
+    return f"{stop} Keep the old disk until `exactmerge status` says that no copy is missing."
 
 
 def _grow_ledger(args: argparse.Namespace) -> None:

@@ -163,7 +163,7 @@ def _record(dir: Path) -> Record:
     """Also reads all that a command will need, so that a mistake in it is found before anything is changed."""
     record = msgspec.json.decode((dir / RECORD_FILE).read_bytes(), type=Record)
     _admin_hash(dir, record)
-    for path in dir.glob("hosts/*/ledger.toml"):
+    for path in (*dir.glob("hosts/*/ledger.toml"), *dir.glob("hosts/*/node.toml")):
         read_settings(path)
     return record
 
@@ -211,7 +211,12 @@ def _write(
         has_the_ledger = len(record.members) == 1 and "ledger.toml" in old[replaced]
         _clear(dir / "hosts" / replaced, replaced in new, has_the_ledger)
         if has_the_ledger and replaced not in new and "node.toml" in old[replaced]:
-            folders.append(_follow_ledger(dir, old[replaced]["node.toml"], *before.members, *record.members))
+            _follow_ledger(dir, *before.members, *record.members)
+            folders.append(Folder(replaced, before.members[0].address, str(dir / "hosts" / replaced), ["node.toml"]))
+        # The replaced host may never have taken over from the one before it.
+        for earlier in before.retired if has_the_ledger else ():
+            if earlier.name not in {*old, *new}:
+                _follow_ledger(dir, earlier, *record.members)
     for name, address in {host.name: host.address for host in (*record.nodes, *record.members)}.items():
         folder, changed = dir / "hosts" / name, []
         if reissue or name not in old or not (folder / TLS_FILES["certificate"]).exists():
@@ -227,11 +232,10 @@ def _write(
     return Written(urls, copies, members, str(dir / TLS_FILES["ca"]), str(dir / TOKEN_FILE), folders)
 
 
-def _follow_ledger(dir: Path, settings: dict[str, object], old: Host, new: Host) -> Folder:
+def _follow_ledger(dir: Path, old: Host, new: Host) -> None:
     """A replaced node may have the only copies, and hands them on only while it reaches the ledger."""
-    folder, urls = dir / "hosts" / old.name, [_seat(member).client_url for member in (old, new)]
-    update_settings(folder / "node.toml", settings, settings | {"etcd": urls})
-    return Folder(old.name, old.address, str(folder), ["node.toml"])
+    if exists(path := dir / "hosts" / old.name / "node.toml"):
+        update_settings(path, {}, {"etcd": [_seat(member).client_url for member in (old, new)]})
 
 
 def _clear(folder: Path, is_reused: bool, has_the_ledger: bool) -> None:

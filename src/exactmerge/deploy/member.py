@@ -157,7 +157,9 @@ class _Supervisor:
         partings = await asyncio.to_thread(self._data.partings) if look.log.member_id else {}
         state = (self._running, vouched, recovered, founding, damaged, partings, self._memory.note.stands_back)
         config = self._config
-        return Standing(config.cluster, self._id, look.log, *state, len(config.members), config.edition)
+        is_idle = bool(look.log.member_id) and not self._running
+        outdated = is_idle and config.outdates(await asyncio.to_thread(self._data.replacements), vouched)
+        return Standing(config.cluster, self._id, look.log, *state, len(config.members), config.edition, outdated)
 
     async def _survey(self) -> Survey:
         others = self._seats.others
@@ -170,7 +172,10 @@ class _Supervisor:
                 standings[name] = None
             elif each:
                 self._seats.note_edition(others[name], each.edition)
-        return Survey(self._config.name, standings, self._seats.retired, set(self._seats.given_up))
+        # A sole successor that has come with an old disk waits, and must not stop the member that has the ledger.
+        returned = {name for name, each in standings.items() if each and each.outdated and each.seats == 1}
+        retired = {*self._seats.retired, *(returned - self._config.members.keys())}
+        return Survey(self._config.name, standings, retired, set(self._seats.given_up))
 
     async def supervise(self) -> None:
         while self._failures < MOST_FAILURES:
@@ -288,6 +293,8 @@ class _Supervisor:
         elif before.log.leaving and (await self._survey()).proves_removal:
             await asyncio.to_thread(commit_through, self._data.live, before.log.leaving_at)
         await asyncio.to_thread(self._memory.vouch, start is Start.RECOVER or before.recovered)
+        with suppress(OSError):  # On a full disk the earlier note stays, which can only make a later start wait.
+            await asyncio.to_thread(self._data.note_replacements, self._config.replacements)
         founding = self._data.founding() if start is Start.FOUND else None
         settings = etcd_settings(self._config, self._data.live, peers, founding, self._version)
         etcd = await asyncio.create_subprocess_exec(self._config.program, env=settings)

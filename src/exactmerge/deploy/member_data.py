@@ -32,6 +32,7 @@ class Data:
         self._aside = folder / "set-aside"
         self._joining = self.live / "joining"
         self._founding = self.live / "founding"
+        self._replacements = self.live / "replacements"
 
     def founding(self) -> str:
         try:
@@ -43,6 +44,19 @@ class Data:
         """On disk before anyone is told, so that founders who restart still agree."""
         self.live.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_private(self._founding, token)
+
+    def replacements(self) -> int | None:
+        """How many the settings knew of when this data was last let start."""
+        try:
+            return int(self._replacements.read_bytes())
+        except FileNotFoundError:
+            return None
+        except (OSError, ValueError):
+            return 0
+
+    def note_replacements(self, count: int) -> None:
+        if count != self.replacements():
+            write_private(self._replacements, str(count))
 
     def partings(self) -> dict[int, Parting]:
         """They lie with the data, so no rollback separates the two."""

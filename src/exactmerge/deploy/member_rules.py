@@ -12,6 +12,8 @@ machine's memory vouches for its log. Any other start is made safe whatever was 
   ids, so that no disk from an earlier founding passes for one of its members.
 - A sole voter needs nobody's vote, so it would fork a ledger that has grown since. It counts only while no other
   member has a log that says otherwise, or if an operator has just recovered the ledger from it.
+- A log that has lain idle while every member was replaced says nothing of what the successors did. It counts only
+  when all of those have answered, and none has gone on without it.
 - Between a recovered ledger and the one that it was made of, member_branches.py decides.
 
 Majorities are those of the voters that the logs name. The settings only say whom to ask, and whether the ledger may
@@ -212,6 +214,22 @@ def _dispensable(survey: Survey) -> set[str]:
 
 def without_quorum(survey: Survey, damaged: bool = False, hindered: bool = False) -> Decision:
     """`hindered` is whether its etcd last failed since its disk was full, or could not be read."""
+    decision, own = _by_logs(survey, damaged, hindered), survey.own
+    if not own.outdated or decision.start is not Start.RESUME:
+        return decision
+    why = "its data is from before a replacement of hosts"
+    for name, log in ((name, each.log) for name, each in sorted(survey.heard.items()) if name != survey.name):
+        is_other_ledger = log.votes and log.ledger_id != own.log.ledger_id
+        if is_other_ledger or (own.log.alone and (log.votes or log.voters - own.log.voters)):
+            advice = (
+                "to join that one, stop this member, move its data folder away and start it again; "
+                f"to give that one up, stop it and run {_word_against([name])}"
+            )
+            return Decision(Start.WAIT, f"{why}, and {name} holds a ledger too; {advice}")
+    return _wait_for(survey.unheard, f"which may have later writes, since {why}") if survey.unheard else decision
+
+
+def _by_logs(survey: Survey, damaged: bool, hindered: bool) -> Decision:
     if parted := survey.branches.holding_back(survey.own.log.ledger_id):
         return Decision(Start.WAIT, dispute(parted[0]))
     if survey.name in (dispensable := _dispensable(survey)):

@@ -26,6 +26,7 @@ class Standing(Struct, frozen=True):
     stands_back: bool = False  # whether it has left its place among those that start to another, since it last ran
     seats: int = 0  # how many members its settings list
     edition: int = 0  # of its settings
+    outdated: bool = False  # whether every member may have been replaced since its log was last let start
 
     def emptied(self) -> "Standing":
         return replace(self, log=Log(), running=False, vouched=False)

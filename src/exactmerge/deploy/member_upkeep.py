@@ -12,7 +12,7 @@ from exactmerge import failpoints
 from exactmerge.deploy.member_calls import SLOW_CALL_S, Calls, Status
 from exactmerge.deploy.member_config import MemberConfig
 from exactmerge.deploy.member_copies import Verdict, better_than, judge, read_copy
-from exactmerge.deploy.member_rules import Enrolled, can_spare
+from exactmerge.deploy.member_rules import Enrolled, Quorum, can_spare
 from exactmerge.deploy.member_seats import Seats
 from exactmerge.errors import Unavailable
 from exactmerge.server.ledger import etcd_wire as wire
@@ -76,7 +76,7 @@ class Upkeep:
                     self._before_voting()
                     log.info("serving as voter %x", status.header.member_id)
                     return True
-                quorum = quorum or await self._calls.quorum(self._seats.others.values())
+                quorum = quorum or await self._quorum_of(status.header.cluster_id)
                 if quorum and status.header.revision >= quorum.revision:
                     caught_up, quorum = quorum, None
                     verdict = await self._compare(caught_up.voters, status.header.revision, votes=False)
@@ -89,6 +89,10 @@ class Upkeep:
                         learner = {"ID": str(status.header.member_id)}
                         await self._calls.call(caught_up.url, "cluster/member/promote", learner, wire.Reply)
             await asyncio.sleep(0.1)
+
+    async def _quorum_of(self, ledger_id: int) -> Quorum | None:
+        """Replaced machines are asked too, and may serve a ledger that was given up."""
+        return await self._calls.quorum(self._seats.others.values(), lambda quorum: quorum.ledger_id == ledger_id)
 
     async def _remove_leavers(self, voters: Sequence[Enrolled], others: Sequence[Enrolled]) -> None:
         """A replaced member leaves once its successor votes. One that was given up must not return with its log."""

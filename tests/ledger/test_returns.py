@@ -1,0 +1,71 @@
+"""Real etcd members beside replaced machines that have another ledger, or an older one."""
+
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from exactmerge.deploy.local_plan import member_text
+from tests.ledger.members import Scene, eventually
+
+
+def retire(scene, replaced, *earlier, edition=0):
+    """Writes the settings with which the first scene's members replace the second's."""
+    retired = json.dumps([*earlier, *(replaced.config(i).seat.peer_url for i in range(len(replaced.names)))])
+    for i, name in enumerate(scene.names):
+        scene.config_path(i).write_text(f"edition = {edition}\nretired = {retired}\n{member_text(scene.plan, name)}")
+
+
+def join_cluster(scene, other):
+    scene.plan = replace(scene.plan, id=other.plan.id)
+
+
+def found_without(new, old):
+    names = [old.config(i).seat.peer_url.removeprefix("http://") for i in range(len(old.names))]
+    new.start(*range(len(new.names)))
+    eventually(lambda: all(new.said(i, "--without") for i in range(len(new.names))))
+    assert new.go_on_without(0, *names).returncode == 0
+    new.write()
+
+
+@pytest.mark.parametrize("address", ["the same", "another"])
+def test_a_sole_member_that_returns_with_its_old_disk_waits_and_its_successor_goes_on(tmp_path, address):
+    with Scene(tmp_path / "a", count=1) as a, Scene(tmp_path / "d", count=1) as d, Scene(tmp_path / "e", count=1) as e:
+        a.start(0)
+        a.write(count=1)
+        a.cut_power(0)
+        join_cluster(d, a), join_cluster(e, a), retire(d, a)
+        found_without(d, a)
+        if address == "the same":
+            retire(back := a, d, edition=3)
+        else:
+            retire(back := e, d, a.config(0).seat.peer_url)
+            a.data(0).rename(e.data(0))
+        back.start(0)
+        eventually(lambda: back.said(0, "holds a ledger too") or back.serves(0))
+        assert not back.serves(0)
+
+        d.cut_power(0)
+        d.start(0)
+        d.write()
+        assert not back.serves(0)
+
+        back.wipe(0)
+        back.start(0)
+        eventually(lambda: back.serves(0) and len(back.voters(0)) == 1)
+        d.cut_power(0), back.cut_power(0)
+        back.start(0)
+        assert back.held_by(0) == sorted(d.written.values())
+
+
+def test_a_member_that_rejoins_is_promoted_though_replaced_machines_serve_a_longer_ledger(tmp_path):
+    with Scene(tmp_path / "old", count=1) as old, Scene(tmp_path / "new") as new:
+        join_cluster(new, old), retire(new, old)
+        found_without(new, old)
+        old.start(0)
+        old.write(count=50)
+        for i in range(3):  # Any quorum may answer first.
+            new.wipe(i)
+            new.start(i)
+            eventually(lambda i=i: new.serves(i) and len(new.voters(i)) == 3)
+        new.check_whole()
