@@ -13,6 +13,6 @@ so one that has lost its disk does not join it either.
 A model-run test of that fix found the same mistake in a learner, which kept the first quorum that answered and waited for ever to reach its revision. It now counts
 only a quorum with its own ledger's id.
 
-**Test:** `test_members_that_were_founded_anew_do_not_join_the_replaced_ones_when_those_return` in `tests/ledger/test_removals.py`, and a test of the rule in `tests/deploy/test_member_rules.py`. The learner's is in `tests/ledger/test_returns.py`.
+**Test:** `test_members_that_were_founded_anew_do_not_join_the_replaced_ones_when_those_return` in `tests/ledger/test_returns.py`, and a test of the rule in `tests/deploy/test_member_rules.py`. The learner's test follows the first.
 
 **Cost:** If most new members reboot while the old ones answer, they wait, and name the old ones. If all hosts are replaced at once and a new one has a voter's log of an earlier ledger, its data folder must be moved away.

@@ -1,7 +1,5 @@
 """Real etcd members, whose logs end in a change of voters as a power cut leaves it."""
 
-import json
-
 import pytest
 from msgspec.structs import replace
 
@@ -139,29 +137,6 @@ def test_a_member_that_is_replaced_by_one_at_an_address_that_it_has_as_retired_s
         eventually(lambda: scene.said(new, "unless this machine was replaced") or scene.said(new, "rejoin:"))
         assert not scene.said(new, "rejoin:") and list(scene.voters(0)) == ["ledger0"]
         assert scene.held_by(0) == sorted(scene.written.values())
-
-
-def test_members_that_were_founded_anew_do_not_join_the_replaced_ones_when_those_return(tmp_path):
-    with Scene(tmp_path / "old") as old, Scene(tmp_path / "new") as new:
-        new.plan = replace(new.plan, id=old.plan.id)
-        for scene in (old, new):
-            for i, name in enumerate(scene.names):
-                scene.config_path(i).write_text(member_text(scene.plan, name))
-            scene.start(0, 1, 2)
-            scene.write()
-            scene.check_whole()
-        new.kill(0, 1, 2)
-        retired = json.dumps([old.config(i).seat.peer_url for i in range(3)])
-        for i, name in enumerate(new.names):
-            new.config_path(i).write_text(f"retired = {retired}\n{member_text(new.plan, name)}")
-        new.start(0, 1, 2)
-        new.wait(0, 1, 2)
-        new.cut_power(0, 1, 2)
-        new.start(0, 1, 2)
-        eventually(lambda: new.said(0, "hold another ledger") or new.serves(0))
-        old.kill(0, 1, 2)
-        new.check_whole()
-        assert not any(new.said(i, "rejoin:") for i in range(3))
 
 
 def test_a_ledger_is_recovered_from_a_member_that_has_been_replaced(tmp_path):
