@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from exactmerge import Unavailable
 from exactmerge.formats.api import Problem
 from exactmerge.limits import MIB
 from tests.client.federation import Federation, make_base
@@ -117,3 +118,21 @@ def test_nor_to_one_of_two_full_nodes_among_four(cluster, tmp_path, is_staged, c
 
     with balancer(cluster, objection) as url:
         assert federation.site("a", url, patience_s=60).push(trained, examples=5).round == 1
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="a repeat needs three sound turns in a row")
+def test_a_staged_push_gets_past_two_neighbours_that_are_cut_off(cluster, tmp_path):
+    """Only the repeats take turns here, so that the pieces' lanes leave nothing to chance."""
+    federation, turns, limited = Federation(cluster, tmp_path, width=256), itertools.count(2), []
+    trained = federation.train(federation.site("a").pull(rank=64))
+
+    def objection(asked):
+        if len(asked.body) > 40_000:
+            limited.append(asked)
+            return 413
+        if not limited or (asked.command == "PUT" and asked.path.startswith("/v1/staged/")):
+            return None
+        return next(turns) % 4 >= 2 and asked.path != "/live" and Problem("unavailable", "not_ready", "cut off")
+
+    with balancer(cluster, objection) as url:
+        assert federation.site("a", url, patience_s=5).push(trained, examples=5).round == 1
