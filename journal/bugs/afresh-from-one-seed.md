@@ -7,12 +7,15 @@
 **Cause:** Round 1 rightly takes a fresh adapter, so the head's rows lie in the span of that seed's. The same draw then looks like the start with its components mixed anew, and learns
 its product again.
 
-**Fix:** A pulled row of A has length 1, and PEFT draws one of 0.58. A push is refused if a third of its matrices are not on the side of their starts and have all their rows between 0.5 and 0.8,
-and earlier rounds have trained one of those. Weight decay can shorten rows as far, but leaves them on their side. No figure of `journal/code/wrong_starts.py pulled` or `hard` changed.
+**Fix:** Half of a draw's rows are on the wrong side of the version's signs. The cluster refuses that if the rows also have the length and the flat spread that PEFT gives them, and
+were not merely reordered or factored anew. A workspace keeps a sample of each fresh adapter that it sends, and knows it again after hard training too. Above rank 2, `--assume-start` overrides neither.
+[draws.md](../draws.md) has the rules and their figures.
 
-**Test:** `test_factors_that_are_drawn_from_one_seed_in_each_round_are_refused` in `tests/train/test_resumed.py`.
+The first fix went by the rows' length alone. It passed them once training had lengthened them beyond 0.8, and with `--assume-start`, which the refusal of a missing stamp advises.
 
-**Cost:** A trainer that both mixes or negates the pulled components and shortens them to that length needs `--assume-start`.
+**Test:** `test_factors_that_are_drawn_from_one_seed_in_each_round_are_refused` and the next in `tests/train/test_resumed.py`, and `tests/arithmetic/test_draws.py`.
 
-**Still open:** It passes once training has lengthened the rows beyond 0.8, which is the test's expected failure. So it does with an initialisation of another length, and with `--assume-start`.
-A sketch of every upload's A would show the same draw for certain, but a right site's A can be as near to its last one, at a low rank or once the head has settled.
+**Cost:** At ranks 1 and 2, a trainer that negates pulled rows and also shortens them to about 0.6 can need `--assume-start`. A site at rank 0 keeps up to 64 samples of A, as other sites do.
+
+**Still open:** After hard training, or with an initialisation other than PEFT's default, it passes with curl, and once from a workspace that has not sent that draw before. At ranks 1 and 2 it can go on passing there.
+`test_the_cluster_knows_the_same_draw_after_hard_training` is expected to fail.

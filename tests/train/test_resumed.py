@@ -165,15 +165,22 @@ def from_the_pulled_config(site, rank, out, steps=5, rate=1e-4):
     return out
 
 
-LENGTHENED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its rows are as long as pulled ones")
-
-
-@pytest.mark.parametrize(("steps", "rate"), [(5, 1e-4), pytest.param(30, 5e-3, marks=LENGTHENED)])
+@pytest.mark.parametrize(("steps", "rate"), [(5, 1e-4), (30, 5e-3)])
 def test_factors_that_are_drawn_from_one_seed_in_each_round_are_refused(federation, site, tmp_path, steps, rate):
     site.push(from_the_pulled_config(site, 8, tmp_path / "trained", steps, rate), examples=1)
     federation.close()
+    again = from_the_pulled_config(site, 8, tmp_path / "trained", steps + 1, rate)
+    for vouched in (False, True):
+        with pytest.raises(Refused, match="made afresh"):
+            site.push(again, examples=1, assume_start=vouched)
+
+
+def test_so_are_those_of_a_site_that_has_sent_nothing_before(federation, site, tmp_path):
+    site.push(from_the_pulled_config(site, 8, tmp_path / "trained"), examples=1)
+    federation.close()
+    new = Site(federation.url, federation.token("new"), federation.folder / "new")
     with pytest.raises(Refused, match="made afresh"):
-        site.push(from_the_pulled_config(site, 8, tmp_path / "trained", steps + 1, rate), examples=1)
+        new.push(from_the_pulled_config(new, 8, tmp_path / "again", 6), examples=1, assume_start=True)
 
 
 @pytest.mark.parametrize("was_fresh", [False, True])

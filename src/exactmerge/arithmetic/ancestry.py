@@ -13,6 +13,7 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from exactmerge.arithmetic.differences import NEAR
+from exactmerge.arithmetic.draws import DRAWN_MATRICES, FEW_ROWS, SHORT_ROW, is_foreign, looks_drawn
 from exactmerge.arithmetic.movement import FIRST_ROWS, Movement, movement_of
 from exactmerge.arithmetic.pulled import pulled_b
 from exactmerge.arithmetic.signs import Signs
@@ -23,13 +24,9 @@ from exactmerge.errors import Refused
 KEPT_DEVIATIONS = 4.0
 KEPT_COSINE = 0.6  # which is enough however short the rows are
 QUICK_COMPONENTS = 4  # The SVD of a round can leave fewer than these as they were, in one matrix of many.
-SHORT_ROW = 0.8  # A pulled row of A has length 1, and one that PEFT draws has 0.58.
-SHORTEST_DRAWN = 0.5
 CORNER = 4  # rows of B and columns of A, which nearly always show that training has moved them
 # On a scale from -1, for the claimed start, to 1 for an older one.
 RESUMED_LEANING = 1 / 3
-# So few rows are hardly turned by a round's SVD, so training can carry them to where another version has them.
-FEW_ROWS = 2
 SAMPLED_VALUES, SAMPLED_COLUMNS = 1 << 14, 1024
 
 
@@ -123,20 +120,6 @@ def _spans_its_start(factors: Factors, head: Head) -> bool:
     overlaps = rows @ starts.T
     held = np.sort(np.sum(overlaps * (np.linalg.pinv(rows @ rows.T, hermitian=True) @ overlaps), axis=0))[::-1]
     return bool(held[: np.count_nonzero(rows.any(axis=1))].mean() >= 0.5) if rows.any() else False
-
-
-def _looks_drawn(factors: Factors) -> bool:
-    """Whether the rows of A are as long as PEFT draws them."""
-    rows = factors.a.astype(np.float64)
-    lengths = np.sqrt(_dots(rows, rows))
-    return bool(lengths.min() > SHORTEST_DRAWN and lengths.max() < SHORT_ROW)
-
-
-def began_at(rows: Array, pulled: Array) -> bool:
-    """Whether these values of A still hold those of a pulled start, at their full length."""
-    rows, pulled = rows.astype(np.float64), pulled.astype(np.float64)
-    held, size = np.vdot(rows, pulled), np.linalg.norm(pulled)
-    return bool(held > max(SHORT_ROW * size, KEPT_COSINE * np.linalg.norm(rows)) * size)
 
 
 def repeats_the_tail(factors: Factors, head: Head) -> bool:
@@ -264,8 +247,10 @@ class Ancestry:
     _astray: int = 0  # and the rest
     _relearnt: str | None = None  # one of those, which holds its start's product without the rows of its start
     _surely_fresh: str | None = None  # one like that with more than a few rows, which do not even lean to their starts
-    _drawn: int = 0  # matrices that are astray, with rows of the length that PEFT draws
-    _drawn_over: str | None = None  # one of those that earlier rounds have trained
+    _untaught: int = 0  # matrices that look drawn where the start is zero, which does no harm
+    _look_drawn: int = 0  # and elsewhere
+    _drawn: list[str] = field(default_factory=list)  # those of them whose rows are foreign to their start
+    _is_surely_drawn: bool = False
 
     def __post_init__(self) -> None:
         self._signs = Signs(self.version)
@@ -310,6 +295,8 @@ class Ancestry:
 
     def _add_rows(self, matrix: int, factors: Factors, head: Head, module: str, movement: Movement) -> None:
         shared = min(factors.rank, factors.start_rank)
+        if looks_drawn(factors.a, movement.a):
+            self._add_drawn(factors, head, module)
         if movement.first_rows <= min(shared, FIRST_ROWS) * NEAR**2:  # as after nearly all training
             self._signs.add(matrix, [1.0] * min(shared, FIRST_ROWS))
             self._on_their_side += 1
@@ -326,9 +313,15 @@ class Ancestry:
             is_news = not (self._surely_fresh if is_sure else self._relearnt)
             if is_news and head.b[:, : factors.start_rank].any() and not _spans_its_start(factors, head):
                 self._relearnt, self._surely_fresh = module, module if is_sure else None
-            if _looks_drawn(factors):
-                self._drawn += 1
-                self._drawn_over = module if head.b[:, : factors.start_rank].any() else self._drawn_over
+
+    def _add_drawn(self, factors: Factors, head: Head, module: str) -> None:
+        if not head.b[:, : factors.start_rank].any():
+            self._untaught += 1
+            return
+        self._look_drawn += 1
+        if is_foreign(factors, head):
+            self._drawn.append(module)
+            self._is_surely_drawn |= factors.rank > FEW_ROWS
 
     def _lost_start(self, module: str, way_out: str = "") -> Refused:
         return Refused(
@@ -409,10 +402,15 @@ class Ancestry:
             raise self._lost_start(self._relearnt, way_out)
 
     def _check_drawn(self) -> None:
-        """A head that grew from one seed's rows spans them, so the next draw passes for its components mixed anew."""
-        if self._drawn_over and 3 * self._drawn >= self._on_their_side + self._astray and not self.vouched:
-            way_out = ". Only if your trainer shortens and mixes the pulled rows of A, push with --assume-start"
-            raise self._lost_start(self._drawn_over, way_out)
+        matrices = self._on_their_side + self._astray - self._untaught
+        # Weight decay and mixing can make some pulled matrices look drawn, and hardly ever most of them.
+        if len(self._drawn) < max(1, DRAWN_MATRICES * matrices) or 4 * self._look_drawn < 3 * matrices:
+            return
+        if self._is_surely_drawn:
+            raise self._lost_start(self._drawn[0])
+        if not self.vouched:
+            way_out = ". Only if your trainer shortens and negates the pulled rows of A, push with --assume-start"
+            raise self._lost_start(self._drawn[0], way_out)
 
     def finish(self) -> None:
         if earlier := self._signs.earlier_start():

@@ -1,5 +1,6 @@
 """A sample of each start that a site has had, since a checkpoint that its trainer resumes began at one of them.
 
+A fresh adapter is a start too, and the same seed draws it again.
 The cluster compares a pack with two older versions at most, and only while it keeps them.
 """
 
@@ -9,15 +10,20 @@ from pathlib import Path
 import numpy as np
 from msgspec import DecodeError, msgpack
 
-from exactmerge.arithmetic.ancestry import FEW_ROWS, SAMPLED_COLUMNS, SAMPLED_VALUES, Ancestry, began_at
-from exactmerge.arithmetic.types import Factors, Head
+from exactmerge.arithmetic.ancestry import SAMPLED_COLUMNS, SAMPLED_VALUES, Ancestry
+from exactmerge.arithmetic.draws import FEW_ROWS, Corners, check_fresh, check_pulled, replace_their_starts
+from exactmerge.arithmetic.types import Array, Factors, Head
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import write_whole
 from exactmerge.client.site.unfolded import Unfolded
-from exactmerge.errors import Refused
 
 STARTS_KEPT = 64
-Sample = dict[int, bytes]  # by matrix, a corner of the head's A in float32
+DRAWN = "drawn"  # in a sample's name, where that of a pulled start has its rank
+Sample = dict[int, bytes]  # by matrix, a corner of A in float32
+
+
+def _corner(a: Array) -> bytes:
+    return a[:, :SAMPLED_COLUMNS].astype("<f4").tobytes()
 
 
 class EarlierStarts:
@@ -31,25 +37,40 @@ class EarlierStarts:
             if sum(map(len, sample.values())) >= 4 * SAMPLED_VALUES:
                 break
             if rank := stamp.start_rank(version.layout, matrix):
-                sample[matrix] = version.start_of(matrix, rank).a[:, :SAMPLED_COLUMNS].astype("<f4").tobytes()
+                sample[matrix] = _corner(version.start_of(matrix, rank).a)
         if sample:
-            self._folder.mkdir(exist_ok=True)
-            write_whole(self._folder / f"{stamp.model_id}.r{stamp.rank}.{stamp.version}", [msgpack.encode(sample)])
-            own = [path for _, path in self._listed(f"{stamp.model_id}.*")][-STARTS_KEPT:]
-            for path in {path for _, path in self._listed("*")}.difference(own):
-                path.unlink(missing_ok=True)
+            self._keep(sample, stamp, f"r{stamp.rank}")
         if stamp.rank <= FEW_ROWS and (restores := version.published.manifest.restores) is not None:
             # Later rounds retrace the undone ones too, and their versions no longer say which those were.
             for number, path in self._listed(f"{stamp.model_id}.r{stamp.rank}"):
                 if restores < number < stamp.version:
                     path.unlink(missing_ok=True)
 
+    @np.errstate(all="ignore")
+    def note_draw(self, records: Sequence[Factors | None], version: Unfolded, stamp: Stamp) -> None:
+        """Of an upload that began at a fresh adapter, whatever it claims."""
+        chosen: dict[int, Factors] = {}
+        for matrix, (factors, spec) in enumerate(zip(records, version.layout.matrices, strict=True)):
+            if sum(each.a[:, :SAMPLED_COLUMNS].size for each in chosen.values()) >= SAMPLED_VALUES:
+                break
+            if factors and spec.kind in ("linear", "conv1d") and (factors.start_rank or not stamp.rank):
+                chosen[matrix] = factors
+        pulled = [(each, version.start_of(at, each.start_rank)) for at, each in chosen.items() if each.start_rank]
+        if chosen and (not pulled or replace_their_starts(pulled)):
+            self._keep({matrix: _corner(factors.a) for matrix, factors in chosen.items()}, stamp, DRAWN)
+
+    @np.errstate(all="ignore")  # The cluster names values that are not finite.
     def check(self, records: Sequence[Factors | None], version: Unfolded, stamp: Stamp, vouched: bool) -> None:
-        """Refuse factors that descend from an earlier start of their rank."""
-        if not (stamp.rank or vouched):
-            self._check_fresh(records, stamp)
+        """Refuse factors that descend from an earlier start."""
+        if stamp.rank:
+            self._check_descent(records, version, stamp, vouched)
+            check_pulled(records, version.head, self._corners(version, stamp, DRAWN), vouched)
+        elif not vouched:
+            check_fresh(records, self._corners(version, stamp, "r*"))
+
+    def _check_descent(self, records: Sequence[Factors | None], version: Unfolded, stamp: Stamp, vouched: bool) -> None:
         by_matrix: dict[int, dict[int, bytes]] = {}
-        for number, sample in self._before(stamp, stamp.rank):
+        for number, sample in self._before(stamp, f"r{stamp.rank}"):
             for matrix, data in sample.items():
                 by_matrix.setdefault(matrix, {})[number] = data
         ancestry = Ancestry(stamp.version, vouched, version.published.manifest.restores)
@@ -62,32 +83,28 @@ class EarlierStarts:
                     for number, data in by_matrix[matrix].items()
                     if len(data) == 4 * corner.size
                 }
-                with np.errstate(all="ignore"):  # The cluster names values that are not finite.
-                    ancestry.compare(factors, head, older)
+                ancestry.compare(factors, head, older)
         ancestry.check_descent()
 
-    @np.errstate(all="ignore")
-    def _check_fresh(self, records: Sequence[Factors | None], stamp: Stamp) -> None:
-        """A site that has changed to rank 0 may have resumed a checkpoint of an adapter that it pulled."""
-        corners = {matrix: each.a[:, :SAMPLED_COLUMNS] for matrix, each in enumerate(records) if each}
-        for number, sample in self._before(stamp, "*"):
-            alike = [at for at, data in sample.items() if at in corners and len(data) == 4 * corners[at].size]
-            pulled = np.frombuffer(b"".join(sample[at] for at in alike), "<f4")
-            if alike and began_at(np.hstack([corners[at].astype(np.float32).ravel() for at in alike]), pulled):
-                raise Refused(
-                    f"the factors descend from the adapter that was pulled at version {number}, and are not fresh, so "
-                    "an old update would count again. A Trainer does this when it resumes an earlier round's "
-                    "checkpoint. Train again with an empty output_dir. Only if B began at zero on this pull, push "
-                    "with --assume-start (assume_start=True)",
-                    "wrong_start",
-                )
+    def _keep(self, sample: Sample, stamp: Stamp, kind: str) -> None:
+        self._folder.mkdir(exist_ok=True)
+        write_whole(self._folder / f"{stamp.model_id}.{kind}.{stamp.version}", [msgpack.encode(sample)])
+        own = [path for _, path in self._listed(f"{stamp.model_id}.*")][-STARTS_KEPT:]
+        for path in {path for _, path in self._listed("*")}.difference(own):
+            path.unlink(missing_ok=True)
+
+    def _corners(self, version: Unfolded, stamp: Stamp, kind: str) -> Iterator[tuple[int, Corners]]:
+        widths = {at: min(spec.columns, SAMPLED_COLUMNS) for at, spec in enumerate(version.layout.matrices)}
+        for number, sample in self._before(stamp, kind):
+            whole = (at for at, data in sample.items() if at in widths and len(data) % (4 * widths[at]) == 0)
+            yield number, {at: np.frombuffer(sample[at], "<f4").reshape(-1, widths[at]) for at in whole}
 
     def _listed(self, prefix: str) -> list[tuple[int, Path]]:
         paths = self._folder.glob(f"{prefix}.*")
         return sorted((int(path.suffix[1:]), path) for path in paths if path.suffix[1:].isdecimal())
 
-    def _before(self, stamp: Stamp, rank: int | str) -> Iterator[tuple[int, Sample]]:
-        for number, path in self._listed(f"{stamp.model_id}.r{rank}"):
+    def _before(self, stamp: Stamp, kind: str) -> Iterator[tuple[int, Sample]]:
+        for number, path in self._listed(f"{stamp.model_id}.{kind}"):
             try:
                 if number < stamp.version:
                     yield number, msgpack.decode(path.read_bytes(), type=Sample)

@@ -215,6 +215,7 @@ class Sender:
         try:
             header, buffers = offer.draft.code(head_of, tolerance, largest_updates)
             self._workspace.earlier.note(start, offer.stamp)
+            self._workspace.earlier.note_draw(records, start, offer.stamp)
             self._workspace.earlier.check(records, start, offer.stamp, cover.vouched)
             if not cover.vouched:
                 check_scale(records, self._workspace, start, offer.stamp)
