@@ -24,12 +24,11 @@ A copy from between the deletion and the restore had the nodes erase all of the 
 | Clear the copy's facts before the decision | A node that turns out to hold the copy's version would be left with a mix of both histories |
 | Give up the copy after any lost acceptance | Files above the wrong history's newest version are still on the disks, and the right copy works |
 
-**What stays open:** A copy from the cluster before a restore on empty disks has the same effect on the new cluster's nodes. To a node, that looks the same as joining the new cluster with a disk from the old one, where its note must not win.
-The checks above rest on the nodes' starts, and those of two ledgers have no order. Such a node refuses that ledger as "another cluster" until it is accepted.
-`test_a_copy_from_the_cluster_before_a_restore_on_empty_disks_has_no_newer_version_erased` is expected to fail.
+A copy from the cluster before a restore on empty disks is not mended in this way. To a node, that looks the same as joining the new cluster with a disk from the old one, where its note must not win.
+Its files [are spared](wrong-copy-erases-versions.md) instead. This fix also caused [a race between nodes](stale-note-unlists-newest-versions.md).
 
 **Test:** `test_a_copy_from_a_history_that_was_given_up_leaves_the_model_that_the_disks_have` and the six after it in `tests/rounds/test_resuming.py`.
 `test_a_copy_from_before_a_restore_in_place_leaves_the_versions_that_were_made_since` in `tests/ops/test_remembering.py`.
 A random test of the rules, with a model of the disks, left no version listed without its files in about 3,000 acceptances.
 
-**Cost:** To undo a restore with a disk from before it, that node must start first. Files that outlast a deletion, because the restore began within a second, are not used.
+**Cost:** To undo a restore with a disk from before it, that node must start first, and hold the copy's own version. Files that outlast a deletion, because the restore began within a second, are not used.

@@ -8,6 +8,7 @@ There was no time to try the right copy, or for that site to push again.
 **Cause:** The round kept the copy's time of opening, and was long overdue.
 
 **Fix:** The acceptance gives an open round its whole time again, as a restore does. A round that the copy has as closed is still merged at once, from the same uploads.
+At first a node did this only if its note had reached the copy's version. A model-run test of backups let a node accept first that had been down for longer, and the round closed at once. Now any node does it.
 
 **Test:** `test_the_open_round_of_a_copy_gets_its_whole_time_again` in `tests/rounds/test_resuming.py`.
 

@@ -13,7 +13,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from exactmerge import Refused, Site
+from exactmerge import Admin, Refused, Site
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
 from exactmerge.durable import write_reserved
@@ -100,6 +100,53 @@ def test_a_copy_from_before_a_restore_in_place_leaves_the_versions_that_were_mad
     newest = admin.latest(model).manifest
     put_ledger_back(federation)
     up(cluster.dir, accept_ledger=True)
+    assert admin.latest(model).manifest == newest
+    push(federation, "after")
+    federation.close()
+    assert admin.latest(model).version == 2
+
+
+@pytest.mark.parametrize("is_deleted_there", [False, True])
+def test_the_ledger_of_the_cluster_before_a_restore_erases_nothing(federation, start_cluster, is_deleted_there):
+    def files():
+        return {path.name for path in Path(federation.cluster.nodes[0].dir, "data").rglob(f"{model_id}.1.*")}
+
+    def accept(name):
+        shutil.copy(folder / name, folder / "copy.db")
+        put_ledger_back(federation)
+        up(federation.cluster.dir, accept_ledger=True)
+
+    def wait_for_a_sweep():
+        """Of a file of another model, which nothing spares."""
+        admin.create_model("other", base=federation.base)
+        other = admin.model_status("other").id
+        admin.delete_model("other", other)
+        until(lambda: not list(Path(federation.cluster.nodes[0].dir, "data").rglob(f"{other}.*")), "a sweep")
+
+    model, folder = federation.model, federation.folder
+    model_id = federation.admin.model_status(model).id
+    back_up(federation.admin, folder / "backup")
+    federation.advance(2)
+    if is_deleted_there:
+        federation.admin.delete_model(model, model_id)
+    copy_ledger(federation)
+    shutil.move(folder / "copy.db", folder / "wrong.db")
+    down(federation.cluster.dir)
+    federation.cluster = cluster = start_cluster(nodes=1)
+    federation.urls, federation.tokens = [cluster.url], {}
+    federation.admin = admin = Admin(cluster.url, cluster.admin_token)
+    restore(admin, folder / "backup")
+    push(federation, "since")
+    federation.close()
+    newest, before = admin.latest(model).manifest, files()
+    copy_ledger(federation)
+    shutil.move(folder / "copy.db", folder / "right.db")
+    accept("wrong.db")
+    federation.admin = admin = Admin(cluster.url, cluster.admin_token)
+    wait_for_a_sweep()
+    assert before and files() == before
+    accept("right.db")
+    federation.admin = admin = Admin(cluster.url, cluster.admin_token)
     assert admin.latest(model).manifest == newest
     push(federation, "after")
     federation.close()

@@ -1,13 +1,13 @@
 """Accepting an older ledger comes to the same whichever node is first, and whatever copy was tried before."""
 
-from itertools import permutations
+from itertools import permutations, product
 
 import pytest
 from msgspec.structs import replace
 
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import admin, intents, resuming, retention, superseding, tokens
+from exactmerge.rounds import admin, backup, intents, resuming, retention, superseding, tokens
 from exactmerge.rounds.facts import Cluster, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.witness import Witness
@@ -23,7 +23,7 @@ def accept(toy, noted):
     """Returns the node's next note."""
     for step in resuming.steps(noted, toy.view(), toy.revision):
         assert not (mending := step(toy.view())) or toy.commit(mending)
-    return note(toy, noted)
+    return resuming.first_note(toy.view(), 0, noted)
 
 
 def advance(toy, rounds):
@@ -263,18 +263,108 @@ def test_a_copy_from_between_a_deletion_and_a_restore_only_lacks_the_model():
     assert toy.model().version == 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node cannot tell which of two clusters is the later")
-def test_a_copy_from_the_cluster_before_a_restore_on_empty_disks_has_no_newer_version_erased():
-    first, toy = Toy(), Toy()
+def spared(noted):
+    """A node deletes no file of these."""
+    return [saved.versions for saved in noted.left]
+
+
+def wrong_copy(kind):
+    """A model at version 7, an old copy of its own ledger, and a copy that lacks its versions in some other way."""
+    toy, first = Toy(keep_versions=3), Toy(keep_versions=3)
     taken = snapshot(first)
-    advance(first, 3)
-    toy.put("cluster", Cluster("new", 3))
-    restore_in_place(toy, taken)
-    toy.revision += 100
+    advance(first, 9)
+    if kind == "another cluster's, without the model":
+        delete(first)
+    wrong = dict(first.keys)
+    if kind.startswith("another cluster's"):
+        toy.put("cluster", Cluster("new", 3))
+        restore_in_place(toy, taken)
+    elif kind == "from the middle of a restore":
+        delete(toy)
+        assert toy.commit(backup.begin(toy.view(), taken.models[0]))
+        wrong = dict(toy.keys)
+        restore_in_place(toy, taken)
+    else:
+        accept(toy, note(toy))
+    toy.revision += 1000
+    advance(toy, 1)
+    right = dict(toy.keys)
+    advance(toy, 6)
+    return toy, right, wrong
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "another cluster's",
+        "another cluster's, without the model",
+        "from the middle of a restore",
+        "given up, but higher",
+    ],
+)
+def test_a_wrong_copy_of_any_kind_leaves_the_files_and_the_note_for_the_right_one(kind):
+    toy, right, wrong = wrong_copy(kind)
+    noted, versions, toy.keys = note(toy), toy.model().versions, wrong
+    noted = note(toy, accept(toy, noted))
+    assert spared(noted) == [versions]
+    toy.keys = right
+    noted = accept(toy, noted)
+    assert (toy.model().versions, spared(noted)) == (versions, [])
+
+
+@pytest.mark.parametrize("kind", ["another cluster's", "given up, but higher"])
+@pytest.mark.parametrize("then", ["a round", "a deletion"])
+def test_they_are_let_go_once_the_model_moves_on(kind, then):
+    toy, _, wrong = wrong_copy(kind)
+    noted, toy.keys = note(toy), wrong
+    noted = accept(toy, noted)
+    advance(toy, 1) if then == "a round" else delete(toy)
+    assert spared(note(toy, noted)) == []
+
+
+def test_a_version_that_is_made_of_the_copys_own_uploads_is_not_enough_for_that():
+    toy = Toy()
+    assert toy.commit(toy.accepting("y", "y"))
+    copy = dict(toy.keys)
+    advance(toy, 1)
+    noted, versions, toy.keys = note(toy), toy.model().versions, copy
+    noted = accept(toy, noted)
+    assert toy.commit(toy.closing())
+    toy.finish()
+    noted = note(toy, noted)
+    assert spared(noted) == [versions]
+    advance(toy, 1)
+    assert spared(note(toy, noted)) == []
+
+
+@pytest.mark.parametrize(("has_waited", "is_full"), list(product([False, True], repeat=2)))
+def test_spared_files_go_only_from_a_full_disk_and_not_at_once(has_waited, is_full):
+    toy = Toy()
+    view, stray = toy.view(), toy.model().blob("stray", 0)
+    assert retention.is_unwanted(view, stray, {"m1"}, has_waited, is_full) == (has_waited and is_full)
+    assert retention.is_unwanted(view, stray, {"other"}, has_waited, is_full)
+
+
+def test_a_restore_that_a_node_sees_only_midway_spares_nothing():
+    toy = Toy()
+    taken = snapshot(toy)
     advance(toy, 2)
-    noted, toy.keys = note(toy), dict(first.keys)
-    accept(toy, noted)
-    assert toy.model().versions[2] == noted.models[0].versions[2]  # The files of any other version 2 are deleted.
+    noted = note(toy)
+    delete(toy)
+    assert toy.commit(backup.begin(toy.view(), taken.models[0]))
+    assert spared(note(toy, noted)) == []
+
+
+def test_a_node_that_accepts_twice_does_not_keep_a_later_one_from_moving_the_model_on():
+    toy = Toy(keep_versions=3)
+    copy = dict(toy.keys)
+    advance(toy, 7)
+    early = note(toy)
+    advance(toy, 1)
+    late, toy.keys = note(toy), copy
+    accept(toy, accept(toy, early))
+    accept(toy, late)
+    assert toy.model().version == 8
 
 
 def test_a_model_resumes_if_the_copy_was_rolling_back_to_a_version_that_has_expired_since():
@@ -289,14 +379,17 @@ def test_a_model_resumes_if_the_copy_was_rolling_back_to_a_version_that_has_expi
     assert toy.model().versions == versions and toy.model().round.open
 
 
-def test_the_open_round_of_a_copy_gets_its_whole_time_again():
+@pytest.mark.parametrize("first", ["up to the end", "away since before the copy"])
+def test_the_open_round_of_a_copy_gets_its_whole_time_again(first):
     toy = Toy(round_every_s=600)
+    away = note(toy)
+    advance(toy, 1)
     assert toy.commit(toy.accepting("y", "y"))
     copy = dict(toy.keys)
     advance(toy, 1)
     noted, toy.keys, now = note(toy), copy, toy.revision
-    for _ in range(2):
-        accept(toy, noted)
+    for each in (noted if first == "up to the end" else away, noted):
+        accept(toy, each)
         assert (toy.model().deadline, len(toy.model().accepted)) == (now + 600, 1)
 
 

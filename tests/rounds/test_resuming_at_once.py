@@ -6,15 +6,25 @@ from contextlib import suppress
 import pytest
 
 from exactmerge.errors import Unavailable
-from exactmerge.rounds import admin, backup, resuming
+from exactmerge.rounds import admin, backup, resuming, retention
 from tests.rounds.test_restoring import restore_in_place, snapshot
-from tests.rounds.test_resuming import advance, note
+from tests.rounds.test_resuming import accept, advance, note
 from tests.rounds.toy import Toy
 
 SEEDS = 80
 
 
-def mending(toy, noted):
+def serve(toy, node, noted):
+    """It joins, says which of the listed files it has, and lets expired versions go."""
+    toy.start(node, now=toy.revision)
+    held = [saved.id_of(blob) for saved in noted.furthest for blob in saved.blobs]
+    if holding := retention.set_holding(toy.view(), held, node, toy.view().incarnation(node), True):
+        assert toy.commit(holding)
+    if collecting := retention.collect(toy.view(), "m"):
+        assert toy.commit(collecting)
+
+
+def mending(toy, node, noted):
     """As a node runs the steps. Others have their turn before each look at the ledger, and before each write."""
     while True:
         with suppress(Unavailable):
@@ -27,22 +37,23 @@ def mending(toy, noted):
                     vars(mirrored).update(vars(toy.view()))
                     if has_landed:
                         break
-            return
+            return serve(toy, node, noted)
         yield
 
 
 def accept_at_once(toy, notes, chance):
-    nodes = {index: mending(toy, noted) for index, noted in enumerate(notes)}
+    notes = dict(zip("abc", notes, strict=True))
+    nodes = {node: mending(toy, node, noted) for node, noted in notes.items()}
     while nodes:
-        index = chance.choice(list(nodes))
+        node = chance.choice(list(nodes))
         for _ in range(chance.choice([1, 1, 2, 3, 5, 8, 30])):
-            if next(nodes[index], "joined") == "joined":
-                del nodes[index]
+            if next(nodes[node], "joined") == "joined":
+                del nodes[node]
                 break
             assert toy.model().version in toy.model().versions
         else:
             if chance.random() < 0.1:
-                nodes[index] = mending(toy, notes[index])
+                nodes[node] = mending(toy, node, notes[node])
 
 
 def history(past):
@@ -76,4 +87,34 @@ def test_the_newest_note_wins_whole_in_any_interleaving(past, monkeypatch):
     for seed in range(SEEDS):
         chance, toy.keys = random.Random(seed), dict(copy)
         accept_at_once(toy, [notes[-1], *chance.choices(notes, k=2)], chance)
+        assert kept(toy) == truth, seed
+
+
+@pytest.mark.parametrize("rounds", [4, 8, 12])
+@pytest.mark.parametrize("by", ["a restore", "a ledger"])
+def test_so_it_does_over_nodes_that_were_away_while_the_model_was_put_back(by, rounds, monkeypatch):
+    monkeypatch.setattr(backup, "AT_ONCE", 6)
+    toy, away = Toy(keep_versions=3), []
+    advance(toy, 1)
+    copy = dict(toy.keys)
+    advance(toy, 1)
+    taken = snapshot(toy)
+    for _ in range(6):
+        advance(toy, 1)
+        away.append(note(toy))
+    later = dict(toy.keys)
+    for _ in range(2):
+        advance(toy, 1)
+        away.append(note(toy))
+    if by == "a restore":
+        restore_in_place(toy, taken)
+    else:
+        toy.keys = later
+        accept(toy, away[-1])
+        rounds //= 4
+    advance(toy, rounds)
+    own, truth = note(toy, away[-1]), kept(toy)
+    for seed in range(SEEDS):
+        chance, toy.keys = random.Random(seed), dict(copy)
+        accept_at_once(toy, [own, *chance.choices(away[-6:], k=2)], chance)
         assert kept(toy) == truth, seed

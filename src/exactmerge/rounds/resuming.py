@@ -4,6 +4,7 @@ The node remembers each model as a backup would list it. A ledger at one of the 
 older one lists versions that the disks have let go, so its model resumes from the newest version that the node saw.
 So does one from a history that was given up, by a restore or an earlier acceptance, once the disks have let that go.
 An operator may try several copies in turn, so a note keeps what an accepted ledger lacks until its model moves on.
+The node's disk keeps that model's files for as long.
 """
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
@@ -19,7 +20,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin, backup, retention, starts, stretches, tokens
 from exactmerge.rounds.backup import Backup, SavedModel
 from exactmerge.rounds.facts import Copies, Enrolment, Entry, Reach, Round, blob_prefix
-from exactmerge.rounds.going_back import ACCEPTANCE
+from exactmerge.rounds.going_back import ACCEPTANCE, ACTIONS
 from exactmerge.rounds.history import Point
 from exactmerge.rounds.ledger import Delete, Guard, NotWritten, Put, Transaction
 from exactmerge.rounds.starts import Runs
@@ -28,7 +29,8 @@ from exactmerge.rounds.view import Model, View
 from exactmerge.rounds.witness import Witness
 
 TRACES_OF_DELETED = 20_000  # A restore in place begins with a deletion, so the newest stay.
-NO_VERSION = -1  # in `Round.resumed_from`, for a copy whose history was given up
+GUARDED_VERSIONS = 100  # in one transaction, to stay within etcd's limit
+NO_VERSION = -1  # in `Round.resumed_from`, for a copy whose history was given up; in a `Moment`, for a model with none
 
 Rule = Callable[[View], Transaction | None]
 
@@ -52,6 +54,13 @@ class Home(NamedTuple):
         return cls(view.cluster.id if view.cluster else None, view.deletions.get(model_id, 0))
 
 
+class Moment(NamedTuple):
+    """A model's newest version, and the ledger's revision."""
+
+    version: int
+    revision: int
+
+
 class Note(Backup, frozen=True):
     left: tuple[SavedModel, ...] = ()  # as they were before a ledger was accepted that lacks them or their versions
     ended: tuple[tuple[Ended, bool], ...] = ()  # each with whether its site may have used a token
@@ -60,6 +69,7 @@ class Note(Backup, frozen=True):
     marks: dict[str, bytes] = {}  # noqa: RUF012 - by key; see tokens.py
     starts: dict[str, int] = {}  # noqa: RUF012 - each node's highest incarnation, in any ledger
     runs: Runs = {}  # noqa: RUF012
+    found_at: dict[str, Moment] = {}  # noqa: RUF012 - by id, in the ledger of another cluster than their home
 
     @property
     def furthest(self) -> list[SavedModel]:
@@ -73,15 +83,44 @@ def completed(noted: Note, witness: Witness) -> Note:
     return replace(noted, homes=homes | noted.homes)
 
 
-def _is_left_behind(view: View, saved: SavedModel) -> bool:
-    """Whether the ledger lacks the model, or has it where an acceptance put it back to."""
-    model = view.models.get(saved.name)
-    if model is None or model.round.model_id != saved.round.model_id:
-        return saved.round.model_id not in view.deletions
-    if model.version >= saved.version:
+def _accepted_at(view: View, name: str) -> Moment | None:
+    """If the last that put the model anywhere was an acceptance."""
+    for key, line in reversed(view.log.items()):  # They are in the order of their revisions.
+        if line.action in ACTIONS and (versions := backup.went_back_to([line], name)):
+            return Moment(versions[0], view.revision_of(f"log/{key}")) if line.action == ACCEPTANCE else None
+    return None
+
+
+def _has_moved_on(view: View, model: Model, at: Moment) -> bool:
+    """One version does not count by itself, since a copy may have had all the uploads for it."""
+    if model.version != at.version + 1:
+        return model.version != at.version
+    sites = (site for site, entry in model.entries.items() if entry.round > at.version)
+    return any(view.revision_of(f"entry/{model.name}/{site}") > at.revision for site in sites)
+
+
+def _found_at(view: View, before: Note) -> dict[str, Moment]:
+    """No node logs the acceptance of another cluster's ledger, so each notes where it found the models."""
+    now = {model.round.model_id: Moment(model.version, view.revision) for model in view.models.values()}
+    homes = before.homes.items()
+    strange = (model_id for model_id, home in homes if home.cluster != Home.of(view, model_id).cluster)
+    now |= before.found_at
+    return {model_id: now.get(model_id, Moment(NO_VERSION, view.revision)) for model_id in strange}
+
+
+def _is_left_behind(view: View, saved: SavedModel, was: Home, found_at: Moment | None) -> bool:
+    """Whether the ledger lacks the model, or lacks versions of it and has not moved on since it was accepted."""
+    model, model_id = view.models.get(saved.name), saved.round.model_id
+    if model is None or model.round.model_id != model_id:
+        return model_id not in view.deletions or (found_at is not None and found_at.version == NO_VERSION)
+    if model.version < 0:
+        return found_at is not None or Home.of(view, model_id).deletions <= was.deletions
+    at = _accepted_at(view, saved.name)
+    if not set(saved.round.forks) <= set(model.round.forks):  # It is from a history that this note's has left.
+        at = found_at or at
+    elif at and at.version >= saved.version:
         return False
-    moves = [(line.action, backup.went_back_to([line], saved.name)) for line in view.log.values()]
-    return [move for move in moves if move[1]][-1:] == [(ACCEPTANCE, [model.version])]
+    return at is not None and not _has_moved_on(view, model, at)
 
 
 def _valid(model_id: str, sites: Mapping[str, Enrolment]) -> dict[Ended, Enrolment]:
@@ -134,7 +173,12 @@ def _with_tokens(noted: Note, view: View, before: Note) -> Note:
 def note(view: View, now: float, before: Note | None = None) -> Note:
     """What to remember."""
     whole, before = backup.snapshot(view, now), before or Note(0.0, [], [])
-    left = tuple(saved for saved in before.furthest if _is_left_behind(view, saved))
+    found_at, known = _found_at(view, before), {saved.round.model_id: saved for saved in before.furthest}
+    left = tuple(
+        saved
+        for model_id, saved in known.items()
+        if _is_left_behind(view, saved, before.homes[model_id], found_at.get(model_id))
+    )
     homes = {saved.round.model_id: Home.of(view, saved.round.model_id) for saved in whole.models}
     homes |= {saved.round.model_id: before.homes[saved.round.model_id] for saved in left}
     # Also those that this ledger lacks, since the next copy to be tried may have them.
@@ -145,8 +189,14 @@ def note(view: View, now: float, before: Note | None = None) -> Note:
         homes=homes,
         starts=before.starts | {node: max(view.incarnation(node), before.starts.get(node, 0)) for node in view.members},
         runs=starts.runs(view, before.runs),
+        found_at=found_at,
     )
     return _with_tokens(noted, view, before)
+
+
+def first_note(view: View, now: float, before: Note | None) -> Note:
+    """Of a ledger that has just been accepted and mended."""
+    return note(view, now, before and replace(before, found_at={}))
 
 
 def _to_end(noted: Note, view: View) -> dict[Ended, bool]:
@@ -251,10 +301,20 @@ class _Mending:
 
         A restore begins with a deletion of all files. After an acceptance, a version goes once its number is made anew.
         """
+        if self._is_from_older_history(view, model):
+            return True
         if model.version <= self.seen.version:
             return self._was_made_anew(view, model, model.version)
         is_gone = self._lacks_deletion(view) and set(self._decided(view)) <= {model.version}
         return is_gone and not self._is_served(view, model)
+
+    def _is_from_older_history(self, view: View, model: Model) -> bool:
+        """Whether a node that was away while the model was put back has resumed it."""
+        if model.round.resumed_from is None or not self._decided(view):
+            return False
+        if model.version in backup.went_back_to(self.known.intersection(view.log.values()), model.name):
+            return False  # It was resumed before the copy was made.
+        return self._lacks_deletion(view) or set(model.round.forks) < set(self.seen.round.forks)
 
     def _was_made_anew(self, view: View, model: Model, number: int) -> bool:
         """Of a number that the note has come to. The ledger's version is then gone, unless other nodes have it."""
@@ -281,7 +341,8 @@ class _Mending:
         """Whether nodes that were away, or were put back too, have found the ledger's newest version on their disks."""
         nodes, prefix = self._started_since(view), blob_prefix(model.round.model_id, model.version, "version")
         blobs = (blob for blob, copies in view.blobs.items() if blob.key(copies.kind).startswith(prefix))
-        return bool(nodes) and all(nodes.intersection(view.live_holders(blob)) for blob in blobs)
+        is_held = bool(nodes) and all(nodes.intersection(view.live_holders(blob)) for blob in blobs)
+        return is_held and not self._is_from_older_history(view, model)
 
     def _has_new_fork(self, view: View, model: Model) -> bool:
         """Whether another node has resumed the model in a history that began after this note's was given up."""
@@ -389,6 +450,11 @@ class _Mending:
             following = replace(following, reached=stretches.before_changes(was))
             version = self.seen.version
             guards += [NotWritten(f"entry/{model.name}/", view.revision), view.unchanged(f"policy/{model.name}")]
+            # Nodes that serve a higher number would let these go as expired.
+            oldest = sorted(self.seen.versions, key=lambda number: (number in self.seen.pins, number))[
+                :GUARDED_VERSIONS
+            ]
+            guards += [view.unchanged(f"version/{model.name}/{number}") for number in oldest]
             policy = replace(  # Or the resumed versions would expire before an admin could raise it again.
                 model.policy,
                 keep_versions=max(model.policy.keep_versions, self.seen.policy.keep_versions),
@@ -406,7 +472,7 @@ class _Mending:
                 writes += self._displacing(view)
         elif self._decided(view):
             return None
-        elif model.round.open and version <= self.seen.version:  # Overdue, it would make a version anew at once.
+        elif model.round.open:  # Overdue, it would make a version anew at once.
             writes.append(Put(key, encode(replace(model.round, opened_at=self.now))))
         transaction = Transaction(tuple(guards), tuple(writes))
         return admin.logged(transaction, self.now, ACCEPTANCE, backup.at_version(model.name, version))

@@ -101,6 +101,7 @@ async def keep_models(store: Store, unsaved: set[str]) -> None:
         )
         if state != saved:
             noted = resuming.note(view, host.wall(), noted)
+            store.spared = frozenset(model.round.model_id for model in noted.left)
             await _save(store, MODELS, noted, unsaved)
             saved = state
         await asyncio.sleep(1)
@@ -134,4 +135,4 @@ async def mend_ledger(store: Store, unsaved: set[str]) -> None:
         if rule(mirror.view):
             await mirror.transact(rule)
     with suppress(OSError, Unavailable):  # Now, since an older note is read with the witness that is about to go.
-        await _save(store, MODELS, resuming.note(mirror.view, host.wall(), noted), unsaved)
+        await _save(store, MODELS, resuming.first_note(mirror.view, host.wall(), noted), unsaved)

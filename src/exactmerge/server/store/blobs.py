@@ -13,6 +13,8 @@ from exactmerge.server.store.writing import Writer
 class Store:
     def __init__(self, node: str, mirror: Mirror, disk: Disk, peers: Peers, meters: Meters) -> None:
         self.node, self.mirror, self.disk, self.peers, self.meters = node, mirror, disk, peers, meters
+        # Ids of the models of which an accepted ledger lacks versions. None until the node has read its note.
+        self.spared: frozenset[str] | None = None
         self.holdings = Holdings(node, mirror, disk)
         self.health = Health(node, mirror, disk, peers, meters)
         self.reader = Reader(self.holdings, mirror, disk, peers, meters)

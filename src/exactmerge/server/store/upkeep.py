@@ -32,7 +32,7 @@ class Upkeep:
         self._store, self._mirror, self._disk, self._node = store, store.mirror, store.disk, store.node
         self._repair = Repair(store)
         self._shedding = Shedding(store, self._repair)
-        self._orphans_since: dict[BlobId, float] = {}
+        self._waiting_since: dict[BlobId, float] = {}
         self._swept = self._collected = -1  # revisions
 
     async def run(self) -> None:
@@ -68,18 +68,18 @@ class Upkeep:
 
     async def _sweep(self) -> None:
         """Bring the disk and the ledger into agreement."""
-        view = self._mirror.view
-        if self._mirror.problem or (view.revision == self._swept and not self._orphans_since):
+        view, spared = self._mirror.view, self._store.spared
+        if self._mirror.problem or spared is None or (view.revision == self._swept and not self._waiting_since):
             return
         self._swept = -1
         revision, now = view.revision, host.now()
         await self._store.holdings.disown_missing()
         strays = [blob for blob in (*self._disk.blobs, *self._disk.aside) if blob not in view.blobs]
-        orphans = (blob for blob in strays if retention.is_orphan(view, blob))
-        self._orphans_since = {blob: self._orphans_since.get(blob, now) for blob in orphans}
+        waiting = (blob for blob in strays if blob.model_id in spared or retention.is_orphan(view, blob))
+        self._waiting_since = {blob: self._waiting_since.get(blob, now) for blob in waiting}
         for blob in strays:
-            # An orphan can be the layout of a model whose first write is on its way, so it gets some time.
-            unwanted = retention.is_settled(view, blob) or now - self._orphans_since.get(blob, now) > ORPHAN_S
+            has_waited = now - self._waiting_since.get(blob, now) > ORPHAN_S
+            unwanted = retention.is_unwanted(view, blob, spared, has_waited, self._disk.is_full)
             if unwanted and blob not in self._mirror.view.blobs:
                 await self._disk.delete(blob)
         await self._disk.discard_cut(
@@ -93,11 +93,12 @@ class Upkeep:
     async def _purge(self) -> None:
         """Apart from the sweep, since a write that began before the deletion can end with no change in the ledger."""
         await self._disk.discard_litter()
-        if self._mirror.problem or not self._mirror.view.gone:
+        spared = self._store.spared
+        if self._mirror.problem or spared is None or not self._mirror.view.gone:
             return
 
         def is_gone(blob: BlobId) -> bool:
-            return blob.model_id in self._mirror.view.gone
+            return blob.model_id in self._mirror.view.gone and blob.model_id not in spared
 
         await self._disk.discard_cut(is_gone)
         for blob in filter(is_gone, (*self._disk.blobs, *self._disk.aside)):
