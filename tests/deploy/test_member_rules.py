@@ -207,7 +207,12 @@ def test_a_quorum_of_replaced_machines_counts_only_until_their_successors_have_a
     anew = stopped("d", (2, 5), "def", ledger=2)
     assert counts("d") and counts("e", d=stopped("d", (2, 5), "abcd"))
     assert not counts("d", d=anew) and not counts("e", d=anew) and not counts("d", "bcf", d=anew)
-    assert counts("e", "bcf", d=anew) and counts("d", "cef", d=anew)
+    joined = stopped("f", (2, 5), "bcf")
+    assert counts("e", "bcf", d=anew, f=joined) and counts("d", "cef", d=anew)
+    # The machine at f's address has been installed afresh, so it is not the voter that the quorum lists there.
+    for f in (None, BLANK, stopped("g", (2, 5), "deg", ledger=2)):
+        assert counts("e", "bcf", f=f) is (not f or f == BLANK) and not counts("e", "bcf", d=anew, f=f)
+    assert not counts("f", "bcf", d=anew, e=stopped("e", (2, 5), "def", ledger=2), f=joined)
 
 
 QUORUM = Quorum("", [*(Enrolled(voter, []) for voter in (1, 3, 4)), Enrolled(2, [], is_learner=True)], (3, 20))

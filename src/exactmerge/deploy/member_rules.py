@@ -140,10 +140,14 @@ class Survey:
     def _is_given_up(self, quorum: Quorum) -> bool:
         """Whether it is a quorum of replaced machines, whose successors have a ledger of their own."""
         retired = [any(urlsplit(url).netloc in self.retired for url in voter.peer_urls) for voter in quorum.voters]
-        # Once a successor has joined it, one stray log must not keep the next from joining.
-        asked = self.heard.keys() - set(self.retired) if all(retired) else self.heard.keys() & {self.name}
-        logs = [self.heard[name].log for name in asked]
-        return 2 * sum(retired) > len(retired) and any(log.votes and log.ledger_id != quorum.ledger_id for log in logs)
+        logs = {name: each.log for name, each in self.heard.items() if name not in self.retired}
+        elsewhere = {name for name, log in logs.items() if log.votes and log.ledger_id != quorum.ledger_id}
+        if not elsewhere or 2 * sum(retired) <= len(retired):
+            return False
+        # Once a successor has joined it, one stray log must not keep the next from joining. An address does not show
+        # that, since a machine may have been installed afresh.
+        is_joined = any(log.member_id == voter.id for log in logs.values() for voter in quorum.voters)
+        return not is_joined or self.name in elsewhere or 2 * len(elsewhere) > self.seats
 
     def is_fork(self, log: Log) -> bool:
         return log.alone and bool(self.rivals(log.member_id, log.position))
