@@ -58,33 +58,36 @@ def test_a_sole_member_that_returns_with_its_old_disk_waits_and_its_successor_go
         assert back.held_by(0) == sorted(d.written.values())
 
 
-def test_members_that_were_founded_anew_do_not_join_the_replaced_ones_when_those_return(tmp_path):
+@pytest.fixture
+def two_ledgers(tmp_path):
+    """Both serve. The replaced machines' is the longer, and each was founded while the other's members were off."""
     with Scene(tmp_path / "old") as old, Scene(tmp_path / "new") as new:
         join_cluster(new, old), retire(new, old)
         found_without(new, old)
         new.check_whole()
-        old.start(0, 1, 2)
-        old.write()
-        old.check_whole()
         new.kill(0, 1, 2)
+        old.start(0, 1, 2)
+        old.write(count=50)
+        old.check_whole()
         new.start(0, 1, 2)
         new.wait(0, 1, 2)
-        new.cut_power(0, 1, 2)
-        new.start(0, 1, 2)
-        eventually(lambda: new.said(0, "hold another ledger") or new.serves(0))
-        old.kill(0, 1, 2)
-        new.check_whole()
-        assert not any(new.said(i, "rejoin:") for i in range(3))
+        yield old, new
 
 
-def test_a_member_that_rejoins_is_promoted_though_replaced_machines_serve_a_longer_ledger(tmp_path):
-    with Scene(tmp_path / "old", count=1) as old, Scene(tmp_path / "new") as new:
-        join_cluster(new, old), retire(new, old)
-        found_without(new, old)
-        old.start(0)
-        old.write(count=50)
-        for i in range(3):  # Any quorum may answer first.
-            new.wipe(i)
-            new.start(i)
-            eventually(lambda i=i: new.serves(i) and len(new.voters(i)) == 3)
-        new.check_whole()
+def test_members_that_were_founded_anew_do_not_join_the_replaced_ones_when_those_return(two_ledgers):
+    old, new = two_ledgers
+    new.cut_power(0, 1, 2)
+    new.start(0, 1, 2)
+    eventually(lambda: new.said(0, "hold another ledger") or new.serves(0))
+    old.kill(0, 1, 2)
+    new.check_whole()
+    assert not any(new.said(i, "rejoin:") for i in range(3))
+
+
+def test_a_member_that_rejoins_is_promoted_though_replaced_machines_serve_a_longer_ledger(two_ledgers):
+    _, new = two_ledgers
+    for i in range(3):  # Any quorum may answer first.
+        new.wipe(i)
+        new.start(i)
+        eventually(lambda i=i: new.serves(i) and len(new.voters(i)) == 3)
+    new.check_whole()
