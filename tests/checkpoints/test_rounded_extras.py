@@ -42,6 +42,9 @@ def test_training_in_the_pulled_dtype_passes_and_so_does_a_cast_that_was_saved(s
             assert check(start.astype(dtype) + change.astype(dtype), start, start.copy) is None
 
 
+LOOKS_TRAINED = pytest.mark.xfail(strict=True, reason="one step of training in bfloat16 leads to the same values")
+
+
 def change_sent(trained, start):
     factors = whole_factors(Matrix("w", "w", "whole", "F32", len(start) // 32, 32), trained, start)
     return (factors.b.astype("f8") @ factors.a).reshape(-1) if factors else np.zeros(len(start))
@@ -50,7 +53,11 @@ def change_sent(trained, start):
 @pytest.mark.parametrize("step", [0, 3e-3])
 @pytest.mark.parametrize(
     ("pulled", "loaded", "saved"),
-    [(np.float32, BFLOAT16, np.float16), (np.float16, BFLOAT16, np.float16), (np.float32, np.float16, BFLOAT16)],
+    [
+        (np.float32, BFLOAT16, np.float16),
+        (np.float16, BFLOAT16, np.float16),
+        pytest.param(np.float32, np.float16, BFLOAT16, marks=LOOKS_TRAINED),
+    ],
 )
 def test_a_cast_through_both_halves_is_no_change(pulled, loaded, saved, step):
     start, change = tensors(step)
@@ -67,6 +74,14 @@ def test_one_cast_is_not_taken_for_two(half, step):
         start, change = tensors(step, seed)
         trained = (start + change).astype(half)
         assert np.array_equal(change_sent(trained, start), trained.astype("f8") - start.astype(half).astype("f8"))
+
+
+def test_nor_is_a_step_of_one_unit_in_bfloat16():
+    """As Adam's first is, for most entries of some size."""
+    start = np.random.default_rng(0).uniform(0.6, 0.9, 1 << 14).astype(np.float32)
+    began = start.astype(BFLOAT16)
+    trained = (began + np.random.default_rng(1).choice([-(2.0**-8), 2.0**-8], len(start))).astype(BFLOAT16)
+    assert np.array_equal(change_sent(trained, start), trained.astype("f8") - began.astype("f8"))
 
 
 @pytest.mark.parametrize("pulled", [np.float32, np.float16])

@@ -59,18 +59,13 @@ def _was_drawn_anew(trained: Array, start: Array) -> bool:
 
 @np.errstate(all="ignore")
 def as_held(start: Array, trained: Array) -> Array:
-    """The start in the dtype that was saved, by way of the other 16-bit one if the trained values show that."""
+    """The start in the dtype that was saved, by way of bfloat16 if the trained values show that for certain."""
     direct = start.astype(trained.dtype)
-    if trained.itemsize != 2:
+    if trained.dtype != np.float16:
         return direct
-    is_float16 = trained.dtype == np.float16
-    twice = start.astype(BFLOAT16 if is_float16 else np.float16).astype(trained.dtype)
-    differ = twice != direct
-    if is_float16:  # Seven of its values in eight are none of bfloat16's.
-        shown = np.count_nonzero(differ) >= LEAST_SIGNS and np.array_equal(trained.astype(BFLOAT16), trained)
-    else:  # These entries began halfway between the two, so training alone ends at either as often.
-        at_twice, at_direct = (int(np.count_nonzero(differ & (trained == each))) for each in (twice, direct))
-        shown = at_twice - at_direct > math.sqrt(LEAST_SIGNS * (at_twice + at_direct))
+    twice = start.astype(BFLOAT16).astype(np.float16)
+    # Seven values of float16 in eight are none of bfloat16's.
+    shown = np.count_nonzero(twice != direct) >= LEAST_SIGNS and np.array_equal(trained.astype(BFLOAT16), trained)
     return twice if shown else direct
 
 
