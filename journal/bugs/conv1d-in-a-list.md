@@ -21,6 +21,8 @@ them.
 **A wrong first try:** It took every call inside an assigned expression for a member of a list. `Conv1D(...).to(dtype)`, which had been right, and a layer in any
 wrapper then counted nowhere. A model-run test of the change found that. Only the plain forms now explain a use, and all others count as unnamed.
 A further test built the Conv1D in a helper, while another class gave its name to a Linear. Putting all named layers in doubt for that was a second wrong try: with
-`fan_in_fan_out` stated, a plain square Linear was merged transposed, as the next test found. A name is now in doubt only if the code also gives it something that is not plainly a layer.
-And the statement never overrules the kind that the code names, so such a layer, or one in a list, is no target
-(`test_a_conv1d_that_the_code_hides_does_not_turn_a_linear_layer_round`).
+`fan_in_fan_out` stated, a plain square Linear was merged transposed, as the next test found. A third try doubted a name only if the code also gave it something that is not plainly a layer.
+A test of that hid a Conv1D in an `OrderedDict` of pairs and in a `setattr` loop, and each was merged transposed. There is no end to such forms.
+
+So every named layer is in doubt again once the other kind is built unnamed, or is its neighbour, and the statement never overrules the kind that the code names. Such a layer is no target,
+which `model create` says (`test_beside_a_conv1d_that_the_code_hides_a_square_layer_with_a_linears_name_is_not_guessed`, and the two after it).

@@ -263,23 +263,40 @@ def test_a_square_layer_is_not_taken_for_its_neighbours_kind_however_the_code_bu
     assert found == {name: is_conv1d, "up": False}
 
 
+def square(*names):
+    return {f"{name}.{part}": shape for name in names for part, shape in (("weight", (8, 8)), ("bias", (8,)))}
+
+
 @pytest.mark.parametrize("stated", [None, True])
 @pytest.mark.parametrize(
-    ("more", "name", "is_conv1d"),
+    ("more", "name"),
     [
-        ("self.gate = None", "gate", False),
-        ("other.gate = scaled(Conv1D(8, 8))", "gate", None),
-        ("other.gate = nn.Linear(8, 8) if new else square(8)", "gate", None),
-        ("other.add_module('gate', layer)", "gate", None),
-        ("other['gate'] = layer", "gate", None),
-        ("other.gate, other.size = layer, 8", "gate", None),
-        ("self.gates = nn.ModuleList([nn.Linear(8, 8)])", "gates.0", None),
+        ("", "gate"),
+        ("other.gate = scaled(Conv1D(8, 8))", "gate"),
+        ("other.gate = nn.Linear(8, 8) if new else square(8)", "gate"),
+        ("other.add_module('gate', layer)", "gate"),
+        ("other['gate'] = layer", "gate"),
+        ("other.gate, other.size = layer, 8", "gate"),
+        ("other.block = nn.Sequential(OrderedDict([('gate', Conv1D(8, 8))]))", "block.gate"),
+        ("setattr(other, name, Conv1D(8, 8))", "other.gate"),
+        ("self.gates = nn.ModuleList([nn.Linear(8, 8)])", "gates.0"),
     ],
 )
-def test_a_conv1d_that_the_code_hides_does_not_turn_a_linear_layer_round(more, name, is_conv1d, stated):
-    shapes = {f"{each}.{part}": shape for each in (name, "mix") for part, shape in (("weight", (8, 8)), ("bias", (8,)))}
+def test_beside_a_conv1d_that_the_code_hides_a_square_layer_with_a_linears_name_is_not_guessed(more, name, stated):
     code = f"self.gate = nn.Linear(8, 8); self.mix = scaled(Conv1D(8, 8)); {more}"
-    assert are_conv1d([name, "mix"], shapes, code, stated) == {name: is_conv1d, "mix": stated}
+    assert are_conv1d([name, "mix"], square(name, "mix"), code, stated) == {name: None, "mix": stated}
+
+
+@pytest.mark.parametrize(("stated", "gate", "up"), [(True, "Linear", "Conv1D"), (False, "Conv1D", "Linear")])
+def test_nor_does_the_config_turn_it_round_beside_a_layer_of_the_other_kind(stated, gate, up):
+    shapes = square("gate") | {"up.weight": (8, 16) if stated else (16, 8), "up.bias": (16,)}
+    code = f"self.gate = {gate}(8, 8); self.up = {up}(...)"
+    assert are_conv1d(["gate", "up"], shapes, code, stated) == {"gate": None, "up": stated}
+
+
+def test_a_class_that_names_itself_builds_nothing_by_that():
+    code = "super(Conv1D, self).__init__(); self.gate = nn.Linear(8, 8)"
+    assert are_conv1d(["gate"], square("gate"), code, None) == {"gate": False}
 
 
 def test_biases_show_the_kinds_of_layer_and_where_both_occur_a_square_one_is_not_guessed(tmp_path):

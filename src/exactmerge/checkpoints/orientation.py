@@ -7,7 +7,6 @@ from dataclasses import dataclass, field
 
 Shapes = Mapping[str, tuple[int, ...]]  # by key
 KINDS = {"Conv1D": True, "Linear": False}
-SETTERS = ("setattr", "add_module", "register_module")
 
 
 @dataclass(slots=True)
@@ -17,22 +16,10 @@ class Built:
     alone: dict[str, set[bool]] = field(default_factory=lambda: defaultdict(set))  # `self.up = Linear(...)`
     listed: dict[str, set[bool]] = field(default_factory=lambda: defaultdict(set))  # in a Sequential or the like
     unnamed: set[bool] = field(default_factory=set)  # in a factory, under an alias, or added to a list later
-    obscure: set[str] = field(default_factory=set)  # names that are given what may be one of those
 
-    def of(self, module: str) -> set[bool]:
-        name, is_alone = _own_name(module)
-        return self.alone[name] if is_alone else self.listed[name]
-
-    def besides(self, module: str) -> set[bool]:
-        """The kinds that it may be all the same, since a list can grow and a name can be another class's."""
-        name, is_alone = _own_name(module)
-        return self.unnamed if not is_alone or name in self.obscure else set()
-
-
-def _own_name(module: str) -> tuple[str, bool]:
-    """And whether that is the layer's, and not its list's."""
-    *_, name = ["", *(part for part in module.split(".") if not part.isdecimal())]
-    return name, module.rpartition(".")[2] == name
+    def named(self, module: str) -> set[bool]:
+        *_, name = ["", *(part for part in module.split(".") if not part.isdecimal())]
+        return self.alone[name] if module.rpartition(".")[2] == name else self.listed[name]
 
 
 def _name(node: ast.AST) -> str:
@@ -72,12 +59,6 @@ def _layers(value: ast.expr, is_listed: bool = False) -> Iterator[tuple[ast.expr
             yield from (*_layers(one, is_listed), *_layers(other, is_listed))
 
 
-def _is_plain(value: ast.expr) -> bool:
-    if isinstance(value, ast.IfExp):
-        return _is_plain(value.body) and _is_plain(value.orelse)
-    return isinstance(value, ast.Constant) or any(_layers(value))
-
-
 def _read(code: str) -> Built:
     try:
         nodes = list(ast.walk(ast.parse(code)))
@@ -86,19 +67,11 @@ def _read(code: str) -> Built:
     built, explained = Built(), set[ast.AST]()
     for node in nodes:
         match node:
-            case ast.Call(func=ast.Name(id="isinstance" | "issubclass")):
+            case ast.Call(func=ast.Name(id="isinstance" | "issubclass" | "super")):
                 explained.update(ast.walk(node))
             case ast.AnnAssign(annotation=ast.expr() as hint) | ast.arg(annotation=ast.expr() as hint):
                 explained.update(ast.walk(hint))
-            case ast.Call(func=func, args=[*_, key, _]) if _name(func) in SETTERS:
-                built.obscure.add(_name(key))
-            case ast.Subscript(slice=key, ctx=ast.Store()):
-                built.obscure.add(_name(key))
-            case ast.Tuple(elts=targets, ctx=ast.Store()):
-                built.obscure.update(target.attr for target in targets if isinstance(target, ast.Attribute))
         for name, value in _assigned(node):
-            if not _is_plain(value):
-                built.obscure.add(name)
             for kind, is_listed in _layers(value):
                 (built.listed if is_listed else built.alone)[name].add(KINDS[_name(kind)])
                 explained.add(kind)
@@ -131,8 +104,8 @@ def are_conv1d(modules: Sequence[str], shapes: Shapes, code: str, stated: bool |
     def evidence(module: str) -> set[bool]:
         if (is_conv1d := shown[module]) is not None:
             return {is_conv1d}
-        # A name in the code may be another class's, while this layer is inherited. So its neighbours must agree.
-        return built.of(module) and built.of(module) | built.besides(module) | beside[module.rpartition(".")[0]]
+        # A name in the code may be another class's, so its neighbours and all that is built unnamed must agree.
+        return built.named(module) and built.named(module) | built.unnamed | beside[module.rpartition(".")[0]]
 
     in_model = {kind for module in modules for kind in evidence(module)}
 
@@ -140,7 +113,7 @@ def are_conv1d(modules: Sequence[str], shapes: Shapes, code: str, stated: bool |
         kinds = evidence(module)
         if len(kinds) != 1 and stated is not None:
             # The statement may be meant for other layers, so it does not overrule the kind that the code names.
-            return None if built.of(module) == {not stated} and stated in built.besides(module) else stated
+            return None if built.named(module) == {not stated} else stated
         kinds = kinds or (beside[module.rpartition(".")[0]] or in_model or {False}) | built.unnamed
         return None if len(kinds) > 1 else True in kinds
 
