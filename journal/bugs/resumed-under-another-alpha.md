@@ -18,14 +18,16 @@ let a refused adapter pass after one more pull, as the next test found. The work
 It also found `train` refused, with no way to vouch, after a pull at another alpha in its folder. `train` resumes nothing, so it skips this check. At first it dropped the other scales as a round began.
 Pulls during the round then still refused a private one that had been charged (`test_pulls_at_other_alphas_during_a_private_round_do_not_waste_its_charge`), and later pushes of a folder lacked the scales.
 
-A site that pulled, pulled again at a higher alpha and trained from that was refused in 12 of 36 rounds, which 0.5.0 accepts. But no checkpoint can have begun at an adapter that was
-replaced before anything read it. Such a pull no longer counts, provided that the file system has noted the reads of the current adapter and base. All 36 pass.
+A site that pulled, pulled again at a higher alpha and trained from that is refused in 12 of 36 rounds, which 0.5.0 accepts. No checkpoint can have begun at an adapter that was
+replaced before anything read it, so we passed over such pulls, by the files' access times. All 36 passed. But a model-run test of that trained through a read-only mount while a backup read the second pull,
+and the model held its earlier rounds 2.33 times. So it did in a workspace that was copied without its links. An access time does not say whose read it was, and this was undone
+(`test_it_is_refused_where_only_a_backups_reads_are_noted`).
 
 **Test:** `test_a_checkpoint_that_is_resumed_under_another_alpha_is_refused` in `tests/client/test_wrong_starts.py`. `tests/train/test_resumed.py` has
 a real Trainer and a Learner.
 
-**Cost:** A site that has loaded one pull, pulls again at a higher alpha, and then rightly grows its start by half the difference, needs `--assume-start`. With scales a third apart that happens up to round 6.
-So it does after an unread pull where reads are not noted, and for a Learner. 0.5.0 accepts them. The refusal stays, since the bug was silent and this is loud.
+**Cost:** A site that pulls again at a higher alpha, and then rightly grows its start by half the difference, needs `--assume-start`. With scales a third apart that happens up to round 6.
+0.5.0 accepts them. The refusal stays, since the bug was silent and this is loud.
 
 **Still open:** In an early round, a checkpoint that has doubled its start passes at half the scale. And the two pulls must be in one workspace, and the push too. So a checkpoint that is
 carried to a new workspace with another alpha passes, as does a push with curl.

@@ -201,7 +201,7 @@ def test_it_stays_refused_after_one_more_pull_at_the_first_alpha(federation):
             site.push(resumed, examples=1)
 
 
-def test_it_is_refused_where_the_trainers_reads_are_not_noted(federation):
+def test_it_is_refused_where_only_a_backups_reads_are_noted(federation):
     def train_unnoted(start):
         before = (start.adapter / WEIGHTS).stat()
         trained = federation.train(start, 1e-5)
@@ -211,7 +211,9 @@ def test_it_is_refused_where_the_trainers_reads_are_not_noted(federation):
     federation.advance(step=1e-2)
     site = federation.site()
     checkpoint = load_file(train_unnoted(site.pull(rank=8, alpha=16)) / WEIGHTS)
-    save_file(checkpoint, (resumed := train_unnoted(site.pull(rank=8, alpha=32))) / WEIGHTS)
+    save_file(checkpoint, (resumed := train_unnoted(second := site.pull(rank=8, alpha=32))) / WEIGHTS)
+    shutil.copytree(second.adapter, federation.folder / "backup" / "adapter")
+    shutil.copytree(second.base, federation.folder / "backup" / "base")
     with pytest.raises(Refused, match="multiply what earlier rounds taught by 2"):
         site.push(resumed, examples=1)
 

@@ -21,7 +21,6 @@ class Scaled(Struct, frozen=True):
     manifest: str
     rank: int
     scale: float
-    pulls: int = 1  # in a row, less those that were replaced unread
 
 
 class Sent(Struct, frozen=True):
@@ -72,23 +71,12 @@ class History(Document, frozen=True):
         return replace(self.saw(version), pulls=(*self.pulls, Pulled(version, at_ns, rank))[-PULLS_KEPT:])
 
     def scaled(self, manifest: str, rank: int, scale: float) -> "History":
-        if (last := self.scales_of(manifest, rank)[-1:]) and last[0].scale == scale:
-            return self._counted(manifest, rank, scale, 1)
+        if self.scales_of(manifest, rank)[-1:] == [scale]:
+            return self
         return replace(self, scales=(*self.scales, Scaled(manifest, rank, scale))[-SCALES_KEPT:])
 
-    def never_read(self, manifest: str, rank: int, scale: float) -> "History":
-        """Of a pull that has been replaced."""
-        return self._counted(manifest, rank, scale, -1)
-
-    def _counted(self, manifest: str, rank: int, scale: float, more: int) -> "History":
-        for place, each in reversed([*enumerate(self.scales)]):
-            if (each.manifest, each.rank, each.scale) == (manifest, rank, scale):
-                counted = replace(each, pulls=each.pulls + more)
-                return replace(self, scales=(*self.scales[:place], counted, *self.scales[place + 1 :]))
-        return self
-
-    def scales_of(self, manifest: str, rank: int) -> list[Scaled]:
-        return [each for each in self.scales if (each.manifest, each.rank) == (manifest, rank)]
+    def scales_of(self, manifest: str, rank: int) -> list[float]:
+        return [each.scale for each in self.scales if (each.manifest, each.rank) == (manifest, rank)]
 
     def sending(self, adapter: Sent, vouched: bool) -> "History":
         """Refuses an adapter that went as another site's, unless it is `vouched` for."""

@@ -36,11 +36,6 @@ def _was_read(path: Path) -> bool | None:
     return state.st_atime_ns != state.st_mtime_ns - UNREAD_NS
 
 
-def adapter_was_read(start: Path) -> bool | None:
-    """As the file system has it. None if there is no such file."""
-    return _was_read(start / ADAPTER_FILE)
-
-
 def _was_used(start: Path, name: str, opened: Opened) -> bool | None:
     return name in (opened or ()) or _was_read(start / name)
 
@@ -62,9 +57,9 @@ class Reads(Struct, frozen=True):
 
     def followed_by(self, start: Path, following: Path, held: Digests, opened: Opened) -> "Reads":
         """Marks the files of the following start, whose base has these digests."""
-        adapter_was_used, is_same = _was_used(start, ADAPTER_FILE, opened), held == self.held
+        adapter_was_read, is_same = _was_used(start, ADAPTER_FILE, opened), held == self.held
         # A file that was deleted to make room took its note with it. It counts as read where it would have shown that.
-        presumed = not self.unnoted and (is_same or adapter_was_used is not False)
+        presumed = not self.unnoted and (is_same or adapter_was_read is not False)
         read = {}
         for name in held:
             if name in self.held:
@@ -73,7 +68,7 @@ class Reads(Struct, frozen=True):
                     read[name] = self.held[name]
             _mark_unread(following / BASE / name)
         # A pull that brings the same base again must not hide that the adapter was loaded without it.
-        if not (is_same and adapter_was_used):
+        if not (is_same and adapter_was_read):
             _mark_unread(following / ADAPTER_FILE)
         used = {name: digest for name, digest in self.held.items() if f"{BASE}/{name}" in (opened or ())}
         earlier = self.last_read if opened is None else self.last_used

@@ -30,14 +30,12 @@ def check_scale(records: Sequence[Factors | None], space: Workspace, version: Un
     manifest = version.published.manifest
     scales = space.history(manifest.origin).scales_of(stamp.manifest, stamp.rank) if space.may_resume else []
     learnt = {matrix: each for matrix in manifest.learnt if (each := records[matrix]) and each.start_rank}
-    for place, earlier in enumerate(scales[:-1]):
-        if not earlier.pulls and space.shows_reads():
-            continue  # No checkpoint can have begun there.
-        pulled, later = earlier.scale, {each.scale for each in scales[place + 1 :]}
+    for place, pulled in enumerate(scales[:-1]):
+        later = set(scales[place + 1 :]) - {pulled}
         wrong = [
             factors.scale
             for matrix, factors in learnt.items()
-            if any(math.isclose(factors.scale, scale) for scale in later - {pulled})
+            if any(math.isclose(factors.scale, scale) for scale in later)
             and multiplies_its_start(factors, version.start_of(matrix, factors.start_rank), pulled)
         ]
         if 2 * len(wrong) > len(learnt):

@@ -125,7 +125,7 @@ class Site(Client):
             stamp = version.stamp(rank, targets)
             warn_of_new_code(version.layout, self.workspace.base)
             note_scale(scaling, self.workspace, version, stamp)
-            with self.workspace.new_start(stamp, float(scaling.scale_at(rank)) if rank else 0.0) as new:
+            with self.workspace.new_start(stamp) as new:
                 folding = Folding(new.folder, self.workspace.base, version.layout, stamp, scaling)
                 downloaded_bytes = self._update(version, latest.kept, folding)
                 new.digests = folding.finish()

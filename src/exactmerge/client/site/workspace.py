@@ -28,7 +28,7 @@ from exactmerge.client.site import opens
 from exactmerge.client.site.earlier import EarlierStarts
 from exactmerge.client.site.folding import ADAPTER, BASE
 from exactmerge.client.site.history import History
-from exactmerge.client.site.loaded import Digests, Reads, adapter_was_read
+from exactmerge.client.site.loaded import Digests, Reads
 from exactmerge.client.site.outbox import Outbox
 from exactmerge.client.site.pieces import Pieces
 from exactmerge.client.site.pushes import Pushes
@@ -50,7 +50,6 @@ class StartRecord(Document, frozen=True):
     stamp: Stamp
     files: Listing
     reads: Reads = Reads()
-    scale: float = 0.0  # of its adapter
 
 
 @dataclass
@@ -138,12 +137,6 @@ class Workspace:
                 files.write_whole(start / RECORD, [encode(replace(record, reads=reads))])
         return is_unloaded
 
-    def shows_reads(self) -> bool:
-        """Whether the file system has noted a trainer's reads of this pull, as it would have of an earlier one."""
-        start = self._current.resolve()
-        record = files.read_document(start / RECORD, StartRecord)
-        return bool(record and adapter_was_read(start) and not record.reads.at_push(start).unnoted)
-
     def fits(self, path: str, stamp: Stamp, has_learnt: bool) -> bool | None:
         """Whether a resolved path, in any workspace, led to this start's base. None if the path does not tell."""
         if not (match := RESOLVED_BASE.search(path)):
@@ -169,7 +162,7 @@ class Workspace:
             yield
 
     @contextlib.contextmanager
-    def new_start(self, stamp: Stamp, scale: float = 0.0) -> Iterator[NewStart]:
+    def new_start(self, stamp: Stamp) -> Iterator[NewStart]:
         """A folder to fill. If that succeeds it becomes `base` and `adapter`. The caller holds `pulling`."""
         if (taken := self._taken()) and self.stamp() is None:
             raise Refused(f"{taken[0]} was not made by a pull and would be lost; move it, or pull into another folder")
@@ -182,8 +175,7 @@ class Workspace:
                 yield (new := NewStart(draft))
                 last = self._record()
                 reads = (last.reads if last else Reads()).followed_by(self._current, draft, new.digests, opened)
-                record = StartRecord(stamp=stamp, files=files.listing(draft), reads=reads, scale=scale)
-                (draft / RECORD).write_bytes(encode(record))
+                (draft / RECORD).write_bytes(encode(StartRecord(stamp=stamp, files=files.listing(draft), reads=reads)))
             start = self._starts / f"version-{stamp.version}-{_mark(new.digests)}-{secrets.token_hex(4)}"
             draft.rename(start)
             files.sync(self._starts)
@@ -191,9 +183,6 @@ class Workspace:
             with files.freed_afterwards(self.base.glob("*.safetensors")):
                 self._claim_names()
                 self._switch(start, with_adapter=stamp.rank > 0)
-                if last and adapter_was_read(former) is False:
-                    unread = last.stamp.manifest, last.stamp.rank, last.scale
-                    self.remember(lambda history: history.never_read(*unread))
                 self._sweep()
         except BaseException:
             if opened is not None and self._current.resolve() == former and (last := self._record()):
