@@ -10,6 +10,6 @@
 no upload in that round or since. It also stands for an adapter without a stamp, which names no round, and once the start has expired, against which it would be read. `forgotten`
 was weighed there, but the usual such push is of a stale adapter that was never sent, and the refusal tells its site the cause.
 
-**Test:** `test_a_form_that_counted_gets_its_receipt_from_a_workspace_that_has_pulled_since` in `tests/client/test_vouched_repeats.py`.
+**Test:** `test_a_form_that_counted_gets_its_receipt_from_a_workspace_that_has_pulled_since` in `tests/client/test_vouched_repeats.py`. The one after it, without a stamp, is expected to fail.
 
 **Cost:** The refusal of an adapter from another pull takes a request, so while the cluster is down the answer is that it is unavailable.

@@ -74,6 +74,19 @@ def test_a_form_that_counted_gets_its_receipt_from_a_workspace_that_has_pulled_s
         federation.close()
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="without a stamp, nothing names the start to read it against")
+def test_so_does_one_without_a_stamp(federation):
+    federation.advance()
+    site = federation.site()
+    trained = federation.train(site.pull(rank=4))
+    (trained / CONFIG).write_text(json.dumps(json.loads((trained / CONFIG).read_text()) | {"revision": None}))
+    receipt = curl(federation, trained, "&version=1&rank=4&assume_start=true")
+    assert receipt["round"] == 2
+    federation.close()
+    site.pull(rank=4)
+    assert site.push(trained, 1).upload == receipt["upload"]
+
+
 def finding(federation, site, adapter):
     *_, last = check(
         federation.urls, federation.tokens[site.name], federation.cluster.ca, site.workspace.folder, adapter
