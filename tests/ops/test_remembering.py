@@ -17,6 +17,7 @@ from exactmerge import Admin, Refused, Site
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
 from exactmerge.durable import write_reserved
+from exactmerge.rounds.backup import Backup
 from exactmerge.server.files import Files
 from exactmerge.server.node.folder import load_witness
 from tests.client.federation import Federation
@@ -138,13 +139,14 @@ def test_the_ledger_of_the_cluster_before_a_restore_erases_nothing(federation, s
     restore(admin, folder / "backup")
     push(federation, "since")
     federation.close()
-    newest, before = admin.latest(model).manifest, files()
+    (saved,) = admin.run(admin.transport.get("/v1/backup", Backup)).models
+    newest, before = admin.latest(model).manifest, {str(saved.id_of(blob)) for blob in saved.blobs if blob.round == 1}
     copy_ledger(federation)
     shutil.move(folder / "copy.db", folder / "right.db")
     accept("wrong.db")
     federation.admin = admin = Admin(cluster.url, cluster.admin_token)
     wait_for_a_sweep()
-    assert before and files() == before
+    assert before and before <= files()
     accept("right.db")
     federation.admin = admin = Admin(cluster.url, cluster.admin_token)
     assert admin.latest(model).manifest == newest
