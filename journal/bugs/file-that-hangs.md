@@ -9,7 +9,7 @@ site's turn 30 to 50 s more, for good. With another node down, pushes and rounds
 The scrub stopped at it too.
 
 **Fix:** A first fix only had the node step aside after 60 s, which a node that the quorum needs cannot do. Now each read of a stored file is watched. One that
-outlasts 10 s, and a second for each MiB, marks its file as hung:
+outlasts 10 s, and [the time that a slow disk would need](slow-disk-taken-for-hung.md), marks its file as hung:
 
 - Whoever waits for that file gets an error, and later reads of it fail at once. From there it is a copy that cannot be read: others are read in its place,
   and the repair renames a new one over it. A last copy is kept, and counts again when the read returns.
@@ -29,5 +29,5 @@ puts a turn of the loop between any two calls.
 next five 1 s each. All 14 were replaced, and the audit passed.
 
 **Cost:** Each batch of hung files holds work up for 10 s or more, once. One that is first read in a worker process takes 30 s more, and that worker is lost until a restart.
-A sound read that is slower than the limit is repeated. One hung file takes its whole node out of service if the others can do without it.
+A sound read that is slower than the limit is repeated, and its copy may be set aside until it has been read in full. One hung file takes its whole node out of service if the others can do without it.
 Where the rename over a hung file hangs too, that copy is not replaced.

@@ -8,7 +8,7 @@ from functools import partial
 import pytest
 
 from exactmerge.errors import Unavailable
-from exactmerge.flow.constants import HANG_LOOK_S, HUNG_S, MOST_HUNG_READS, SLOWEST_BYTES_PER_S
+from exactmerge.flow.constants import HANG_LOOK_S, HUNG_S, LONGEST_READ_BYTES, MOST_HUNG_READS, SLOWEST_BYTES_PER_S
 from exactmerge.flow.hangs import Hangs, Read
 from exactmerge.formats.pack import Header
 from exactmerge.rounds.facts import BlobId
@@ -90,6 +90,17 @@ async def test_a_new_copy_is_read_while_the_old_still_hangs(disk):
     assert await read(disk, blob) == [b"data"]
 
 
+async def test_a_caller_is_freed_though_its_file_was_replaced_before_it_was_found_hung(disk):
+    reading = asyncio.ensure_future(read(disk, blob := hanging(disk, 1)))
+    await until(lambda: disk.reads.under_way)
+    await write(disk, blob)
+    while not disk.look_for_hangs():
+        pass
+    with pytest.raises(Unavailable, match="the file hangs"):
+        await asyncio.wait_for(reading, 30)
+    assert await read(disk, blob) == [b"data"]
+
+
 async def test_hung_files_keep_a_bounded_number_of_threads_and_the_disk_still_stores(disk):
     for number in range(MOST_HUNG_READS // THREADS):
         await give_up(disk, hanging(disk, number))
@@ -108,3 +119,33 @@ def test_a_large_read_has_time_for_its_bytes(tmp_path, reading_s):
     assert not any(hangs.look([slow]) for _ in range(int((HUNG_S + reading_s) / HANG_LOOK_S)))
     assert (hangs.look([slow]), hangs.look([slow]), tmp_path in hangs) == ([slow], [], True)
     assert (hangs.look([]), tmp_path in hangs) == ([], False)
+
+
+def test_a_large_read_is_made_in_steps_and_ends_with_the_file(disk, monkeypatch):
+    (path := disk.folder / "large").write_bytes(data := os.urandom(2 * LONGEST_READ_BYTES + 9))
+    sizes, pread = [], os.pread
+    monkeypatch.setattr(os, "pread", lambda fd, size, offset: sizes.append(size) or pread(fd, size, offset))
+    assert disk.reads.open(path).read(5, 1 << 40) == data[5:]
+    assert sizes == [LONGEST_READ_BYTES] * 3
+
+
+@pytest.mark.parametrize("readers", [8, 64])
+def test_reads_that_share_the_slowest_sound_disk_do_not_hang(readers):
+    hangs, reads = Hangs(), [Read(number, LONGEST_READ_BYTES) for number in range(readers)]
+    looks = int(readers * LONGEST_READ_BYTES / SLOWEST_BYTES_PER_S / HANG_LOOK_S)
+    assert not any(hangs.look(reads) for _ in range(looks))
+    assert [read for _ in range(int(HUNG_S / HANG_LOOK_S) + 1) for read in hangs.look(reads)] == reads
+
+
+def test_no_read_hangs_while_the_slow_ones_before_it_go_on_ending():
+    """As behind writes, or another program's reads."""
+    hangs, queue = Hangs(), [Read(number, 1) for number in range(20)]
+    while queue:
+        assert not any(hangs.look(queue) for _ in range(int(HUNG_S / HANG_LOOK_S)))
+        queue.pop(0)
+
+
+def test_quick_reads_beside_it_do_not_excuse_one_that_hangs():
+    hangs, stuck = Hangs(), Read("stuck", 1)
+    looks = range(int(HUNG_S / HANG_LOOK_S) + 1)
+    assert [read for number in looks for read in hangs.look([stuck, Read(number, 1)])] == [stuck]

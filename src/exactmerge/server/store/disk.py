@@ -291,8 +291,9 @@ class Disk:
     def look_for_hangs(self) -> list[Read]:
         """Frees whoever waits for a read that hangs, or for its thread. Returns those that were not known."""
         if found := self.reads.look():
-            self.threads.renew(self.reads.hangs)
-            self.waiters.renew(self.reads.hangs)
+            paths = {read.path for read in found}  # even those of files that have been replaced
+            for crew in (self.threads, self.waiters):
+                crew.renew(lambda path: path in paths or self.reads.hangs(path))
         return found
 
     def _full(self, cause: str) -> Unavailable:

@@ -6,6 +6,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+from exactmerge.flow.constants import LONGEST_READ_BYTES
 from exactmerge.flow.hangs import Hangs, Read
 from exactmerge.server.files import File, Files
 
@@ -34,7 +35,7 @@ class Reads:
     def note_new_file(self, path: Path) -> None:
         for read in self.under_way.copy():
             if read.path == path:
-                read.path = None
+                read.is_replaced = True
 
     def check(self, path: Path) -> None:
         if self.hangs(path):
@@ -60,7 +61,14 @@ class WatchedFile:
         self.expect_seeks = file.expect_seeks
 
     def read(self, offset: int, size: int) -> bytes:
-        return self._reads.watched(self.path, size, partial(self._file.read, offset, size))
+        """Fewer bytes only at the end of the file."""
+        steps = []
+        for at in range(offset, offset + size, LONGEST_READ_BYTES):
+            wanted = min(LONGEST_READ_BYTES, offset + size - at)
+            steps.append(self._reads.watched(self.path, wanted, partial(self._file.read, at, wanted)))
+            if len(steps[-1]) < wanted:
+                break
+        return b"".join(steps)
 
     def uncache(self) -> None:
         self._reads.watched(self.path, 0, self._file.uncache)

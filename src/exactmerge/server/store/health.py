@@ -111,7 +111,7 @@ class Health:
         self._silent, self._unreached = silent, silent & self._silent
 
     async def look_at_calls(self) -> None:
-        for path in sorted({str(read.path) for read in self._disk.look_for_hangs() if read.path}):
+        for path in sorted({str(read.path) for read in self._disk.look_for_hangs() if not read.is_replaced}):
             log.warning("%s hangs, so other copies are read in its place", path)
         was_stuck = self._soundness.is_stuck
         self._soundness.see_calls(host.now(), [*self._disk.calls.copy(), *self._disk.reads.under_way.copy()])
