@@ -17,7 +17,7 @@ its round took 130 s instead of 54 s. With three nodes it was 654 s instead of 2
 A caller is now also freed if its file was replaced before it was found hung. It used to wait for good, which could stop the scrub.
 
 **Test:** The last four tests of `tests/store/test_hanging.py`, and `test_a_caller_is_freed_though_its_file_was_replaced_before_it_was_found_hung`.
-On the real slow disk, that one node's round takes 55 s, with no read called hung.
+On the real slow disk, that one node's round takes 55 s and the three nodes' 203 s. No read is called hung, even at 1.1 MiB/s.
 
 **Cost:** A read of more than 2 MiB is copied once more, and takes twice its memory for that moment. With 8 threads in hung reads of 2 MiB, the verdict takes 26 s.
 On a disk that is slow as well, a hung file is found only once no slow read has ended for that long, at the latest when it has taken every thread.

@@ -1,11 +1,13 @@
 """Rounds that close by time, while a node's time of day is wrong."""
 
+import errno
 import time
 
 import pytest
 
 from exactmerge import Site
 from tests.drivers.programs import wait_until
+from tests.simulation.cluster import DATA
 from tests.simulation.runner import simulate
 from tests.simulation.test_disks import create, push
 
@@ -69,6 +71,23 @@ ONE_WRONG = [tuple(skew_s * (node == wrong) for node in range(3)) for skew_s in 
 )
 def test_a_round_lasts_its_time_through_an_outage_of_every_node(before_s, after_s):
     assert EVERY_S <= simulate(round_through_an_outage, before_s, after_s) < EVERY_S + 10
+
+
+def note_fails_once(cluster):
+    def fail_once(path, data):
+        if path.name == "openings.json" and not failed:
+            failed.append(path)
+            raise OSError(errno.EIO, "a hiccup")
+        write(path, data)
+
+    (node,), failed = cluster.add_nodes(1, copies=1), []
+    write, node.disk.write_reserved = node.disk.write_reserved, fail_once
+    create(cluster, round_every_s=EVERY_S)
+    return len(failed), "openings.json" in node.disk.folders[DATA]
+
+
+def test_a_note_of_an_opening_that_could_not_be_saved_is_saved_later():
+    assert simulate(note_fails_once) == (1, True)
 
 
 def time_left_by_a_slow_clock(cluster):

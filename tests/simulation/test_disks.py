@@ -7,6 +7,7 @@ from collections import Counter
 import pytest
 
 from exactmerge import Admin
+from exactmerge.flow import hangs
 from exactmerge.rounds.facts import BlobId
 from tests.drivers.programs import wait_until
 from tests.faults.cluster import is_whole_pack
@@ -345,6 +346,33 @@ def files_hang_on_every_node(cluster):
 def test_a_balancer_still_finds_nodes_when_a_file_hangs_on_each():
     ready, cause = simulate(files_hang_on_every_node)
     assert ready == [200, 200] and "'node0', 'node1' hang" in cause
+
+
+def too_many_files_hang(cluster):
+    hangs.MOST_HUNG_READS = 1
+    bad, leaving, *others = cluster.add_nodes(5)
+    _, (site,) = create(cluster, layers=4)
+    admin, hanging = Admin(others[0].url, cluster.token), hang(bad, 0)
+    time.sleep(120)
+    admin.drain(leaving.name)
+    wait_until(lambda: state_of(admin, leaving).state == "drained", 120)
+    seen = state_of(admin, bad).state == "down", state_of(admin, leaving).state, push(site)
+    for file in hanging:
+        file.hangs = False
+    return *seen, bool(wait_until(lambda: state_of(admin, bad).state == "up", 60))
+
+
+def test_a_node_that_reads_no_more_blobs_holds_up_no_drain():
+    assert simulate(too_many_files_hang) == (True, "drained", "done", True)
+
+
+def too_many_files_hang_in_a_bare_quorum(cluster):
+    hangs.MOST_HUNG_READS = 1
+    return file_hangs_in_a_bare_quorum(cluster)
+
+
+def test_it_still_stores_if_the_quorum_needs_it():
+    assert simulate(too_many_files_hang_in_a_bare_quorum) == "done"
 
 
 def last_copy_hangs(cluster):

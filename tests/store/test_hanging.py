@@ -102,10 +102,13 @@ async def test_a_caller_is_freed_though_its_file_was_replaced_before_it_was_foun
 
 
 async def test_hung_files_keep_a_bounded_number_of_threads_and_the_disk_still_stores(disk):
+    (arriving := disk.folder / "arriving").write_bytes(b"data")
+    passed_on = disk.reads.open(arriving)
     for number in range(MOST_HUNG_READS // THREADS):
         await give_up(disk, hanging(disk, number))
     with pytest.raises(Unavailable, match="too many files hang"):
         await read(disk, hanging(disk, 1000))
+    assert passed_on.read(0, 4) == b"data"
     await write(disk, sound := BlobId("m", 1001, HEADER.name))
     release(disk.folder / "pipe0")
     await until(lambda: len(disk.reads.under_way) == MOST_HUNG_READS - THREADS)

@@ -29,9 +29,9 @@ def hindrances(view: View, model: Model) -> list[str]:
             "keep_versions and keep_uploads"
         )
     if failed := sorted(node for node in view.live if view.presence[node].failed):
-        causes.append(f"The disks of {obstacles.listed(failed)} cannot be written: mend or replace them")
+        causes.append(f"The disks of {obstacles.listed(failed)} hang or cannot be written: mend or replace them")
     if hung := sorted(node for node in view.live if view.presence[node].hangs and not view.presence[node].failed):
-        causes.append(f"The disks of {obstacles.listed(hung)} hang on some files: mend or replace them")
+        causes.append(f"The disks of {obstacles.listed(hung)} hang or are very slow: if it lasts, mend or replace them")
     if apart := sorted(node for node in view.live if view.presence[node].cut_off):
         causes.append(f"Most other nodes do not answer {obstacles.listed(apart)}: mend the network")
     if model.round.open and (troubles := _troubles(view, model)):
@@ -148,7 +148,7 @@ def _troubles(view: View, model: Model) -> str:
     if not nodes:
         return ""
     cause = view.presence[nodes[0]].troubles[key]
-    return f"has failed again and again on {obstacles.listed(nodes)}, on {nodes[0]} because {cause}"
+    return f"has failed more than once on {obstacles.listed(nodes)}, on {nodes[0]} because {cause}"
 
 
 def _triggers(model: Model, now: float) -> str:
@@ -259,7 +259,7 @@ def node_problem(view: View, node: str) -> str | None:
         short = (copies for copies in held.values() if not placement.is_surplus(view, copies, node))
         if not all(placement.can_be_copied(view, copies) for copies in short):
             return f"its drain waits until {view.copies} other nodes are up and have room"
-    return "it is running, and its disk cannot be written" if view.presence[node].failed else None
+    return "it is running, and its disk hangs or cannot be written" if view.presence[node].failed else None
 
 
 def cluster_status(

@@ -29,7 +29,7 @@ async def ready(call: Call) -> str:
     if services.store.node in services.view.draining:
         raise Unavailable("the node is draining", "draining")
     if (told := services.view.presence.get(services.store.node)) and told.failed:
-        raise Unavailable("the node's disk cannot be written", "not_ready")
+        raise Unavailable("the node's disk hangs or cannot be written", "not_ready")
     if services.store.node not in services.view.fit:
         raise Unavailable("the node is slow", "not_ready")
     return "ready"

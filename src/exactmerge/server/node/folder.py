@@ -122,9 +122,9 @@ async def keep_openings(store: Store) -> None:
         elif (which := Which.of(model.round)) in mirror.openings:
             openings[which] = mirror.openings[which]
     if any(abs(at - mirror.openings.get(which, -math.inf)) > CLOCK_STEP_S for which, at in openings.items()):
-        mirror.openings = openings
-        with suppress(OSError, Unavailable):  # The ledger's time of the opening then serves.
+        with suppress(OSError, Unavailable):  # Until a try succeeds, the ledger's time of the opening serves.
             await _save(store, OPENINGS, list(openings.items()), set())
+            mirror.openings = openings
 
 
 async def mend_ledger(store: Store, unsaved: set[str]) -> None:

@@ -37,14 +37,20 @@ class Reads:
             if read.path == path:
                 read.is_replaced = True
 
+    @property
+    def too_many_hang(self) -> bool:
+        return self._hangs.are_too_many
+
     def check(self, path: Path) -> None:
+        """Before it is opened. One that is open already, such as an upload that is passed on, is read in any case."""
         if self.hangs(path):
             raise hung_error()
-        if self._hangs.are_too_many:
+        if self.too_many_hang:
             raise OSError(errno.EMFILE, "too many files hang")
 
     def watched(self, path: Path, size: int, call: Callable[[], T]) -> T:
-        self.check(path)
+        if self.hangs(path):
+            raise hung_error()
         self.under_way[read := Read(path, size)] = None
         try:
             return call()
@@ -52,6 +58,7 @@ class Reads:
             del self.under_way[read]
 
     def open(self, path: Path) -> "WatchedFile":
+        self.check(path)
         return WatchedFile(self, path, self.watched(path, 0, partial(self._files.open, path)))
 
 

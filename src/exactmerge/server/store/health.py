@@ -77,8 +77,11 @@ class Health:
     def presence(self, incarnation: int, capacity: Capacity) -> Presence:
         disk, is_failed = self._disk, self._soundness.has_failed(host.now())
         view, is_hung, is_stuck = self._mirror.view, self._soundness.is_hung(host.now()), self._soundness.is_stuck
+        sound = sum(not view.presence[node].hangs for node in placement.serving(view) if node != self._node)
         # Its other files serve, and if every node stepped aside for one, a balancer would reach none.
-        is_relieved = is_stuck and any(not view.presence[n].hangs for n in placement.serving(view) if n != self._node)
+        is_relieved = is_stuck and sound > 0
+        # Copies that it will not read must be made again. But it can still store, if the quorum needs it.
+        is_failed |= disk.reads.too_many_hang and sound >= view.quorum
         return Presence(
             incarnation,
             slow=self.is_failing() or is_failed or is_hung or is_relieved,
@@ -90,7 +93,7 @@ class Health:
             cut_off=self._probes.is_cut_off,
             unreached=tuple(sorted(self._unreached)),
             troubles=self._troubles.told(set(map(trouble_key, view.models.values()))),
-            hangs=is_hung or is_stuck,
+            hangs=is_hung or is_stuck or disk.reads.too_many_hang,
         )
 
     def note_trouble(self, model_id: str, number: int, cause: str) -> None:
