@@ -25,4 +25,5 @@ A further test built the Conv1D in a helper, while another class gave its name t
 A test of that hid a Conv1D in an `OrderedDict` of pairs and in a `setattr` loop, and each was merged transposed. There is no end to such forms.
 
 So every named layer is in doubt again once the other kind is built unnamed, or is its neighbour, and the statement never overrules the kind that the code names. Such a layer is no target,
-which `model create` says (`test_beside_a_conv1d_that_the_code_hides_a_square_layer_with_a_linears_name_is_not_guessed`, and the two after it).
+which `model create` says (`test_beside_a_conv1d_that_the_code_hides_a_square_layer_with_a_linears_name_is_not_guessed`, and the three after it).
+At first that missed a name that the code gives to both kinds, which one more test found.

@@ -294,6 +294,12 @@ def test_nor_does_the_config_turn_it_round_beside_a_layer_of_the_other_kind(stat
     assert are_conv1d(["gate", "up"], shapes, code, stated) == {"gate": None, "up": stated}
 
 
+@pytest.mark.parametrize("stated", [False, True])
+def test_nor_where_the_code_gives_one_name_to_both_kinds(stated):
+    names, code = ["attn.c_proj", "pool.c_proj"], "attn.c_proj = Conv1D(8, 8); pool.c_proj = nn.Linear(8, 8)"
+    assert are_conv1d(names, square(*names), code, stated) == dict.fromkeys(names)
+
+
 def test_a_class_that_names_itself_builds_nothing_by_that():
     code = "super(Conv1D, self).__init__(); self.gate = nn.Linear(8, 8)"
     assert are_conv1d(["gate"], square("gate"), code, None) == {"gate": False}

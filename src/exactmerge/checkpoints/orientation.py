@@ -113,7 +113,7 @@ def are_conv1d(modules: Sequence[str], shapes: Shapes, code: str, stated: bool |
         kinds = evidence(module)
         if len(kinds) != 1 and stated is not None:
             # The statement may be meant for other layers, so it does not overrule the kind that the code names.
-            return None if built.named(module) == {not stated} else stated
+            return None if (not stated) in built.named(module) else stated
         kinds = kinds or (beside[module.rpartition(".")[0]] or in_model or {False}) | built.unnamed
         return None if len(kinds) > 1 else True in kinds
 
