@@ -13,3 +13,6 @@ was weighed there, but the usual such push is of a stale adapter that was never 
 **Test:** `test_a_form_that_counted_gets_its_receipt_from_a_workspace_that_has_pulled_since` in `tests/client/test_vouched_repeats.py`. The one after it, without a stamp, is expected to fail.
 
 **Cost:** The refusal of an adapter from another pull takes a request, so while the cluster is down the answer is that it is unavailable.
+
+**A regression:** Version 0 and pinned versions outlast their rounds' receipts, so a stale adapter of one got `forgotten` all the same, as a model-run test of the fix found. The refusal now stands there too
+(`test_an_adapter_that_was_never_sent_is_refused_though_its_round_is_forgotten`).

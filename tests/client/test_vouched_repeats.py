@@ -112,3 +112,15 @@ def test_check_knows_an_adapter_that_the_folder_sent_as_another_site(federation)
     one, other = federation.site("a", folder="both"), federation.site("b", folder="both")
     one.push(trained := federation.train(one.pull(rank=4)), examples=1)
     assert "already sent this adapter as site" in finding(federation, other, trained).message
+
+
+def test_an_adapter_that_was_never_sent_is_refused_though_its_round_is_forgotten(federation):
+    federation.admin.set_policy(federation.model, keep_versions=2, keep_uploads=0)
+    site = federation.site()
+    stale = federation.train(site.pull(rank=4))
+    for _ in range(12):
+        site.push(federation.train(site.pull(rank=4)), 1)
+        federation.close()
+    site.pull(rank=4)
+    with pytest.raises(Refused, match="started from"):
+        site.push(stale, 1)

@@ -30,7 +30,7 @@ from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.watching import Heard, Watcher
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.units import whole_number
-from exactmerge.errors import Refused
+from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.names import named_in
@@ -204,7 +204,11 @@ class Site(Client):
             if not is_known and (own := self._read_as_stamped(folder, stamp)):
                 records, version, stamp = own
                 cover = Cover(self.name, stamp.version, stamp.manifest, examples, True, True)
-                return told_as_earlier(sender.withhold(refusal, cover, records, version, stamp))
+                try:
+                    return told_as_earlier(sender.withhold(refusal, cover, records, version, stamp))
+                except ExactMergeError as error:
+                    if error.code != "forgotten":  # Version 0 and pinned ones outlast their rounds' receipts.
+                        raise
             return sender.receipt_despite(refusal, earlier)
 
     def push_factors(
