@@ -1,13 +1,13 @@
 """The start rules, for a member whose data is from before its successors' time."""
 
-from itertools import pairwise
+from itertools import pairwise, product
 
 import pytest
 from msgspec.structs import replace
 
 from exactmerge.deploy import bundle
 from exactmerge.deploy.member_config import load_member_config
-from exactmerge.deploy.member_rules import Start
+from exactmerge.deploy.member_rules import Start, returned
 from tests.deploy.test_member_rules import BLANK, decide, running, starters, stopped
 
 RETURNED = stopped("a", (2, 5), "a", outdated=True)
@@ -76,6 +76,31 @@ def test_data_of_an_earlier_release_is_outdated_only_where_a_host_may_have_retur
     assert [each.outdates(None, vouched=False) for each in found] == [False, False, True, True]
 
 
-@pytest.mark.xfail(strict=True, reason="without a note, it looks like the upgrade of a member that has moved twice")
-def test_data_of_an_earlier_release_that_returns_at_a_new_address_without_a_reboot_is_outdated(tmp_path):
+def test_a_sole_voters_data_is_outdated_by_one_replacement_though_the_ledger_has_grown_since(tmp_path):
+    settings_along(tmp_path, "ad")
+    bundle.grow_ledger(tmp_path, ["a", "e"])
+    assert load_member_config(tmp_path / "hosts/a/ledger.toml").outdates(0, True, alone=True)
+    assert not load_member_config(tmp_path / "hosts/d/ledger.toml").outdates(1, False, alone=True)
+
+
+@pytest.mark.parametrize(("ours", "theirs"), list(product([None, 0, 1], repeat=2)))
+def test_an_outdated_member_is_passed_over_only_by_one_whose_data_is_known_to_be_later(ours, theirs):
+    own, other = stopped("d", (2, 3), "d", ledger=2, replacements=ours), replace(RETURNED, replacements=theirs)
+    assert returned(own, {"a": other, "d": own}) == ({"a"} if (ours, theirs) == (1, 0) else set())
+    assert not returned(own, {"a": replace(other, outdated=False), "d": own})
+
+
+@pytest.mark.xfail(strict=True, reason="without a note, it looks like a member that has moved twice and is current")
+def test_unnoted_data_that_returns_at_a_new_address_without_a_reboot_is_outdated(tmp_path):
     assert settings_along(tmp_path, "ade")[-1].outdates(None, vouched=True)
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like the first host's data, which has returned at the third address")
+def test_a_sole_member_that_has_moved_twice_under_0_5_0_does_not_wait_at_its_upgrade(tmp_path):
+    assert not settings_along(tmp_path, "ade")[-1].outdates(None, vouched=False)  # 0.5.0 vouches for nothing.
+
+
+@pytest.mark.xfail(strict=True, reason="without a note, nothing shows whose data is the later, so both wait")
+def test_a_host_that_returns_with_data_of_0_5_0_does_not_stop_its_successor():
+    own = running(stopped("d", (2, 3), "d", ledger=2, replacements=1))
+    assert returned(own, {"a": RETURNED, "d": own}) == {"a"}

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from msgspec import to_builtins
 from msgspec.structs import replace
 
 from exactmerge.deploy.local_plan import member_text
@@ -14,6 +15,10 @@ def retire(scene, replaced, *earlier, edition=0):
     retired = json.dumps([*earlier, *(replaced.config(i).seat.peer_url for i in range(len(replaced.names)))])
     for i, name in enumerate(scene.names):
         scene.config_path(i).write_text(f"edition = {edition}\nretired = {retired}\n{member_text(scene.plan, name)}")
+
+
+def seat_table(name, seat):
+    return f"\n[members.{name}]\n" + "".join(f'{key} = "{url}"\n' for key, url in to_builtins(seat).items())
 
 
 def join_cluster(scene, other):
@@ -56,6 +61,73 @@ def test_a_sole_member_that_returns_with_its_old_disk_waits_and_its_successor_go
         d.cut_power(0), back.cut_power(0)
         back.start(0)
         assert back.held_by(0) == sorted(d.written.values())
+
+
+@pytest.mark.parametrize("note", ["kept", "missing", "unreadable"])
+def test_a_replaced_host_keeps_waiting_when_its_successors_data_counts_as_outdated(tmp_path, note):
+    with Scene(tmp_path / "z", count=1) as z, Scene(tmp_path / "a", count=1) as a, Scene(tmp_path / "d", count=1) as d:
+        join_cluster(a, z), join_cluster(d, z), retire(a, z)
+        found_without(a, z)
+        a.cut_power(0)
+        retire(d, a, z.config(0).seat.peer_url)
+        d.start(0)
+        eventually(lambda: d.said(0, "--without"))
+        assert d.go_on_without(0, *d.config(0).retired_seats).returncode == 0
+        d.write()
+        d.cut_power(0)
+        retire(d, a, z.config(0).seat.peer_url, edition=5)  # A further move was begun, and undone.
+        if note == "missing":
+            (d.data(0) / "etcd/replacements").unlink()
+        elif note == "unreadable":
+            (d.data(0) / "etcd/replacements").write_text("?")
+        d.start(0)
+        a.start(0)
+        eventually(lambda: a.said(0, "holds a ledger of its own") or a.serves(0))
+        assert not a.serves(0)
+        eventually(lambda: d.said(0, "this one may be the later"))
+
+
+def test_a_sole_member_goes_on_when_the_host_that_it_replaced_returns_with_its_old_disk_in_a_growth(tmp_path):
+    with Scene(tmp_path / "a", count=1) as a, Scene(tmp_path / "d", count=1) as d, Scene(tmp_path / "e", count=1) as e:
+        a.start(0)
+        a.write(count=1)
+        a.cut_power(0)
+        join_cluster(d, a), retire(d, a)
+        found_without(d, a)
+        d.cut_power(0)
+        tables = seat_table("d", d.config(0).seat) + seat_table("e", e.config(0).seat)
+        a.config_path(0).write_text(f"edition = 4\n{member_text(a.plan, a.names[0])}{tables}")
+        a.start(0)
+        eventually(lambda: a.said(0, "no word from"))
+        d.start(0)
+        d.write()
+        assert not a.serves(0)
+
+
+def test_the_word_is_taken_against_a_replaced_address_that_leads_to_the_waiting_member_itself(tmp_path):
+    with Scene(tmp_path, count=1) as d:
+        alias = d.config(0).seat.peer_url.replace("127.0.0.1", "localhost")
+        d.config_path(0).write_text(f'retired = ["{alias}"]\n{member_text(d.plan, d.names[0])}')
+        d.start(0)
+        eventually(lambda: d.said(0, "--without"))
+        assert d.go_on_without(0, *d.config(0).retired_seats).returncode == 0
+        d.write()
+
+
+def test_a_replaced_host_does_not_take_the_seat_of_a_silent_successor_whose_address_its_old_file_retires(tmp_path):
+    with Scene(tmp_path / "ledger") as ledger, Scene(tmp_path / "d", count=1) as d:
+        for i, name in enumerate(ledger.names):
+            ledger.config_path(i).write_text(f"edition = 5\n{member_text(ledger.plan, name)}")
+        ledger.start(0, 1, 2)
+        ledger.wait(0, 1, 2)
+        ledger.kill(2)
+        join_cluster(d, ledger)
+        tables = seat_table("a", ledger.config(0).seat) + seat_table("b", ledger.config(1).seat)
+        retired = f'retired = ["{ledger.config(2).seat.peer_url}"]'
+        d.config_path(0).write_text(f"{retired}\n{member_text(d.plan, d.names[0])}{tables}")
+        d.start(0)
+        eventually(lambda: d.said(0, "wait: the ledger has a member at") or d.said(0, "rejoin:"))
+        assert not d.said(0, "rejoin:")
 
 
 @pytest.fixture

@@ -140,6 +140,7 @@ def _grow_ledger(args: argparse.Namespace) -> None:
 
     written = grow_ledger(args.dir, args.hosts)
     order = [
+        "If a new member's host has served this cluster before, move its old ledger data folder away first.",
         "Start the two new ledger members first, and wait until each logs `serving as voter`.",
         "Then restart the earlier members and the nodes with their new files, one at a time.",
     ]

@@ -61,7 +61,7 @@ async def _go_on_without(config: MemberConfig, names: Sequence[str]) -> list[str
         if await calls.quorum(config.members.values()):
             raise Refused("the ledger has a quorum, so it waits for nobody. Nothing was changed")
         for name, seat in (config.members | config.retired_seats).items():
-            if name in names and await accepts_connections(seat):
+            if name in names and await accepts_connections(seat) and not await _is_alias(config, name):
                 raise Refused(f"{name} answers, so its log counts; to go on without it, stop it. Nothing was changed")
         told, refusals = [], []
         for name in sorted(config.members.keys() - set(names)):
@@ -73,6 +73,17 @@ async def _go_on_without(config: MemberConfig, names: Sequence[str]) -> list[str
     if not told:
         raise Refused(f"no running `ledger-member` took the word. {'; '.join(refusals)}")
     return told
+
+
+async def _is_alias(config: MemberConfig, name: str) -> bool:
+    """Whether it is a replaced machine's address that now leads to a current member, whose certificate lacks it."""
+    if name not in config.retired_seats:
+        return False
+    async with aclosing(Calls(config, check_hostname=False)) as calls:
+        there, *current = await asyncio.gather(
+            *map(calls.standing, (config.retired_seats[name], *config.members.values()))
+        )
+    return any(there and each and each.supervisor == there.supervisor for each in current)
 
 
 async def _serve(config: MemberConfig, version: tuple[int, ...], recover: bool) -> None:
@@ -158,13 +169,15 @@ class _Supervisor:
         state = (self._running, vouched, recovered, founding, damaged, partings, self._memory.note.stands_back)
         config = self._config
         is_idle = bool(look.log.member_id) and not self._running
-        outdated = is_idle and config.outdates(await asyncio.to_thread(self._data.replacements), vouched)
-        return Standing(config.cluster, self._id, look.log, *state, len(config.members), config.edition, outdated)
+        noted = await asyncio.to_thread(self._data.replacements, if_unreadable=0)
+        outdated = is_idle and config.outdates(noted, vouched, look.log.alone)
+        age = (outdated, await asyncio.to_thread(self._data.replacements))
+        return Standing(config.cluster, self._id, look.log, *state, len(config.members), config.edition, *age)
 
     async def _survey(self) -> Survey:
         others = self._seats.others
         standings = dict(zip(others, await asyncio.gather(*map(self._calls.standing, others.values())), strict=True))
-        standings[self._config.name] = await self._standing()
+        own = standings[self._config.name] = await self._standing()
         # A replaced machine's address may lead to a current member, which must not count twice.
         current = {each.supervisor for name in self._config.members if (each := standings[name])}
         for name in self._config.retired_seats:
@@ -172,9 +185,7 @@ class _Supervisor:
                 standings[name] = None
             elif each:
                 self._seats.note_edition(others[name], each.edition)
-        # A sole successor that has come with an old disk waits, and must not stop the member that has the ledger.
-        returned = {name for name, each in standings.items() if each and each.outdated and each.seats == 1}
-        retired = {*self._seats.retired, *(returned - self._config.members.keys())}
+        retired = {*self._seats.retired, *(rules.returned(own, standings) - self._config.members.keys())}
         return Survey(self._config.name, standings, retired, set(self._seats.given_up))
 
     async def supervise(self) -> None:
@@ -239,7 +250,9 @@ class _Supervisor:
         decision = rules.beside_rival(survey, quorum) or rules.beside_quorum(survey, damaged, quorum)
         if decision.start is not Start.REJOIN:
             return decision
-        listed = {*(seat.peer_url for seat in config.members.values()), *self._seats.retired_urls}
+        listed = {seat.peer_url for seat in config.members.values()}
+        if all(each.edition <= config.edition for each in survey.heard.values()):
+            listed |= self._seats.retired_urls  # By later settings, such an address may be a successor's.
         if strangers := {member.peer_urls[0] for member in quorum.members} - listed:
             return Decision(
                 Start.WAIT,

@@ -53,9 +53,11 @@ class Caller(Struct, frozen=True):
 
 
 class Calls:
-    def __init__(self, config: MemberConfig) -> None:
+    def __init__(self, config: MemberConfig, check_hostname: bool = True) -> None:
         self._config = config
-        self._gateway = Gateway(config.tls.client_context() if config.tls else None)
+        if tls := config.tls.client_context() if config.tls else None:
+            tls.check_hostname = check_hostname
+        self._gateway = Gateway(tls)
         self._has_named_clock = False
 
     async def aclose(self) -> None:

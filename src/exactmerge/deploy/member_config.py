@@ -66,14 +66,14 @@ class MemberConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
         """How many members' machines have ever been replaced."""
         return self.edition - len(self.members) if self.edition else len(self.retired)
 
-    def outdates(self, replacements_then: int | None, vouched: bool) -> bool:
-        """Whether other machines may have had the whole ledger since a log last ran.
+    def outdates(self, replacements_then: int | None, vouched: bool, alone: bool = False) -> bool:
+        """Whether other machines may have had the whole ledger since a log last ran. `alone` is as in that log.
 
         Releases before 0.6.0 took no note. Such a log is taken for current, unless an address has been used again,
         or a sole member that has moved twice finds it after a reboot.
         """
         if replacements_then is not None:
-            return self.replacements - replacements_then >= len(self.members)
+            return self.replacements - replacements_then >= (1 if alone else len(self.members))
         if self.edition:
             return self.replacements >= len(self.members)
         return not self.others and self.replacements > 1 and not vouched

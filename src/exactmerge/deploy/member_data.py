@@ -45,14 +45,14 @@ class Data:
         self.live.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_private(self._founding, token)
 
-    def replacements(self) -> int | None:
+    def replacements(self, if_unreadable: int | None = None) -> int | None:
         """How many the settings knew of when this data was last let start."""
         try:
             return int(self._replacements.read_bytes())
         except FileNotFoundError:
             return None
         except (OSError, ValueError):
-            return 0
+            return if_unreadable
 
     def note_replacements(self, count: int) -> None:
         if count != self.replacements():

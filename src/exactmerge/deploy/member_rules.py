@@ -169,6 +169,12 @@ class Survey:
         return bool(own.leaving and own.votes) and all(len(holders & ids) > len(ids) // 2 for ids in own.electorates)
 
 
+def returned(own: Standing, standings: Mapping[str, Standing | None]) -> set[str]:
+    """Sole members that have come with an old disk. They wait, and must not stop the member that has the ledger."""
+    sole = {name: each for name, each in standings.items() if each and (each.seats == 1 or each.log.alone)}
+    return {name for name, each in sole.items() if each.is_superseded_by(own)}
+
+
 def can_spare(voters: Sequence[Enrolled], leaving: int, live: Collection[int]) -> bool:
     """Whether those that answer would be a majority once this member is removed."""
     staying = {voter.id for voter in voters} - {leaving}
@@ -225,10 +231,11 @@ def without_quorum(survey: Survey, damaged: bool = False, hindered: bool = False
     for name, log in ((name, each.log) for name, each in sorted(survey.heard.items()) if name != survey.name):
         is_other_ledger = log.votes and log.ledger_id != own.log.ledger_id
         if is_other_ledger or (own.log.alone and (log.votes or log.voters - own.log.voters)):
-            advice = (
-                "to join that one, stop this member, move its data folder away and start it again; "
-                f"to give that one up, stop it and run {_word_against([name])}"
-            )
+            join = "to join that one, stop this member, move its data folder away and start it again"
+            leave = f"to give that one up, stop it and run {_word_against([name])}"
+            advice = f"{join}; {leave}"
+            if not own.is_superseded_by(survey.heard[name]):
+                advice = f"this one may be the later, so keep both data folders; {leave}; {join}"
             return Decision(Start.WAIT, f"{why}, and {name} holds a ledger too; {advice}")
     return _wait_for(survey.unheard, f"which may have later writes, since {why}") if survey.unheard else decision
 

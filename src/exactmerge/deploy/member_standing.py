@@ -27,6 +27,16 @@ class Standing(Struct, frozen=True):
     seats: int = 0  # how many members its settings list
     edition: int = 0  # of its settings
     outdated: bool = False  # whether every member may have been replaced since its log was last let start
+    replacements: int | None = None  # how many its settings knew of then, if its data says so
+
+    def is_superseded_by(self, other: "Standing") -> bool:
+        """Whether it has come with data that is known to be older than the other's.
+
+        That it is outdated proves nothing by itself, since the member that has the ledger can be outdated too.
+        """
+        if self.replacements is None or other.replacements is None:
+            return False
+        return self.outdated and self.replacements < other.replacements
 
     def emptied(self) -> "Standing":
         return replace(self, log=Log(), running=False, vouched=False)
