@@ -130,6 +130,18 @@ def test_a_replaced_host_does_not_take_the_seat_of_a_silent_successor_whose_addr
         assert not d.said(0, "rejoin:")
 
 
+@pytest.mark.xfail(strict=True, reason="etcd keeps the lost host's peer URL, so no member can join")
+def test_a_successor_that_starts_on_a_plain_copy_of_the_data_is_listed_at_its_own_address(tmp_path):
+    with Scene(tmp_path / "a", count=1) as a, Scene(tmp_path / "d", count=1) as d:
+        a.start(0)
+        a.write(count=1)
+        a.cut_power(0)
+        join_cluster(d, a), retire(d, a)
+        a.data(0).rename(d.data(0))
+        found_without(d, a)
+        assert d.config(0).seat.peer_url in d.etcdctl(0, "member", "list")
+
+
 @pytest.fixture
 def two_ledgers(tmp_path):
     """Both serve. The replaced machines' is the longer, and each was founded while the other's members were off."""
