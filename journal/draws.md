@@ -12,11 +12,14 @@ A matrix is *foreign* to its start if rows are across, unless an SVD made them (
 
 | Who | Refuses | With `--assume-start` |
 |---|---|---|
-| The cluster | An upload in which three quarters of the matrices look as PEFT draws them, and an eighth are also foreign. Such rows have a length of 0.5 to 0.8, where a pulled one has 1, and a flat spread. | Passes at ranks 1 and 2 |
+| The cluster | An upload in which three quarters of the matrices look as PEFT draws them, and an eighth are also foreign. Such rows have a length of 0.5 to 0.8, where a pulled one has 1, and a flat spread. Above rank 2, matrices whose every row is still its start's count towards the three quarters: a trainer that mixes components leaves none such, and a partial load does. | Passes at ranks 1 and 2 |
 | A workspace, above rank 0 | Rows that are foreign, and have the signs of a fresh adapter that it sent in an earlier round, with a median cosine of 0.3 | Passes at ranks 1 and 2 |
 | A workspace, at rank 0 | Rows that have the signs of a start that it pulled earlier, with a median cosine of 0.6 | Passes, since a site may keep A and set B to zero |
 
 A workspace compares at least 14 rows. The signs are a hash, so a right adapter matches one sample by chance once in 16,000 times at most, and only if its rows are that near.
+
+Its sample of a pulled start has the leading matrices and 14 rows of every other linear target, since a later adapter may have [fewer targets](bugs/resumed-with-fewer-targets.md). That of a draw is taken, above rank 2, from the matrices that are
+foreign to their starts, since [the leading ones may have been loaded](bugs/some-matrices-from-one-seed.md).
 
 ## Figures
 
@@ -113,5 +116,6 @@ A sample of every upload's A in the ledger would serve curl too. It was not buil
 ## Still open
 
 - The same seed after hard training or with another initialisation, with curl or from a workspace that has not sent it. Above rank 2 the workspace knows it from the next round on.
-- The same seed in under three quarters of the matrices, unless the workspace's sample lies within those.
+- The same seed in under three quarters of the matrices at ranks 1 and 2, unless the workspace's sample lies within those. Above rank 2, in under an eighth of them where no workspace has sent that draw.
+- A pulled checkpoint that is resumed at rank 0 without the first layers, which the sample comes from.
 - A pulled checkpoint that is resumed at rank 0 with curl, or after training as hard as the two hardest here.

@@ -166,8 +166,11 @@ def verdicts(found):
                     judged.append((name, rank, trainer, refused))
             own, start = rows_of([a for _, a in made[usual]]), rows_of([head.a[:rank] for head in heads])
             starts.append((number, start))
-            sampled = list(zip(records_of(made[usual], True), heads, strict=True))[: len(own)]
-            if usual == "rank 0" or draws.replace_their_starts(sampled):
+            sent = list(zip(records_of(made[usual], True), heads, strict=True))
+            foreign = [(at, each.a) for at, (each, head) in enumerate(sent) if draws.is_foreign(each, head)]
+            if usual != "rank 0" and rank > draws.FEW_ROWS and rank * len(foreign) >= draws.LEAST_ROWS:
+                drawn_before.append((number, dict(foreign[: len(own)])))
+            elif usual == "rank 0" or draws.replace_their_starts(sent[: len(own)]):
                 drawn_before.append((number, own))
     return judged
 

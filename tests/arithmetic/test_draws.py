@@ -65,6 +65,21 @@ def test_the_same_draw_again_is_refused_and_only_few_rows_may_be_vouched_for(ran
         judge(pairs, heads, vouched=True)
 
 
+@pytest.mark.parametrize("rank", [3, 8, 64])
+@pytest.mark.parametrize("loaded", [12, 20])
+def test_the_same_draw_is_refused_beside_matrices_that_were_loaded(rank, loaded):
+    heads = heads_of(pairs := drawn(rank))
+    with pytest.raises(Refused, match="did not load"):
+        judge(pulled(heads, rank)[:loaded] + pairs[loaded:], heads)
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like few pulled rows that were shortened and negated at random")
+def test_so_it_is_at_rank_1():
+    heads = heads_of(pairs := drawn(1))
+    with pytest.raises(Refused):
+        judge(pulled(heads, 1)[:12] + pairs[12:], heads)
+
+
 @pytest.mark.parametrize("rank", RANKS)
 def test_a_draw_may_replace_a_start_that_no_round_has_trained(rank):
     pairs, firsts = drawn(rank), [first_head(ROWS, COLUMNS, 64, at) for at in range(MATRICES)]

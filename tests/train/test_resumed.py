@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 import torch
 from peft import LoraConfig, PeftModel, get_peft_model, set_peft_model_state_dict
+from safetensors.torch import load_file
 from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
 
 from exactmerge import Refused, Site
@@ -143,11 +144,14 @@ def test_a_folder_that_vanishes_beside_the_adapter_does_not_fail_the_push(tmp_pa
     assert scanned
 
 
-def from_the_pulled_config(site, rank, out, steps=5, rate=1e-4):
+def from_the_pulled_config(site, rank, out, steps=5, rate=1e-4, loaded=None):
     start = site.pull(rank=rank)
     base, config = AutoModelForCausalLM.from_pretrained(start.base), LoraConfig.from_pretrained(start.adapter)
     torch.manual_seed(42)
     model = get_peft_model(base, config)
+    if loaded:
+        pulled = load_file(start.adapter / "adapter_model.safetensors")
+        set_peft_model_state_dict(model, {key: value for key, value in pulled.items() if loaded in key})
     optimizer = torch.optim.AdamW(model.parameters(), rate)
     for _ in range(steps):
         model(input_ids=TOKENS, labels=TOKENS).loss.backward()
@@ -173,6 +177,33 @@ def test_so_are_those_of_a_site_that_has_sent_nothing_before(federation, site, t
     new = Site(federation.url, federation.token("new"), federation.folder / "new")
     with pytest.raises(Refused, match="made afresh"):
         new.push(from_the_pulled_config(new, 8, tmp_path / "again", 6), examples=1, assume_start=True)
+
+
+@pytest.mark.parametrize("loaded", ["mlp", "self_attn"])
+def test_a_workspace_knows_its_draw_beside_matrices_that_were_loaded(federation, site, tmp_path, loaded):
+    site.push(from_the_pulled_config(site, 8, tmp_path / "trained", 30, 5e-3, loaded), examples=1)
+    federation.close()
+    with pytest.raises(Refused, match="fresh adapter that this site had for round 1"):
+        site.push(from_the_pulled_config(site, 8, tmp_path / "trained", 31, 5e-3, loaded), examples=1)
+    fit(site.pull(rank=8), tmp_path / "out", 3)
+    assert site.push(tmp_path / "trained", examples=1).round == 2
+
+
+def test_a_pulled_checkpoint_is_refused_at_rank_0_with_fewer_targets(federation, site, tmp_path, monkeypatch):
+    monkeypatch.setattr("exactmerge.client.site.earlier.SAMPLED_VALUES", 1)  # One matrix, as in a wide model.
+    fit(site.pull(rank=8), tmp_path / "out", 3)
+    site.push(tmp_path / "trained", examples=1)
+    federation.close()
+    base = AutoModelForCausalLM.from_pretrained(site.pull(rank=0).base)
+    model = get_peft_model(base, LoraConfig(r=8, target_modules=["q_proj", "v_proj"]))
+    model(input_ids=TOKENS, labels=TOKENS).loss.backward()
+    torch.optim.AdamW(model.parameters(), 1e-4).step()
+    model.save_pretrained(tmp_path / "fresh")
+    set_peft_model_state_dict(model, load_file(tmp_path / "trained/adapter_model.safetensors"))
+    model.save_pretrained(tmp_path / "resumed")
+    with pytest.raises(Refused, match="pulled at version 0"):
+        site.push(tmp_path / "resumed", examples=1)
+    assert site.push(tmp_path / "fresh", examples=1).round == 2
 
 
 @pytest.mark.parametrize("was_fresh", [False, True])

@@ -251,6 +251,7 @@ class Ancestry:
     _look_drawn: int = 0  # and elsewhere
     _drawn: list[str] = field(default_factory=list)  # those of them whose rows are foreign to their start
     _is_surely_drawn: bool = False
+    _intact: int = 0  # matrices that do not look drawn, and whose rows are each still their start's
 
     def __post_init__(self) -> None:
         self._signs = Signs(self.version)
@@ -295,13 +296,15 @@ class Ancestry:
 
     def _add_rows(self, matrix: int, factors: Factors, head: Head, module: str, movement: Movement) -> None:
         shared = min(factors.rank, factors.start_rank)
-        if looks_drawn(factors.a, movement.a):
+        if is_drawn := looks_drawn(factors.a, movement.a):
             self._add_drawn(factors, head, module)
         if movement.first_rows <= min(shared, FIRST_ROWS) * NEAR**2:  # as after nearly all training
             self._signs.add(matrix, [1.0] * min(shared, FIRST_ROWS))
             self._on_their_side += 1
+            self._intact += not is_drawn
             return
         cosines = _row_cosines(factors, head)
+        self._intact += not is_drawn and bool(np.all(cosines >= KEPT_COSINE))
         if has_lost_its_start(factors, head, cosines):
             raise self._lost_start(module)
         self._signs.add(matrix, cosines.tolist())
@@ -404,7 +407,9 @@ class Ancestry:
     def _check_drawn(self) -> None:
         matrices = self._on_their_side + self._astray - self._untaught
         # Weight decay and mixing can make some pulled matrices look drawn, and hardly ever most of them.
-        if len(self._drawn) < max(1, DRAWN_MATRICES * matrices) or 4 * self._look_drawn < 3 * matrices:
+        # But mixing leaves none intact, as loading only a part does. With few rows, negating at random would.
+        explained = self._look_drawn + (self._intact if self._is_surely_drawn else 0)
+        if len(self._drawn) < max(1, DRAWN_MATRICES * matrices) or 4 * explained < 3 * matrices:
             return
         if self._is_surely_drawn:
             raise self._lost_start(self._drawn[0])

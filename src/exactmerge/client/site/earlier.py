@@ -4,14 +4,23 @@ A fresh adapter is a start too, and the same seed draws it again.
 The cluster compares a pack with two older versions at most, and only while it keeps them.
 """
 
-from collections.abc import Iterator, Sequence
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
 from msgspec import DecodeError, msgpack
 
 from exactmerge.arithmetic.ancestry import SAMPLED_COLUMNS, SAMPLED_VALUES, Ancestry
-from exactmerge.arithmetic.draws import FEW_ROWS, Corners, check_fresh, check_pulled, replace_their_starts
+from exactmerge.arithmetic.draws import (
+    FEW_ROWS,
+    LEAST_ROWS,
+    Corners,
+    check_fresh,
+    check_pulled,
+    is_foreign,
+    replace_their_starts,
+)
 from exactmerge.arithmetic.types import Array, Factors, Head
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import write_whole
@@ -19,6 +28,7 @@ from exactmerge.client.site.unfolded import Unfolded
 
 STARTS_KEPT = 64
 DRAWN = "drawn"  # in a sample's name, where that of a pulled start has its rank
+LAYERS = ("linear", "conv1d")  # the kinds of matrix whose A is drawn, and which training turns least
 Sample = dict[int, bytes]  # by matrix, a corner of A in float32
 
 
@@ -26,19 +36,38 @@ def _corner(a: Array) -> bytes:
     return a[:, :SAMPLED_COLUMNS].astype("<f4").tobytes()
 
 
+def _leading(corners: Iterable[tuple[int, bytes]]) -> Sample:
+    """The first few, which tell as much as all if a whole adapter was resumed. No more are taken from `corners`."""
+    sample: Sample = {}
+    for matrix, data in corners:
+        sample[matrix] = data
+        if sum(map(len, sample.values())) >= 4 * SAMPLED_VALUES:
+            break
+    return sample
+
+
+def _sample_of_start(version: Unfolded, stamp: Stamp) -> Sample:
+    """The leading matrices, and then enough rows of each target, since a later adapter may have fewer targets."""
+    learnt = version.published.manifest.learnt  # The others have the same rows in every version.
+    ordered = sorted(stamp.matrices, key=lambda matrix: matrix not in learnt)
+    ranks = {matrix: rank for matrix in ordered if (rank := stamp.start_rank(version.layout, matrix))}
+    sample = _leading((matrix, _corner(version.start_of(matrix, rank).a)) for matrix, rank in ranks.items())
+    rows: Counter[str] = Counter()
+    for matrix, rank in ranks.items():
+        spec = version.layout.matrices[matrix]
+        target = spec.module.rpartition(".")[2]
+        if matrix not in sample and spec.kind in LAYERS and rows[target] < LEAST_ROWS:
+            sample[matrix] = _corner(version.start_of(matrix, min(rank, LEAST_ROWS)).a)
+        rows[target] += rank
+    return sample
+
+
 class EarlierStarts:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
 
     def note(self, version: Unfolded, stamp: Stamp) -> None:
-        sample: Sample = {}
-        learnt = version.published.manifest.learnt  # The others have the same rows in every version.
-        for matrix in sorted(stamp.matrices, key=lambda matrix: matrix not in learnt) if stamp.rank else ():
-            if sum(map(len, sample.values())) >= 4 * SAMPLED_VALUES:
-                break
-            if rank := stamp.start_rank(version.layout, matrix):
-                sample[matrix] = _corner(version.start_of(matrix, rank).a)
-        if sample:
+        if sample := _sample_of_start(version, stamp):
             self._keep(sample, stamp, f"r{stamp.rank}")
         if stamp.rank <= FEW_ROWS and (restores := version.published.manifest.restores) is not None:
             # Later rounds retrace the undone ones too, and their versions no longer say which those were.
@@ -48,16 +77,24 @@ class EarlierStarts:
 
     @np.errstate(all="ignore")
     def note_draw(self, records: Sequence[Factors | None], version: Unfolded, stamp: Stamp) -> None:
-        """Of an upload that began at a fresh adapter, whatever it claims."""
-        chosen: dict[int, Factors] = {}
-        for matrix, (factors, spec) in enumerate(zip(records, version.layout.matrices, strict=True)):
-            if sum(each.a[:, :SAMPLED_COLUMNS].size for each in chosen.values()) >= SAMPLED_VALUES:
-                break
-            if factors and spec.kind in ("linear", "conv1d") and (factors.start_rank or not stamp.rank):
-                chosen[matrix] = factors
-        pulled = [(each, version.start_of(at, each.start_rank)) for at, each in chosen.items() if each.start_rank]
-        if chosen and (not pulled or replace_their_starts(pulled)):
-            self._keep({matrix: _corner(factors.a) for matrix, factors in chosen.items()}, stamp, DRAWN)
+        """Of an upload that began at a fresh adapter, in all its matrices or in some, whatever it claims."""
+        layers = {
+            matrix: factors
+            for matrix, (factors, spec) in enumerate(zip(records, version.layout.matrices, strict=True))
+            if factors and spec.kind in LAYERS and (factors.start_rank or not stamp.rank)
+        }
+        foreign = _leading(
+            (at, _corner(each.a))
+            for at, each in layers.items()
+            if min(each.rank, each.start_rank) > FEW_ROWS and is_foreign(each, version.start_of(at, each.start_rank))
+        )
+        if sum(layers[at].rank for at in foreign) >= LEAST_ROWS:
+            self._keep(foreign, stamp, DRAWN)
+            return
+        first = _leading((at, _corner(each.a)) for at, each in layers.items())
+        pulled = [(layers[at], version.start_of(at, rank)) for at in first if (rank := layers[at].start_rank)]
+        if first and (not pulled or replace_their_starts(pulled)):
+            self._keep(first, stamp, DRAWN)
 
     @np.errstate(all="ignore")  # The cluster names values that are not finite.
     def check(self, records: Sequence[Factors | None], version: Unfolded, stamp: Stamp, vouched: bool) -> None:
@@ -71,7 +108,7 @@ class EarlierStarts:
     def _check_descent(self, records: Sequence[Factors | None], version: Unfolded, stamp: Stamp, vouched: bool) -> None:
         by_matrix: dict[int, dict[int, bytes]] = {}
         for number, sample in self._before(stamp, f"r{stamp.rank}"):
-            for matrix, data in sample.items():
+            for matrix, data in _leading(sample.items()).items():
                 by_matrix.setdefault(matrix, {})[number] = data
         ancestry = Ancestry(stamp.version, vouched, version.published.manifest.restores)
         for matrix, factors in enumerate(records):
