@@ -41,5 +41,5 @@ for current, so that most upgrades do not wait for hosts that are long gone. 0.5
 
 **Test:** `tests/ledger/test_returns.py` on real members, and `tests/deploy/test_returns.py` for the rules. Those of the wait at the upgrade, the stop and the unseen return are expected to fail.
 
-**Cost:** One small file, `etcd/replacements`. Undoing a sole member's replacement whose new host is silent needs `--without`. So does starting a successor on a plain copy of the ledger's data, and restarting
+**Cost:** One small file, `etcd/replacements`. Undoing a sole member's replacement whose new host is silent needs `--without`. So does restarting
 a sole member whose growth has not begun, if one of its new members was replaced.

@@ -7,6 +7,6 @@ At the next move the newcomer's etcd stopped again and again, and nothing named 
 
 **Cause:** etcd still lists the member at the lost host's peer URL.
 
-**Fix:** None; the bug is open. Start a successor on a copy with `--recover`, as the manual says. Updating the URL in the ledger, or advising `--recover` there, was not tried.
+**Fix:** The waiting member and the manual now advise `--recover` for a copy. The bug stays open for an operator who gives `--without` all the same. Updating the URL in the ledger was not tried.
 
 **Test:** `tests/ledger/test_returns.py`, expected to fail.

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from exactmerge.deploy import bundle
 from exactmerge.deploy.member_config import load_member_config
-from exactmerge.deploy.member_rules import Start, returned
+from exactmerge.deploy.member_rules import Start, Survey, returned, without_quorum
 from tests.deploy.test_member_rules import BLANK, decide, running, starters, stopped
 
 RETURNED = stopped("a", (2, 5), "a", outdated=True)
@@ -45,6 +45,10 @@ def test_a_sole_voter_resumes_if_its_successor_never_took_over_or_is_given_up():
     for d in (BLANK, stopped("d", (2, 4), "a")):
         assert decide("a", {"a": RETURNED, "d": d}, retired={"d"}) is Start.RESUME
     assert decide("a", {"a": RETURNED, "d": None}, retired={"d"}, given_up={"d"}) is Start.RESUME
+
+
+def test_a_sole_voter_that_may_be_on_a_copy_is_told_to_recover():
+    assert "--recover" in without_quorum(Survey("a", {"a": RETURNED, "d": None}, retired={"d"})).reason
 
 
 def test_three_that_have_all_returned_wait_for_their_silent_successors():

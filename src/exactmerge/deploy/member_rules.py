@@ -237,7 +237,11 @@ def without_quorum(survey: Survey, damaged: bool = False, hindered: bool = False
             if not own.is_superseded_by(survey.heard[name]):
                 advice = f"this one may be the later, so keep both data folders; {leave}; {join}"
             return Decision(Start.WAIT, f"{why}, and {name} holds a ledger too; {advice}")
-    return _wait_for(survey.unheard, f"which may have later writes, since {why}") if survey.unheard else decision
+    if not survey.unheard:
+        return decision
+    wait = _wait_for(survey.unheard, f"which may have later writes, since {why}")
+    copied = "; but if its data was just copied from a lost host, restart it once with --recover instead"
+    return Decision(Start.WAIT, wait.reason + copied) if own.log.alone else wait
 
 
 def _by_logs(survey: Survey, damaged: bool, hindered: bool) -> Decision:
