@@ -24,4 +24,6 @@ No node logs the acceptance of another cluster's ledger, so there each notes the
 **Test:** `test_a_wrong_copy_of_any_kind_leaves_the_files_and_the_note_for_the_right_one` and the four after it in `tests/rounds/test_resuming.py`.
 `test_the_ledger_of_the_cluster_before_a_restore_erases_nothing` in `tests/ops/test_remembering.py`. They replace an expected failure which asked that the note's version be listed in the other cluster's ledger, only so that its files would stay.
 
+The first form of this fix [froze the note, and missed three cases](note-stays-behind-a-new-version.md).
+
 **Cost:** After an acceptance a disk holds that model's unlisted files for one or two more rounds.

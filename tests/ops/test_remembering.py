@@ -1,5 +1,6 @@
 """What a node remembers of the ledger, what it tells of that, and how it ends."""
 
+import asyncio
 import resource
 import shutil
 import signal
@@ -17,13 +18,18 @@ from exactmerge import Admin, Refused, Site
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
 from exactmerge.durable import write_reserved
+from exactmerge.formats.documents import decode
 from exactmerge.rounds.backup import Backup
+from exactmerge.rounds.resuming import Note
+from exactmerge.server import host
 from exactmerge.server.files import Files
 from exactmerge.server.node.folder import load_witness
+from exactmerge.server.store.upkeep import Upkeep
 from tests.client.federation import Federation
 from tests.ops.test_backup import push
 from tests.ops.test_going_back import copy_ledger, put_ledger_back
 from tests.ops.tools import request, until
+from tests.rounds.toy import Toy
 
 LIST_THREADS_AT_EXIT = """
 import atexit, runpy, threading
@@ -248,3 +254,44 @@ def test_a_late_acceptance_leaves_an_upload_whose_nodes_were_put_back_and_starte
         with start(number=2, options=["--accept-ledger"]):
             until(lambda: is_ready(2), "the late node")
             assert (site.latest().version, site.latest().receipt) == (0, receipt)
+
+
+def test_an_upload_after_a_version_that_was_made_anew_ends_the_sparing(start_cluster, tmp_path):
+    def noted():
+        text = Path(federation.cluster.nodes[0].dir, "data", "models.json").read_bytes().partition(b"\n")[0]
+        with suppress(Refused):  # It is being written.
+            note = decode(text, Note, "the note")
+            return [saved.version for saved in note.models], bool(note.spared)
+
+    federation = Federation(start_cluster(nodes=1), tmp_path, min_sites=1, keep_uploads=1)  # The copy needs one.
+    push(federation, "first")
+    copy_ledger(federation)
+    push(federation, "second")
+    federation.close()
+    until(lambda: noted() == ([1], False), "the note of version 1")
+    put_ledger_back(federation)
+    up(federation.cluster.dir, accept_ledger=True)
+    federation.admin = Admin(federation.cluster.url, federation.cluster.admin_token)
+    federation.close()
+    until(lambda: noted() == ([1], True), "the note of another version 1")
+    push(federation, "first")
+    until(lambda: noted() == ([1], False), "the end of the sparing")
+
+
+@pytest.mark.parametrize(
+    ("spared", "age_s", "is_reclaimed"), [(None, 700, False), ({"m1"}, 60, False), ({"m1"}, 700, True), ((), 60, True)]
+)
+def test_a_full_disk_keeps_a_spared_models_next_version_for_ten_minutes(spared, age_s, is_reclaimed):
+    toy, holdings = Toy(), SimpleNamespace(incarnation=1)
+    disk = SimpleNamespace(is_full=True, added_at={toy.model().blob("unlisted"): host.now() - age_s})
+    upkeep = Upkeep.__new__(Upkeep)
+    upkeep._disk, upkeep._mirror = disk, SimpleNamespace(problem=None, view=toy.view())
+    upkeep._store = SimpleNamespace(holdings=holdings, spared=spared)
+
+    async def first_step():
+        reclaiming = asyncio.create_task(upkeep._reclaim())
+        await asyncio.sleep(0)
+        reclaiming.cancel()
+
+    asyncio.run(first_step())
+    assert (holdings.incarnation == 0) == is_reclaimed  # It joins again before it deletes.

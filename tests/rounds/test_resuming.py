@@ -265,7 +265,7 @@ def test_a_copy_from_between_a_deletion_and_a_restore_only_lacks_the_model():
 
 def spared(noted):
     """A node deletes no file of these."""
-    return [saved.versions for saved in noted.left]
+    return [saved.versions for saved in (*noted.left, *(rival.saved for rival in noted.rivals))]
 
 
 def wrong_copy(kind):
@@ -309,7 +309,9 @@ def test_a_wrong_copy_of_any_kind_leaves_the_files_and_the_note_for_the_right_on
     assert spared(noted) == [versions]
     toy.keys = right
     noted = accept(toy, noted)
-    assert (toy.model().versions, spared(noted)) == (versions, [])
+    assert toy.model().versions == versions and versions not in spared(noted)
+    advance(toy, 1)
+    assert not note(toy, noted).spared
 
 
 @pytest.mark.parametrize("kind", ["another cluster's", "given up, but higher"])
@@ -335,6 +337,93 @@ def test_a_version_that_is_made_of_the_copys_own_uploads_is_not_enough_for_that(
     assert spared(noted) == [versions]
     advance(toy, 1)
     assert spared(note(toy, noted)) == []
+
+
+def made_anew():
+    """A copy from the middle of round 6 has published another version 6, with no new upload. The first was y's too."""
+    toy = Toy(keep_versions=3)
+    copies = {"old": dict(toy.keys)}
+    advance(toy, 5)
+    assert toy.commit(toy.accepting("z", "z"))
+    middle, away = dict(toy.keys), note(toy)
+    assert toy.commit(toy.accepting("y", "y"))
+    advance(toy, 1)
+    copies["first"], noted, first, toy.keys = dict(toy.keys), note(toy), toy.model().versions, middle
+    noted, away = accept(toy, noted), accept(toy, away)
+    assert toy.commit(toy.closing())
+    toy.finish()
+    copies["second"] = dict(toy.keys)
+    return toy, copies, note(toy, noted), note(toy, away), {"first": first[6], "second": toy.model().versions[6]}
+
+
+@pytest.mark.parametrize("tried", [*permutations(["old", "first", "second"], 2), ("old",), ("first",), ("second",)])
+def test_a_version_that_was_made_anew_gives_way_only_to_a_copy_that_has_the_first(tried):
+    toy, copies, noted, _, versions = made_anew()
+    for name in tried:
+        toy.keys = dict(copies[name])
+        noted = note(toy, accept(toy, noted))
+    history = ["second", *(name for name in tried if name != "old")][-1]
+    assert (toy.model().version, toy.model().versions[6]) == (6, versions[history])
+    assert ("y" in toy.model().entries) == (history == "first")
+
+
+def test_a_node_that_knows_only_the_wrong_copys_version_has_the_right_one_erased_nowhere():
+    toy, copies, noted, away, versions = made_anew()
+    toy.keys = dict(copies["first"])
+    accept(toy, away)
+    noted = note(toy, accept(toy, noted))
+    assert noted.spared == {"m1"}
+    toy.keys = dict(copies["first"])
+    accept(toy, noted)
+    assert toy.model().versions[6] == versions["first"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/note-stays-behind-a-new-version.md")
+def test_the_right_copy_stands_though_that_node_accepts_it_first():
+    toy, copies, noted, away, versions = made_anew()
+    toy.keys = dict(copies["first"])
+    for each in (away, noted):
+        accept(toy, each)
+    assert toy.model().versions[6] == versions["first"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/note-stays-behind-a-new-version.md")
+def test_a_pin_that_is_set_between_two_acceptances_with_no_version_between_them_is_resumed():
+    toy = Toy(keep_versions=3)
+    old = dict(toy.keys)
+    advance(toy, 5)
+    copy = dict(toy.keys)
+    advance(toy, 1)
+    noted, toy.keys = note(toy), copy
+    noted = accept(toy, noted)
+    assert toy.commit(admin.set_pin(toy.view(), "m", 4, True, 0))
+    noted, toy.keys = note(toy, noted), old
+    accept(toy, noted)
+    assert toy.model().pins == {4}
+
+
+def test_a_copy_that_lacked_nothing_spares_nothing_and_a_later_pin_is_noted():
+    toy = Toy(keep_versions=3)
+    old = dict(toy.keys)
+    advance(toy, 5)
+    assert toy.commit(toy.accepting("y", "y")) and toy.commit(toy.closing())
+    noted = accept(toy, note(toy))
+    toy.finish()
+    noted = note(toy, noted)
+    assert toy.commit(admin.set_pin(toy.view(), "m", 4, True, 0))
+    noted, toy.keys = note(toy, noted), old
+    assert spared(noted) == []
+    accept(toy, noted)
+    assert toy.model().pins == {4}
+
+
+def test_the_old_clusters_copy_spares_a_restored_model_that_has_not_published_yet():
+    first, toy = Toy(keep_versions=3), Toy()
+    advance(first, 2)
+    toy.put("cluster", Cluster("new", 3))
+    restore_in_place(toy, snapshot(first))
+    advance(first, 9)
+    assert spared(accept(first, note(toy))) == [toy.model().versions]
 
 
 @pytest.mark.parametrize(("has_waited", "is_full"), list(product([False, True], repeat=2)))

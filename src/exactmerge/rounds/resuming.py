@@ -4,7 +4,8 @@ The node remembers each model as a backup would list it. A ledger at one of the 
 older one lists versions that the disks have let go, so its model resumes from the newest version that the node saw.
 So does one from a history that was given up, by a restore or an earlier acceptance, once the disks have let that go.
 An operator may try several copies in turn, so a note keeps what an accepted ledger lacks until its model moves on.
-The node's disk keeps that model's files for as long.
+The node's disk keeps that model's files for as long. Once the model has a newer history, what was kept is a rival to
+it, and mends only a ledger of its own.
 """
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
@@ -19,6 +20,7 @@ from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin, backup, retention, starts, stretches, tokens
 from exactmerge.rounds.backup import Backup, SavedModel
+from exactmerge.rounds.descent import builds_on
 from exactmerge.rounds.facts import Copies, Enrolment, Entry, Reach, Round, blob_prefix
 from exactmerge.rounds.going_back import ACCEPTANCE, ACTIONS
 from exactmerge.rounds.history import Point
@@ -61,6 +63,13 @@ class Moment(NamedTuple):
     revision: int
 
 
+class Rival(NamedTuple):
+    """A model as it was in another history than the one that the node has seen since."""
+
+    saved: SavedModel
+    home: Home
+
+
 class Note(Backup, frozen=True):
     left: tuple[SavedModel, ...] = ()  # as they were before a ledger was accepted that lacks them or their versions
     ended: tuple[tuple[Ended, bool], ...] = ()  # each with whether its site may have used a token
@@ -70,10 +79,16 @@ class Note(Backup, frozen=True):
     starts: dict[str, int] = {}  # noqa: RUF012 - each node's highest incarnation, in any ledger
     runs: Runs = {}  # noqa: RUF012
     found_at: dict[str, Moment] = {}  # noqa: RUF012 - by id, in the ledger of another cluster than their home
+    rivals: tuple[Rival, ...] = ()
 
     @property
     def furthest(self) -> list[SavedModel]:
         return list({saved.round.model_id: saved for saved in (*self.models, *self.left)}.values())
+
+    @property
+    def spared(self) -> frozenset[str]:
+        """The ids of the models of which no file is deleted."""
+        return frozenset(saved.round.model_id for saved in (*self.left, *(rival.saved for rival in self.rivals)))
 
 
 def completed(noted: Note, witness: Witness) -> Note:
@@ -102,25 +117,72 @@ def _has_moved_on(view: View, model: Model, at: Moment) -> bool:
 def _found_at(view: View, before: Note) -> dict[str, Moment]:
     """No node logs the acceptance of another cluster's ledger, so each notes where it found the models."""
     now = {model.round.model_id: Moment(model.version, view.revision) for model in view.models.values()}
-    homes = before.homes.items()
+    homes = (*before.homes.items(), *((saved.round.model_id, home) for saved, home in before.rivals))
     strange = (model_id for model_id, home in homes if home.cluster != Home.of(view, model_id).cluster)
     now |= before.found_at
     return {model_id: now.get(model_id, Moment(NO_VERSION, view.revision)) for model_id in strange}
 
 
-def _is_left_behind(view: View, saved: SavedModel, was: Home, found_at: Moment | None) -> bool:
+def _manifests(model: Model | SavedModel) -> dict[int, str]:
+    return {number: version.manifest for number, version in model.versions.items()}
+
+
+def _is_elsewhere(view: View, saved: SavedModel, was: Home) -> bool:
+    return was.cluster not in (None, Home.of(view, saved.round.model_id).cluster)
+
+
+def _is_left_behind(view: View, saved: SavedModel, was: Home, found: Mapping[str, Moment]) -> bool:
     """Whether the ledger lacks the model, or lacks versions of it and has not moved on since it was accepted."""
     model, model_id = view.models.get(saved.name), saved.round.model_id
+    found_at = found[model_id] if _is_elsewhere(view, saved, was) else None
     if model is None or model.round.model_id != model_id:
         return model_id not in view.deletions or (found_at is not None and found_at.version == NO_VERSION)
     if model.version < 0:
         return found_at is not None or Home.of(view, model_id).deletions <= was.deletions
-    at = _accepted_at(view, saved.name)
-    if not set(saved.round.forks) <= set(model.round.forks):  # It is from a history that this note's has left.
-        at = found_at or at
-    elif at and at.version >= saved.version:
+    if found_at is None and builds_on(saved, model.version, _manifests(model), model.round.forks):
         return False
+    at = found_at or _accepted_at(view, saved.name)
     return at is not None and not _has_moved_on(view, model, at)
+
+
+def _is_ahead(view: View, saved: SavedModel, was: Home) -> bool:
+    """Of one that is left behind: whether the ledger has published nothing that came after it."""
+    model = view.models.get(saved.name)
+    if model is None or model.round.model_id != saved.round.model_id or model.version < 0:
+        return True
+    at = _accepted_at(view, saved.name)
+    if _is_elsewhere(view, saved, was) or at is None or at.version != model.version:
+        return False
+    own, others = set(saved.round.forks), set(model.round.forks)
+    return saved.version > model.version if own == others else not own < others
+
+
+def _sides_with(view: View, rival: Rival, other: Rival) -> bool:
+    """Whether the ledger is from the rival's history, and from after the other one parted from that."""
+    saved, model = rival.saved, view.models.get(rival.saved.name)
+    if _is_elsewhere(view, *rival) or _is_elsewhere(view, *other):
+        return not _is_elsewhere(view, *rival)
+    if model is None or model.round.model_id != saved.round.model_id:
+        return False
+    shared, others = _manifests(model).items() & _manifests(saved).items(), _manifests(other.saved)
+    if any(number > other.saved.version or others.get(number, own) != own for number, own in shared):
+        return True
+    return not set(model.round.forks).intersection(saved.round.forks) <= set(other.saved.round.forks)
+
+
+def _facing(view: View, noted: Note) -> Note:
+    """With each rival that the ledger sides with as the furthest, and the furthest as a rival."""
+    chosen = {saved.round.model_id: Rival(saved, noted.homes[saved.round.model_id]) for saved in noted.furthest}
+    left, rivals = {saved.round.model_id: saved for saved in noted.left}, []
+    for rival in noted.rivals:
+        model_id = rival.saved.round.model_id
+        if model_id in chosen and _sides_with(view, rival, chosen[model_id]):
+            rivals.append(chosen[model_id])
+            chosen[model_id], left[model_id] = rival, rival.saved
+        else:
+            rivals.append(rival)
+    homes = {model_id: each.home for model_id, each in chosen.items()}
+    return replace(noted, left=tuple(left.values()), rivals=tuple(rivals), homes=homes)
 
 
 def _valid(model_id: str, sites: Mapping[str, Enrolment]) -> dict[Ended, Enrolment]:
@@ -172,13 +234,13 @@ def _with_tokens(noted: Note, view: View, before: Note) -> Note:
 
 def note(view: View, now: float, before: Note | None = None) -> Note:
     """What to remember."""
-    whole, before = backup.snapshot(view, now), before or Note(0.0, [], [])
-    found_at, known = _found_at(view, before), {saved.round.model_id: saved for saved in before.furthest}
-    left = tuple(
-        saved
-        for model_id, saved in known.items()
-        if _is_left_behind(view, saved, before.homes[model_id], found_at.get(model_id))
-    )
+    whole, before = backup.snapshot(view, now), _facing(view, before or Note(0.0, [], []))
+    found_at = _found_at(view, before)
+    known = (Rival(saved, before.homes[saved.round.model_id]) for saved in before.furthest)
+    behind = [each for each in known if _is_left_behind(view, *each, found_at)]
+    left = tuple(each.saved for each in behind if _is_ahead(view, *each))
+    rivals = [rival for rival in before.rivals if _is_left_behind(view, *rival, found_at)]
+    rivals += [each for each in behind if not _is_ahead(view, *each)]
     homes = {saved.round.model_id: Home.of(view, saved.round.model_id) for saved in whole.models}
     homes |= {saved.round.model_id: before.homes[saved.round.model_id] for saved in left}
     # Also those that this ledger lacks, since the next copy to be tried may have them.
@@ -190,6 +252,7 @@ def note(view: View, now: float, before: Note | None = None) -> Note:
         starts=before.starts | {node: max(view.incarnation(node), before.starts.get(node, 0)) for node in view.members},
         runs=starts.runs(view, before.runs),
         found_at=found_at,
+        rivals=tuple(rivals),
     )
     return _with_tokens(noted, view, before)
 
@@ -211,6 +274,7 @@ def steps(noted: Note, view: View, now: float) -> Iterator[Rule]:
 
     After `Unavailable`, begin again with the first.
     """
+    noted = _facing(view, noted)
     yield from (
         partial(_end_token, token=token, was_used=used, now=now) for token, used in _to_end(noted, view).items()
     )

@@ -88,7 +88,7 @@ async def keep_witness(store: Store, unsaved: set[str]) -> None:
 
 
 async def keep_models(store: Store, unsaved: set[str]) -> None:
-    """Far larger than the witness, so it is saved only after a version or an admin's change."""
+    """Far larger than the witness, so it is saved only after a version, an admin's change, or a model's moving on."""
     noted, saved = None, None
     with suppress(OSError, Unavailable):  # A note that cannot be read must not keep the next from being written.
         noted = await _load_note(store.disk)
@@ -98,10 +98,11 @@ async def keep_models(store: Store, unsaved: set[str]) -> None:
             store.holdings.incarnation,
             SeenAction.of(view),
             [tuple(model.versions) for model in view.models.values()],
+            [bool(model.accepted) for model in view.models.values() if model.round.model_id in (store.spared or ())],
         )
         if state != saved:
             noted = resuming.note(view, host.wall(), noted)
-            store.spared = frozenset(model.round.model_id for model in noted.left)
+            store.spared = noted.spared
             await _save(store, MODELS, noted, unsaved)
             saved = state
         await asyncio.sleep(1)

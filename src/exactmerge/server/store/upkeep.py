@@ -113,12 +113,17 @@ class Upkeep:
         """On a full disk, what the round under way does not name, such as the merge from before an exclusion.
 
         A paused node could yet name this one as a holder of any of it. A new incarnation rules that out.
+        A spared model's round under way may be the newest version of the right ledger, so its files get more time.
         """
-        disk, holdings = self._disk, self._store.holdings
-        if self._mirror.problem or not holdings.incarnation or not disk.is_full:
+        disk, holdings, spared = self._disk, self._store.holdings, self._store.spared
+        if self._mirror.problem or spared is None or not holdings.incarnation or not disk.is_full:
             return
-        before = host.now() - RETURN_S
-        dropped = {blob: at for blob, at in disk.added_at.items() if at < before and self._is_dropped(blob)}
+        now = host.now()
+        dropped = {
+            blob: at
+            for blob, at in disk.added_at.items()
+            if now - at > (ORPHAN_S if blob.model_id in spared else RETURN_S) and self._is_dropped(blob)
+        }
         if not dropped:
             return
         log.warning("the disk is full, so this node joins again without %d blobs that no round needs", len(dropped))
