@@ -80,6 +80,13 @@ def test_so_it_is_at_rank_1():
         judge(pulled(heads, 1)[:12] + pairs[12:], heads)
 
 
+@pytest.mark.xfail(strict=True, reason="weight decay can make so few pulled matrices look drawn")
+def test_and_in_one_matrix_of_many():
+    heads = heads_of(pairs := drawn(8))
+    with pytest.raises(Refused):
+        judge(pulled(heads, 8)[:-1] + pairs[-1:], heads)
+
+
 @pytest.mark.parametrize("rank", RANKS)
 def test_a_draw_may_replace_a_start_that_no_round_has_trained(rank):
     pairs, firsts = drawn(rank), [first_head(ROWS, COLUMNS, 64, at) for at in range(MATRICES)]

@@ -189,13 +189,21 @@ def test_a_workspace_knows_its_draw_beside_matrices_that_were_loaded(federation,
     assert site.push(tmp_path / "trained", examples=1).round == 2
 
 
-def test_a_pulled_checkpoint_is_refused_at_rank_0_with_fewer_targets(federation, site, tmp_path, monkeypatch):
+UNSAMPLED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the first layers are sampled")
+
+
+@pytest.mark.parametrize(
+    ("rank", "layers"), [(8, None), pytest.param(16, [1], marks=UNSAMPLED)], ids=["all layers", "the second"]
+)
+def test_a_pulled_checkpoint_is_refused_at_rank_0_with_fewer_targets(
+    federation, site, tmp_path, monkeypatch, rank, layers
+):
     monkeypatch.setattr("exactmerge.client.site.earlier.SAMPLED_VALUES", 1)  # One matrix, as in a wide model.
-    fit(site.pull(rank=8), tmp_path / "out", 3)
+    fit(site.pull(rank=rank), tmp_path / "out", 3)
     site.push(tmp_path / "trained", examples=1)
     federation.close()
     base = AutoModelForCausalLM.from_pretrained(site.pull(rank=0).base)
-    model = get_peft_model(base, LoraConfig(r=8, target_modules=["q_proj", "v_proj"]))
+    model = get_peft_model(base, LoraConfig(r=rank, target_modules=["q_proj", "v_proj"], layers_to_transform=layers))
     model(input_ids=TOKENS, labels=TOKENS).loss.backward()
     torch.optim.AdamW(model.parameters(), 1e-4).step()
     model.save_pretrained(tmp_path / "fresh")
