@@ -53,7 +53,7 @@ def tag(site: str) -> str:
 class Cluster(Document, frozen=True):
     """Its format is that of the whole ledger. A node raises an older one as it starts."""
 
-    NEWEST: ClassVar[int] = 5
+    NEWEST: ClassVar[int] = 6
     id: str
     copies: int  # the fewest that it keeps; with more nodes than that it keeps more, up to COPIES
 
