@@ -10,6 +10,9 @@ import pytest
 from exactmerge.deploy.local import down, up
 from exactmerge.deploy.local_plan import read_plan
 
+# Most tests push adapters that no trainer made. Those of the rule itself ask for `real_default`.
+os.environ["EXACTMERGE_ALLOW_UNVERIFIED"] = "1"
+
 
 def pytest_terminal_summary(terminalreporter):
     if os.geteuid():
@@ -27,6 +30,12 @@ def own_state_folder(tmp_path_factory):
     with pytest.MonkeyPatch.context() as patched:
         patched.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
         yield
+
+
+@pytest.fixture
+def real_default(monkeypatch):
+    """Models that the test creates refuse a push without proof of its start."""
+    monkeypatch.delenv("EXACTMERGE_ALLOW_UNVERIFIED")
 
 
 @pytest.fixture(scope="module")

@@ -42,6 +42,7 @@ POLICY: dict[str, tuple[Callable[[str], object], str, str]] = {
 SWITCHES = {
     "hold": "a merged version waits for `round approve`",
     "refuse_outliers": "refuse an update that is far larger than those of like rank",
+    "allow_unverified": "take pushes that have no proof of their start, from all sites",
 }
 
 

@@ -59,6 +59,11 @@ class Policy(Request, frozen=True):
     # lossless one. Off, since the merge is then exact only for what was sent. Turn it on where the sites' uplinks set
     # the turnaround. See journal/upload-coding.md.
     upload_tolerance: Annotated[float, Meta(ge=0, le=0.5)] = 0.0
+    # Takes pushes that have no proof of their start, so that synthetic adapters and trainers such as MLX need no
+    # --assume-start. Off, since an adapter from a wrong start is then merged. Turn it on for such fleets, and while the
+    # sites upgrade from before 0.7.0. None, as earlier releases stored it, is on only in a round that one of them
+    # opened. See journal/one-rule-for-starts.md.
+    allow_unverified: bool | None = None
 
 
 class NewModel(Request, frozen=True):

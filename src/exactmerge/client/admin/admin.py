@@ -4,6 +4,7 @@ import contextlib
 import functools
 import logging
 import math
+import os
 import re
 import time
 from collections import Counter
@@ -31,6 +32,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 EXPLAIN_EVERY_S = 30.0
 CHECK_S = 3600.0  # for which a node may be silent while every copy of a version is read
+ALLOW_UNVERIFIED = "EXACTMERGE_ALLOW_UNVERIFIED"
 
 
 class Exported(msgspec.Struct, frozen=True):
@@ -184,6 +186,7 @@ class Admin(Client):
         for these `labels`, names or a number, and makes it an extra.
         `site_dtype` is the dtype of what sites pull, by default the checkpoint's.
         `policy` takes the fields of `Policy`, and `round_every` in seconds or as text such as "20m".
+        `allow_unverified` is by default whether the environment has EXACTMERGE_ALLOW_UNVERIFIED=1.
         """
         # These load numpy, which most admin commands can start without.
         from exactmerge.checkpoints.base import Checkpoint
@@ -191,6 +194,8 @@ class Admin(Client):
         from exactmerge.client.site.unfolded import target_list
 
         check_name(name, "model")
+        if policy.get("allow_unverified") is None:
+            policy["allow_unverified"] = os.environ.get(ALLOW_UNVERIFIED) == "1"
         rules = api.Policy(**_policy_fields(policy))
         max_rank = whole_number(max_rank, "max_rank", 1, limits.RANK)
         checkpoint = Checkpoint(base_folder(base), task, target_list(labels) if isinstance(labels, str) else labels)
