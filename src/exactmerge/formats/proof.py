@@ -1,0 +1,105 @@
+"""What a trainer measured of an adapter's start, and what follows from it for a push. See docs/starts.md."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Annotated, Literal
+
+import numpy as np
+from blake3 import blake3
+from msgspec import Meta, Struct
+
+from exactmerge import limits
+from exactmerge.arithmetic.types import FLOATS, Array, Factors, raw_bytes
+from exactmerge.formats.documents import Document
+
+PROOF_FILE = "exactmerge-proof.json"
+PROOF_BYTES = limits.MIB
+
+State = Literal["verified", "unverified", "wrong"]
+Casts = Annotated[tuple[Literal["F32", "F16", "BF16"], ...], Meta(max_length=8)]
+Marks = Annotated[tuple[Annotated[str, Meta(max_length=32)], ...], Meta(max_length=3)]  # as held, and in 16 bits
+Trained = Mapping[int, Factors | Array]  # by matrix: its factors, or an extra's values
+
+
+class Extra(Struct, frozen=True, array_like=True):
+    matrix: int
+    marks: Marks
+    casts: Casts  # the dtypes that its start went through
+    moved: bool
+
+
+class Proof(Document, frozen=True):
+    """Of one state of an adapter."""
+
+    stamp: Annotated[str, Meta(max_length=2048)]  # of the pull that the model was compared with
+    marks: Marks  # of the factors
+    state: State
+    reason: Annotated[str, Meta(max_length=2048)] = ""
+    extras: Annotated[tuple[Extra, ...], Meta(max_length=limits.MATRICES)] = ()
+    borrowed: Marks = ()  # of the first factors, if they were taken out of the base, as PiSSA's are
+
+
+@dataclass(frozen=True)
+class Verdict:
+    state: State
+    reason: str = ""  # unless it is verified
+    casts: Mapping[int, Casts] = field(default_factory=dict)
+
+    @np.errstate(all="ignore")
+    def start_of(self, matrix: int, pulled: Array) -> Array:
+        """An extra as the trainer began with it. Its update is the trained values less these."""
+        for dtype in self.casts.get(matrix, ()):
+            pulled = pulled.astype(np.float32).astype(FLOATS[dtype])
+        return pulled
+
+
+def mark(trained: Trained) -> str:
+    """A hash of every entry and scale. Widening the dtype leaves it as it is."""
+    hasher = blake3()
+    for matrix in sorted(trained):
+        item = trained[matrix]
+        arrays, scale = ((item.b, item.a), item.scale) if isinstance(item, Factors) else ((item.reshape(-1),), 1)
+        hasher.update(f"{matrix} {scale:.6g} {[values.shape for values in arrays]}".encode())
+        for values in arrays:
+            hasher.update(raw_bytes(values.astype(np.float32, copy=False)))
+    return hasher.hexdigest(16)
+
+
+def match(trained: Trained, proofs: Iterable[Proof]) -> list[tuple[Proof, Verdict]]:
+    """The proofs that are of these very values, each with what it says of them."""
+    factors = {matrix: item for matrix, item in trained.items() if isinstance(item, Factors)}
+    extras = {matrix: mark({matrix: item}) for matrix, item in trained.items() if matrix not in factors}
+    if not (proofs := [proof for proof in proofs if _has_extras(proof, extras)]):
+        return []
+    whole = mark(factors)
+    ends, starts = map(mark, _halves(factors)) if any(proof.borrowed for proof in proofs) else ("", "")
+    found = []
+    for proof in proofs:
+        if whole in proof.marks and proof.borrowed:
+            found.append((proof, Verdict("wrong", NOT_CONVERTED)))
+        elif whole in proof.marks or (ends in proof.marks and starts in proof.borrowed):
+            casts = {extra.matrix: extra.casts for extra in proof.extras}
+            found.append((proof, Verdict(proof.state, proof.reason, casts)))
+    return found
+
+
+NOT_CONVERTED = (
+    "the factors began as a part of the base itself, as with PiSSA, OLoRA, CorDA or LoRA-GA, which the merge would add "
+    "to it again. Convert the adapter with save_pretrained(folder, path_initial_model_for_weight_conversion=...)"
+)
+
+
+def _has_extras(proof: Proof, saved: Mapping[int, str]) -> bool:
+    return saved.keys() <= {extra.matrix for extra in proof.extras} and all(
+        saved[extra.matrix] in extra.marks if extra.matrix in saved else not extra.moved for extra in proof.extras
+    )
+
+
+def _halves(factors: Mapping[int, Factors]) -> tuple[Trained, Trained]:
+    """The last and the first factors, if PEFT has converted them to [B, -B0] and [A; A0]."""
+    ends, starts = {}, {}
+    for matrix, each in factors.items():
+        half = each.rank // 2
+        ends[matrix] = Factors(each.b[:, :half], each.a[:half], each.scale, 0)
+        starts[matrix] = Factors(-each.b[:, half:], each.a[half:], each.scale, 0)
+    return ends, starts

@@ -1,0 +1,86 @@
+"""Whether what a site pushes was trained from its pull."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from exactmerge.arithmetic.types import Array, Factors
+from exactmerge.checkpoints.adapter import _scaled_factors, _sort_tensors, checked_weights
+from exactmerge.checkpoints.names import Names
+from exactmerge.checkpoints.options import read_options
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.tensorfile import TensorFile
+from exactmerge.errors import Refused
+from exactmerge.formats.layout import Layout
+from exactmerge.formats.proof import Proof, Trained, Verdict, mark, match
+from exactmerge.verify import proofs
+
+UNSEEN = "the verifier did not see this adapter being trained"
+ALTERED = "the adapter's values or scales are not the ones that its training ended with"
+FROM_MLX = "the verifier cannot see into MLX"
+
+
+def judge_folder(folder: Path, layout: Layout, stamp: Stamp, work: Path | None = None) -> Verdict:
+    """By the proof in the folder, and at a site by those of its workspace. An unreadable adapter is refused."""
+    if read_options(folder).from_mlx:
+        return Verdict("unverified", FROM_MLX)
+    try:
+        own = proofs.beside(folder)
+        otherwise = ALTERED if own else UNSEEN
+    except Refused as damage:
+        own, otherwise = [], str(damage)
+    known = proofs.known(stamp, work) if work else []
+    return _judge(read_trained(folder, layout), stamp, [*known, *own]) or Verdict("unverified", otherwise)
+
+
+def judge_factors(records: Sequence[Factors | None], stamp: Stamp, work: Path | None = None) -> Verdict:
+    """For factors that were taken from a model in memory."""
+    trained = _by_matrix(records)
+    if (verdict := _judge(trained, stamp, proofs.known(stamp, work))) and verdict.state == "verified":
+        return verdict
+    for prove in proofs.provers:
+        prove()
+    return _judge(trained, stamp, proofs.known(stamp, work)) or Verdict("unverified", UNSEEN)
+
+
+def declare(records: Sequence[Factors | None], stamp: Stamp, verdict: Verdict, work: Path | None = None) -> None:
+    """For this package's own code, where it has made these factors itself and so knows their start.
+
+    If they are verified they may be pushed, and a run may begin at them on this pull's base. With `work`, other
+    processes learn of it too.
+    """
+    proof = Proof(stamp=stamp.text(), marks=(mark(_by_matrix(records)),), state=verdict.state, reason=verdict.reason)
+    proofs.add(proof, stamp, work)
+
+
+def read_trained(folder: Path, layout: Layout) -> Trained:
+    file, names = TensorFile(checked_weights(folder)), Names(layout)
+    pairs, copies = _sort_tensors(file, names)
+    scaled = _scaled_factors(file, pairs, layout, read_options(folder))
+    trained: dict[int, Factors | Array] = {matrix: Factors(*each, 0) for matrix, each in scaled.items()}
+    for base_key, keys in copies.items():
+        # PEFT also saves the frozen original of a module that it trains whole.
+        if names.is_whole(base_key) and (own := [key for key in keys if ".original_module." not in key]):
+            trained[names.matrices[base_key]] = file.floats(own[0])
+    return trained
+
+
+def _by_matrix(records: Sequence[Factors | None]) -> Trained:
+    return {matrix: factors for matrix, factors in enumerate(records) if factors}
+
+
+def _judge(trained: Trained, stamp: Stamp, known: Sequence[Proof]) -> Verdict | None:
+    found = match(trained, known)[::-1]
+    if verdicts := [verdict for proof, verdict in found if proofs.is_of(proof, stamp)]:
+        # Values that one right run has led to are right, whatever else has led to them.
+        return next((verdict for verdict in verdicts if verdict.state == "verified"), verdicts[0])
+    for proof, verdict in found:
+        if verdict.state == "verified" and (own := Stamp.parse(proof.stamp)):
+            if own.manifest == stamp.manifest:
+                return Verdict("unverified", f"it was trained from another pull of this version, at rank {own.rank}")
+            source = f"version {own.version}" if own.version != stamp.version else "another model or history"
+            return Verdict(
+                "wrong",
+                f"the adapter was trained from {source}, but it is pushed as if from version {stamp.version}; train "
+                "again from the newest pull",
+            )
+    return None

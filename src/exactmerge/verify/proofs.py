@@ -1,0 +1,62 @@
+"""Where proofs are kept: in this process, in the workspace's log, and beside a saved adapter."""
+
+import contextlib
+from collections import deque
+from collections.abc import Callable
+from pathlib import Path
+
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.tensorfile import read_json
+from exactmerge.errors import Refused
+from exactmerge.formats.documents import decode, encode
+from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Proof
+
+LOGS = Path(".exactmerge", "proofs")
+
+recent: deque[Proof] = deque(maxlen=1024)
+provers: list[Callable[[], None]] = []  # Each adds the proofs of the models that this process holds now.
+
+
+def add(proof: Proof, stamp: Stamp, work: Path | None) -> None:
+    recent.append(proof)
+    if work:
+        with contextlib.suppress(OSError):  # On a read-only mount, the copy beside the adapter serves.
+            (work / LOGS).mkdir(parents=True, exist_ok=True)
+            with _log(work, stamp).open("ab", buffering=0) as file:
+                file.write(b"\n" + encode(proof))
+
+
+def known(stamp: Stamp, work: Path | None) -> list[Proof]:
+    """Oldest first. Some may be of other pulls."""
+    logged = []
+    with contextlib.suppress(OSError):
+        for line in _log(work, stamp).read_bytes().splitlines() if work else ():
+            with contextlib.suppress(Refused):  # A crash can cut a line.
+                logged.append(decode(line, Proof, "a proof"))
+    return [*logged, *recent]
+
+
+def beside(adapter: Path) -> list[Proof]:
+    if not (adapter / PROOF_FILE).exists():
+        return []
+    proof = read_json(adapter / PROOF_FILE, Proof, PROOF_BYTES)
+    if not Stamp.parse(proof.stamp):
+        raise Refused(f"{PROOF_FILE} is not valid: it names no pull")
+    return [proof]
+
+
+def is_of(proof: Proof, stamp: Stamp) -> bool:
+    """At rank 0 the targets make no difference to what is pulled."""
+    own = Stamp.parse(proof.stamp)
+    return own == stamp or bool(own and own.manifest == stamp.manifest and own.rank == stamp.rank == 0)
+
+
+def drop_other_logs(work: Path, stamp: Stamp) -> None:
+    for path in (work / LOGS).glob("*.jsonl"):
+        if path != _log(work, stamp):
+            with contextlib.suppress(OSError):  # A trainer in a container may have written it as another user.
+                path.unlink()
+
+
+def _log(work: Path, stamp: Stamp) -> Path:
+    return work / LOGS / f"{stamp.manifest}.jsonl"
