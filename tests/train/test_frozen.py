@@ -158,7 +158,7 @@ def test_a_merge_that_moves_weights_by_one_rounding_is_taken_out_again(cluster, 
 @pytest.mark.parametrize("cast", [None, torch.float16, torch.float32])
 def test_one_unit_in_one_entry_of_a_large_tensor_is_a_change(cast):
     tensor = torch.randn(1100, 1000).bfloat16()
-    tensor[1090, 7] = 1
+    tensor[1090, 7], tensor[0, 0] = 1, 1e-9  # Float16 rounds the second, and may round no value that was drawn.
     watching = Watch({"weight": tensor})
     assert watching.changes({"weight": tensor.to(cast)}) == ({"weight": ROUNDED} if cast == torch.float16 else {})
     tensor[1090, 7] = 1 + 2**-7

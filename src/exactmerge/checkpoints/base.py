@@ -14,6 +14,7 @@ from exactmerge import limits
 from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
 from exactmerge.checkpoints import companions
 from exactmerge.checkpoints.architecture import MATRIX_DTYPES, Layer, ModelConfig, ends_in, from_keys
+from exactmerge.checkpoints.casting import sparing
 from exactmerge.checkpoints.tensorfile import LONGEST_HEADER_BYTES, open_file, read_header, read_json, transpose
 from exactmerge.checkpoints.whole import BIAS, whole_matrices, within
 from exactmerge.errors import Refused, quote
@@ -78,7 +79,7 @@ class Checkpoint:
         while self._inspection and (objections := self._inspection.objections(layout)):
             self._objections |= objections
             layout = self._layout(targets, max_rank, modules)
-        layout = replace(layout, matrices=(*layout.matrices, *whole), extras=modules, biases=BIAS in extras)
+        layout = sparing(replace(layout, matrices=(*layout.matrices, *whole), extras=modules, biases=BIAS in extras))
         if (count := len(layout.matrices)) > limits.MATRICES:
             raise Refused(f"the model would train {count} matrices; the limit is {limits.MATRICES}", "too_large")
         # Field limits are only enforced by decoding, and a node will decode it.

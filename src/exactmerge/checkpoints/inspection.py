@@ -21,7 +21,7 @@ from transformers.pytorch_utils import Conv1D
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.architecture import Architecture, Layer, Role, in_order
 from exactmerge.checkpoints.names import Names, parameter_name
-from exactmerge.checkpoints.skeleton import Skeleton, auto_classes, cause_of, quietly, read_config
+from exactmerge.checkpoints.skeleton import Skeleton, auto_classes, cause_of, kept_in_float32, quietly, read_config
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Tensor
 
@@ -89,7 +89,11 @@ class Inspection:
         own, whole = self._own, [each for each in skeletons if not each.missing and not each.misshapen]
         causal = auto_classes(self._config, TASK_TYPES["CAUSAL_LM"])
         text = next((each for each in whole if each.name in causal), own)
-        named = [replace(tensor, names=_names(tensor.key, whole)) for tensor in tensors]
+        kept, loaded = kept_in_float32(own.model), own.names | own.converted
+        named = [
+            replace(tensor, names=_names(tensor.key, whole), not_in=kept.get(loaded.get(tensor.key, ""), ()))
+            for tensor in tensors
+        ]
         heads, layers = _heads(own.model), {}
         for tensor in named:
             name = own.names.get(tensor.key, "")

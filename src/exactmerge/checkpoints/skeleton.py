@@ -11,11 +11,13 @@ from typing import Any
 import torch
 import transformers
 from transformers.conversion_mapping import get_model_conversion_mapping
-from transformers.core_model_loading import WeightConverter, WeightRenaming, rename_source_key
+from transformers.core_model_loading import WeightConverter, WeightRenaming, build_glob_alternation, rename_source_key
 from transformers.models.auto import modeling_auto
 
 from exactmerge.errors import Refused, quote
-from exactmerge.formats.layout import Tensor
+from exactmerge.formats.layout import Half, Tensor
+
+HALF_DTYPES: dict[Half, torch.dtype] = {"F16": torch.float16, "BF16": torch.bfloat16}
 
 
 @contextlib.contextmanager
@@ -54,6 +56,23 @@ def auto_classes(config: Any, task: str = "") -> list[str]:
     found = (table.get(config.model_type, ()) for table in tables)
     names = (name for entry in found for name in ([entry] if isinstance(entry, str) else entry))
     return [name for name in dict.fromkeys(names) if not name.endswith("Config")]
+
+
+def kept_in_float32(model: Any) -> dict[str, tuple[Half, ...]]:
+    """For names in the model's state, the 16-bit dtypes in which `from_pretrained` loads that tensor as float32.
+
+    It does so for those that the class lists, and for those that the class builds in float32 whatever its dtype.
+    """
+    with quietly(), torch.device("meta"):
+        twin = type(model)._from_config(copy.deepcopy(model.config), dtype=torch.bfloat16)
+    kept: dict[str, tuple[Half, ...]] = defaultdict(tuple)
+    for half, dtype in HALF_DTYPES.items():
+        plan = twin._get_dtype_plan(dtype)
+        listed, _, _ = build_glob_alternation(list(plan))
+        for name, tensor in twin.state_dict().items():
+            if tensor.dtype == torch.float32 or (tensor.is_floating_point() and plan and listed.search(name)):
+                kept[name] += (half,)
+    return dict(kept)
 
 
 class Skeleton:

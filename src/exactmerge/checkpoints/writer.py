@@ -12,9 +12,10 @@ from msgspec.structs import replace
 from exactmerge.arithmetic.rounding import in_range, narrow
 from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
 from exactmerge.checkpoints.base import CONFIG, INDEX, WEIGHTS
+from exactmerge.checkpoints.casting import spare_wide
 from exactmerge.checkpoints.tensorfile import header_for, transpose
 from exactmerge.errors import Refused, quote
-from exactmerge.formats.layout import ITEM_BYTES, Chunk, Layout, Tensor
+from exactmerge.formats.layout import ITEM_BYTES, Chunk, Layout, Tensor, dtype_in
 from exactmerge.formats.pack import Buffer
 
 WIDER = "use a dtype with a wider range, such as bfloat16 or float64"
@@ -53,8 +54,11 @@ def dtype_name(dtype: str) -> str:
 def plan(layout: Layout, dtype: str | None = None) -> Plan:
     wanted = dtype and dtype_name(dtype)
     shards: dict[str, list[Tensor]] = {}
-    for tensor in layout.tensors:
-        converted = replace(tensor, dtype=wanted) if wanted and tensor.dtype in FLOATS else tensor
+    # A layout from before 0.7.0 has no marks. Its matrices get none here, since their grids were made without.
+    matrices = {matrix.key: matrix for matrix in layout.matrices}
+    for tensor in spare_wide(layout.tensors):
+        cast = dtype_in(matrices.get(tensor.key, tensor), wanted)
+        converted = replace(tensor, dtype=cast) if tensor.dtype in FLOATS else tensor
         shards.setdefault(tensor.file, []).append(converted)
     files, positions = [], {}
     for name, tensors in shards.items():

@@ -20,6 +20,8 @@ ITEM_BYTES = {
     **dict.fromkeys(("U64", "I64", "F64", "C64"), 8),
 }
 
+Half = Literal["F16", "BF16"]
+HALVES: tuple[Half, ...] = ("F16", "BF16")
 Count = Annotated[int, Meta(ge=0, le=1 << 40)]
 Side = Annotated[int, Meta(ge=1, le=1 << 24)]
 Key = Annotated[str, Meta(min_length=1, max_length=512)]
@@ -41,6 +43,7 @@ class Tensor(Struct, frozen=True, omit_defaults=True):
     shape: tuple[Count, ...]
     file: FileName
     names: tuple[Key, ...] = ()  # under which transformers' classes hold it once it is loaded
+    not_in: tuple[Half, ...] = ()  # the dtypes that it is never cast to, since a model in them holds it in float32
 
     @property
     def size(self) -> int:
@@ -67,6 +70,7 @@ class Matrix(Struct, frozen=True, omit_defaults=True):
     rows: Side  # out
     columns: Side  # in
     alias: Key | None = None  # the layer's name in the text model that AutoModelForCausalLM loads, if that differs
+    not_in: tuple[Half, ...] = ()  # as for its tensor
 
     @property
     def whole(self) -> bool:
@@ -84,6 +88,11 @@ class Matrix(Struct, frozen=True, omit_defaults=True):
     @property
     def size(self) -> int:
         return self.rows * self.columns * ITEM_BYTES[self.dtype]
+
+
+def dtype_in(item: Tensor | Matrix, wanted: str | None) -> str:
+    """Of a float tensor, in a copy of the model that is cast to `wanted`."""
+    return wanted if wanted and wanted not in item.not_in else item.dtype
 
 
 class Chunk(Struct, frozen=True):
@@ -106,7 +115,7 @@ class Layout(Document, frozen=True):
     partial_classes: tuple[tuple[Key, Key], ...] = ()  # each class that would draw a weight at random, and the weight
     extras: tuple[Key, ...] = ()  # modules that are trained whole: PEFT's modules_to_save
     biases: bool = False  # whether every bias is trained
-    # Of all that sites pull. With BF16, a float16 checkpoint's rounds are a quarter of the download. By default it is
+    # Of what sites pull. With BF16, a float16 checkpoint's rounds are a quarter of the download. By default it is
     # the checkpoint's, since starts would otherwise lose bits. Set it if sites train in bfloat16. See journal/grid.md.
     site_dtype: Literal["F32", "F16", "BF16"] | None = None
     source: Annotated[str, Meta(max_length=512)] = ""  # the base's name on the hub, or its folder's without the path
@@ -118,7 +127,7 @@ class Layout(Document, frozen=True):
         return 2 * spec.columns if spec.whole else self.max_rank
 
     def start_dtype(self, matrix: int) -> str:
-        return self.site_dtype or self.matrices[matrix].dtype
+        return dtype_in(self.matrices[matrix], self.site_dtype)
 
     def head_rank(self, matrix: int) -> int:
         return min(self.max_rank, self.matrices[matrix].rows, self.matrices[matrix].columns)

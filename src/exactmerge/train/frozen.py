@@ -18,7 +18,7 @@ from exactmerge.checkpoints.tokenizer import Loaded, check_loaded_tokenizer, loa
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import digest
-from exactmerge.train.precision import is_rotary, unrounded
+from exactmerge.train.precision import undo_cast_in_load
 from exactmerge.train.watch import CHANGED, ROUNDED, Seen, State, Watch, hash_of
 from exactmerge.train.weights import dequantized, quantized_bits, shape_of, unthreaded
 
@@ -119,7 +119,7 @@ def check_loaded(model: Any, folder: Path, layout: Layout, matrices: Mapping[int
     if _config_of(model):
         twin, published = _published(model, folder, stored)
         settings = _config_of(twin)
-        _unround_rotary(model, twin)
+        undo_cast_in_load(model, twin)
     set_anew = {id(state[name]) for name in matrices.values()}
     state = {name: tensor for name, tensor in state.items() if id(tensor) not in set_anew}
     plain = {name: tensor for name, tensor in state.items() if not (quantized_bits(tensor) and name in published)}
@@ -158,15 +158,6 @@ def _is_stored(tensor: torch.Tensor, published: torch.Tensor, stored: State) -> 
     return any(
         torch.equal(each.to(published.dtype), published) and Seen.of(each).change(tensor) != CHANGED for each in others
     )
-
-
-def _unround_rotary(model: Any, twin: Any) -> None:
-    """Unlike `dtype=`, a cast of the loaded model rounds these too."""
-    tables = dict(twin.named_buffers())
-    for name, table in list(model.named_buffers()):
-        if is_rotary(name) and name in tables and table.dtype.itemsize < tables[name].dtype.itemsize:
-            owner, _, attribute = name.rpartition(".")
-            setattr(model.get_submodule(owner), attribute, unrounded(table, tables[name]))
 
 
 def _published(model: Any, folder: Path, stored: State) -> tuple[Any, State]:

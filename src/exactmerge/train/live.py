@@ -88,11 +88,14 @@ class LiveModel:
         head = model.get_output_embeddings() if hasattr(model, "get_output_embeddings") else None
         self._heads = {number for number, layer in self._layers.items() if layer is head}
         self._folded: set[int] = set()
-        self._watch = watch.Watch(self._frozen_state())
+
+    # These two are made as the first version is loaded, since the check of the loaded model may still undo a cast.
+    @functools.cached_property
+    def _watch(self) -> watch.Watch:
+        return watch.Watch(self._frozen_state())
 
     @functools.cached_property
     def _precision(self) -> Precision:
-        """Made with the first adapter, since the check of the loaded model may still mend its tables."""
         return Precision(self._body)
 
     def is_folded(self, matrix: int) -> bool:
@@ -150,6 +153,7 @@ class LiveModel:
     def attach(self, lora: Lora, stamp: Stamp) -> None:
         """Give the model an adapter of this shape. It keeps its parameters if the shape is the same as before."""
         self._drop_other_adapters()
+        self.undo_casts()  # Or PEFT would copy a module that is rounded.
         if lora != self._lora or not self._attached():
             if self._attached():
                 extras.narrow(self.model)
@@ -179,8 +183,8 @@ class LiveModel:
             self._originals = {number: spare[name] for number in self._wholes if (name := self.names[number]) in spare}
             factors = (factor for matrix in self._wrappers for factor in self._factors(matrix))
             self._precision.hold(factors, self._wholes.values())
-        extras.widen(self.model, self._wholes.values())
         self.undo_casts()
+        extras.widen(self.model, self._wholes.values())
         self._precision.has_lost_steps = False
         # Each new Trainer has accelerate wrap `forward` in autocast once more. One wrapper stays: a loop that was
         # prepared once relies on it.

@@ -14,6 +14,7 @@ import numpy as np
 from exactmerge.arithmetic.rounding import in_range, merged
 from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.base import select
+from exactmerge.checkpoints.casting import sparing
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.writer import WIDER, CheckpointWriter, dtype_name, plan
 from exactmerge.client import files
@@ -29,7 +30,7 @@ from exactmerge.client.workers import workers
 from exactmerge.durable import exists
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import Document, decode, encode
-from exactmerge.formats.layout import Matrix
+from exactmerge.formats.layout import Matrix, dtype_in
 from exactmerge.formats.manifest import Manifest, Origin
 from exactmerge.formats.pack import Buffer
 
@@ -157,7 +158,7 @@ class LoraExport:
 
 class Export:
     def __init__(self, origin: Origin, first: Version, version: Version, dtype: str | None, adapter: bool) -> None:
-        self._layout, self._dtype = origin.layout, dtype
+        self._layout, self._dtype = sparing(origin.layout), dtype
         self._chunks = self._layout.fixed_chunks()
         everything = tuple(select(self._layout, None))
         stamp = Stamp(origin.model_id, version.number, version.digest, self._layout.max_rank, everything)
@@ -186,7 +187,7 @@ class Export:
         values, head = as_matrix(pieces["base"], spec), as_head(pieces["head"], self._layout, matrix)
         in_base = Head(np.zeros_like(head.b), head.a) if self._adapter and not spec.whole else head
         residual = _residual(pieces["residual"], spec)
-        dtype = FLOATS[self._dtype or spec.dtype]
+        dtype = FLOATS[dtype_in(spec, self._dtype)]
         with in_range(spec.module, dtype, WIDER):
             values = merged(values, residual, in_base, dtype, matrix)
         writer.write_matrix(matrix, values)

@@ -3,7 +3,7 @@
 import json
 import math
 import os
-from itertools import accumulate
+from itertools import accumulate, chain
 from pathlib import Path
 
 import numpy as np
@@ -13,9 +13,10 @@ from exactmerge.arithmetic.panels import add_product
 from exactmerge.arithmetic.rounding import in_range
 from exactmerge.arithmetic.types import FLOATS, Array, Head, raw_bytes
 from exactmerge.checkpoints import starting
+from exactmerge.checkpoints.casting import sparing
 from exactmerge.checkpoints.tensorfile import header_for
 from exactmerge.checkpoints.writer import WIDER
-from exactmerge.formats.layout import Chunk, Layout, Matrix, Tensor
+from exactmerge.formats.layout import ITEM_BYTES, Chunk, Layout, Matrix, Tensor
 from exactmerge.formats.pack import Buffer
 
 MOST_RANK = 1024
@@ -29,12 +30,14 @@ class LoraWriter:
     def __init__(self, layout: Layout, rank: int, dtype: str | None) -> None:
         self._layout, self.rank, self._dtype = layout, rank, dtype or "F32"
         self._adapted = [spec for spec in layout.matrices if not spec.whole]
-        self._tensors = [self._tensors_of(spec) for spec in layout.matrices]
-        self._header = header_for(tensor for tensors in self._tensors for tensor in tensors)
-        sizes = (sum(tensor.size for tensor in tensors) for tensors in self._tensors)
-        self._offsets = list(accumulate(sizes, initial=len(self._header)))
+        self._tensors = [self._tensors_of(spec) for spec in sparing(layout).matrices]
+        # Widest first keeps every tensor aligned.
+        in_file = sorted(chain.from_iterable(self._tensors), key=lambda tensor: -ITEM_BYTES[tensor.dtype])
+        self._header = header_for(in_file)
+        *offsets, end = accumulate((tensor.size for tensor in in_file), initial=len(self._header))
+        self._offsets = {tensor.key: offset for tensor, offset in zip(in_file, offsets, strict=True)}
         self._errors, self._changes = [0.0] * len(layout.matrices), [0.0] * len(layout.matrices)
-        self.size = self._offsets[-1] + sum(file.size for file in layout.files)
+        self.size = end + sum(file.size for file in layout.files)
         self.job_bytes = max(
             8 * spec.rows * spec.columns + 64 * rank * (spec.rows + spec.columns) for spec in layout.matrices
         )
@@ -50,7 +53,8 @@ class LoraWriter:
         else:
             b, a = (starting.factor_key(spec, side) for side in "BA")
             shapes = {b: (spec.rows, self.rank), a: (self.rank, spec.columns)}
-        return [Tensor(key, self._dtype, shape, starting.ADAPTER_WEIGHTS) for key, shape in shapes.items()]
+        dtype = "F32" if spec.whole and self._dtype in spec.not_in else self._dtype
+        return [Tensor(key, dtype, shape, starting.ADAPTER_WEIGHTS) for key, shape in shapes.items()]
 
     def begin(self, folder: Path) -> None:
         self._folder, layout = folder, self._layout
@@ -68,7 +72,8 @@ class LoraWriter:
 
     def write_matrix(self, matrix: int, head: Head, residual: Array | None, original: Array | None) -> None:
         """Only a tensor that is trained whole needs its `original`. The residual is overwritten."""
-        spec, dtype = self._layout.matrices[matrix], FLOATS[self._dtype]
+        spec, first = self._layout.matrices[matrix], self._tensors[matrix][0]
+        dtype = FLOATS[first.dtype]
         change = np.zeros((spec.rows, spec.columns)) if residual is None else np.require(residual, requirements="W")
         self._changes[matrix] = add_product(change, head.b, head.a)
         exact = lowrank.best_factors(change, self.rank, matrix) if original is None else (change + original,)
@@ -81,7 +86,7 @@ class LoraWriter:
             self._errors[matrix] = lowrank.distance(change, *stored)
         else:
             self._errors[matrix] = float(np.linalg.norm(exact[0] - stored[0].astype(np.float64)))
-        _write(self._folder / starting.ADAPTER_WEIGHTS, self._offsets[matrix], *map(raw_bytes, stored))
+        _write(self._folder / starting.ADAPTER_WEIGHTS, self._offsets[first.key], *map(raw_bytes, stored))
 
     @property
     def left_out(self) -> float:

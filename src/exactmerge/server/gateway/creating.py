@@ -15,7 +15,7 @@ from exactmerge.checkpoints.writer import converted
 from exactmerge.errors import Damaged, Refused, Unavailable
 from exactmerge.formats.api import Draft, ModelStatus, NewModel
 from exactmerge.formats.documents import encode
-from exactmerge.formats.layout import CHUNK_BYTES, Chunk, Layout
+from exactmerge.formats.layout import CHUNK_BYTES, Chunk, Layout, dtype_in
 from exactmerge.formats.manifest import Fixed, Piece
 from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import Buffer, Header, digest
@@ -78,9 +78,10 @@ def _draft(call: Call) -> Model:
 
 def _check_pullable(layout: Layout, chunk: Chunk, data: Buffer) -> None:
     """No site could ever pull a model that has a value beyond the dtype that sites get."""
-    stored = next((tensor.dtype for tensor in layout.tensors if (chunk.kind, chunk.name) == ("tensor", tensor.key)), "")
-    if layout.site_dtype and stored in FLOATS:
-        converted(data, stored, layout.site_dtype, chunk.name, "create the model with a wider site_dtype")
+    tensor = next((tensor for tensor in layout.tensors if (chunk.kind, chunk.name) == ("tensor", tensor.key)), None)
+    if tensor and tensor.dtype in FLOATS:
+        pulled = dtype_in(tensor, layout.site_dtype)
+        converted(data, tensor.dtype, pulled, chunk.name, "create the model with a wider site_dtype")
 
 
 def _prepare(layout: Layout, number: int, data: Buffer, inputs: str, node: str) -> Prepared:
