@@ -43,7 +43,7 @@ def model(matrices: int, width: int, nodes: int, tls: bool) -> Iterator[tuple[Lo
         try:
             cluster = up(folder, nodes=nodes, ledger="etcd", tls=tls)
             with Admin(cluster.url, cluster.admin_token, ca=cluster.ca) as admin:
-                admin.create_model("m", base=base, min_sites=1, keep_uploads=0)
+                admin.create_model("m", base=base, min_sites=1, keep_uploads=0, allow_unverified=True)
                 while admin.status().blobs_short_of_copies:
                     time.sleep(0.5)
                 yield cluster, admin

@@ -76,7 +76,7 @@ def main(args):
             os.sched_setaffinity(0, cores[: -args.cores] or cores)
             cluster = up(folder / "cluster", nodes=1, tls=True)
             with Admin(cluster.url, cluster.admin_token, ca=cluster.ca) as admin:
-                admin.create_model("m", base=base.parent, min_sites=1, upload_tolerance=0.1)
+                admin.create_model("m", base=base.parent, min_sites=1, upload_tolerance=0.1, allow_unverified=True)
                 base.unlink()
                 os.sched_setaffinity(0, cores[-args.cores :])
                 measure(cluster, admin, folder / "site", args)

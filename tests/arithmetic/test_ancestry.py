@@ -3,7 +3,7 @@ import pytest
 
 from exactmerge.arithmetic.ancestry import Ancestry
 from exactmerge.arithmetic.head import advance, first_head, starting_factors
-from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
+from exactmerge.arithmetic.types import BFLOAT16, Factors
 from exactmerge.errors import Refused
 
 ROWS, COLUMNS, RANK, SCALE = 200, 300, 8, 3.0
@@ -14,8 +14,7 @@ def following(head):
     return advance(head, None, RANDOM.normal(0, 1e-3, (ROWS, 16)) @ RANDOM.normal(0, 0.1, (16, COLUMNS)), 0)[0]
 
 
-OLD = following(first_head(ROWS, COLUMNS, 16, 0))
-NEW = following(OLD)
+NEW = following(following(first_head(ROWS, COLUMNS, 16, 0)))
 
 
 def trained(head=NEW, rank=RANK, step=1e-3):
@@ -29,8 +28,6 @@ def verdict(b, a, start_rank=RANK):
     )
     try:
         ancestry.add(0, factors, NEW, "layer")
-        if ancestry.takes_as_sample(factors):
-            ancestry.compare(factors, NEW, {1: OLD})
         ancestry.finish()
     except Refused as refusal:
         return refusal.code
@@ -56,7 +53,6 @@ def test_other_starts_are_refused():
     b, a = trained()
     assert verdict(b - starting_factors(NEW, RANK, SCALE, 0)[0], RANDOM.uniform(-0.06, 0.06, a.shape)) == "wrong_start"
     assert verdict(0 * b, 0 * a) == "wrong_start"
-    assert verdict(*trained(OLD)) == "wrong_start"
     assert verdict(*trained(step=1e-5), start_rank=4) == verdict(*trained(step=1e-5), start_rank=0) == "wrong_start"
 
 
@@ -65,25 +61,6 @@ def test_a_start_that_was_only_cast_did_not_move(dtype):
     b, a = (factor.astype(dtype) for factor in trained(step=0))
     assert verdict(b, a) == verdict(b.astype(np.float32), a.astype(np.float32)) == "untrained"
     assert verdict(0 * b, RANDOM.normal(0, 0.1, a.shape).astype(dtype), start_rank=0) == "untrained"
-
-
-@pytest.mark.parametrize("restores", [1, None], ids=["the round after", "a later round"])
-def test_training_may_retrace_what_a_rollback_undid_and_a_checkpoint_from_there_is_refused(restores):
-    b, a = trained(step=1e-5)
-    onward = RANDOM.normal(0, 3e-3, a.shape)
-    turn = RANDOM.normal(0, 4e-3, (RANK, RANK))
-    undone = Head(NEW.b[:, :RANK], a + onward + (turn - turn.T) @ a)
-
-    def check(rows, vouched=False):
-        ancestry = Ancestry(5, vouched, restores)
-        ancestry.compare(Factors(b, rows, SCALE, RANK), NEW, {2: undone})
-        ancestry.check_descent()
-
-    check(a + onward)
-    with pytest.raises(Refused, match="descend from version 2"):
-        check(trained(undone)[1] * np.resize([1, -2], RANK)[:, None])
-    if restores:
-        check(trained(undone)[1], vouched=True)
 
 
 @pytest.mark.parametrize("start_rank", [0, 4])

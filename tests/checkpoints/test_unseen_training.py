@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import torch
 import transformers
-from peft import LoraConfig, get_peft_model, replace_lora_weights_loftq
+from peft import LoraConfig, get_peft_model
 from safetensors.numpy import load_file, save_file
 from transformers.pytorch_utils import Conv1D
 
@@ -48,67 +48,6 @@ def train(model, rate=1e-3, steps=5):
         model.train()(input_ids=TOKENS, labels=TOKENS).loss.backward()
         optimizer.step(), optimizer.zero_grad()
     return model
-
-
-def borrowing(folder, method, kind="LlamaForCausalLM", **options):
-    """As PEFT's recipe has it, which makes the config forget the method."""
-    config = LoraConfig(**{"r": 4, "target_modules": "all-linear", "init_lora_weights": method} | options)
-    model = get_peft_model(saved_base(folder, kind, hidden_size=128, intermediate_size=128), config)
-    model.peft_config["default"].init_lora_weights = True
-    model.save_pretrained(folder / "initial")
-    return model
-
-
-@pytest.mark.parametrize("training", [(1e-3, 5), (1e-2, 20)])
-@pytest.mark.parametrize("method", ["pissa", "pissa_niter_2", "olora"])
-def test_a_start_that_was_taken_out_of_the_base_is_refused_until_it_is_converted(tmp_path, method, training):
-    model = train(borrowing(tmp_path, method), *training)
-    model.save_pretrained(tmp_path / "trained")
-    with pytest.raises(Refused, match="a part of the base itself"):
-        read(tmp_path)
-    model.save_pretrained(tmp_path / "trained", path_initial_model_for_weight_conversion=str(tmp_path / "initial"))
-    assert len(read(tmp_path)) == 14
-
-
-@pytest.mark.parametrize("method", [True, False, "orthogonal", "mica"])
-def test_hard_training_is_not_taken_for_a_borrowed_start(tmp_path, method):
-    train(borrowing(tmp_path, method), 1e-2, 20).save_pretrained(tmp_path / "trained")
-    assert len(read(tmp_path)) == 14
-
-
-def quantized(folder, kind, rank=4):
-    saved_base(folder, hidden_size=128, intermediate_size=128)
-    config = transformers.BitsAndBytesConfig(load_in_4bit=True, bnb_4bit_quant_type=kind)
-    base = transformers.LlamaForCausalLM.from_pretrained(folder / "base", quantization_config=config, device_map="cpu")
-    return get_peft_model(base, LoraConfig(r=rank, target_modules="all-linear"))
-
-
-@pytest.mark.parametrize("kind", ["nf4", "fp4"])
-def test_loftq_is_refused_though_its_config_is_plain_and_qlora_is_not(tmp_path, kind):
-    train(model := quantized(tmp_path, kind)).save_pretrained(tmp_path / "trained")
-    assert len(read(tmp_path)) == 14
-    replace_lora_weights_loftq(model, model_path=str(tmp_path / "base/model.safetensors"))
-    train(model).save_pretrained(tmp_path / "trained")
-    with pytest.raises(Refused, match=f"rounding the base to {kind}"):
-        read(tmp_path)
-
-
-def test_loftq_is_refused_after_training_that_outweighs_it(tmp_path):
-    train(quantized(tmp_path, "nf4"), 1e-2, 20).save_pretrained(tmp_path / "trained")
-    assert len(read(tmp_path)) == 14
-    replace_lora_weights_loftq(model := quantized(tmp_path, "nf4"), model_path=str(tmp_path / "base/model.safetensors"))
-    train(model, 1e-2, 20).save_pretrained(tmp_path / "trained")
-    with pytest.raises(Refused, match="rounding the base to nf4"):
-        read(tmp_path)
-
-
-@pytest.mark.xfail(strict=True, reason="14 components lean the same way by chance too often")
-def test_a_borrowed_start_of_few_components_is_refused_after_training_that_outweighs_it(tmp_path):
-    model = quantized(tmp_path, "nf4", rank=1)
-    replace_lora_weights_loftq(model, model_path=str(tmp_path / "base/model.safetensors"))
-    train(model, 1e-2, 20).save_pretrained(tmp_path / "trained")
-    with pytest.raises(Refused):
-        read(tmp_path)
 
 
 @pytest.mark.parametrize(

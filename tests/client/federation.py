@@ -105,7 +105,7 @@ class Federation:
         """Rounds made by a site that the test does not look at."""
         site = self.site("other")
         for _ in range(rounds):
-            site.push(self.train(site.pull(rank=8), step), examples=10)
+            site.push(self.train(site.pull(rank=8), step), examples=10, assume_start=True)
             self.close()
 
     def export(self, **options):

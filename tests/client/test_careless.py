@@ -9,12 +9,14 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from exactmerge import Refused
+from exactmerge.formats.proof import PROOF_FILE
 from tests.client.federation import CONFIG, WEIGHTS
 
 
 def curl(federation, folder, query=""):
     url = f"{federation.urls[0]}/v1/models/{federation.model}/adapters?examples=1{query}"
     form = ["-F", f"config=@{folder / CONFIG}", "-F", f"weights=@{folder / WEIGHTS}"]
+    form += ["-F", f"proof=@{folder / PROOF_FILE}"] * (folder / PROOF_FILE).exists()
     command = ["curl", "-sS", "-H", f"Authorization: Bearer {federation.tokens['a']}", *form, url]
     return json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
 
@@ -30,21 +32,6 @@ def moved(folder, name, kept, step):
     return out
 
 
-@pytest.mark.parametrize("kept, step, vouched", [(0.94, 4e-4, False), (0, 1e-2, False), (1.8, 1e-3, True)])
-def test_at_rank_0_a_resumed_adapter_is_refused_and_a_fresh_one_of_the_same_seed_is_not(
-    federation, kept, step, vouched
-):
-    site = federation.site()
-    site.push(first := federation.train(site.pull(rank=0), fresh_rank=4), examples=1)
-    federation.close()
-    site.pull(rank=0)
-    resumed = moved(first, "resumed", 1, 1e-3)
-    with pytest.raises(Refused, match="upload of round 1 and more"):
-        site.push(resumed, examples=1)
-    assert "upload of round 1 and more" in str(curl(federation, resumed, "&version=1&rank=0"))
-    assert site.push(moved(first, "fresh", kept, step), examples=1, assume_start=vouched).round == 2
-
-
 def test_curl_cannot_push_an_old_checkpoint_after_a_quiet_round(federation):
     federation.advance()
     checkpoint = federation.train(federation.site().pull(rank=4), 1e-5)
@@ -54,22 +41,6 @@ def test_curl_cannot_push_an_old_checkpoint_after_a_quiet_round(federation):
     shutil.copy(start.adapter / CONFIG, checkpoint)
     assert "descend from version 1" in str(curl(federation, checkpoint))
     assert curl(federation, federation.train(start))["round"] == 4
-
-
-def test_at_rank_1_training_may_retrace_an_undone_round_or_be_vouched_for(federation):
-    site = federation.site()
-    starts = []
-    for step in (1e-3, 1e-4):
-        federation.advance(step=step)
-        starts.append(federation.train(site.pull(rank=1), 1e-5))
-    shutil.copy(starts[1] / CONFIG, starts[0])
-    with pytest.raises(Refused, match="So low a rank can mislead"):
-        site.push(starts[0], examples=1)
-    assert site.push(starts[0], examples=1, assume_start=True).round == 3
-    federation.admin.rollback(federation.model, 1, discard_uploads=True)
-    shutil.copy(site.pull(rank=1).adapter / CONFIG, starts[1])
-    assert site.push(starts[1], examples=1).round == 4
-    assert sorted(path.suffix for path in site.workspace.folder.glob("*/earlier/*")) == [".1", ".3"]
 
 
 @pytest.mark.parametrize("action", ["discard", "rollback", "exclude"])
@@ -97,26 +68,6 @@ def test_a_repeat_does_not_reach_the_next_round_unless_it_is_named(federation, a
     assert set_aside == ({"a"} if action == "exclude" else {"a", "b"})
 
 
-def test_a_base_that_is_named_like_a_model_of_the_hub_is_refused_unless_it_is_a_true_copy(federation):
-    def naming(start, base):
-        trained = federation.train(start)
-        (trained / "README.md").write_text(f"---\nbase_model: {base}\nlibrary_name: peft\n---\n")
-        return trained
-
-    site = federation.site()
-    site.push(naming(site.pull(rank=4), "acme/tiny"), examples=1)  # Version 0 is the original.
-    federation.close()
-    start = site.pull(rank=4)
-    shutil.copytree(start.base, federation.folder / "copies/v1")
-    for base in ("acme/tiny", "tiny-uncased", "/gone/models--acme--tiny/snapshots/0a", federation.base):
-        with pytest.raises(Refused, match=r"README\.md shows that it was trained on"):
-            site.push(naming(site.pull(rank=4), base), examples=1)
-    for at, base in enumerate(("work/base", "/gone/copy", "./gone", "copies/v1")):
-        other = federation.site(f"s{at}")
-        assert other.push(naming(other.pull(rank=4), base), examples=1).round == 2
-    assert site.push(naming(site.pull(rank=4), "acme/tiny"), examples=1, assume_start=True).round == 2
-
-
 def test_an_mlx_config_that_shows_a_wrong_start_is_refused(federation):
     def saved(name, **config):
         (folder := federation.folder / name).mkdir()
@@ -130,9 +81,11 @@ def test_an_mlx_config_that_shows_a_wrong_start_is_refused(federation):
     federation.advance()
     site = federation.site()
     start = site.pull(rank=0)
+    federation.admin.set_policy(federation.model, allow_unverified=False)
     for name, base in (("original", str(federation.base)), ("hub", "mlx-community/tiny-4bit")):
-        with pytest.raises(Refused, match=f"{CONFIG} shows that it was trained on"):
+        with pytest.raises(Refused, match="cannot see into MLX"):
             site.push(saved(name, model=base), examples=1)
+    federation.admin.set_policy(federation.model, allow_unverified=True)
     with pytest.raises(Refused, match="resumed"):
         site.push(resumed := saved("resumed", resume_adapter_file="last/adapters.safetensors"), examples=1)
     assert site.push(saved("fresh"), examples=1).round == 2

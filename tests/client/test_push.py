@@ -69,18 +69,16 @@ def test_a_fresh_adapter_on_a_base_that_expects_the_head_is_refused(federation):
     assert wrong_start(site, federation.train(site.pull(rank=4), fresh_rank=4))
 
 
-@pytest.mark.parametrize("rank", [0, 4])
-def test_a_stragglers_adapter_is_refused(federation, rank):
+def test_a_stragglers_adapter_is_refused(federation):
     site = federation.site()
-    start = site.pull(rank=rank)
-    trained = federation.train(start, fresh_rank=None if rank else 4)
+    trained = federation.train(start := site.pull(rank=4))
     for _ in range(2):
         federation.advance()
-        newer = site.pull(rank=rank)
+        newer = site.pull(rank=4)
         assert wrong_start(site, trained)
         assert wrong_start(site, trained, start=start)
     assert counted(federation) == 0
-    assert site.push(federation.train(newer, fresh_rank=None if rank else 4), examples=1).round == 3
+    assert site.push(federation.train(newer), examples=1).round == 3
 
 
 def test_assume_start_lets_a_rebuilt_config_through(federation):
@@ -165,7 +163,7 @@ def test_a_cut_upload_resumes_through_another_node(cluster, tmp_path, link):
 def test_a_lost_receipt_is_found_again(federation, link):
     trained = federation.train(federation.site().pull(rank=4))
     relay, lost = link(federation.urls[0]), []
-    relay.rule = lambda direction, data: lost.append(data) if b'"examples"' in data[-40:] and not lost else data
+    relay.rule = lambda direction, data: lost.append(data) if b'"examples"' in data[-60:] and not lost else data
     assert federation.site(urls=relay.url).push(trained, examples=1).round == 1
     assert lost and counted(federation) == 1
 
@@ -280,16 +278,6 @@ def test_an_adapter_without_a_layer_that_was_pulled_is_refused(federation):
     assert wrong_start(site, trained)
 
 
-def test_last_rounds_checkpoint_is_refused_however_it_was_trained_on(federation):
-    site = federation.site()
-    federation.advance()
-    old = federation.train(site.pull(rank=4))
-    site.push(old, examples=10)
-    federation.advance(2)
-    resumed, checkpoint = federation.train(site.pull(rank=4)), load_file(old / WEIGHTS)
-    assert wrong_start(site, rewrite(resumed, lambda key, _: checkpoint[key] + np.float32(1e-3)))
-
-
 def test_an_adapter_that_did_not_move_counts_only_if_vouched_for(federation):
     federation.advance()
     site = federation.site()
@@ -298,11 +286,3 @@ def test_an_adapter_that_did_not_move_counts_only_if_vouched_for(federation):
         site.push(idle, examples=1)
     assert refusal.value.code == "untrained"
     assert site.push(idle, examples=1, assume_start=True).round == 2
-
-
-def test_a_fresh_adapter_of_the_model_that_the_folder_held_before_is_refused(federation, cluster):
-    trained = federation.train(federation.site().pull(rank=0), fresh_rank=2)
-    os.utime(trained / WEIGHTS, ns=(0, (trained / WEIGHTS).stat().st_mtime_ns - 10**8))
-    site = Federation(cluster, federation.folder).site()
-    site.pull(rank=0)
-    assert wrong_start(site, trained)

@@ -17,7 +17,8 @@ def test_a_repeat_without_the_sites_word_gets_its_receipt(federation):
         push_fresh(site, seed)
         federation.close()
     stamp = site.fetch().stamp(0)
-    with pytest.raises(Refused, match="upload of round 1 and more"):
+    federation.admin.set_policy(federation.model, allow_unverified=False)
+    with pytest.raises(Refused, match="no proof"):
         push_fresh(site, 1, 1.5)
     receipt = push_fresh(site, 1, 1.5, assume_start=True)
     assert push_fresh(site, 1, 1.5) == receipt
@@ -94,15 +95,14 @@ def finding(federation, site, adapter):
     return last
 
 
-@pytest.mark.parametrize("kept, cause", [(1, "already pushed in round 1"), (1.8, "upload of round 1 and more")])
-def test_check_knows_the_last_upload_again(federation, kept, cause):
+def test_check_knows_the_last_upload_again(federation):
     site = federation.site()
     site.push(first := federation.train(site.pull(rank=0), fresh_rank=2), examples=1)
     assert finding(federation, site, first).state == "warning"
     federation.close()
     site.pull(rank=0)
-    found = finding(federation, site, again := moved(first, "again", kept, 0))
-    assert (found.state, cause in found.message) == ("failed", True)
+    found = finding(federation, site, again := moved(first, "again", 1, 0))
+    assert (found.state, "already pushed in round 1" in found.message) == ("failed", True)
     with pytest.raises(Refused):
         site.push(again, examples=1)
     assert finding(federation, site, moved(first, "anew", 0, 1e-2)).state == "ok"

@@ -1,7 +1,6 @@
 """Adapters that would count an update twice, erase earlier rounds, or bring back one that was undone."""
 
 import json
-import os
 import shutil
 
 import numpy as np
@@ -9,9 +8,7 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from exactmerge import Factors, Refused
-from exactmerge.arithmetic.types import BFLOAT16
-from exactmerge.client.site.check import check
-from tests.client.federation import CONFIG, WEIGHTS, Federation, distance, make_base, weights
+from tests.client.federation import CONFIG, WEIGHTS, Federation, distance, weights
 from tests.client.test_careless import curl
 
 
@@ -27,9 +24,6 @@ def test_fresh_factors_from_memory_count_once(federation):
         federation.close()
     with pytest.raises(Refused, match="already accepted"):
         site.push_factors(fresh_factors(1), 1, site.fetch().stamp(0))
-    last = fresh_factors(2)[0]
-    with pytest.raises(Refused, match="upload of round 2 and more"):
-        site.push_factors([Factors(1.5 * last.b, last.a, 1.0, 0), None, None, None], 1, site.fetch().stamp(0))
 
 
 def test_no_change_may_be_sent_on_purpose_in_every_round(federation):
@@ -93,28 +87,6 @@ def test_matrices_that_no_round_has_trained_do_not_excuse_another_scale(federati
         site.push(trained, examples=1)
 
 
-@pytest.mark.parametrize("slip", ["another rank", "a new folder", "only fetched", "an older version"])
-def test_a_fresh_adapter_that_was_saved_before_its_base_was_pulled_is_refused_by_push_and_check(federation, slip):
-    federation.advance()
-    site = federation.site()
-    start = site.pull(rank=4 if slip == "another rank" else 0)
-    if slip != "another rank":
-        federation.advance()
-    if slip == "only fetched":
-        site.fetch()
-    stale = federation.train(start, fresh_rank=4)
-    if slip == "a new folder":
-        shutil.rmtree(site.workspace.folder)
-    start = site.pull(rank=0)
-    with pytest.raises(Refused, match="was saved before version"):
-        site.push(stale, examples=1)
-    *_, finding = check(federation.urls, federation.tokens["a"], federation.cluster.ca, site.workspace.folder, stale)
-    assert (finding.state, "was saved before version" in finding.message) == ("failed", True)
-    trained = federation.train(start, fresh_rank=4)
-    site.pull(rank=0)
-    assert site.push(trained, examples=1).round == start.version + 1
-
-
 def test_a_push_that_is_repeated_from_a_new_folder_gets_its_receipt(federation):
     federation.advance()
     site, anew = federation.site(), federation.site(folder="anew")
@@ -127,95 +99,6 @@ def push_fresh(site, seed, times=1, **options):
     drawn = fresh_factors(seed)[0]
     records = [Factors(times * drawn.b, drawn.a, 1.0, 0), None, None, None]
     return site.push_factors(records, 1, site.fetch().stamp(0), **options)
-
-
-def test_at_rank_0_a_checkpoint_from_before_the_last_upload_is_refused(federation):
-    site = federation.site()
-    for seed in (1, 2, 3):
-        push_fresh(site, seed)
-        federation.close()
-    with pytest.raises(Refused, match="upload of round 1 and more"):
-        push_fresh(site, 1, 1.5)
-    assert push_fresh(site, 1, 1.5, assume_start=True).round == 4
-
-
-def test_a_site_that_keeps_its_seed_and_trains_longer_from_some_round_on_vouches_only_once(federation):
-    site = federation.site()
-    for times, vouched in ((1, False), (1.6, True)):
-        push_fresh(site, 1, times, assume_start=vouched)
-        federation.close()
-    assert push_fresh(site, 1, 1.5).round == 3
-
-
-@pytest.mark.parametrize("rank", [0, 4])
-def test_a_norm_of_ones_that_is_loaded_in_16_bits_does_not_undo_the_round_before(federation, rank):
-    base, norm = make_base(federation.folder / "wide", dtype=np.float32), "model.norm.weight"
-    save_file(load_file(base / "model.safetensors") | {norm: np.ones(96, "f4")}, base / "model.safetensors")
-    federation.model += "-wide"
-    federation.admin.create_model(federation.model, base=base, extras=["norm"], min_sites=1)
-    site, random = federation.site(), np.random.default_rng(0)
-    gradient, step = random.normal(0, 1e-3, (96, 96)), random.normal(0, 5e-4, 96)
-
-    def trained(start, held_in):
-        """On the same records in each round."""
-        folder = federation.train(start, 0, None) if rank else federation.train(start, 0.1, 4)
-        tensors = load_file(folder / WEIGHTS)
-        for key in [key for key in tensors if "layers.0.self_attn.q_proj.lora_B" in key]:
-            tensors[key] = rank // 4 * tensors[key] + gradient @ tensors[key.replace("lora_B", "lora_A")].T
-        loaded = weights(start.base)[norm].astype(held_in).astype("f8")
-        tensors[f"base_model.model.{norm}"] = loaded + 0.7**start.version * step
-        save_file({key: values.astype("f4") for key, values in tensors.items()}, folder / WEIGHTS)
-        return folder
-
-    site.push(trained(site.pull(rank=rank), BFLOAT16), examples=1)
-    federation.close()
-    start = site.pull(rank=rank)
-    with pytest.raises(Refused, match="through bfloat16"):
-        site.push(wrong := trained(start, BFLOAT16), examples=1)
-    assert rank == 0 or "through bfloat16" in str(curl(federation, wrong))
-    assert site.push(trained(start, np.float32), examples=1).round == 2
-
-
-@pytest.mark.parametrize("first", [16, 32])
-def test_a_checkpoint_that_is_resumed_under_another_alpha_is_refused(federation, first):
-    federation.advance(step=1e-2)
-    site = federation.site()
-    site.pull(rank=8, alpha=first)
-    checkpoint = load_file(federation.train(site.pull(rank=8, alpha=16), 1e-5) / WEIGHTS)
-    resumed = federation.train(site.pull(rank=8, alpha=32), 1e-5)
-    save_file(checkpoint, resumed / WEIGHTS)
-    with pytest.raises(Refused, match="multiply what earlier rounds taught by 2"):
-        site.push(resumed, examples=1)
-    *_, finding = check(federation.urls, federation.tokens["a"], federation.cluster.ca, site.workspace.folder, resumed)
-    assert (finding.state, "multiply" in finding.message) == ("failed", True)
-
-
-def test_it_stays_refused_after_one_more_pull_at_the_first_alpha(federation):
-    federation.advance(step=1e-2)
-    site = federation.site()
-    checkpoint = load_file(federation.train(site.pull(rank=8, alpha=16), 1e-5) / WEIGHTS)
-    save_file(checkpoint, (resumed := federation.train(site.pull(rank=8, alpha=32), 1e-5)) / WEIGHTS)
-    for _ in range(2):
-        site.pull(rank=8, alpha=16)
-        with pytest.raises(Refused, match="multiply what earlier rounds taught by 2"):
-            site.push(resumed, examples=1)
-
-
-def test_it_is_refused_where_only_a_backups_reads_are_noted(federation):
-    def train_unnoted(start):
-        before = (start.adapter / WEIGHTS).stat()
-        trained = federation.train(start, 1e-5)
-        os.utime(start.adapter / WEIGHTS, ns=(before.st_atime_ns, before.st_mtime_ns))
-        return trained
-
-    federation.advance(step=1e-2)
-    site = federation.site()
-    checkpoint = load_file(train_unnoted(site.pull(rank=8, alpha=16)) / WEIGHTS)
-    save_file(checkpoint, (resumed := train_unnoted(second := site.pull(rank=8, alpha=32))) / WEIGHTS)
-    shutil.copytree(second.adapter, federation.folder / "backup" / "adapter")
-    shutil.copytree(second.base, federation.folder / "backup" / "base")
-    with pytest.raises(Refused, match="multiply what earlier rounds taught by 2"):
-        site.push(resumed, examples=1)
 
 
 @pytest.mark.parametrize("fate", ["discarded", "rolled back", "counted", "rolled back and forward"])
@@ -254,16 +137,6 @@ def test_a_fresh_adapter_is_no_cover_for_the_site_that_alone_trains_the_top_comp
     save_file({key: random.normal(0, 1e-3, each.shape).astype("f4") for key, each in factors.items()}, fresh / WEIGHTS)
     site.push(fresh, examples=1)
     assert "top" in federation.admin.round_report(federation.model).exposed
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a workspace knows the scales that it pulled")
-def test_a_checkpoint_that_is_resumed_under_another_alpha_in_a_new_workspace_is_refused(federation):
-    federation.advance(step=1e-2)
-    checkpoint = load_file(federation.train(federation.site(folder="lost").pull(rank=8, alpha=16), 1e-5) / WEIGHTS)
-    site = federation.site()
-    save_file(checkpoint, (resumed := federation.train(site.pull(rank=8, alpha=32), 1e-5)) / WEIGHTS)
-    with pytest.raises(Refused):
-        site.push(resumed, examples=1)
 
 
 def test_a_start_has_the_same_bytes_whatever_scale_its_workspace_pulled_before(federation):

@@ -124,6 +124,7 @@ def check(args: argparse.Namespace) -> bool:
 
 
 def main() -> int:
+    os.environ["EXACTMERGE_ALLOW_UNVERIFIED"] = "1"  # No trainer makes these adapters.
     parser = argparse.ArgumentParser("python -m tests.faults", description=__doc__)
     commands = parser.add_subparsers(required=True)
 

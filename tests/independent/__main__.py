@@ -71,6 +71,7 @@ def again(args):
 
 
 def main():
+    os.environ["EXACTMERGE_ALLOW_UNVERIFIED"] = "1"  # No trainer makes these adapters.
     parser = argparse.ArgumentParser(prog="python -m tests.independent", description=__doc__)
     commands = parser.add_subparsers(required=True)
 

@@ -28,7 +28,8 @@ class Toy:
 
     def create(self, model_id, sites="xyz", **policy):
         layout = Placed(BlobId(model_id, 0, "layout"), 1, self.holders("ab"))
-        assert self.commit(admin.create_model(self.view(), "m", LAYOUT, Policy(**{"min_sites": 1} | policy), layout, 0))
+        policy = Policy(**{"min_sites": 1, "allow_unverified": True} | policy)
+        assert self.commit(admin.create_model(self.view(), "m", LAYOUT, policy, layout, 0))
         self.finish()
         assert self.commit(admin.add_sites(self.view(), "m", {site: Enrolment("hash") for site in sites}, 0))
 

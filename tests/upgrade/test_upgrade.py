@@ -170,7 +170,8 @@ def test_a_site_that_is_upgraded_before_its_cluster_can_push_without_rounding(tm
     try:
         started = json.loads(subprocess.check_output(command, env=last, timeout=120))
         url, admin = started["url"], Admin(started["url"], started["admin_token"])
-        admin.create_model("notes", make_base(tmp_path / "base"))
+        create = ("model", "create", "notes", "--base", make_base(tmp_path / "base"))
+        run_as(last, url, started["admin_token"], *create).check_returncode()
         site = Site(url, admin.add_site("notes", "a"), tmp_path / "a")
         site.push(train(site.pull(rank=8), tmp_path / "trained", 0), examples=10)
         admin.close_round("notes", wait=True, timeout=120)

@@ -112,6 +112,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     def policy(self, workload: Workload) -> Policy:
         return Policy(
             min_sites=1,
+            allow_unverified=True,
             close_at=self.sites if self.arrivals == "rush" else None,
             max_update=workload.max_update,
             max_examples=int(workload.examples.max()),  # Some seeds give one site most of the weight.

@@ -3,15 +3,14 @@
 import math
 import re
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 
 import numpy as np
 
 from exactmerge import limits
-from exactmerge.arithmetic.ancestry import keeps_its_rows, multiplies_its_start, onward
-from exactmerge.arithmetic.borrowing import borrowed_from
+from exactmerge.arithmetic.ancestry import multiplies_its_start
 from exactmerge.arithmetic.types import FLOATS, Array, Factors, Head
 from exactmerge.checkpoints import mlx
 from exactmerge.checkpoints.copies import same_values
@@ -19,13 +18,13 @@ from exactmerge.checkpoints.names import Names, parameter_name
 from exactmerge.checkpoints.omissions import check_nothing_dropped, check_steps
 from exactmerge.checkpoints.options import Options, check_orientation, read_mergeable_options, read_options
 from exactmerge.checkpoints.patterns import Patterns
-from exactmerge.checkpoints.rounded import Extra, check_not_rounded
 from exactmerge.checkpoints.stamp import Stamp, check_start
 from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS, KEY_PREFIX, scale
-from exactmerge.checkpoints.tensorfile import TensorFile
+from exactmerge.checkpoints.tensorfile import TensorFile, read_json
 from exactmerge.checkpoints.whole import whole_factors
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Matrix
+from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Proof, Verdict
 
 ADAPTER_PICKLE = "adapter_model.bin"
 FACTOR_DTYPES = ("F32", "F16", "BF16")
@@ -34,17 +33,24 @@ WRAPPERS = {"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"}
 LINEAR_FACTOR = re.compile(r"(.+)\.(lora_[AB])(?:\.[^.]+)?\.weight")
 EMBEDDING_FACTOR = re.compile(r"(.+)\.(lora_embedding_[AB])(?:\.[^.]+)?")
 WHOLE_COPIES = 4  # with PEFT's wrappers and a tied twin
-SAMPLED_MATRICES = 8
 
 
 @dataclass(frozen=True, slots=True)
 class Adapter:
     records: list[Factors | None]  # one for each matrix of the layout
     stamped: bool  # whether the adapter itself showed where it started
+    verdict: Verdict
+
+
+def _stamp_of_proof(folder: Path) -> Stamp | None:
+    with suppress(Refused):  # The verdict says what is wrong with it.
+        return Stamp.parse(read_json(folder / PROOF_FILE, Proof, PROOF_BYTES).stamp)
+    return None
 
 
 def stamp_of(folder: Path, layout: Layout) -> Stamp | None:
-    stamp = Stamp.parse(read_options(Path(folder)).revision)
+    """The start that an adapter names. A fresh one names it only in its proof."""
+    stamp = Stamp.parse(read_options(Path(folder)).revision) or _stamp_of_proof(Path(folder))
     if stamp and (stamp.rank > layout.max_rank or max(stamp.matrices, default=0) >= len(layout.matrices)):
         raise Refused("the adapter started from another model: its stamp does not fit this one", "wrong_start")
     return stamp
@@ -60,14 +66,14 @@ def read_adapter(
     learnt: Collection[int] = (),
     head: Callable[[int], Head] | None = None,
     base: Path | None = None,
-    original: Callable[[int], Array] | None = None,
+    judge: Callable[[], Verdict] = lambda: Verdict("unverified"),
 ) -> Adapter:
     """The adapter's factors, as views of its file. Their values are not validated.
 
     `stamp` is the start that the site claims. With None, the folder is checked alone, as a fresh adapter.
     `base_matrix` gives an (out, in) matrix as the site trained on it, and `base_tensor` any other tensor by its key.
     `learnt` are the matrices whose `head` is not zero. `base` is the pulled folder, which only a site has.
-    `original` gives a matrix as version 0 has it, where that is not the start.
+    `judge` gives the verdict on its start, which is for the caller to enforce.
     """
     folder = Path(folder)
     options = read_mergeable_options(folder, layout)
@@ -92,11 +98,13 @@ def read_adapter(
     if text_only := any(pair.module == layout.matrices[matrix].alias for matrix, pair in pairs.items()):
         learnt = [matrix for matrix in learnt if layout.matrices[matrix].alias]  # The text model has no other layers.
     # Before the copies: those of an adapter from another version differ too, but that is not the cause.
-    found = Stamp.parse(options.revision) if stamp else None
-    stamped = stamp is not None and _check_stamp(found, stamp, records, layout, assume_start, learnt)
-    if found and found.scale and head and not assume_start:
+    verdict = judge()
+    is_settled = assume_start or verdict.state != "unverified"
+    # A model that is kept in memory from round to round saves its first stamp, whatever was loaded into it since.
+    found = Stamp.parse(options.revision) if stamp and verdict.state != "verified" else None
+    stamped = stamp is not None and _check_stamp(found, stamp, records, layout, is_settled, learnt)
+    if found and found.scale and head and not is_settled:
         _check_scale(found.scale, {matrix: records[matrix] for matrix in sorted(learnt)}, layout, head)
-    extras = []
     for base_key, keys in copies.items():
         matrix = names.matrices.get(base_key, -1)
         held = base_tensor(base_key) if matrix < 0 else base_matrix(matrix)
@@ -104,8 +112,7 @@ def read_adapter(
         # PEFT also saves the frozen original of a module that it trains whole.
         if names.is_whole(base_key) and (trained := [key for key in keys if ".original_module." not in key]):
             values = _trained_whole(file, trained, spec := layout.matrices[matrix])
-            extras.append(Extra(spec.module, values, held, partial(original or base_matrix, matrix)))
-            records[matrix] = whole_factors(spec, values, held, assume_start)
+            records[matrix] = whole_factors(spec, values, verdict.start_of(matrix, held))
         elif changed := [key for key in keys if not same_values(file.floats(key), held)]:
             raise Refused(
                 f"{quote(_clean(changed[0]))} differs from the base: the site trained on another base, or changed a "
@@ -113,10 +120,7 @@ def read_adapter(
             )
     saved = {*pairs, *(names.matrices[key] for key in copies if names.is_whole(key))}
     check_nothing_dropped(options, layout, saved, text_only)
-    if not assume_start:
-        check_not_rounded(extras, lambda: _onward({at: records[at] for at in pairs if at in learnt}, head))
-        _check_began_at_zero(_begun_afresh(records, layout, learnt, head), layout, base_matrix, original or base_matrix)
-    return Adapter(records, stamped)
+    return Adapter(records, stamped, verdict)
 
 
 def weights_path(folder: Path) -> Path:
@@ -129,11 +133,6 @@ def _trained_whole(file: TensorFile, keys: list[str], spec: Matrix) -> Array:
     if any(file.floats(key).tobytes() != trained.tobytes() for key in keys[1:]):
         raise Refused(f"the file holds {spec.module} twice, with different values; save one adapter only")
     return trained
-
-
-def _onward(learnt: dict[int, Factors | None], head: Callable[[int], Head] | None) -> float:
-    sample = sorted(learnt)[:: math.ceil(len(learnt) / SAMPLED_MATRICES) or 1]
-    return onward((factors, head(matrix)) for matrix in sample if (factors := learnt[matrix])) if head else 0.0
 
 
 def checked_weights(folder: Path) -> Path:
@@ -296,40 +295,6 @@ def _check_stamp(
         vouched = True
     check_start(found, start, assume_start)
     return found == start and not vouched
-
-
-def _begun_afresh(
-    records: list[Factors | None], layout: Layout, learnt: Collection[int], head: Callable[[int], Head] | None
-) -> dict[int, Factors]:
-    """A pulled start that no round has trained is zero, so the cluster lets other factors take its place."""
-    return {
-        matrix: factors
-        for matrix, factors in enumerate(records)
-        if factors
-        and layout.matrices[matrix].kind in ("linear", "conv1d")
-        and (not factors.start_rank or (head and matrix not in learnt and not keeps_its_rows(factors, head(matrix))))
-    }
-
-
-def _check_began_at_zero(
-    fresh: dict[int, Factors], layout: Layout, base_matrix: Callable[[int], Array], original: Callable[[int], Array]
-) -> None:
-    """The config need not show the initialisation, since PEFT's own recipes reset or bypass `init_lora_weights`."""
-    if not (found := borrowed_from(fresh, base_matrix, original)):
-        return
-    matrix, source = found
-    cause = (
-        "a part of the base itself, as after PiSSA, OLoRA or CorDA, which the merge would add to it again. Convert "
-        "the adapter with save_pretrained(folder, path_initial_model_for_weight_conversion=...)"
-        if source == "base"
-        else f"what rounding the base to {source} loses, as after LoftQ, which the merge would add to weights that "
-        "never lost it. Train with the default initialisation"
-    )
-    raise Refused(
-        f"{layout.matrices[matrix].module}: the factors hold {cause}. Only if training alone made them so, push with "
-        "--assume-start (assume_start=True)",
-        "wrong_start",
-    )
 
 
 def _check_scale(pulled: float, learnt: dict[int, Factors | None], layout: Layout, head: Callable[[int], Head]) -> None:

@@ -27,7 +27,6 @@ class Options(msgspec.Struct, frozen=True):
     rank_pattern: dict[str, Rank] | None = None
     alpha_pattern: dict[str, Alpha] | None = None
     revision: str | None = None
-    base_model_name_or_path: str | None = None
     target_modules: list[str] | str | None = None
     exclude_modules: list[str] | str | None = None
     layers_to_transform: list[int] | int | None = None
@@ -35,7 +34,6 @@ class Options(msgspec.Struct, frozen=True):
     bias: str | None = None
     fan_in_fan_out: bool | None = None  # PEFT sets it to suit the last layer that it adapted
     from_mlx: bool = False
-    mlx_base: str | None = None  # the model that MLX-LM loaded
     mlx_resumed: str | None = None  # the file whose factors it began with
 
     @property
@@ -47,6 +45,7 @@ class Options(msgspec.Struct, frozen=True):
 # These choose modules, which the tensors show anyway, or act only before or during training.
 HARMLESS = {
     *Options.__struct_fields__,
+    "base_model_name_or_path",
     *("peft_type", "peft_version", "task_type", "auto_mapping", "inference_mode", "layers_pattern"),
     *("lora_dropout", "ensure_weight_tying", "runtime_config", "megatron_core", "qalora_group_size"),
     *("init_lora_weights", "eva_config", "corda_config", "astra_config", "lora_ga_config", "loftq_config"),

@@ -69,10 +69,7 @@ class Stamp:
 
 
 def check_start(found: Stamp | None, start: Stamp, assume_start: bool) -> None:
-    """Refuse an adapter whose stamp shows another start, or shows none and is not vouched for.
-
-    The cluster also judges the factors themselves, so vouching cannot let a fresh adapter through.
-    """
+    """Refuse an adapter whose stamp shows another start, or shows none and is not vouched for."""
     if found is None:
         if start.rank and not assume_start:
             raise Refused(

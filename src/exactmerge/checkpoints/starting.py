@@ -79,12 +79,6 @@ def saved_whole(layout: Layout) -> list[int]:
     return [number for number, spec in enumerate(layout.matrices) if spec.whole and within(spec.module, layout.extras)]
 
 
-def from_the_base(layout: Layout, rank: int) -> list[int]:
-    """The matrices that a trainer takes from the base, after a pull at this rank."""
-    in_adapter = set(saved_whole(layout) if rank else ())
-    return [number for number in range(len(layout.matrices)) if number not in in_adapter]
-
-
 def adapter_file(
     layout: Layout,
     factors: Mapping[int, tuple[Array, Array]],

@@ -5,13 +5,12 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from exactmerge.arithmetic.types import BFLOAT16, Array, Factors
+from exactmerge.arithmetic.types import Array, Factors
 from exactmerge.checkpoints.architecture import MATRIX_DTYPES, Architecture
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import WHOLE_COLUMNS, Matrix, Tensor
 
 BIAS = "bias"  # As an extra, it means every bias.
-LEAST_SIGNS = 16  # entries that show a second cast
 
 
 def within(name: str, extras: Sequence[str]) -> bool:
@@ -45,43 +44,13 @@ def _whole_matrix(tensor: Tensor, name: str, alias: str | None) -> Matrix:
     return Matrix(tensor.key, name, "whole", tensor.dtype, entries // columns, columns, alias)  # type: ignore[arg-type]
 
 
-def _was_drawn_anew(trained: Array, start: Array) -> bool:
-    """Whether a weight is as large as its start and yet holds none of it, which training does not bring about.
-
-    A bias is not judged. It may have begun at zero, and then one site's round can undo all that it holds.
-    """
-    if trained.ndim < 2:
-        return False
-    after, before = (values.astype(np.float64).reshape(-1) for values in (trained, start))
-    size = float(before @ before)
-    return before.size >= 256 and size / 4 < float(after @ after) < 4 * size and abs(float(after @ before)) < size / 4
-
-
-@np.errstate(all="ignore")
-def as_held(start: Array, trained: Array) -> Array:
-    """The start in the dtype that was saved, by way of bfloat16 if the trained values show that for certain."""
-    direct = start.astype(trained.dtype)
-    if trained.dtype != np.float16:
-        return direct
-    twice = start.astype(BFLOAT16).astype(np.float16)
-    # Seven values of float16 in eight are none of bfloat16's.
-    shown = np.count_nonzero(twice != direct) >= LEAST_SIGNS and np.array_equal(trained.astype(BFLOAT16), trained)
-    return twice if shown else direct
-
-
 @np.errstate(all="ignore")  # Values that are not finite are refused with the rest of the upload's.
-def whole_factors(spec: Matrix, trained: Array, start: Array, assume_start: bool = False) -> Factors | None:
-    """Factors whose product is `trained - start`, or None if that is zero. `start` is the tensor as it was pulled.
+def whole_factors(spec: Matrix, trained: Array, start: Array) -> Factors | None:
+    """Factors whose product is `trained - start`, or None if that is zero. `start` is what the trainer began with.
 
     A site that holds the tensor in another dtype began from the start as cast to it, and the cast is no change.
     """
-    if not assume_start and _was_drawn_anew(trained, start):
-        raise Refused(
-            f"{spec.module} holds nothing of the tensor that was pulled, so it was initialised anew. Load the pulled "
-            "base as it is, and train again",
-            "wrong_start",
-        )
-    after, before = (values.reshape(spec.rows, spec.columns) for values in (trained, as_held(start, trained)))
+    after, before = (values.reshape(spec.rows, spec.columns) for values in (trained, start.astype(trained.dtype)))
     change = after.astype(np.float64) - before.astype(np.float64)
     if not change.any():
         return None

@@ -58,6 +58,8 @@ def report_text(report: "RoundReport", most: int | None) -> str:
         f"Round {report.round} of {report.model} is {states.get(report.state, report.state)}. "
         f"Uploads: {len(report.sites):,}, of which {len(flagged):,} flagged."
     ]
+    if unverified := sum(bool(row.unverified) for row in report.sites):
+        lines.append(f"Uploads without proof of their start: {unverified:,}.")
     lines += [f"It restores version {report.restores}."] if report.restores is not None else []
     lines += [f"Manifest: {report.manifest}"] if report.manifest else []
     lines += [f"In the way: {obstacle.message}." for obstacle in report.obstacles]
@@ -65,7 +67,8 @@ def report_text(report: "RoundReport", most: int | None) -> str:
     lines += ["Only differential privacy at a site (`train --epsilon`) guards against that."] * bool(report.exposed)
     rows: list[tuple[object, ...]] = [("site", "examples", "share", "rank", "update norm", *report.means, "")]
     for row in report.sites[:most]:
-        notes = ["excluded"] * row.excluded + ["quantized"] * row.quantized + row.flags
+        notes = ["excluded"] * row.excluded + ["quantized"] * row.quantized
+        notes += ["unverified"] * bool(row.unverified) + row.flags
         figures = map(_number, (row.update_norm, *map(row.metrics.get, report.means)))
         rows.append((row.site, f"{row.examples:,}", f"{row.share:.2%}", row.rank or "-", *figures, "; ".join(notes)))
     if report.means:

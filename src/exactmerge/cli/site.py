@@ -28,7 +28,7 @@ def register(commands: Commands) -> None:
         "--metrics", type=assignments, metavar="NAME=X,...", help="for the admin, such as loss=1.3,eval_loss=1.4"
     )
     push.add_argument(
-        "--assume-start", action="store_true", help="vouch for an adapter that lost its stamp, or that did not move"
+        "--assume-start", action="store_true", help="send an adapter that has no proof of its start, or did not move"
     )
     push.add_argument("--exact", action="store_true", help="do not round, whatever the model's upload_tolerance")
 
@@ -75,7 +75,7 @@ def _push(args: argparse.Namespace) -> None:
     )
     rounded = f" Its update was rounded by {receipt.rounding_error:.1%}." if receipt.rounding_error else ""
     accepted = f"Accepted into round {receipt.round} of {receipt.model}, with {receipt.examples:,} examples."
-    show(args, receipt, accepted + rounded)
+    show(args, receipt, accepted + rounded + (" Its start is unverified." if receipt.unverified else ""))
 
 
 def _wait(args: argparse.Namespace) -> None:

@@ -46,7 +46,8 @@ def policy_text(policy: "Policy") -> str:
     rounded = (
         f" Sites may round their updates by {100 * policy.upload_tolerance:g}%." if policy.upload_tolerance else ""
     )
-    return f"Rounds close {' or '.join(causes) or 'by command'}{least}.{held}{rounded}"
+    unverified = " Pushes need no proof of their start." if policy.allow_unverified else ""
+    return f"Rounds close {' or '.join(causes) or 'by command'}{least}.{held}{rounded}{unverified}"
 
 
 def model_text(model: "ModelStatus") -> str:
@@ -64,6 +65,11 @@ def model_text(model: "ModelStatus") -> str:
     if (newest := max(model.versions, key=lambda kept: kept.version)).rounding_error:
         lines.append(
             f"  The sites' rounding comes to {newest.rounding_error:.2%} of version {newest.version}'s update."
+        )
+    if model.unverified_ends:
+        lines.append(
+            f"  From round {model.round + 1} on, a push needs proof of its start. Until the sites have upgraded, run "
+            f"`exactmerge model policy {model.name} --allow-unverified`."
         )
     if model.excluded:
         lines.append(f"  Excluded: {', '.join(model.excluded[:20])}{', ...' if len(model.excluded) > 20 else ''}")

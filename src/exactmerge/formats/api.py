@@ -140,6 +140,7 @@ class Latest(Struct, frozen=True):
     poll_s: float = 0.0  # the least `wait` that the node would like, for the number of sites that wait there
     # Each version that a restore put the model back to, and when. If those below a version change, it was made anew.
     forks: tuple[tuple[int, float], ...] = ()
+    allow_unverified: bool = True  # in force; a cluster before 0.7.0 does not say, and asks for no proof
 
 
 class UploadState(Struct, frozen=True):
@@ -225,6 +226,7 @@ class ModelStatus(Struct, frozen=True):
     metrics: tuple[RoundMetrics, ...] = ()  # of every published round that had any
     rollbacks: dict[int, int] = {}  # by version, the earlier one whose weights it went back to
     awaited: int = 0  # sites with a valid token that can still upload to the round under way
+    unverified_ends: bool = False  # `allow_unverified` is on only until the round under way is published
 
 
 class Usage(Struct, frozen=True):

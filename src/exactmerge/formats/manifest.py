@@ -105,6 +105,7 @@ class Receipt(Struct, frozen=True):
     upload: str  # the name of the upload's pack
     examples: int
     rounding_error: float = 0.0  # how far the site rounded its update, relative to its norm
+    unverified: bool | None = None  # it had no proof of its start; None if a release before 0.7.0 accepted it
 
 
 class Receipts(Document, frozen=True):

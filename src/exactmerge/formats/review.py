@@ -38,6 +38,7 @@ class Measures(Struct, frozen=True, omit_defaults=True):
     rounding_norm: float = 0.0
     factors: str = ""  # the digest of the exact factors, by which a repeat is known
     start_rank: int | None = None  # the most of a head's components that it trained, from 0.6.0; 0 if it is fresh
+    unverified: bool | None = None  # as in its receipt
 
 
 class Obstacle(Struct, frozen=True):
@@ -71,6 +72,7 @@ class SiteReport(Struct, frozen=True):
     excluded: bool  # set aside by an admin
     upload: str
     suspect: bool = False  # flagged for more than being exposed, which is no fault of the upload
+    unverified: bool | None = None  # as in its receipt
 
 
 class RoundReport(Struct, frozen=True):

@@ -24,10 +24,12 @@ from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer, Header, digest
+from exactmerge.formats.proof import Verdict
 
 RECORD = struct.Struct("<HH4sd")
 ALIGNMENT = 16
 COVER_BYTES = 2048
+UNVERIFIED = "unverified"  # the code of a refusal for want of proof
 JOINED_BYTES = 1 << 18  # A record up to this is hashed quicker as one copy, since BLAKE3 is slow to regain its stride.
 STREAM_BYTES = struct.Struct("<I")
 WEIGHT = struct.Struct("<Q")
@@ -69,10 +71,11 @@ class Cover(Document, frozen=True):
     manifest: str  # the digest of that version's manifest
     examples: Annotated[int, Meta(ge=1, le=limits.EXAMPLES)]
     stamped: bool  # whether the adapter itself showed where it started
-    vouched: bool = False  # the site means to send this adapter even if it did not move
+    vouched: bool = False  # it was pushed with --assume-start
     factors: Annotated[str, Meta(pattern=r"^([0-9a-f]{16})?\Z")] = ""  # `adapter_digest`, if any record is coded
     rounding_norm: Annotated[float, Meta(ge=0, le=1e40)] = 0.0  # of the sent update less the exact one
     rounding_error: Annotated[float, Meta(ge=0, le=1)] = 0.0  # the same, relative to the exact one
+    verified: bool = False  # its maker has matched the exact factors with a proof of their start
 
 
 def check_format(cover: Cover) -> None:
@@ -80,6 +83,21 @@ def check_format(cover: Cover) -> None:
         raise Refused(
             "this upload was made by a release before 0.4.0; run `pip install -U exactmerge` and push again", "upgrade"
         )
+
+
+def check_not_wrong(verdict: Verdict) -> None:
+    """No option and no policy overrides proof of a wrong start."""
+    if verdict.state == "wrong":
+        raise Refused(verdict.reason, "wrong_start")
+
+
+def lack_of_proof(model: str, reason: str) -> Refused:
+    return Refused(
+        f"this push has no proof of its start: {reason}. Train with `exactmerge run -- python train.py`. Or, if you "
+        "are sure that it was trained from this pull, send it as it is with --assume-start (assume_start=True). The "
+        f"admin can take such pushes from all sites: `exactmerge model policy {model} --allow-unverified`",
+        UNVERIFIED,
+    )
 
 
 def cover_part(cover: Cover) -> bytes:

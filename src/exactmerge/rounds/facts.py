@@ -139,6 +139,7 @@ class Round(Struct, frozen=True):
     dropped: frozenset[str] = frozenset()  # tags of the sites whose accepted uploads an admin set aside one by one
     restores: int | None = None  # the version whose weights it publishes again, which sets every upload aside
     min_sites: int | None = None  # that was in force at the close
+    asks_for_proof: bool = False  # False if a release before 0.7.0 opened it
     precedent: Precedent | None = None
     # By a site's tag, the earlier round in which its latest upload was set aside.
     dropped_earlier: dict[str, int] = {}
@@ -179,7 +180,6 @@ class Entry(Struct, frozen=True):
     accepted_at: float
     recent: tuple[str, ...]  # digests of its last few adapters, to spot one that comes again
     measures: Measures = Measures()
-    sketch: bytes = b""  # of a fresh adapter, to spot one that is resumed from it
     taken_by: dict[str, Start] = {}  # its first holders, in this ledger; see starts.py
     stretch: str = ""  # in which it was accepted, from 0.6.0; see stretches.py
 

@@ -72,6 +72,7 @@ def _rows(receipts: Receipts, exposed: Mapping[str, str]) -> list[SiteReport]:
             excluded=excluded,
             upload=receipt.upload,
             suspect=suspect,
+            unverified=receipt.unverified,
         )
 
     rows = [*(row(receipt, False) for receipt in receipts.counted), *(row(item, True) for item in receipts.dropped)]

@@ -511,7 +511,7 @@ class _Mending:
             following = replace(following, precedent=was.precedent, exposed=was.exposed, forks=was.forks)
             following = replace(following, dropped_earlier=was.dropped_earlier, discarded=was.discarded)
             following = replace(following, resumed_from=self._copy_version(view, model), eras=was.eras)
-            following = replace(following, reached=stretches.before_changes(was))
+            following = replace(following, reached=stretches.before_changes(was), asks_for_proof=was.asks_for_proof)
             version = self.seen.version
             guards += [NotWritten(f"entry/{model.name}/", view.revision), view.unchanged(f"policy/{model.name}")]
             # Nodes that serve a higher number would let these go as expired.

@@ -13,7 +13,7 @@ from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.review import EPSILON, METRICS_HEADER, Measures, asked_epsilon
-from exactmerge.formats.upload import Cover, adapter_name
+from exactmerge.formats.upload import Cover, adapter_name, lack_of_proof
 from exactmerge.limits import RECENT_ADAPTERS
 from exactmerge.rounds import (
     exposure,
@@ -58,8 +58,8 @@ class Offer:
     max_update: float  # that its factors were checked against
     again: int = 0  # the number of the last refusal that its sender knew of
     measures: Measures = Measures()  # noqa: RUF009 - it is frozen
-    sketch: bytes = b""
     from_form: bool = False
+    why_unverified: str = ""  # of a form, whose proof the node has judged
 
 
 def register(view: View, placed: Placed, kind: BlobKind) -> tuple[tuple[Guard, ...], Put]:
@@ -151,7 +151,7 @@ def check_offer(model: Model, offer: Offer) -> None:
         )
     obstacles.check_claim(model, cover.site, cover.examples)
     entry = model.entries.get(cover.site)
-    if entry and offer.factors in entry.recent:
+    if entry and offer.factors in entry.recent and not cover.verified:
         # A site that sends no change on purpose may send the same factors in every round. And where its last upload
         # was left out, the same seed and records make them again from the same weights.
         is_left_out = offer.factors == entry.recent[0] and model.is_left_out(cover.site)
@@ -163,8 +163,14 @@ def check_offer(model: Model, offer: Offer) -> None:
                 f"seed made it again, change the seed{way_out}",
                 "wrong_start",
             )
-    named = refusals.Named(model.round.number, offer.name, adapter_name(offer.factors, cover.examples), cover.vouched)
+    adapter = adapter_name(offer.factors, cover.examples)
+    named = refusals.Named(model.round.number, offer.name, adapter, cover.vouched, cover.verified)
     refusals.check_not_refused(model, cover.site, named, offer.again, offer.from_form)
+
+
+def check_proof(model: Model, offer: Offer) -> None:
+    if not (offer.cover.verified or offer.cover.vouched or model.allows_unverified):
+        raise lack_of_proof(model.name, offer.why_unverified or "it came with none, as from a release before 0.7.0")
 
 
 def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction | None:
@@ -175,6 +181,7 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
         guards, copies = register(view, placed, "upload")
         return Transaction((view.unchanged(f"model/{model.name}"), *guards), (copies,))
     check_offer(model, offer)
+    check_proof(model, offer)
     if model.policy.refuse_outliers:
         outliers.check_not_outlier(model, offer.measures)
     if model.policy.max_update != offer.max_update:
@@ -182,7 +189,7 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
     guards, copies = register(view, placed, "upload")
     previous = model.entries.get(site)
     recent = (offer.factors, *(previous.recent if previous else ()))[:RECENT_ADAPTERS]
-    entry = Entry(model.round.number, offer.name, offer.cover.examples, now, recent, offer.measures, offer.sketch)
+    entry = Entry(model.round.number, offer.name, offer.cover.examples, now, recent, offer.measures)
     entry = replace(entry, taken_by=starts.of_holders(view, placed.holders), stretch=stretches.current(view, model))
     entry_key = f"entry/{model.name}/{site}"
     relied_on = (f"model/{model.name}", f"policy/{model.name}", f"site/{model.name}/{site}", entry_key)
@@ -313,6 +320,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
     version_bytes = room.next_version_bytes(view, model)
     following = replace(
         Round(current.model_id, current.layout, version_bytes, current.number + 1, True, version.published_at),
+        asks_for_proof=True,
         precedent=precedent,
         weights=view.weights,
         exposed=exposure.after_publish(model),

@@ -6,6 +6,8 @@ from typing import Literal
 
 from exactmerge.formats.api import ClusterStatus, ModelStatus, NodeStatus, SiteStatus, Usage, VersionStatus
 from exactmerge.formats.layout import Layout
+from exactmerge.formats.review import Refusal
+from exactmerge.formats.upload import UNVERIFIED
 from exactmerge.rounds import obstacles, placement, retention, rules
 from exactmerge.rounds.facts import BlobId, Version
 from exactmerge.rounds.obstacles import counted
@@ -40,7 +42,24 @@ def hindrances(view: View, model: Model) -> list[str]:
         causes.append(obstacles.too_few_remain(model.name, remaining, least, model.policy.close_at))
     elif in_vain := waits_in_vain(model):
         causes.append(in_vain)
+    if unproven := _refused_for_want_of_proof(model):
+        causes.append(
+            f"Pushes of {obstacles.listed(unproven)} were refused for want of proof of their start, which a release "
+            "before 0.7.0 cannot give. To take them while the sites upgrade, run "
+            f"`exactmerge model policy {model.name} --allow-unverified`"
+        )
     return causes
+
+
+def _refused_for_want_of_proof(model: Model) -> list[str]:
+    """In this round or the last, and with no upload accepted since."""
+
+    def is_shut_out(site: str, refusal: Refusal) -> bool:
+        accepted = model.entries[site].round if site in model.entries else 0
+        return refusal.code == UNVERIFIED and (refusal.round or 0) > max(accepted, model.version - 1)
+
+    known = {} if model.allows_unverified else model.refusals
+    return sorted(site for site in known if any(is_shut_out(site, refusal) for refusal in known[site].recent))
 
 
 def lack_of_mergers(view: View, layout: Layout) -> str | None:
@@ -202,7 +221,7 @@ def model_status(view: View, model: Model, modules: Sequence[str], now: float) -
         round=model.round.number,
         open=model.round.open,
         deadline=model.deadline,
-        policy=model.policy,
+        policy=model.policy_in_force,
         sites=model.valid_tokens,
         accepted=len(model.accepted),
         matrices=len(modules),
@@ -218,6 +237,7 @@ def model_status(view: View, model: Model, modules: Sequence[str], now: float) -
         metrics=tuple(model.metrics),
         rollbacks=model.rollbacks,
         awaited=model.awaited,
+        unverified_ends=model.allows_unverified and not model.policy.allow_unverified,
     )
 
 

@@ -116,6 +116,16 @@ class Model:
         return self.valid_tokens - sum(self.sites[receipt.site].token_hash is not None for receipt in self.accepted)
 
     @property
+    def allows_unverified(self) -> bool:
+        """Unless an admin has decided, what sites are training as their cluster is upgraded still counts."""
+        decided = self.policy.allow_unverified
+        return not self.round.asks_for_proof if decided is None else decided
+
+    @property
+    def policy_in_force(self) -> Policy:
+        return msgspec.structs.replace(self.policy, allow_unverified=self.allows_unverified)
+
+    @property
     def deadline(self) -> float | None:
         every_s = self.policy.round_every_s
         return self.round.opened_at + every_s if every_s and self.round.open else None
@@ -146,7 +156,8 @@ class Model:
     def receipt(self, site: str) -> Receipt | None:
         if (entry := self.entries.get(site)) is None:
             return None
-        return Receipt(self.name, site, entry.round, entry.upload, entry.examples, entry.measures.rounding_error)
+        error, unverified = entry.measures.rounding_error, entry.measures.unverified
+        return Receipt(self.name, site, entry.round, entry.upload, entry.examples, error, unverified)
 
     def blob(self, name: str, number: int | None = None) -> BlobId:
         return BlobId(self.round.model_id, self.round.number if number is None else number, name)

@@ -3,7 +3,7 @@
 import shutil
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
@@ -11,11 +11,7 @@ from urllib.parse import urlsplit
 import aiohttp
 from msgspec import Struct
 
-from exactmerge.arithmetic.ancestry import Ancestry
-from exactmerge.arithmetic.bounds import check_factors, check_update
-from exactmerge.arithmetic.types import Factors
-from exactmerge.checkpoints.adapter import read_adapter, stamp_of, weights_path
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.adapter import Adapter, stamp_of
 from exactmerge.client.http.addresses import Urls, parse_urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import download
@@ -23,12 +19,9 @@ from exactmerge.client.http.links import proxy_for
 from exactmerge.client.http.trial import TRIAL_BYTES, certificate_of, try_upload
 from exactmerge.client.http.versions import Version, get_latest, get_origin, get_version
 from exactmerge.client.site.history import Sent
+from exactmerge.client.site.judging import check_records, check_saved_model, read_saved
 from exactmerge.client.site.notes import objection_to_plain
 from exactmerge.client.site.pieces import Pieces
-from exactmerge.client.site.resumed import check_not_resumed
-from exactmerge.client.site.saved import check_saved_model
-from exactmerge.client.site.scales import check_scale
-from exactmerge.client.site.sketches import sketch_of
 from exactmerge.client.site.space import pull_bytes
 from exactmerge.client.site.timing import download_bytes, reserve_s, upload_bytes
 from exactmerge.client.site.unfolded import Unfolded
@@ -38,7 +31,7 @@ from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Identity, Latest
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Origin
-from exactmerge.formats.upload import adapter_digest, largest_upload, record_digest
+from exactmerge.formats.upload import adapter_digest, check_not_wrong, lack_of_proof, largest_upload, record_digest
 from exactmerge.limits import MIB, RECENT_ADAPTERS
 
 SAMPLE_BYTES = 4 * MIB
@@ -156,18 +149,14 @@ def _disk(folder: Path, origin: Origin) -> Finding:
     return Finding("disk", "ok", text)
 
 
-def _check_new(
-    records: Sequence[Factors | None], space: Workspace, site: str, pulled: Unfolded, stamp: Stamp, now: Latest
-) -> None:
+def _check_new(read: Adapter, space: Workspace, site: str, pulled: Unfolded, now: Latest) -> None:
     """What a push learns only as it is sent, as far as the workspace can tell."""
-    factors, sketch = adapter_digest(map(record_digest, records)), sketch_of(records, pulled.layout)
-    space.sketches.check(sketch, stamp)
+    factors = adapter_digest(map(record_digest, read.records))
     space.history(pulled.published.manifest.origin).sending(Sent(factors, site), vouched=False)
-    if now.receipt and now.receipt.round <= stamp.version:
-        for pushed in space.pushes.before(now.receipt.round + 1, stamp.model_id, site)[-RECENT_ADAPTERS:]:
+    if now.receipt and now.receipt.round <= pulled.version and read.verdict.state != "verified":
+        for pushed in space.pushes.before(now.receipt.round + 1, pulled.origin.model_id, site)[-RECENT_ADAPTERS:]:
             if pushed.adapter.startswith(f"{factors}."):
                 raise Refused(f"it was already pushed in round {pushed.round}; train a new one from the newest pull")
-        space.sketches.check_round(sketch, stamp, now.receipt.round)
 
 
 def _adapter(
@@ -189,46 +178,12 @@ def _adapter(
         if start and (start.manifest != version.digest):
             raise Refused(f"it started from version {start.version} and the newest is {now.version}; pull again")
         pulled = Unfolded(client, space.pieces if space.stamp() else Pieces(Path(scratch)), origin, version)
-        seen = start or pulled.stamp(0, None)
-        read = read_adapter(
-            folder,
-            layout,
-            start,
-            lambda matrix: pulled.folded(matrix, seen),
-            pulled.tensor,
-            False,
-            version.manifest.learnt,
-            pulled.head,
-            space.base if space.stamp() else None,
-            pulled.original,
-        )
-        records, learnt = read.records, version.manifest.learnt
-        if not read.stamped:
-            history = space.history(version.manifest.origin)
-            history.check_saved_at(weights_path(folder).stat().st_mtime_ns, version.number, bool(learnt))
-            check_not_resumed(folder, history, version.number)
-        check_saved_model(folder, records, space, pulled, seen, vouched=False)
-        space.earlier.check(records, pulled, seen, vouched=False)
-        check_scale(records, space, pulled, seen)
-        ancestry = Ancestry(version.number, vouched=False, restores=version.manifest.restores)
-        last = now.receipt.round - 1 if now.receipt else -1
-        older = {
-            number: Unfolded(
-                client, Pieces(Path(scratch)), origin, client.run(get_version(client.transport, origin.model, number))
-            )
-            for number in {version.number - 1, last} & set(now.kept) - {version.number}
-        }
-        for matrix, factors in enumerate(records):
-            if factors:
-                module, head = layout.matrices[matrix].module, pulled.head(matrix)
-                largest = max_update * origin.update_scale(matrix)
-                check_factors(factors, module, largest, version.manifest.matrices[matrix].head_norm)
-                check_update(factors, head, module, largest)
-                ancestry.add(matrix, factors, head, module, layout.matrices[matrix].whole)
-                if ancestry.takes_as_sample(factors, matrix in learnt or not learnt):
-                    ancestry.compare(factors, head, {number: old.head(matrix) for number, old in older.items()})
-        ancestry.finish()
-        _check_new(records, space, site, pulled, seen, now)
+        read = read_saved(folder, space, pulled, start or pulled.stamp(0), assume_start=False)
+        records, verified = read.records, read.verdict.state == "verified"
+        check_saved_model(folder, space)
+        check_not_wrong(read.verdict)
+        check_records(records, pulled, verified, max_update)
+        _check_new(read, space, site, pulled, now)
     ranks = sorted(
         {factors.rank for factors, spec in zip(records, layout.matrices, strict=True) if factors and not spec.whole}
     )
@@ -236,6 +191,9 @@ def _adapter(
     if not now.open or (now.receipt and now.receipt.round > now.version):
         why = "already has this site's upload" if now.open else "is closed"
         return Finding("adapter", "warning", f"{text}, but round {now.version + 1} {why}")
+    if not (verified or now.allow_unverified):
+        raise lack_of_proof(origin.model, read.verdict.reason)
+    text += " from a verified start" if verified else " from an unverified start, which this model allows"
     if objection := objection_to_plain(now, {}):  # The push may yet be given the metric.
         return Finding("adapter", "warning", f"{text}, but {objection}")
     return Finding("adapter", "ok", text)

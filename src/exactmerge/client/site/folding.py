@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.rounding import start
-from exactmerge.arithmetic.types import FLOATS, Array, Head, raw_bytes
+from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.writer import CheckpointWriter
@@ -17,7 +17,7 @@ from exactmerge.client.site.rebuilding import Rebuilt
 from exactmerge.client.workers import Scratch
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.pack import Buffer, digest
+from exactmerge.formats.pack import Buffer
 
 BASE, ADAPTER = "base", "adapter"
 SCALES = (1e-6, 1e6)
@@ -72,7 +72,6 @@ class Folding:
 
     def __init__(self, folder: Path, base: Path, layout: Layout, stamp: Stamp, scaling: Scaling) -> None:
         self._folder, self._base, self._layout, self._stamp = folder, base, layout, stamp
-        self._hashes = dict.fromkeys(starting.from_the_base(layout, stamp.rank), "")
         self._chunks, self._scratch = layout.fixed_chunks(), Scratch()
         self._writer = CheckpointWriter(folder / BASE, layout, layout.site_dtype)
         self._adapter = AdapterWriter(layout, stamp, scaling) if stamp.rank else None
@@ -86,21 +85,13 @@ class Folding:
         position = self._writer.plan.positions[self._layout.matrices[matrix].key]
         uncache(self._base / position.file, position.offset, values.nbytes)
         self._writer.write_matrix(matrix, values)
-        if matrix in self._hashes:
-            self._hashes[matrix] = digest(raw_bytes(values))
         if self._adapter:
             self._adapter.add(matrix, head, values)
 
     def fixed(self, chunk: int, read: Callable[[], Buffer]) -> None:
         self._writer.write_fixed(self._chunks[chunk], read())
 
-    def finish(self) -> dict[str, str]:
-        """Gives, for each file of the base, the digest of the matrices that a trainer takes from it."""
+    def finish(self) -> None:
         self._writer.close(sync=False)
         if self._adapter:
             self._adapter.write(self._folder / ADAPTER, self._base)
-        by_file: dict[str, list[bytes]] = {}
-        for matrix, hashed in self._hashes.items():
-            position = self._writer.plan.positions[self._layout.matrices[matrix].key]
-            by_file.setdefault(position.file, []).append(hashed.encode())
-        return {name: digest(*hashes) for name, hashes in by_file.items()}

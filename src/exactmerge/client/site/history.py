@@ -32,7 +32,6 @@ class History(Document, frozen=True):
     origin: str | None = None  # which tells one model from another of the same name
     seen: int | None = None  # the newest version that the cluster has shown
     pulls: tuple[Pulled, ...] = ()
-    reused: bool = False  # whether the folder held another model before
     nodes: tuple[str, ...] = ()  # the lone URL that the site was given, then its spares
     seen_manifest: str | None = None  # of `seen`, since a cluster that was restored gives that number again
     seen_forks: tuple[tuple[int, float], ...] = ()  # that led to `seen`, and outlast the cluster's copy of it
@@ -60,9 +59,6 @@ class History(Document, frozen=True):
     def _starts(self) -> list[Pulled]:
         """What `base` has held, in turn."""
         return [pull for pull in self.pulls if pull.rank is not None]
-
-    def held_at(self, time_ns: int) -> Pulled | None:
-        return next((pull for pull in reversed(self._starts) if pull.at_ns <= time_ns), None)
 
     def pulled(self, version: int, at_ns: int, rank: int | None = 0) -> "History":
         held = [(pull.version, pull.rank) for pull in self._starts[-1:]]
@@ -93,27 +89,3 @@ class History(Document, frozen=True):
 
     def without(self, adapter: Sent) -> "History":
         return replace(self, sent=tuple(sent for sent in self.sent if sent != adapter))
-
-    def check_saved_at(self, saved_ns: int, version: int, has_learnt: bool) -> None:
-        """Refuse a fresh adapter that was saved before `base` held this version at rank 0.
-
-        Until the model `has_learnt` something, all its starts have the same base.
-        """
-        held = self.held_at(saved_ns)
-        came_later = any(pull.at_ns > saved_ns and (pull.version, pull.rank) == (version, 0) for pull in self._starts)
-        if held and held.version < version:
-            start = f"version {held.version}, whose round is closed"
-        elif held and held.rank and came_later and has_learnt:
-            start = f"the pull at rank {held.rank}, whose base lacks part of what earlier rounds taught"
-        elif not held and self.reused:
-            start = "the model that this folder held before"
-        elif not held and came_later and has_learnt:
-            start = "a pull that this folder has no record of"
-        else:
-            return
-        raise Refused(
-            f"the adapter was saved before version {version} was pulled at rank 0, so it started from {start}; train "
-            "again from the new pull, or push it from the folder that it was trained from. Only if it was trained on "
-            "this very version at rank 0, push with --assume-start (assume_start=True)",
-            "wrong_start",
-        )

@@ -4,8 +4,9 @@ A file is called MODEL_ID-ROUND.NAME, or ROUND.NAME if a release before 0.6.0 wr
 """
 
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from operator import attrgetter
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -30,21 +31,30 @@ class Outbox:
     def names(self, round: int) -> list[str]:
         return [path.name.partition(".")[2] for path in self._paths(round)]
 
-    def find(self, wanted: Cover, exact: bool) -> str | None:
-        """The name of a whole and durable upload of the same adapter with the same cover, however it was coded."""
-        round = wanted.version + 1
+    def _covers(self, round: int) -> Iterator[tuple[str, Cover]]:
+        """Of the uploads that are whole, each with its name."""
         for name in self.names(round):
-            with suppress(Damaged, Refused):
+            try:
                 data = self.read(round, name)
                 header = Header.parse(data, name)
                 cover = decode(data[header.offsets[0] : header.offsets[1]], Cover, "a cover")
-                plain = replace(cover, format=wanted.format, rounding_norm=0.0, rounding_error=0.0)
-                if replace(plain, factors=factors_digest(header, cover)) == wanted and not (
-                    exact and cover.rounding_error
-                ):
-                    sync(self.folder)  # The push that wrote it may have been killed just before this.
-                    return name
+            except (Damaged, Refused):
+                continue
+            yield name, replace(cover, factors=factors_digest(header, cover))
+
+    def find(self, wanted: Cover, exact: bool) -> str | None:
+        """The name of a whole and durable upload of the same adapter with the same cover, however it was coded."""
+        for name, cover in self._covers(wanted.version + 1):
+            plain = replace(cover, format=wanted.format, rounding_norm=0.0, rounding_error=0.0)
+            if plain == wanted and not (exact and cover.rounding_error):
+                sync(self.folder)  # The push that wrote it may have been killed just before this.
+                return name
         return None
+
+    def has_adapter(self, wanted: Cover) -> bool:
+        """Whatever its cover says of its start."""
+        upload_of = attrgetter("site", "manifest", "factors", "examples")
+        return any(upload_of(cover) == upload_of(wanted) for _, cover in self._covers(wanted.version + 1))
 
     def keep(self, model_id: str, round: int, name: str, buffers: Sequence[Buffer]) -> None:
         write_whole(self.folder / f"{model_id}-{round}.{name}", buffers, mode=0o600)

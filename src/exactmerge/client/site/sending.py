@@ -8,7 +8,6 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from exactmerge.arithmetic.sketch import Sketch
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors
@@ -17,10 +16,9 @@ from exactmerge.client.http.transport import in_doubt
 from exactmerge.client.http.uploading import Lost, find_receipt, send_upload
 from exactmerge.client.http.versions import get_latest
 from exactmerge.client.site.history import Sent
+from exactmerge.client.site.judging import check_records
 from exactmerge.client.site.notes import objection_to_plain
 from exactmerge.client.site.pushes import Pushed
-from exactmerge.client.site.scales import check_scale
-from exactmerge.client.site.sketches import sketch_of
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.workers import in_runs, useful_threads
@@ -29,8 +27,9 @@ from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer
+from exactmerge.formats.proof import Verdict
 from exactmerge.formats.review import Metrics
-from exactmerge.formats.upload import Cover, adapter_name
+from exactmerge.formats.upload import Cover, adapter_name, check_not_wrong, lack_of_proof
 
 log = logging.getLogger(__name__)
 
@@ -81,7 +80,7 @@ class _Offer:
     stamp: Stamp
     metrics: Metrics
     saved_as: str | None
-    sketch: Sketch
+    verdict: Verdict
 
     @property
     def round(self) -> int:
@@ -138,6 +137,7 @@ class Sender:
         self,
         cover: Cover,
         records: Sequence[Factors | None],
+        verdict: Verdict,
         start: Unfolded,
         stamp: Stamp,
         metrics: Metrics,
@@ -145,9 +145,10 @@ class Sender:
         saved_as: str | None = None,
     ) -> Receipt:
         """`saved_as` is the digest of the adapter's files, if it came from a folder."""
+        cover = replace(cover, verified=verdict.state == "verified")
         with self._pushing(stamp), in_runs(useful_threads(start.layout)) as spread:
             draft = Draft(cover, records, start.layout, spread)
-            offer = _Offer(draft, start, stamp, metrics, saved_as, sketch_of(records, start.layout))
+            offer = _Offer(draft, start, stamp, metrics, saved_as, verdict)
             try:
                 return self._offer(offer, cover, records, exact)
             except Refused as refusal:
@@ -161,7 +162,7 @@ class Sender:
     ) -> Receipt:
         """Raises the refusal, unless these factors were vouched for and accepted, from any folder or with curl."""
         with self._pushing(stamp):
-            offer = _Offer(Draft(cover, records, start.layout), start, stamp, {}, None, Sketch())
+            offer = _Offer(Draft(cover, records, start.layout), start, stamp, {}, None, Verdict("unverified"))
             now = self._client.run(get_latest(self._client.transport, self._model))
             return self._withhold(offer, now, refusal, was_sent=False)
 
@@ -213,18 +214,12 @@ class Sender:
         tolerance, largest = (0.0, None) if exact else (now.upload_tolerance, now.max_update or math.inf)
         largest_updates = [largest * start.origin.update_scale(at) for at in range(len(records))] if largest else []
         try:
+            self._check_start(offer, cover, records, now)
             header, buffers = offer.draft.code(head_of, tolerance, largest_updates)
-            self._workspace.earlier.note(start, offer.stamp)
-            self._workspace.earlier.note_draw(records, start, offer.stamp)
-            self._workspace.earlier.check(records, start, offer.stamp, cover.vouched)
-            if not cover.vouched:
-                check_scale(records, self._workspace, start, offer.stamp)
-                self._workspace.sketches.check(offer.sketch, offer.stamp)
         except Refused as refusal:
             if refusal.code == "not_found":
                 raise _long_past(cover.version) from None
-            was_vouched_for = outbox.find(replace(offer.draft.cover, vouched=True), exact=False) is not None
-            return self._withhold(offer, now, refusal, was_vouched_for)
+            return self._withhold(offer, now, refusal, outbox.has_adapter(offer.draft.cover))
         outbox.keep(start.origin.model_id, offer.round, header.name, buffers)
         try:
             return self._attempt(offer, header.name, buffers, self._was_sent(offer))
@@ -233,6 +228,15 @@ class Sender:
                 raise
         del buffers
         return self._offer(offer, cover, records, exact)  # The admin lowered the tolerance while it was on its way.
+
+    def _check_start(self, offer: _Offer, cover: Cover, records: Sequence[Factors | None], now: Latest) -> None:
+        """The gateway asks for proof too, but only the site knows why there is none."""
+        check_not_wrong(offer.verdict)
+        is_late = not now.open or now.version > cover.version  # The cluster says so, and no option would help.
+        if not (cover.verified or cover.vouched or now.allow_unverified or is_late):
+            # The refusal offers --assume-start, so it must not hide a fault that this would let through.
+            check_records(records, offer.start, False, now.max_update or math.inf)
+            raise lack_of_proof(self._model, offer.verdict.reason)
 
     def _is_wanted_again(self, offer: _Offer, now: Latest) -> bool:
         """Whether the cluster has accepted this very adapter, and lost it. Sending it again tells nothing new."""
@@ -281,7 +285,6 @@ class Sender:
         if receipt.upload != name:  # The same adapter is accepted already, in another coding.
             workspace.outbox.discard(round, name)
         workspace.remember(lambda history: history.saw(cover.version), offer.origin)
-        workspace.sketches.note(offer.sketch, offer.stamp)
         return receipt
 
     def _resend(self, round: int) -> Receipt:

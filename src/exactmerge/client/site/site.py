@@ -1,15 +1,13 @@
 """A site's side of a round: pull a version, push what was trained from it, and wait for the next."""
 
 import contextlib
-import functools
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
 
 from exactmerge.arithmetic.types import Factors
-from exactmerge.checkpoints.adapter import Adapter, read_adapter, weights_path
-from exactmerge.checkpoints.options import read_options
+from exactmerge.checkpoints.adapter import stamp_of, weights_path
 from exactmerge.checkpoints.own_code import naming_steps, refuse_unasked_code
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors
@@ -19,12 +17,10 @@ from exactmerge.client.http.transport import PATIENCE_S, route
 from exactmerge.client.http.versions import get_latest
 from exactmerge.client.site.changes import Changes, Each
 from exactmerge.client.site.folding import Folding, Scaling
+from exactmerge.client.site.judging import check_saved_model, read_saved
 from exactmerge.client.site.notes import checked_metrics, warn_of_new_code
 from exactmerge.client.site.pulling import Output, Pull
 from exactmerge.client.site.pushes import saved_digest
-from exactmerge.client.site.resumed import check_not_resumed
-from exactmerge.client.site.saved import check_saved_model
-from exactmerge.client.site.scales import note_scale
 from exactmerge.client.site.sending import Sender, told_as_earlier
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.watching import Heard, Watcher
@@ -32,10 +28,13 @@ from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.units import whole_number
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
+from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.names import named_in
 from exactmerge.formats.review import Refusal, Setting
-from exactmerge.formats.upload import Cover
+from exactmerge.formats.upload import Cover, check_shapes
+from exactmerge.verify.judging import judge_factors
+from exactmerge.verify.pulls import leave
 
 T = TypeVar("T")
 
@@ -124,12 +123,11 @@ class Site(Client):
         def fold(version: Unfolded, latest: Latest) -> Start:
             stamp = version.stamp(rank, targets)
             warn_of_new_code(version.layout, self.workspace.base)
-            note_scale(scaling, self.workspace, version, stamp)
-            with self.workspace.new_start(stamp) as new:
-                folding = Folding(new.folder, self.workspace.base, version.layout, stamp, scaling)
+            with self.workspace.new_start(stamp) as folder:
+                folding = Folding(folder, self.workspace.base, version.layout, stamp, scaling)
                 downloaded_bytes = self._update(version, latest.kept, folding)
-                new.digests = folding.finish()
-                self.workspace.earlier.note(version, stamp)
+                folding.finish()
+                leave(self.workspace.folder, folder, version.layout, stamp)
             adapter = self.workspace.adapter if rank else None
             return Start(version.version, self.workspace.base, adapter, stamp, downloaded_bytes, latest.settings)
 
@@ -169,7 +167,7 @@ class Site(Client):
     ) -> Receipt:
         """Upload a folder that PEFT saved, trained from `start`: by default the workspace's last pull.
 
-        `assume_start` vouches for that where the adapter has no stamp, and for an adapter that did not move.
+        `assume_start` sends an adapter that has no proof of that, as unverified, and one that did not move.
         With `exact` the update is never rounded, whatever the model's `upload_tolerance`.
         """
         examples, metrics = whole_number(examples, "examples", 1), checked_metrics(metrics)
@@ -191,7 +189,8 @@ class Site(Client):
                 earlier = [pushed for pushed in earlier if pushed.round > stamp.version]
         try:
             try:
-                read = self._read_checked(folder, version, stamp, assume_start)
+                read = read_saved(folder, self.workspace, version, stamp, assume_start)
+                check_saved_model(folder, self.workspace)
             except Refused as refusal:
                 if not (assume_start or earlier) and (records := self._read_if_vouched(folder, version, stamp)):
                     cover = Cover(self.name, stamp.version, stamp.manifest, examples, False, True)
@@ -199,9 +198,9 @@ class Site(Client):
                 raise
             earlier = [pushed for pushed in earlier if pushed.round != stamp.version + 1]  # The cluster judges that.
             cover = Cover(self.name, stamp.version, stamp.manifest, examples, read.stamped, assume_start)
-            return sender.send(cover, read.records, version, stamp, metrics, exact, saved_as)
+            return sender.send(cover, read.records, read.verdict, version, stamp, metrics, exact, saved_as)
         except Refused as refusal:
-            if not is_known and (own := self._read_as_stamped(folder, stamp)):
+            if not is_known and (own := self._read_as_stamped(folder, stamp, version.layout)):
                 records, version, stamp = own
                 cover = Cover(self.name, stamp.version, stamp.manifest, examples, True, True)
                 try:
@@ -225,9 +224,11 @@ class Site(Client):
         cover = Cover(
             self.name, stamp.version, stamp.manifest, whole_number(examples, "examples", 1), True, assume_start
         )
-        return self._sender().send(
-            cover, records, self._sender().started_from(stamp), stamp, checked_metrics(metrics), exact
-        )
+        sender, metrics = self._sender(), checked_metrics(metrics)
+        version = sender.started_from(stamp)
+        check_shapes(records, version.layout)
+        verdict = judge_factors(records, stamp, self.workspace.folder)
+        return sender.send(cover, records, verdict, version, stamp, metrics, exact)
 
     def _watcher(self) -> Watcher:
         """Made for each call. A cycle of references would keep a site's connections open after its last use."""
@@ -236,58 +237,27 @@ class Site(Client):
     def _sender(self) -> Sender:
         return Sender(self, self.workspace, self.model, self.latest)
 
-    def _read(self, folder: Path, version: Unfolded, stamp: Stamp, assume_start: bool) -> Adapter:
-        learnt, folded = version.published.manifest.learnt, functools.partial(version.folded, stamp=stamp)
-        return read_adapter(
-            folder,
-            version.layout,
-            stamp,
-            folded,
-            version.tensor,
-            assume_start,
-            learnt,
-            version.head,
-            self.workspace.base,
-            version.original,
-        )
-
     def _read_if_vouched(self, folder: Path, version: Unfolded, stamp: Stamp) -> list[Factors | None] | None:
         with contextlib.suppress(Refused):
-            return self._read(folder, version, stamp, assume_start=True).records
+            return read_saved(folder, self.workspace, version, stamp, assume_start=True).records
         return None
 
-    def _read_as_stamped(self, folder: Path, pulled: Stamp) -> tuple[list[Factors | None], Unfolded, Stamp] | None:
+    def _read_as_stamped(
+        self, folder: Path, pulled: Stamp, layout: Layout
+    ) -> tuple[list[Factors | None], Unfolded, Stamp] | None:
         """An adapter from another pull, which curl or another folder may have brought into its own round."""
         with contextlib.suppress(Refused):
-            own = Stamp.parse(read_options(folder).revision)
+            own = stamp_of(folder, layout)
             if own and own != pulled and own.model_id == pulled.model_id:
                 now = self.run(get_latest(self.transport, self.model))
                 if own.version in now.kept and now.receipt and now.receipt.round > own.version:
                     version = self._sender().started_from(own)
-                    return self._read(folder, version, own, assume_start=True).records, version, own
+                    return read_saved(folder, self.workspace, version, own, assume_start=True).records, version, own
         return None
-
-    def _read_checked(self, folder: Path, version: Unfolded, stamp: Stamp, assume_start: bool) -> Adapter:
-        read = self._read(folder, version, stamp, assume_start)
-        check_saved_model(folder, read.records, self.workspace, version, stamp, assume_start)
-        if not (read.stamped or assume_start):
-            self._check_saved_at(folder, version.published.manifest)
-        return read
 
     def _was_saved_since_the_pull(self, adapter: Path, start: Manifest) -> bool:
         saved_ns, pulls = weights_path(adapter).stat().st_mtime_ns, self.workspace.history(start.origin).pulls
         return any(pull.version == start.version and pull.at_ns <= saved_ns for pull in pulls)
-
-    def _check_saved_at(self, adapter: Path, start: Manifest) -> None:
-        saved_ns, history = weights_path(adapter).stat().st_mtime_ns, self.workspace.history(start.origin)
-        try:
-            history.check_saved_at(saved_ns, start.version, bool(start.learnt))
-            check_not_resumed(adapter, history, start.version)
-        except Refused:
-            # In a new folder this may repeat a push that counted. The cluster gives its receipt, and takes no other.
-            receipt = self.latest().receipt
-            if not receipt or receipt.round != start.version + 1:
-                raise
 
     def _take(
         self, use: Callable[[Unfolded, Latest], T], rank: int | None, wait: bool, timeout: float | str | None

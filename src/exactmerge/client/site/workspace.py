@@ -2,7 +2,7 @@
 
     base -> .exactmerge/current/base          adapter -> .exactmerge/current/adapter
     .exactmerge/current -> starts/NAME        the one link whose replacement switches both
-    .exactmerge/pieces, uploads, earlier, sketches.json, pushes.json, history.json
+    .exactmerge/pieces, uploads, proofs, pushes.json, history.json
     .exactmerge/history.ORIGIN.json           of each other model that the folder was used for
     set-aside/NAME/                           files that the user put under base or adapter
 
@@ -12,11 +12,9 @@ A start's files are never written again, so a trainer that has mapped them keeps
 import contextlib
 import logging
 import os
-import re
 import secrets
 import shutil
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -24,38 +22,24 @@ from msgspec.structs import replace
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client import files
 from exactmerge.client.files import Listing
-from exactmerge.client.site import opens
-from exactmerge.client.site.earlier import EarlierStarts
 from exactmerge.client.site.folding import ADAPTER, BASE
 from exactmerge.client.site.history import History
-from exactmerge.client.site.loaded import Digests, Reads
 from exactmerge.client.site.outbox import Outbox
 from exactmerge.client.site.pieces import Pieces
 from exactmerge.client.site.pushes import Pushes
-from exactmerge.client.site.sketches import Sketches
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, encode
-from exactmerge.formats.pack import digest
 
 log = logging.getLogger(__name__)
 
 PRIVATE = ".exactmerge"
 RECORD = "start.json"
 UNUSED = ".unused"  # ends the name of a start that no user can have reached
-# A start's name has its version, a mark of its base's matrices, which earlier releases left out, and a random part.
-RESOLVED_BASE = re.compile(r"\.exactmerge/starts/version-(\d{1,18})-(?:([0-9a-f]{12})-)?[0-9a-f]{8}/base/?$")
 
 
 class StartRecord(Document, frozen=True):
     stamp: Stamp
     files: Listing
-    reads: Reads = Reads()
-
-
-@dataclass
-class NewStart:
-    folder: Path
-    digests: Digests = field(default_factory=dict)  # for whoever fills the folder to give
 
 
 class Workspace:
@@ -66,8 +50,6 @@ class Workspace:
         self._current, self._starts = self._private / "current", self._private / "starts"
         self.pieces = Pieces(self._private / "pieces")
         self.outbox = Outbox(self._private / "uploads")
-        self.earlier = EarlierStarts(self._private / "earlier")
-        self.sketches = Sketches(self._private / "sketches.json")
         self.pushes = Pushes(self._private / "pushes.json")
         self.may_resume = True  # whether this process may push what began at a checkpoint
 
@@ -98,7 +80,7 @@ class Workspace:
                 return
             turned = replace(self.history(origin), origin=origin)
             if last.origin is not None and not (turned.pulls and (held is None or held.model_id == model_id)):
-                turned = replace(turned, pulls=(), reused=True)
+                turned = replace(turned, pulls=())
             if last.origin is not None:
                 log.warning("%s was used for another model or cluster; starting afresh", self.folder)
                 files.write_whole(self._private / f"history.{last.origin}.json", [encode(last)])
@@ -120,34 +102,6 @@ class Workspace:
         """Of what `base` and `adapter` now hold."""
         return record.stamp if (record := self._record()) else None
 
-    def look_at_reads(self, stamp: Stamp, vouched: bool) -> bool:
-        """Whether this start's base was never loaded. False if that is unknown, as once the start has been replaced.
-
-        If the site has `vouched` for such a base, the earlier reads were not its trainer's, and are forgotten.
-        """
-        start = self._current.resolve()  # A pull may replace it meanwhile.
-        record = files.read_document(start / RECORD, StartRecord)
-        if not record or record.stamp != stamp:
-            return False
-        reads, is_unloaded = record.reads.at_push(start), record.reads.show_unloaded(start, opens.opened(start))
-        if is_unloaded and vouched:
-            reads = replace(reads, last_read={}, last_used={})
-        if reads != record.reads:
-            with contextlib.suppress(OSError):  # A full disk must not stop the repeat of a push.
-                files.write_whole(start / RECORD, [encode(replace(record, reads=reads))])
-        return is_unloaded
-
-    def fits(self, path: str, stamp: Stamp, has_learnt: bool) -> bool | None:
-        """Whether a resolved path, in any workspace, led to this start's base. None if the path does not tell."""
-        if not (match := RESOLVED_BASE.search(path)):
-            return None
-        version, mark, record = int(match[1]), match[2], self._record()
-        if version == stamp.version and not has_learnt:  # Then every rank has the same base.
-            return True
-        if mark and record and record.stamp == stamp and record.reads.held:
-            return mark == _mark(record.reads.held)
-        return False if has_learnt and version != stamp.version else None
-
     def _record(self) -> StartRecord | None:
         return files.read_document(self._current / RECORD, StartRecord)
 
@@ -162,31 +116,25 @@ class Workspace:
             yield
 
     @contextlib.contextmanager
-    def new_start(self, stamp: Stamp) -> Iterator[NewStart]:
+    def new_start(self, stamp: Stamp) -> Iterator[Path]:
         """A folder to fill. If that succeeds it becomes `base` and `adapter`. The caller holds `pulling`."""
         if (taken := self._taken()) and self.stamp() is None:
             raise Refused(f"{taken[0]} was not made by a pull and would be lost; move it, or pull into another folder")
         self._sweep()
         draft = self._starts / f"version-{stamp.version}-{secrets.token_hex(4)}{UNUSED}"
-        former, opened = self._current.resolve(), opens.opened(self._current)
         draft.mkdir()
         try:
             with files.syncing(draft):
-                yield (new := NewStart(draft))
-                last = self._record()
-                reads = (last.reads if last else Reads()).followed_by(self._current, draft, new.digests, opened)
-                (draft / RECORD).write_bytes(encode(StartRecord(stamp=stamp, files=files.listing(draft), reads=reads)))
-            start = self._starts / f"version-{stamp.version}-{_mark(new.digests)}-{secrets.token_hex(4)}"
+                yield draft
+                (draft / RECORD).write_bytes(encode(StartRecord(stamp=stamp, files=files.listing(draft))))
+            start = draft.with_suffix("")
             draft.rename(start)
             files.sync(self._starts)
-            opens.watch(start, reads.judged_files(start))
             with files.freed_afterwards(self.base.glob("*.safetensors")):
                 self._claim_names()
                 self._switch(start, with_adapter=stamp.rank > 0)
                 self._sweep()
         except BaseException:
-            if opened is not None and self._current.resolve() == former and (last := self._record()):
-                opens.watch(former, last.reads.judged_files(former), opened)  # This pull has ended its watches.
             self._sweep()
             raise
 
@@ -236,10 +184,6 @@ class Workspace:
             (parent / name).rename(target / name)
         if names:
             log.warning("%s was not as the last pull left it, so it is now in %s", ", ".join(names[:3]), target)
-
-
-def _mark(digests: Digests) -> str:
-    return digest(encode(sorted(digests.items())))[:12]
 
 
 def _target(link: Path) -> Path:

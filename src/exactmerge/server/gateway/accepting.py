@@ -45,7 +45,8 @@ class Incoming:
     again: int  # the number of the last refusal that its sender knew of
     metrics: Metrics
     adapter: str  # its `adapter_name`, if its sender gave that
-    from_form: bool = False  # so no workspace has compared it with the starts that the site had
+    from_form: bool = False
+    why_unverified: str = ""
 
     def __post_init__(self) -> None:
         self.call.upload = Named(self.round, self.name, self.adapter[:ADAPTER_CHARACTERS])
@@ -123,7 +124,8 @@ class Incoming:
             raise Refused(f"an upload that starts from version {cover.version} belongs to round {cover.version + 1}")
         model = self.model
         factors, hashed = upload.factors_digest(header, cover), token_hash(self.call.token)
-        self.call.upload = Named(self.round, self.name, upload.adapter_name(factors, cover.examples), cover.vouched)
+        adapter = upload.adapter_name(factors, cover.examples)
+        self.call.upload = Named(self.round, self.name, adapter, cover.vouched, cover.verified)
         return rules.Offer(
             model.name,
             self.name,
@@ -137,8 +139,10 @@ class Incoming:
                 rounding_error=cover.rounding_error,
                 rounding_norm=cover.rounding_norm,
                 factors=factors,
+                unverified=not cover.verified,
             ),
             from_form=self.from_form,
+            why_unverified=self.why_unverified,
         )
 
     async def _accept(self, source: Source, size: int) -> Receipt:
@@ -154,11 +158,13 @@ class Incoming:
         if not resent:
             upload.check_format(offer.cover)
             rules.check_offer(self.model, offer)
+            if not self.from_form:  # A form is here whole, and its factors may show a graver fault first.
+                rules.check_proof(self.model, offer)
         # Bytes that were accepted once are not judged again, whatever the policy has become.
         inspection = None
         if not resent:
             start = await services.catalog.manifest(self.model, self.round - 1)
-            inspection = Inspection(self.call, origin, start, offer, self.from_form)
+            inspection = Inspection(self.call, origin, start, offer)
         blob = self.model.blob(self.name, self.round)
         partial = await store.writer.begin(blob, size, "upload")
         copying = spawn(store.writer.copy_out(blob, size, "upload", partial.follow))
@@ -174,7 +180,7 @@ class Incoming:
             partial.abandon(keep=False)
 
         if inspection:
-            offer = replace(offer, measures=inspection.measures(), sketch=bytes(inspection.sketch))
+            offer = replace(offer, measures=inspection.measures())
 
         def decide(view: View) -> Transaction | None:
             _ = self.model  # Refuses if it was deleted meanwhile, whatever has its name now.
@@ -182,7 +188,8 @@ class Incoming:
 
         await services.mirror.transact(decide, "accept", wait=False)
         store.meters.note_end("upload")
-        return Receipt(offer.model, self.site, self.round, self.name, offer.cover.examples, offer.cover.rounding_error)
+        error, unverified = offer.measures.rounding_error, offer.measures.unverified
+        return Receipt(offer.model, self.site, self.round, self.name, offer.cover.examples, error, unverified)
 
     async def _write(
         self, partial: Partial, header: Header, source: Source, lead: list[Buffer], inspection: Inspection | None
@@ -204,8 +211,6 @@ class Incoming:
             services.store.meters.note_end("byte")
             on = functools.partial(services.admission.compute, partial.size - partial.written)
             await partial.append(functools.partial(prepare, parts, chunks, heads), on)
-            if inspection:
-                await inspection.compare(on)
             self._check_wanted()
         if inspection:
             inspection.finish()

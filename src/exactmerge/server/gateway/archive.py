@@ -24,6 +24,7 @@ from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.downloads import kept_version
 from exactmerge.server.gateway.multipart import stamp_for, starting_matrix
 from exactmerge.server.store.catalog import Address
+from exactmerge.verify.pulls import PULL_FILE, describe
 
 routes = Routes()
 
@@ -46,6 +47,11 @@ def _padding(size: int) -> bytes:
     return bytes(-size % tarfile.BLOCKSIZE)
 
 
+def _member(name: str, content: list[Buffer]) -> list[Buffer]:
+    size = sum(map(len, content))
+    return [_entry(name, size), *content, _padding(size)]
+
+
 async def _adapter(call: Call, layout: Layout, stamp: Stamp, asked: PullQuery) -> list[Buffer]:
     alpha = starting.default_alpha(stamp.rank, asked.rslora) if asked.alpha is None else asked.alpha
     config = json.dumps(starting.adapter_config(layout, stamp, alpha, asked.rslora, "base"), indent=2).encode()
@@ -54,15 +60,10 @@ async def _adapter(call: Call, layout: Layout, stamp: Stamp, asked: PullQuery) -
         head = await call.services.catalog.head(call.model, stamp.version, matrix)
         factors[matrix] = await call.services.threads.run(starting_factors, head, stamp.rank, scale, matrix)
     whole = {matrix: await starting_matrix(call, stamp, matrix) for matrix in starting.saved_whole(layout)}
-    files: dict[str, list[Buffer]] = {
-        starting.ADAPTER_CONFIG: [config],
-        starting.ADAPTER_WEIGHTS: starting.adapter_file(layout, factors, whole),
-    }
-    buffers: list[Buffer] = []
-    for name, content in files.items():
-        size = sum(map(len, content))
-        buffers += [_entry(f"adapter/{name}", size), *content, _padding(size)]
-    return buffers
+    return [
+        *_member(f"adapter/{starting.ADAPTER_CONFIG}", [config]),
+        *_member(f"adapter/{starting.ADAPTER_WEIGHTS}", starting.adapter_file(layout, factors, whole)),
+    ]
 
 
 async def _file(call: Call, layout: Layout, name: str) -> bytes:
@@ -126,7 +127,7 @@ async def _send_base(call: Call, layout: Layout, stamp: Stamp, plan: writer.Plan
 
 @routes.add("GET", MODEL + "/versions/{version}/pull.tar", Access.MODEL, query=PullQuery, answer="application/x-tar")
 async def pull_archive(call: Call) -> web.StreamResponse:
-    """The folders base/ and adapter/ for one rank, which plain PEFT loads. It is always a whole download."""
+    """The folders base/ and adapter/ for one rank, which plain PEFT loads, and what the verifier needs. No patch."""
     (model, version), asked = await kept_version(call), call.query(PullQuery)
     layout = await call.services.catalog.layout(model)
     if not asked.trust_code:
@@ -140,10 +141,11 @@ async def pull_archive(call: Call) -> web.StreamResponse:
     async with call.services.archives.claim(adapter_bytes + folding_bytes, limits.QUEUE_S):
         await _check_range(call, layout, stamp)
         adapter = await _adapter(call, layout, stamp, asked) if stamp.rank else []
+        # It comes last, so that an archive which was cut never names this version beside a part of the last base.
+        end = b"".join([*_member(PULL_FILE, [describe(layout, stamp)]), bytes(2 * tarfile.BLOCKSIZE)])
         base_bytes = sum(
             len(_entry(f"base/{file.name}", file.size) + _padding(file.size)) + file.size for file in plan.files
         )
-        end = bytes(2 * tarfile.BLOCKSIZE)
         response = await call.start(sum(map(len, adapter)) + base_bytes + len(end), Content_Type="application/x-tar")
         for buffer in adapter:
             await call.write(buffer)

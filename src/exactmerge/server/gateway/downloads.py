@@ -108,6 +108,7 @@ async def latest(call: Call) -> Latest:
         settings=model.policy.settings,
         upload_tolerance=model.policy.upload_tolerance,
         max_update=model.policy.max_update,
+        allow_unverified=model.allows_unverified,
         poll_s=crowd.poll_s,
         metrics=model.entries[call.site].measures.metrics if call.site in model.entries else {},
         exposed=exposure.told_to(model, call.site or ""),

@@ -1,9 +1,7 @@
 """Judges an upload's records as they arrive. One that could not be merged would block its round for ever."""
 
-import logging
 import math
-from collections.abc import Iterable, Iterator, Sequence
-from functools import partial
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,7 +9,6 @@ from msgspec.structs import replace
 from exactmerge.arithmetic.ancestry import Ancestry, has_moved
 from exactmerge.arithmetic.bounds import check_factors, check_rounding, check_update
 from exactmerge.arithmetic.movement import Movement, measure
-from exactmerge.arithmetic.sketch import Sketch
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.codec.upload import Parsed, decode_to_judge, in_runs
 from exactmerge.errors import Refused
@@ -21,35 +18,20 @@ from exactmerge.formats.pack import Buffer
 from exactmerge.formats.review import Measures
 from exactmerge.rounds.rules import Offer
 from exactmerge.server.gateway.call import Call
-from exactmerge.server.store.disk import Runner
-from exactmerge.server.store.waiting import Blocked
-
-log = logging.getLogger(__name__)
-
-VERSIONS_FOR_A_FORM = 16
 
 
 class Inspection:
-    """For each run of records: `await head` for each, `check` them on a thread, `await compare`. Then `finish`."""
+    """For each run of records: `await head` for each, and `check` them on a thread. Then `finish`."""
 
-    def __init__(self, call: Call, origin: Origin, start: Manifest, offer: Offer, from_form: bool) -> None:
+    def __init__(self, call: Call, origin: Origin, start: Manifest, offer: Offer) -> None:
         self._call, self._origin, self._start, self._offer = call, origin, start, offer
-        self._ancestry = Ancestry(start.version, offer.cover.vouched, start.restores)
-        self.sketch, self._learnt = Sketch(), start.learnt
+        self._ancestry = Ancestry(start.version, offer.cover.vouched, offer.cover.verified)
         self._rank, self._square, self._changes = 0, 0.0, [False] * len(origin.layout.matrices)
         self._start_rank, self._rounded_square = 0, 0.0
-        self._to_compare: list[tuple[int, Factors, Head]] = []
-        # A checkpoint that a trainer resumes is from the last round, or from the last that the site took part in.
-        entry = self._last = call.model.entries.get(offer.cover.site)
-        older = {start.version - 1, entry.round - 1 if entry else -1}
-        if from_form:
-            older.update(sorted(call.model.versions)[-VERSIONS_FOR_A_FORM:])
-        self._older = sorted(older & set(call.model.versions) - {start.version})
 
-    async def head(self, matrix: int, version: int | None = None) -> Head:
+    async def head(self, matrix: int) -> Head:
         services = self._call.services
-        version = self._start.version if version is None else version
-        return await services.heads.get(services.catalog, self._call.model, version, matrix)
+        return await services.heads.get(services.catalog, self._call.model, self._start.version, matrix)
 
     def check(self, records: Iterable[tuple[int, Buffer, Head]]) -> None:
         """Each is a matrix, its record and its head."""
@@ -79,44 +61,16 @@ class Inspection:
             self._rounded_square += norm**2
         self._ancestry.add(matrix, factors, head, module, spec.whole, movement)
         if not spec.whole:
-            self.sketch.add(factors)
             self._rank = max(self._rank, factors.rank)
             self._start_rank = max(self._start_rank, min(factors.rank, factors.start_rank))
         if has_moved(factors, head):
             self._changes[matrix] = True
             self._square += norm**2
-        if self._older and self._ancestry.takes_as_sample(factors, matrix in self._learnt or not self._learnt):
-            self._to_compare.append((matrix, factors, head))
-
-    async def compare(self, on: Runner) -> None:
-        samples, self._to_compare = self._to_compare, []
-        if samples:
-            older = [await self._older_heads(matrix) for matrix, _, _ in samples]
-            await on(partial(self._compare, samples, older))
-
-    def _compare(self, samples: Sequence[tuple[int, Factors, Head]], older: Sequence[dict[int, Head]]) -> None:
-        for (_, factors, head), heads in zip(samples, older, strict=True):
-            self._ancestry.compare(factors, head, heads)
-
-    async def _older_heads(self, matrix: int) -> dict[int, Head]:
-        heads = {}
-        for version in list(self._older):
-            try:
-                heads[version] = await self.head(matrix, version)
-            except (Blocked, Refused) as error:
-                # One that is lost or has expired must not stop new rounds. After any other failure the site retries.
-                if isinstance(error, Refused) and error.code != "not_found":
-                    raise
-                log.warning("an upload of %s is not compared with version %d: %s", self._offer.model, version, error)
-        self._older = list(heads)
-        return heads
 
     def finish(self) -> None:
         cover, tolerance = self._offer.cover, self._call.model.policy.upload_tolerance
         check_rounding(cover.rounding_norm, cover.rounding_error, math.sqrt(self._rounded_square), tolerance)
         self._ancestry.finish()
-        if self._last and not self._offer.cover.vouched:
-            self.sketch.check(self._last.sketch, self._last.round)
 
     def measures(self) -> Measures:
         changes, norm = np.packbits(self._changes).tobytes(), math.sqrt(self._square)

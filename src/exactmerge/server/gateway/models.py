@@ -80,7 +80,7 @@ async def set_policy(call: Call) -> api.Policy:
         raise Refused(f"the policy is not valid: {str(error)[:300]}") from error
     changes = {field: getattr(checked, field) for field in given}
     await change(call, POLICY, lambda view: admin.set_policy(view, call.path("model"), changes, host.wall()), changes)
-    return call.model.policy
+    return call.model.policy_in_force
 
 
 def _token(call: Call, site: str, given_hash: str | None) -> tuple[str | None, str]:

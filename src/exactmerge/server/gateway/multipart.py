@@ -1,11 +1,12 @@
-"""Pushing PEFT's own two files, for curl: the node does what the Python client would."""
+"""Pushing PEFT's own two files and their proof, for curl: the node does what the Python client would."""
 
 import asyncio
 import math
 from collections.abc import AsyncIterator, Coroutine
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, NamedTuple, TypeVar
 
 import numpy as np
 from msgspec import Meta, Struct
@@ -23,6 +24,8 @@ from exactmerge.formats import upload
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Header
+from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Verdict
+from exactmerge.formats.text import printable
 from exactmerge.server.gateway import refusing
 from exactmerge.server.gateway.accepting import Incoming, metrics_in
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
@@ -30,6 +33,7 @@ from exactmerge.server.gateway.spooling import spooled
 from exactmerge.server.gateway.uploads import buffer_bytes
 from exactmerge.server.store.disk import STEP_BYTES, Disk
 from exactmerge.server.store.intake import Source
+from exactmerge.verify.judging import judge_folder
 
 T = TypeVar("T")
 
@@ -40,7 +44,7 @@ routes = Routes()
 
 class PushQuery(Struct, forbid_unknown_fields=True):
     examples: Annotated[int, Meta(ge=1, le=limits.EXAMPLES)]
-    # The start, which by default is what the adapter's stamp says. A fresh adapter gives version and rank=0.
+    # The start, which by default is what the stamp or the proof says. A fresh adapter has rank=0.
     version: Number | None = None
     rank: Annotated[int, Meta(ge=0, le=limits.RANK)] | None = None
     targets: str | None = None
@@ -83,9 +87,9 @@ async def _fixed_tensor(call: Call, layout: Layout, key: str) -> Array:
 
 
 def largest_form(layout: Layout) -> int:
-    """Factors at the largest rank and a copy of every tensor, all in float64, with the longest config and header."""
+    """Factors at the largest rank and a copy of every tensor, all in float64, and the longest texts."""
     copies = 8 * sum(math.prod(tensor.shape) for tensor in layout.tensors)
-    texts = limits.ADAPTER_CONFIG_BYTES + limits.SAFETENSORS_HEADER_BYTES
+    texts = limits.ADAPTER_CONFIG_BYTES + limits.SAFETENSORS_HEADER_BYTES + PROOF_BYTES
     return min(limits.UPLOAD_BYTES, 2 * upload.largest_upload(layout) + copies + texts)
 
 
@@ -107,13 +111,26 @@ def _start(call: Call, asked: PushQuery, layout: Layout, found: Stamp | None) ->
     if found is None or asked.version is not None or asked.rank is not None:
         raise Refused(
             "say where the adapter started with both `version` and `rank` (0 for a fresh adapter), "
-            "or push an adapter that carries its stamp and give neither",
+            "or push an adapter that carries its stamp or its proof and give neither",
             "wrong_start",
         )
     if found.model_id != call.model.round.model_id:
         raise Refused("the adapter started from another model; push it there, or pull and train again", "wrong_start")
     _check_kept(call, found.version)
     return found
+
+
+class _Converted(NamedTuple):
+    adapter: str  # its `adapter_name`
+    header: Header
+    verdict: Verdict
+
+
+def _judge(folder: Path, layout: Layout, start: Stamp) -> Verdict:
+    if not (folder / PROOF_FILE).exists():
+        return Verdict("unverified", f"the form lacks -F proof=@{PROOF_FILE}")
+    verdict = judge_folder(folder, layout, start)
+    return replace(verdict, reason=printable(verdict.reason))
 
 
 async def _steps(disk: Disk, path: Path) -> AsyncIterator[bytes]:
@@ -126,7 +143,7 @@ async def _steps(disk: Disk, path: Path) -> AsyncIterator[bytes]:
 @routes.add("POST", MODEL + "/adapters", Access.SITE, query=PushQuery, body="multipart/form-data", answer=Receipt)
 @refusing.final
 async def push_adapter(call: Call) -> Receipt:
-    """Push an adapter as the form fields `config` and `weights`. It cannot resume, but is safe to repeat."""
+    """Push an adapter as the form fields `config`, `weights` and `proof`. It cannot resume, but is safe to repeat."""
     services, asked, loop = call.services, call.query(PushQuery), asyncio.get_running_loop()
     layout = await services.catalog.layout(call.model)
     size = call.length(largest_form(layout))
@@ -134,7 +151,7 @@ async def push_adapter(call: Call) -> Receipt:
     def fetch(work: Coroutine[Any, Any, T]) -> T:
         return asyncio.run_coroutine_threadsafe(work, loop).result(limits.IDLE_S)
 
-    def convert(start: Stamp, vouched: bool) -> tuple[str, Header]:
+    def convert(start: Stamp, vouched: bool) -> _Converted:
         """Puts the upload on the disk, so that it holds no memory while it is checked and copied."""
 
         def head(matrix: int) -> Head:
@@ -149,26 +166,28 @@ async def push_adapter(call: Call) -> Receipt:
             vouched,
             fetch(services.catalog.manifest(call.model, start.version)).learnt,
             head,
-            original=lambda matrix: fetch(services.catalog.base(call.model, 0, matrix)),
+            judge=partial(_judge, spool.folder, layout, start),
         )
-        cover = upload.Cover(call.site or "", start.version, start.manifest, asked.examples, adapter.stamped, vouched)
+        claims = (start.version, start.manifest, asked.examples, adapter.stamped, vouched)
+        cover = upload.Cover(call.site or "", *claims, verified=adapter.verdict.state == "verified")
         # Never coded: that would save nothing on the site's link, and the whole code would have to be in memory.
         upload.check_shapes(adapter.records, layout)
         header, buffers = upload.upload_buffers(cover, adapter.records)
         with (spool.folder / UPLOAD).open("wb") as file:
             file.writelines(buffers)
-        return upload.adapter_name(upload.factors_digest(header, cover), cover.examples), header
+        name = upload.adapter_name(upload.factors_digest(header, cover), cover.examples)
+        return _Converted(name, header, adapter.verdict)
 
-    def incoming_of(start: Stamp, adapter: str, header: Header) -> Incoming:
-        site, round = call.site or "", start.version + 1
-        return Incoming(call, site, round, header.name, asked.again, metrics_in(call), adapter, from_form=True)
+    def incoming_of(start: Stamp, form: _Converted) -> Incoming:
+        named = (call.site or "", start.version + 1, form.header.name)
+        return Incoming(call, *named, asked.again, metrics_in(call), form.adapter, True, form.verdict.reason)
 
     async def receipt_if_vouched(start: Stamp) -> Receipt | None:
         """A form that is refused as it stands may have been accepted with `assume_start`."""
         await services.mirror.sync()
         if (latest := call.model.receipt(call.site or "")) and latest.round > start.version:
             try:
-                return await incoming_of(start, *await spool.read(lambda: convert(start, True))).receipt()
+                return await incoming_of(start, await spool.read(lambda: convert(start, True))).receipt()
             except Refused as answer:
                 if answer.code == "set_aside":
                     raise
@@ -181,14 +200,15 @@ async def push_adapter(call: Call) -> Receipt:
         start = _start(call, asked, layout, await spool.read(lambda: stamp_of(spool.folder, layout)))
         async with services.forms.claim(form_bytes(layout, size), None):  # The slots bound this queue.
             try:
-                adapter, header = await spool.read(lambda: convert(start, asked.assume_start))
+                form = await spool.read(lambda: convert(start, asked.assume_start))
             except Refused:
                 _check_kept(call, start.version)  # It may have expired meanwhile.
                 if not asked.assume_start and (receipt := await receipt_if_vouched(start)):
                     return receipt
                 raise
             await spool.use_up()
-        incoming = incoming_of(start, adapter, header)
+        incoming = incoming_of(start, form)
         if receipt := await incoming.receipt():
             return receipt
-        return await incoming.accept(Source(_steps(services.store.disk, spool.folder / UPLOAD)), header.total_size)
+        upload.check_not_wrong(form.verdict)
+        return await incoming.accept(Source(_steps(services.store.disk, spool.folder / UPLOAD)), form.header.total_size)

@@ -4,6 +4,7 @@ import functools
 import logging
 
 from exactmerge.errors import Refused
+from exactmerge.formats.upload import UNVERIFIED
 from exactmerge.rounds import refusals
 from exactmerge.server import host
 from exactmerge.server.gateway.call import Call, Handler
@@ -30,7 +31,9 @@ async def _record(call: Call, site: str, error: Refused) -> Refused:
         lambda view: refusals.refuse(view, call.model, site, call.upload, error, host.wall()), "refuse"
     )
     log.info("refused an upload of site %r: %s", site, error)
+    count = refusals.of(call.model, site).count
+    if error.code == UNVERIFIED and call.request.content_type == "multipart/form-data":
+        return Refused(f"{error}. After that, send this form with again={count} in the URL", error.code)
     if error.code != "refused_before":
         return error
-    count = refusals.of(call.model, site).count
     return Refused(f"{error}. If the cause is mended, push it with again={count} in the URL", error.code)

@@ -1,4 +1,4 @@
-"""A form's two files on the node's disk. What goes wrong with them there is the node's fault, and not the site's."""
+"""A form's files on the node's disk. What goes wrong with them there is the node's fault, and not the site's."""
 
 import asyncio
 import hashlib
@@ -17,13 +17,14 @@ from blake3 import blake3
 from exactmerge import limits
 from exactmerge.checkpoints.starting import ADAPTER_CONFIG, ADAPTER_WEIGHTS
 from exactmerge.errors import Refused, Unavailable, quote
+from exactmerge.formats.proof import PROOF_FILE
 from exactmerge.server.gateway.call import Call
 from exactmerge.server.store.disk import FORMS, STEP_BYTES, Partial
 from exactmerge.server.store.intake import Cut
 
 T = TypeVar("T")
 
-FILES = {"config": ADAPTER_CONFIG, "weights": ADAPTER_WEIGHTS}
+FILES = {"config": ADAPTER_CONFIG, "weights": ADAPTER_WEIGHTS, "proof": PROOF_FILE}
 
 
 def _spoilt() -> Unavailable:
@@ -39,7 +40,7 @@ class Spool:
     def _file_for(self, part: object) -> Path:
         wanted = {field for field, name in FILES.items() if self.folder / name not in self._hashes}
         if not isinstance(part, BodyPartReader) or part.name not in wanted:
-            raise Refused("the form must have the two fields `config` and `weights`, once each")
+            raise Refused("the form must have the two fields `config` and `weights`, and may have `proof`, once each")
         if (part.filename or "").endswith(".bin"):
             raise Refused("adapter_model.bin is a pickle, which can run code; save the adapter as safetensors")
         return self.folder / FILES[part.name]
@@ -82,7 +83,8 @@ class Spool:
         try:
             return await asyncio.to_thread(reader)
         except Refused as refusal:
-            if isinstance(refusal.__cause__, OSError) and len(self._hashes) == len(FILES):
+            has_both = all(self.folder / name in self._hashes for name in (ADAPTER_CONFIG, ADAPTER_WEIGHTS))
+            if isinstance(refusal.__cause__, OSError) and has_both:
                 raise _spoilt() from refusal
             await self.check_whole()
             raise
@@ -103,9 +105,7 @@ def _digest(path: Path) -> bytes:
 async def spooled(call: Call, size: int) -> AsyncIterator[Spool]:
     """With room for the form and the upload made of it. The room is that of a blob which never comes."""
     if call.request.content_type != "multipart/form-data" or call.staged:
-        raise Refused(
-            "send the two files as a form: -F config=@adapter_config.json -F weights=@adapter_model.safetensors"
-        )
+        raise Refused(f"send the files as a form: {' '.join(f'-F {field}=@{name}' for field, name in FILES.items())}")
     store = call.services.store
     room = await store.writer.begin(call.model.blob("form"), 2 * size, "upload")
     try:

@@ -10,7 +10,7 @@ export async function loadOwn(me) {
 
 function upload({ receipt, set_aside, resend, version }) {
   if (!receipt) return "You have not uploaded yet.";
-  const yours = `Your upload for round ${receipt.round}, of ${counted(receipt.examples, "example")},`;
+  const yours = `Your ${receipt.unverified ? "unverified " : ""}upload for round ${receipt.round}, of ${counted(receipt.examples, "example")},`;
   if (set_aside) return span("bad", `${yours} was set aside by the admin, and does not count.`);
   if (resend) return span("bad", `${yours} was lost by the cluster. Your next wait or pull sends it again.`);
   return span("good", `${yours} ${receipt.round > version ? "is accepted" : `counted in version ${receipt.round}`}.`);

@@ -97,7 +97,7 @@ export function showSites(state) {
   }
 
   const rows = siteRows(state, report), metrics = inOrder(Object.keys(report.means)).slice(0, 2);
-  const stateOf = (row) => element("span", { title: row.flags?.join("; ") ?? "" }, badge(row.state), row.quantized ? span("quiet", ", quantized") : "");
+  const stateOf = (row) => element("span", { title: row.flags?.join("; ") ?? "" }, badge(row.state), ...["quantized", "unverified"].map((note) => (row[note] ? span("quiet", `, ${note}`) : "")));
   const columns = [
     ["Site", (row) => row.site, named],
     ["State", (row) => STATES.indexOf(row.state), (_, row) => stateOf(row)],

@@ -1,0 +1,51 @@
+"""What a site can tell of a push before it sends anything. `push` and `check` share it."""
+
+from collections.abc import Sequence
+from functools import partial
+from pathlib import Path
+
+from exactmerge.arithmetic.ancestry import Ancestry
+from exactmerge.arithmetic.bounds import check_factors, check_update
+from exactmerge.arithmetic.types import Factors
+from exactmerge.checkpoints.adapter import Adapter, read_adapter
+from exactmerge.checkpoints.config import check_saved_config
+from exactmerge.checkpoints.model_card import folder_of_save
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.tokenizer import check_tokenizer
+from exactmerge.client.site.unfolded import Unfolded
+from exactmerge.client.site.workspace import Workspace
+from exactmerge.verify.judging import judge_folder
+
+
+def read_saved(folder: Path, space: Workspace, version: Unfolded, stamp: Stamp, assume_start: bool) -> Adapter:
+    return read_adapter(
+        folder,
+        version.layout,
+        stamp,
+        partial(version.folded, stamp=stamp),
+        version.tensor,
+        assume_start,
+        version.published.manifest.learnt,
+        version.head,
+        space.base if space.base.exists() else None,
+        partial(judge_folder, folder, version.layout, stamp, space.folder),
+    )
+
+
+def check_saved_model(adapter: Path, space: Workspace) -> None:
+    """Refuse another tokenizer or config than the pulled one."""
+    for folder in dict.fromkeys([adapter, folder_of_save(adapter)]):
+        check_tokenizer(folder, space.base)
+        check_saved_config(folder, space.base)
+
+
+def check_records(records: Sequence[Factors | None], start: Unfolded, verified: bool, max_update: float) -> None:
+    """Refuse what a gateway would find in these factors, if they came without --assume-start."""
+    ancestry = Ancestry(start.version, vouched=False, verified=verified)
+    for matrix, (factors, spec) in enumerate(zip(records, start.layout.matrices, strict=True)):
+        if factors:
+            head, largest = start.head(matrix), max_update * start.origin.update_scale(matrix)
+            check_factors(factors, spec.module, largest, start.published.manifest.matrices[matrix].head_norm)
+            check_update(factors, head, spec.module, largest)
+            ancestry.add(matrix, factors, head, spec.module, spec.whole)
+    ancestry.finish()
