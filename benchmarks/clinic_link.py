@@ -25,6 +25,7 @@ from msgspec.structs import replace
 
 from exactmerge.arithmetic.types import BFLOAT16
 from exactmerge.bench.readback import read_heads
+from exactmerge.bench.shapes import squares
 from exactmerge.bench.workload import BASE_RMS, CONFIG, REFERENCE_RESIDUAL, Training, Workload, blank_uploads, site_name
 from exactmerge.checkpoints.starting import ADAPTER_CONFIG, ADAPTER_WEIGHTS, adapter_file
 from exactmerge.client.admin.admin import Admin
@@ -101,7 +102,7 @@ def report(what, size, seconds, mbit, more=""):
 
 
 def pulls(args, pool):
-    work = Workload(sites=20, matrices=args.matrices, width=WIDTH, residual=REFERENCE_RESIDUAL, seed=1)
+    work = Workload(sites=20, shapes=squares(args.matrices, WIDTH), residual=REFERENCE_RESIDUAL, seed=1)
     clinic = Clinic(args.net, args.folder, work.layout, work.sites)
     admin, linked = clinic.admin, list(zip(clinic.tokens, args.ranks, strict=False))
     list(pool.map(lambda site: clinic.pull("node", site[0], f"rank{site[1]}", site[1]), linked))
@@ -127,7 +128,7 @@ def pulls(args, pool):
     for round in range(1, args.repeats + 1):
         version = admin.run(get_version(admin.transport, "m", round - 1))
         training = Training(work, round)
-        for matrix, head in enumerate(admin.run(read_heads(admin.transport, version, WIDTH))):
+        for matrix, head in enumerate(admin.run(read_heads(admin.transport, version, work.shapes))):
             start = training.start(matrix, head)
             for site, records in uploads.items():
                 training.train(matrix, site, start, records[matrix])
@@ -150,7 +151,7 @@ def pulls(args, pool):
 
 
 def thin_layout():
-    layout = Workload(sites=1, matrices=FULL_MATRICES, width=WIDTH, residual=0, seed=1).layout
+    layout = Workload(sites=1, shapes=squares(FULL_MATRICES, WIDTH), residual=0, seed=1).layout
     rows, columns = THIN_ROWS, 2 * WIDTH - THIN_ROWS
     return replace(
         layout,

@@ -20,6 +20,7 @@ from exactmerge.arithmetic.grid import Shared, typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head, residual_step
 from exactmerge.arithmetic.rounding import fold_tail
 from exactmerge.arithmetic.starts import share
+from exactmerge.bench.shapes import squares
 from exactmerge.bench.workload import HEAD_RANK, Training, Workload, blank_factors
 from exactmerge.codec.head import encode_head
 from exactmerge.codec.head_patch import apply_head_patch, encode_head_patch
@@ -32,13 +33,15 @@ SHOWN = (1, 2, 3, 4, 10, 30, 100, 200, 500)
 
 def bench_updates(width, sites, residual):
     """A function from a round's number and head to its mean update."""
-    work = Workload(sites, 1, width, residual, seed=0)
+    work = Workload(sites, squares(1, width), residual, seed=0)
 
     def update(number, head):
         training, total = Training(work, number), Accumulator(head, number)
         start = training.start(0, head)
         for site, rank in enumerate(work.ranks):
-            total.add(training.train(0, site, start, blank_factors(width, int(rank))), int(work.examples[site]))
+            total.add(
+                training.train(0, site, start, blank_factors(work.shapes[0], int(rank))), int(work.examples[site])
+            )
         return total.mean(int(work.examples.sum())).update
 
     return update

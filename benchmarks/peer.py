@@ -27,6 +27,7 @@ from threadpoolctl import threadpool_limits
 from exactmerge.arithmetic.head import first_head
 from exactmerge.arithmetic.types import BFLOAT16, Head
 from exactmerge.bench.figures import percentile
+from exactmerge.bench.shapes import squares
 from exactmerge.bench.workload import HEAD_RANK, Training, Workload, blank_factors, share_out, site_name
 
 NO_TIMEOUT = aiohttp.ClientTimeout(total=None)
@@ -46,7 +47,7 @@ def form(data):
 
 def heads_of(work, model_url, round):
     if round == 1:
-        return [first_head(work.width, work.width, HEAD_RANK, matrix) for matrix in range(work.matrices)]
+        return [first_head(*work.shapes[matrix], HEAD_RANK, matrix) for matrix in range(work.matrices)]
     with urlopen(f"{model_url}/latest") as response:
         adapter = load(response.read())
     return [
@@ -58,7 +59,7 @@ def heads_of(work, model_url, round):
 def adapter_file(training, starts, site):
     work, tensors = training.workload, {}
     for index, matrix in enumerate(work.layout.matrices):
-        factors = training.train(index, site, starts[index], blank_factors(work.width, int(work.ranks[site])))
+        factors = training.train(index, site, starts[index], blank_factors(work.shapes[index], int(work.ranks[site])))
         # The server knows no scale, so it goes into B. That is exact.
         tensors[f"{matrix.module}.lora_B.weight"] = factors.b * np.float32(factors.scale)
         tensors[f"{matrix.module}.lora_A.weight"] = factors.a
@@ -147,7 +148,7 @@ def main():
     args = parser.parse_args()
     args.sample = min(args.sample, args.sites)
 
-    work = Workload(args.sites, args.matrices, args.width, args.residual, args.seed)
+    work = Workload(args.sites, squares(args.matrices, args.width), args.residual, args.seed)
     with urlopen(f"{args.url}/health") as response:
         model_url = f"{args.url}/models/{json.load(response)['model_id']}"
     uvloop.run(send_base(work, model_url))

@@ -13,6 +13,7 @@ import numpy as np
 
 from exactmerge.arithmetic.head import first_head, starting_factors
 from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
+from exactmerge.bench.shapes import squares
 from exactmerge.bench.workload import Workload
 from exactmerge.client import workers
 from exactmerge.client.blas import one_blas_thread
@@ -62,7 +63,7 @@ def main():
     parser.add_argument("--tolerances", type=float, nargs="+", default=[0.0, 0.1])
     parser.add_argument("--heads", action="store_true", help="also hash and decode each start, as a site has to")
     args, random = parser.parse_args(), np.random.default_rng(0)
-    layout = Workload(3, args.matrices, WIDTH, 1e-5, 0).layout
+    layout = Workload(3, squares(args.matrices, WIDTH), 1e-5, 0).layout
     head = Head(random.normal(0, 1e-2, (WIDTH, 64)).astype(BFLOAT16), first_head(WIDTH, WIDTH, 64, 0).a)
     stored = encode_head(head) if args.heads else None
     print("rank dtype    tolerance  bits  wall s  Gbit/s  CPU ns a value: code, judge, merge (best of 3)")

@@ -134,6 +134,12 @@ def test_every_machine_gets_the_floors_of_the_servers(tmp_path):
         ("--part 1/2", "--coordinator"),
         ("--baseline --tls", "one process"),
         ("--ordered --arrivals spread", "--ordered"),
+        ("--preset national --layers 63", "--layers"),
+        ("--preset national --node-cores 4096", "--layers"),
+        ("--shapes 128x128 --width 256", "only one"),
+        ("--config missing.json", "there is no"),
+        ("--lose-node close", "fewer than three"),
+        ("--preset pilot --cut 0.1", "--real"),
         ("floors --part 0/2", "--listen"),
     ],
 )

@@ -7,14 +7,17 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.bench.checks import judge
-from exactmerge.bench.figures import floor_times, percentile, round_figures
+from exactmerge.bench.figures import FloorTimes, LinkTimes, floor_times, percentile, round_figures, whole_floor_s
 from exactmerge.bench.floors import Floors, Rates
+from exactmerge.bench.links import SiteLink
 from exactmerge.bench.plan import Plan
-from exactmerge.bench.records import RoundRecord, VersionId
+from exactmerge.bench.ready import ready_at
+from exactmerge.bench.records import Call, RoundRecord, SiteRun, VersionId
+from exactmerge.bench.shapes import squares
 from exactmerge.bench.waiting import node_figures
 from tests.bench.commands import report
 
-PLAN = Plan(sites=20, matrices=3, width=128)
+PLAN = Plan(sites=20, shapes=squares(3, 128))
 WORK = PLAN.workload(seed=5)
 
 
@@ -44,6 +47,10 @@ def count_twice(record):
 
 def acknowledge_other_bytes(record):
     record.sites[3].upload = "0" * 64
+
+
+def answer_a_repeat_otherwise(record):
+    record.sites[3].sent_twice, record.sites[3].second_receipt = True, record.sites[4].receipt
 
 
 def hold_another_manifest(record):
@@ -77,6 +84,7 @@ def spoil_what_the_probes_miss(record):
         (lose_a_receipt, "did not count"),
         (count_twice, "counted twice"),
         (acknowledge_other_bytes, "do not match what was sent: site-3"),
+        (answer_a_repeat_otherwise, "the same receipt again: site-3"),
         (hold_another_manifest, "do not hold version 2"),
         (pull_an_old_version, "real site of rank 4"),
         (merge_slightly_wrong, "by probes: 2 "),
@@ -86,8 +94,8 @@ def spoil_what_the_probes_miss(record):
     ],
 )
 def test_a_planted_fault_is_named(record, bend, finding):
-    assert judge(record, WORK).failures == []
-    (failure,) = judge(bend(record) or record, WORK).failures
+    assert judge(record, PLAN, WORK).failures == []
+    (failure,) = judge(bend(record) or record, PLAN, WORK).failures
     assert finding in failure
 
 
@@ -95,9 +103,48 @@ def test_turnaround_runs_from_the_last_site_trained_to_the_downloads(record):
     for number, run in enumerate(record.sites):
         run.trained_at = 100.0 + number
         run.calls = [replace(call, ended=run.trained_at + (30 if call.kind == "download" else 2)) for call in run.calls]
-    figures = round_figures(record, judge(record, WORK), PLAN, WORK, None)
+    figures = round_figures(record, judge(record, PLAN, WORK), PLAN, WORK, None)
     assert (figures.turnaround_p50_s, figures.turnaround_p99_s, figures.acknowledgement_p99_s) == (20, 30, 2)
     assert percentile(range(1, 2001), 99) == 1980
+
+
+@pytest.mark.parametrize(
+    ("asked", "finding"), [({"lose_node": "close"}, "no node was lost"), ({"node_gib": 0.01}, "GiB")]
+)
+def test_a_round_that_was_easier_than_asked_fails(record, asked, finding):
+    (failure,) = judge(record, replace(PLAN, **asked), WORK).failures
+    assert finding in failure
+
+
+def test_a_synthetic_site_is_charged_what_real_ones_on_its_link_needed(record):
+    slow, fast, rare = SiteLink(100, 20, 0), SiteLink(1000, 1000, 0), SiteLink(25, 5, 0, rare=True)
+    pulls = [
+        replace(record.pulls[0], link=link, last_byte_at=last_byte_at, ended=ended)
+        for link, last_byte_at, ended in ((slow, 50, 52), (slow, 50, 53), (fast, 5, 30))
+    ]
+
+    def ready(link, held_at, size=0):
+        return ready_at(
+            SiteRun(0, False, link, received_bytes=size, calls=[Call("download", "done", 0, held_at)]), pulls
+        )
+
+    assert (ready(slow, 60), ready(fast, 10), ready(slow, 40)) == (63, 35, 52)
+    assert ready(rare, 60, size=200 * rare.down_bytes_per_s) == pytest.approx(203)
+
+
+def test_a_load_process_that_fell_behind_is_called_a_limit(record):
+    def is_limit(behind_s):
+        bent = replace(record, loads=[replace(load, behind_s=behind_s) for load in record.loads])
+        return round_figures(bent, judge(bent, PLAN, WORK), PLAN, WORK, None).load_was_a_limit
+
+    for run in record.sites:
+        run.queued_s = 0.0
+    assert (is_limit(0.0), is_limit(60.0)) == (False, True)
+
+
+def test_each_half_of_the_floor_is_set_by_the_slower_of_servers_and_links():
+    servers = FloorTimes(25, 0, 19, to_publish_s=25, download_s=67, turnaround_s=92, dense_turnaround_s=0)
+    assert (whole_floor_s(servers, LinkTimes(74, 52)), whole_floor_s(servers, None)) == (141, 92)
 
 
 def test_a_node_that_restarted_counts_from_its_restart_and_a_silent_one_is_left_out(record):

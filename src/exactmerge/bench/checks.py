@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from msgspec import Struct
 
+from exactmerge.bench.plan import Plan
 from exactmerge.bench.records import RoundRecord, Rows, VersionId
 from exactmerge.bench.workload import Workload, site_name
 
@@ -22,7 +23,7 @@ class Verdict(Struct, frozen=True):
     residual_rms: float | None  # of what this round added, in the matrices checked in full
 
 
-def judge(record: RoundRecord, workload: Workload, tolerance: float = TOLERANCE) -> Verdict:
+def judge(record: RoundRecord, plan: Plan, workload: Workload, tolerance: float = TOLERANCE) -> Verdict:
     probed = {
         matrix: math.dist(seen, record.expected[matrix]) / math.hypot(*record.expected[matrix])
         for findings in record.findings
@@ -30,7 +31,7 @@ def judge(record: RoundRecord, workload: Workload, tolerance: float = TOLERANCE)
     }
     rows = [block for findings in record.findings for block in findings.rows]
     full = {matrix: _error([own for own in rows if own.matrix == matrix]) for matrix in {own.matrix for own in rows}}
-    failures = [*_counting(record, workload), *_holding(record)]
+    failures = [*_counting(record, workload), *_holding(record), *_as_planned(record, plan)]
     if len(probed) != workload.matrices:
         failures.append(f"only {len(probed)} of {workload.matrices} matrices were probed")
     for how, errors in (("by probes", probed), ("in full", full)):
@@ -67,11 +68,27 @@ def _counting(record: RoundRecord, workload: Workload) -> Iterator[str]:
         != (site_name(run.site), round, run.upload, workload.examples[run.site])
     ]
     yield from _listed("receipts do not match what was sent", untrue)
+    changed = [site_name(run.site) for run in sites if run.sent_twice and run.second_receipt != run.receipt]
+    yield from _listed("uploads that were sent twice did not get the same receipt again", changed)
     acknowledged, counted = Counter(run.receipt for run in sites if run.receipt), Counter(record.receipts.counted)
     yield from _listed("acknowledged uploads did not count", [receipt.site for receipt in acknowledged - counted])
     yield from _listed("uploads counted twice or without a receipt", [extra.site for extra in counted - acknowledged])
     if (record.manifest.sites, record.manifest.examples) != (workload.sites, workload.examples.sum()):
         yield f"the manifest counts {record.manifest.sites} sites and {record.manifest.examples} examples"
+
+
+def _as_planned(record: RoundRecord, plan: Plan) -> Iterator[str]:
+    """A figure from an easier round than was asked for must not pass for the real one."""
+    if moment := plan.loss_in(record.version.version):
+        latest_at = record.version.closed_at if moment == "uploads" else record.version.published_at
+        if not record.lost_nodes:
+            yield "no node was lost; with --url, end one yourself or give --lose-node never"
+        elif (record.lost_at or math.inf) > latest_at:
+            yield "the round was too quick to lose its node in time"
+    if plan.node_gib:
+        peaks = {node.name: node.usage.peak_memory_bytes / 2**30 for node in record.after.nodes if node.usage}
+        over = [f"{node} ({gib:.1f})" for node, gib in peaks.items() if gib > plan.node_gib]
+        yield from _listed(f"nodes took more than their {plan.node_gib:g} GiB", over)
 
 
 def _holding(record: RoundRecord) -> Iterator[str]:

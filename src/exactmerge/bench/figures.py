@@ -1,6 +1,7 @@
 """From the records of a round to its figures. docs/bench-report.md says what each one means."""
 
 import math
+import statistics
 from collections import Counter
 from collections.abc import Sequence
 
@@ -9,16 +10,23 @@ from msgspec import Struct
 from exactmerge.bench.checks import Verdict
 from exactmerge.bench.floors import Floors
 from exactmerge.bench.plan import Plan
-from exactmerge.bench.records import CallKind, RoundRecord, SiteRun
-from exactmerge.bench.waiting import NodeFigures, Queueing, last_to_end, node_figures, queueing
+from exactmerge.bench.ready import held_at, ready_at
+from exactmerge.bench.records import RoundRecord, SiteRun
+from exactmerge.bench.waiting import NodeFigures, Queueing, last_to_end, nodes_by_phase, queueing
 from exactmerge.bench.workload import Workload
 from exactmerge.formats.manifest import KINDS, Kind, Manifest
 from exactmerge.formats.pack import digest
 
+ROUND_S = 1200.0  # from one version to the next, in use
+INTEGER_GAIN = 4  # Rounded uploads can be multiplied as int8, of which a register holds four for each float32.
+LOAD_LIMIT_SHARE = 0.05  # of the turnaround. A load process that was behind for longer may have set the pace.
+
 
 class PullFigures(Struct, frozen=True):
     rank: int
+    down_mbit: float | None
     pull_s: float
+    after_last_byte_s: float
     publish_to_ready_s: float
     turnaround_s: float
     cpu_s: float
@@ -46,6 +54,13 @@ class LinkTimes(Struct, frozen=True):
         return self.to_publish_s + self.download_p99_s
 
 
+class Ready(Struct, frozen=True):
+    p50_s: float
+    p99_s: float
+    gpu_idle_share: float  # of a round of ROUND_S, on average over the sites
+    over_floor: float | None
+
+
 class RoundFigures(Struct, frozen=True, kw_only=True):
     round: int
     warm_up: bool
@@ -54,6 +69,9 @@ class RoundFigures(Struct, frozen=True, kw_only=True):
     closed_at: float
     published_at: float
     ended_at: float
+    ready: Ready | None  # None without real sites
+    floor_s: float | None  # of the servers and the links together
+    phases_s: dict[str, float]  # which add up to ready p99, or else to the turnaround's
     turnaround_p50_s: float
     turnaround_p99_s: float
     acknowledgement_p50_s: float
@@ -79,6 +97,13 @@ class RoundFigures(Struct, frozen=True, kw_only=True):
     busiest_load_cpu_s: float
     load_longest_stall_s: float
     load_queueing: Queueing
+    load_behind_s: float
+    load_was_a_limit: bool
+    upload_cpu_ms: float  # of all nodes until the close, for each upload
+    cut_uploads: int
+    repeated_uploads: int
+    lost_nodes: list[str]
+    lost_after_s: float | None
     redone_in_float64: int
     digest: str
     floor: FloorTimes | None
@@ -131,8 +156,20 @@ def link_times(sites: Sequence[SiteRun], timed: Sequence[SiteRun]) -> LinkTimes 
     return LinkTimes(max(uploaded_at) - max(run.trained_at for run in sites), percentile(downloads_s, 99))
 
 
-def _ended(run: SiteRun, kind: CallKind) -> float:
-    return run.done_at(kind) or math.inf
+def whole_floor_s(servers: FloorTimes, links: LinkTimes | None) -> float:
+    """Upload, then download, each at the pace of whichever is slower: the servers or the sites' links."""
+    if links is None:
+        return servers.turnaround_s
+    return max(servers.to_publish_s, links.to_publish_s) + max(servers.download_s, links.download_p99_s)
+
+
+def _ready(record: RoundRecord, timed: Sequence[SiteRun], trained_at: float, floor_s: float | None) -> Ready | None:
+    if not record.pulls:
+        return None
+    times = [ready_at(run, record.pulls) for run in timed]
+    idle_s = statistics.fmean(at - run.trained_at for at, run in zip(times, timed, strict=True))
+    p50_s, p99_s = (percentile(times, percent) - trained_at for percent in (50, 99))
+    return Ready(p50_s, p99_s, min(1.0, idle_s / ROUND_S), p99_s / floor_s if floor_s else None)
 
 
 def round_figures(
@@ -141,14 +178,14 @@ def round_figures(
     sites, version = record.sites, record.version
     trained_at = max(run.trained_at for run in sites)
     timed = [run for run in sites if not run.dense] or sites
-    held_at = [_ended(run, "download") for run in timed]
+    held = [held_at(run) for run in timed]
     ended_at = max(run.calls[-1].ended for run in sites)
-    acknowledged_s = [_ended(run, "upload") - run.trained_at for run in sites]
+    acknowledged_s = [(run.done_at("upload") or math.inf) - run.trained_at for run in sites]
     sizes = {kind: sum(result.piece(kind).size for result in record.manifest.matrices) for kind in KINDS}
     uploads, downloads = sum(run.sent_bytes for run in sites), sum(run.received_bytes for run in sites)
     dense = len(sites) * (sizes["head"] + sizes["base"] + sizes["grid"])
-    weights = workload.matrices * workload.width**2
-    nodes = node_figures(record.before, record.after, record.started_at)
+    weights = workload.weights
+    nodes = nodes_by_phase(record, plan.node_cores)
     moved = [node.received_bytes + node.sent_bytes for node in nodes]
 
     last_fed = last_to_end(nodes, "byte")
@@ -157,12 +194,21 @@ def round_figures(
     if floors:
         # In a spread, the uploads and their products are over when the clock starts.
         rush = plan.arrivals == "rush"
-        products = 2.0 * int(workload.ranks.sum()) * weights
+        products = 2.0 * int(workload.ranks.sum()) * weights / (INTEGER_GAIN if plan.upload_tolerance else 1)
         stored = sum(result.packed_bytes or result.residual.size for result in record.manifest.matrices)
         results = sum(sizes.values()) - sizes["base"] - sizes["residual"] + stored
         floor = floor_times(floors, record.after.copies, uploads * rush, results, products * rush, downloads, dense)
     if 0 < plan.dense < plan.sites and downloads:
         scaled = version.published_at - trained_at + (ended_at - version.published_at) * dense / downloads
+    links, queued, turnaround_s = link_times(sites, timed), queueing(sites), percentile(held, 99) - trained_at
+    floor_s = whole_floor_s(floor, links) if floor else None
+    ready = _ready(record, timed, trained_at, floor_s)
+    behind_s = max(load.behind_s for load in record.loads)
+    phases_s = {
+        "uploads": version.closed_at - trained_at,
+        "merge": version.published_at - version.closed_at,
+        "downloads": percentile(held, 99) - version.published_at,
+    }
     return RoundFigures(
         round=version.version,
         warm_up=version.version == 1,
@@ -171,27 +217,32 @@ def round_figures(
         closed_at=version.closed_at,
         published_at=version.published_at,
         ended_at=ended_at,
-        turnaround_p50_s=percentile(held_at, 50) - trained_at,
-        turnaround_p99_s=percentile(held_at, 99) - trained_at,
+        ready=ready,
+        floor_s=floor_s,
+        phases_s=phases_s | ({"decoding": ready.p99_s - turnaround_s} if ready else {}),
+        turnaround_p50_s=percentile(held, 50) - trained_at,
+        turnaround_p99_s=turnaround_s,
         acknowledgement_p50_s=percentile(acknowledged_s, 50),
         acknowledgement_p99_s=percentile(acknowledged_s, 99),
         first_upload_to_publish_s=version.published_at - min(run.trained_at for run in sites),
         trained_to_publish_s=version.published_at - trained_at,
         close_to_publish_s=version.published_at - version.closed_at,
         last_byte_to_publish_s=fed_to_publish_s,
-        publish_to_held_p99_s=percentile(held_at, 99) - version.published_at,
+        publish_to_held_p99_s=percentile(held, 99) - version.published_at,
         dense_scaled_turnaround_s=scaled,
         upload_bytes=uploads,
         download_bytes=downloads,
         result_bytes=sizes,
         update_bytes=sum(result.update_bytes for result in record.manifest.matrices),
-        upload_bits_a_value=8 * uploads / (2 * workload.width * workload.matrices * int(workload.ranks.sum())),
+        upload_bits_a_value=8 * uploads / (workload.values_a_rank * int(workload.ranks.sum())),
         patch_bits_a_weight=8 * (sizes["patch"] or sizes["grid"]) / weights,
         calls=dict(Counter(call.outcome for run in sites for call in run.calls)),
         pulls=[
             PullFigures(
                 pull.rank,
+                pull.link.down_mbit if pull.link else None,
                 pull.ended - pull.began,
+                pull.ended - pull.last_byte_at,
                 pull.ended - version.published_at,
                 pull.ended - trained_at,
                 pull.cpu_s,
@@ -205,10 +256,17 @@ def round_figures(
         load_cpu_s=sum(load.cpu_s for load in record.loads),
         busiest_load_cpu_s=max(load.cpu_s for load in record.loads),
         load_longest_stall_s=max(load.longest_stall_s for load in record.loads),
-        load_queueing=queueing(sites),
+        load_queueing=queued,
+        load_behind_s=behind_s,
+        load_was_a_limit=max(behind_s, queued.of_the_last_s) > LOAD_LIMIT_SHARE * turnaround_s,
+        upload_cpu_ms=1e3 * sum(node.phase_cpu_s.get("uploads", 0.0) for node in nodes) / len(sites),
+        cut_uploads=sum(run.was_cut for run in sites),
+        repeated_uploads=sum(run.sent_twice for run in sites),
+        lost_nodes=record.lost_nodes,
+        lost_after_s=record.lost_at and record.lost_at - record.started_at,
         redone_in_float64=sum(result.precise for result in record.manifest.matrices),
         digest=results_digest(record.manifest),
         floor=floor,
-        links=link_times(sites, timed),
+        links=links,
         checks=verdict,
     )

@@ -3,19 +3,23 @@
 import asyncio
 import gc
 import time
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from functools import lru_cache, partial
 
 import numpy as np
+from msgspec.structs import replace
 
-from exactmerge.arithmetic.types import Float64Matrix, Head
+from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 from exactmerge.bench import oracle
-from exactmerge.bench.links import deal_links
+from exactmerge.bench.cores import Cores, held_to
 from exactmerge.bench.meeting import Link, sleep_until
 from exactmerge.bench.pacing import pacing
 from exactmerge.bench.plan import Access, Plan
 from exactmerge.bench.readback import read_heads, read_residual
 from exactmerge.bench.records import Findings, Load, Rows, Setup, SiteRun, VersionId
-from exactmerge.bench.sites import LoadSite
+from exactmerge.bench.sites import LoadSite, Mishaps
+from exactmerge.bench.uploads import Upload, code, code_ahead
 from exactmerge.bench.workload import CONFIG, Training, blank_uploads, share_out, site_name
 from exactmerge.client.http.download import together
 from exactmerge.client.http.transport import Transport, route
@@ -25,6 +29,9 @@ from exactmerge.formats.pack import Buffer, digest
 from exactmerge.formats.upload import Cover
 
 TICK_S = 0.05
+FULL_SHARE = 0.9  # of a core, at which an event loop has no time to spare
+
+Uploads = Mapping[int, Upload | Callable[[], Upload]]
 
 
 @dataclass
@@ -35,13 +42,12 @@ class Published:
 
 
 class Loader:
-    def __init__(self, plan: Plan, access: Access, member: int, setup: Setup, admin: Transport) -> None:
+    def __init__(self, plan: Plan, access: Access, member: int, setup: Setup, admin: Transport, cores: Cores) -> None:
         self._plan, self._access, self._member, self._setup, self._admin = plan, access, member, setup, admin
         self._work = plan.workload(setup.seed)
-        self._uploads = blank_uploads(self._work, share_out(plan.sites, member, plan.loaders))
-        self._matrices = share_out(plan.matrices, member, plan.loaders)
-        self._links = deal_links(plan.links, plan.sites, setup.seed)
-        self._longest_stall_s = 0.0
+        self._cores, self._matrices = cores, share_out(plan.matrices, member, plan.loaders)
+        self._blank_uploads = lru_cache(maxsize=1)(blank_uploads)
+        self._longest_stall_s = self._behind_s = 0.0
 
     async def attend(self, link: Link) -> None:
         if self._setup.draft:
@@ -49,9 +55,9 @@ class Loader:
         link.send(None)
         start = await self._read(await link.receive(VersionId))
         for _ in range(self._plan.rounds):
-            training = Training(self._work, start.version.number + 1, self._plan.upload_tolerance)
-            link.send(oracle.train_sites(training, start.heads, self._uploads).tobytes())
-            await self._play(link, start.version, start.heads)
+            plan = self._plan.of_round(start.version.number + 1)
+            training = Training(plan.workload(self._setup.seed), start.version.number + 1, plan.upload_tolerance)
+            await self._round(link, plan, training, start)
             end = await self._read(await link.receive(VersionId))
             link.send(await self._inspect(training, start, end))
             start = end
@@ -69,7 +75,7 @@ class Loader:
 
     async def _read(self, wanted: VersionId) -> Published:
         version = await get_version(self._admin, self._setup.model, wanted.number, wanted.manifest)
-        heads, probes = await read_heads(self._admin, version, self._work.width), oracle.Probes(self._work)
+        heads, probes = await read_heads(self._admin, version, self._work.shapes), oracle.Probes(self._work)
         probed = {
             matrix: probes.of_weights(heads[matrix], await self._residual(version, matrix, slice(None)))
             for matrix in self._matrices
@@ -77,23 +83,47 @@ class Loader:
         return Published(version, heads, probed)
 
     async def _residual(self, version: Version, matrix: int, rows: slice) -> Float64Matrix:
-        return await read_residual(self._admin, version, matrix, self._work.width, rows)
+        return await read_residual(self._admin, version, matrix, self._work.shapes[matrix], rows)
 
-    def _site(self, site: int, start: Version) -> LoadSite:
-        model = self._setup.model
-        # New connections each round, as a site has after training for minutes.
-        transport = self._plan.connect(self._access, self._access.site_token(model, site))
-        if link := self._links[site]:
-            transport.traces.append(pacing(link))
-        cover = Cover(site_name(site), start.number, start.digest, int(self._work.examples[site]), stamped=True)
-        return LoadSite(self._plan, model, transport, cover, SiteRun(site, self._plan.is_dense(site), link))
-
-    async def _play(self, link: Link, start: Version, heads: list[Head]) -> None:
-        delays_s = self._plan.delays_s(self._setup.seed, start.number + 1)
-        sites = [self._site(site, start) for site in self._uploads]
-        if not self._plan.ordered:
+    async def _round(self, link: Link, plan: Plan, training: Training, start: Published) -> None:
+        version, work, seed = start.version, training.workload, self._setup.seed
+        covers = {
+            site: Cover(site_name(site), version.number, version.digest, int(work.examples[site]), stamped=True)
+            for site in share_out(plan.sites, self._member, plan.loaders)
+        }
+        uploads, expected = self._train(training, covers, start.heads)
+        links, cuts, repeats = (
+            plan.site_links(seed),
+            plan.cuts(seed, training.round),
+            plan.repeats(seed, training.round),
+        )
+        sites, others_done = [], asyncio.Event()
+        for site in () if plan.real else covers:
+            # New connections each round, as a site has after training for minutes.
+            transport = plan.connect(self._access, self._access.site_token(self._setup.model, site))
+            if own := links[site]:
+                paced = replace(own, up_mbit=own.up_mbit / plan.scale) if plan.late_uploads else own
+                transport.traces.append(pacing(paced, others_done if own.rare else None))
+            run, mishaps = SiteRun(site, plan.is_dense(site), own), Mishaps(cuts.get(site), site in repeats)
+            sites.append(LoadSite(plan, self._setup.model, transport, covers[site], run, mishaps))
+        if not plan.ordered:
             # Real sites code their uploads side by side. Here they take turns, so those with the longest way go first.
-            sites.sort(key=lambda one: -self._work.ranks[one.run.site] / (one.run.link.up_mbit if one.run.link else 1))
+            sites.sort(key=lambda one: -work.ranks[one.run.site] / (one.run.link.up_mbit if one.run.link else 1))
+        with held_to(self._cores):
+            link.send(expected.tobytes())
+            await self._play(link, sites, uploads, plan.delays_s(seed, training.round), others_done)
+
+    def _train(self, training: Training, covers: Mapping[int, Cover], heads: list[Head]) -> tuple[Uploads, Array]:
+        if self._plan.code_ahead:
+            return code_ahead(training, covers, heads)
+        work = training.workload
+        records = self._blank_uploads(work, share_out(work.sites, self._member, self._plan.loaders))
+        expected = oracle.train_sites(training, heads, records)
+        return {site: partial(code, training, covers[site], records[site], heads) for site in records}, expected
+
+    async def _play(
+        self, link: Link, sites: list[LoadSite], uploads: Uploads, delays_s: list[float], others_done: asyncio.Event
+    ) -> None:
         # Python's collector would otherwise walk every upload's arrays again and again while the clock runs.
         gc.collect()
         gc.freeze()
@@ -102,12 +132,21 @@ class Loader:
         for one in sites:
             one.run.trained_at = started_at + delays_s[one.run.site]
         await sleep_until(started_at)
+        self._longest_stall_s = self._behind_s = 0.0
         began_cpu_s, watch = time.process_time(), asyncio.create_task(self._watch_stalls())
-        coding, following = asyncio.Lock(), []
+        coding, following = asyncio.Lock(), {}
 
         async def upload(site: LoadSite) -> None:
-            await site.upload(self._uploads[site.run.site], self._work.layout, heads, coding)
-            following.append(asyncio.create_task(site.follow()))
+            await site.upload(uploads[site.run.site], coding)
+            following[site] = asyncio.create_task(site.follow())
+
+        async def report() -> None:
+            # The rare links would keep the run going for minutes after its last figure is known.
+            await together(task for site, task in following.items() if not (site.run.link and site.run.link.rare))
+            others_done.set()
+            await together(following.values())
+            runs = sorted((site.run for site in sites), key=lambda run: run.site)
+            link.send(Load(runs, time.process_time() - began_cpu_s, self._longest_stall_s, self._behind_s))
 
         try:
             if self._plan.ordered:
@@ -118,32 +157,26 @@ class Loader:
                 await together(map(upload, sites))
             link.send(None)
             # Listening meanwhile means that a run which has been called off does not wait for a version for ever.
-            await together([self._report(link, sites, following, began_cpu_s), link.receive(type(None))])
+            await together([report(), link.receive(type(None))])
         finally:
             gc.unfreeze()
             gc.enable()
-            for task in (watch, *following):
+            for task in (watch, *following.values()):
                 task.cancel()
 
-    async def _report(
-        self, link: Link, sites: list[LoadSite], following: list[asyncio.Task[None]], began_cpu_s: float
-    ) -> None:
-        await together(following)
-        runs = sorted((site.run for site in sites), key=lambda run: run.site)
-        link.send(Load(runs, time.process_time() - began_cpu_s, self._longest_stall_s))
-
     async def _watch_stalls(self) -> None:
-        self._longest_stall_s = 0.0
+        """A loop is behind if it takes a whole core, or if it is late because it cannot get one."""
         while True:
-            due = time.monotonic() + TICK_S
+            began, began_cpu_s = time.monotonic(), time.thread_time()
             await asyncio.sleep(TICK_S)
-            self._longest_stall_s = max(self._longest_stall_s, time.monotonic() - due)
+            took_s = time.monotonic() - began
+            self._longest_stall_s = max(self._longest_stall_s, took_s - TICK_S)
+            if took_s > 2 * TICK_S or time.thread_time() - began_cpu_s > FULL_SHARE * took_s:
+                self._behind_s += took_s
 
     async def _inspect(self, training: Training, start: Published, end: Published) -> Findings:
         blocks = []
-        for check, rows in self._plan.full_check_rows(self._member):
-            # Other matrices each round.
-            matrix = (training.round * self._plan.full_checks + check) % self._work.matrices
+        for matrix, rows in self._plan.full_check_rows(self._member, training.round):
             added = await self._residual(end.version, matrix, rows) - await self._residual(start.version, matrix, rows)
             exact = oracle.mean_update(training, matrix, start.heads[matrix], rows)
             merged = added + oracle.head_rows(end.heads[matrix], rows) - oracle.head_rows(start.heads[matrix], rows)
@@ -153,7 +186,7 @@ class Loader:
         return Findings(changes, blocks)
 
 
-async def attend(link: Link, plan: Plan, access: Access, member: int) -> None:
+async def attend(link: Link, plan: Plan, access: Access, member: int, cores: Cores) -> None:
     setup = await link.receive(Setup)
     async with plan.connect(access, first=member) as admin:
-        await Loader(plan, access, member, setup, admin).attend(link)
+        await Loader(plan, access, member, setup, admin, cores).attend(link)

@@ -6,8 +6,8 @@ import time
 from contextlib import suppress
 
 from exactmerge import limits
-from exactmerge.bench.plan import Access, Plan
-from exactmerge.bench.records import VersionId
+from exactmerge.bench.plan import Access, Moment, Plan
+from exactmerge.bench.records import Reading, VersionId
 from exactmerge.bench.workload import Workload, site_name
 from exactmerge.client.admin.changing import change
 from exactmerge.client.http.transport import Transport, route
@@ -19,6 +19,7 @@ from exactmerge.formats.names import token_hash
 
 SETTLE_S = 180.0
 SETTLE_POLL_S = 0.5
+MOMENT_POLL_S = 0.2
 
 
 class Model:
@@ -33,6 +34,25 @@ class Model:
 
     async def cluster(self) -> api.ClusterStatus:
         return await self._admin.get(route("status"), api.ClusterStatus)
+
+    async def reading(self) -> Reading:
+        return Reading(time.time(), await self.cluster())
+
+    async def reach(self, round: int, moment: Moment, sites: int) -> None:
+        """Wait until the round is closed, or for "uploads" until half of so many sites have their receipts."""
+        while True:
+            with suppress(Unavailable):
+                status = await self.status()
+                is_due = not status.open or (moment == "uploads" and 2 * status.accepted >= sites)
+                if status.round > round or (status.round == round and is_due):
+                    return
+            await asyncio.sleep(MOMENT_POLL_S)
+
+    async def published(self, round: int) -> None:
+        while True:
+            with suppress(Unavailable):
+                await wait_for_version(self._admin, self.name, round - 1)
+                return
 
     async def latest(self, seen: int | None = None) -> VersionId:
         latest = await get_latest(self._admin, self.name, seen)
@@ -49,7 +69,7 @@ class Model:
         version = await get_version(self._admin, self.name, latest.number, latest.manifest)
         if (await get_origin(self._admin, version.manifest)).layout != workload.layout:
             raise Refused(
-                f"model {quote(self.name)} was not made by a benchmark with this --matrices and --width, so it is "
+                f"model {quote(self.name)} was not made by a benchmark with these shapes, so it is "
                 "left alone; give the same sizes or another --model"
             )
         return None

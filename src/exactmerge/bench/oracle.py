@@ -21,40 +21,55 @@ class Probes:
         self.left, self.right = workload.probes(PROBES)
 
     def of_product(self, b: Array, a: Array) -> Float64Matrix:
-        seen: Float64Matrix = (self.left @ b.astype(np.float64)) @ (a.astype(np.float64) @ self.right.T)
+        left, right = self.left[:, : len(b)], self.right[:, : a.shape[1]]
+        seen: Float64Matrix = (left @ np.asarray(b, np.float64)) @ (np.asarray(a, np.float64) @ right.T)
         return seen
 
-    def of_weights(self, head: Head, residual: Float64Matrix | None) -> Float64Matrix:
-        seen = self.of_product(head.b, head.a)
-        return seen if residual is None else seen + (self.left @ residual) @ self.right.T
+    def of_weights(self, head: Head, residual: Float64Matrix) -> Float64Matrix:
+        rows, columns = residual.shape
+        seen: Float64Matrix = (self.left[:, :rows] @ residual) @ self.right[:, :columns].T
+        return seen + self.of_product(head.b, head.a)
+
+
+class ProbedMean:
+    """Some sites' share of the mean update, probed, by matrix."""
+
+    def __init__(self, workload: Workload, heads: Sequence[Head]) -> None:
+        self._probes, self._shares, ranks = Probes(workload), workload.shares, set(workload.ranks.tolist())
+        self._started = [
+            {rank: self._probes.of_product(head.b[:, :rank], head.a[:rank]) for rank in ranks} for head in heads
+        ]
+        self.seen = np.zeros((len(heads), PROBES, PROBES))
+
+    def add(self, matrix: int, site: int, sent: Factors) -> None:
+        update = sent.scale * self._probes.of_product(sent.b, sent.a) - self._started[matrix][sent.start_rank]
+        self.seen[matrix] += self._shares[site] * update
 
 
 def train_sites(training: Training, heads: Sequence[Head], uploads: Mapping[int, Sequence[Factors]]) -> Array:
     """Fill `uploads` with trained factors. Returns these sites' share of the mean update, probed, by matrix."""
-    probes, shares = Probes(training.workload), training.workload.shares
-    seen = np.zeros((len(heads), PROBES, PROBES))
+    mean = ProbedMean(training.workload, heads)
     for matrix, head in enumerate(heads):
         start = training.start(matrix, head)
-        started = {rank: probes.of_product(head.b[:, :rank], head.a[:rank]) for rank in start}
         for site, records in uploads.items():
-            factors = training.as_sent(site, training.train(matrix, site, start, records[matrix]), head)
-            update = factors.scale * probes.of_product(factors.b, factors.a) - started[factors.start_rank]
-            seen[matrix] += shares[site] * update
-    return seen
+            trained = training.train(matrix, site, start, records[matrix])
+            mean.add(matrix, site, training.as_sent(matrix, site, trained, head))
+    return mean.seen
 
 
 def mean_update(training: Training, matrix: int, head: Head, rows: slice) -> Float64Matrix:
     """Some rows of the exact mean update of all sites, whose factors are made again here."""
     work = training.workload
     start = training.start(matrix, head)
-    blanks = {rank: blank_factors(work.width, rank) for rank in start}
+    blanks = {rank: blank_factors(work.shapes[matrix], rank) for rank in start}
     total = -(head.b[rows].astype(np.float64) * work.moment(1)) @ head.a.astype(np.float64)
     left = np.empty((len(total), STACKED_SITES * max(RANKS)))
-    right = np.empty((STACKED_SITES * max(RANKS), work.width))
+    right = np.empty((STACKED_SITES * max(RANKS), work.shapes[matrix][1]))
     for first in range(0, work.sites, STACKED_SITES):
         used = 0
         for site in range(first, min(first + STACKED_SITES, work.sites)):
-            factors = training.as_sent(site, training.train(matrix, site, start, blanks[int(work.ranks[site])]), head)
+            trained = training.train(matrix, site, start, blanks[int(work.ranks[site])])
+            factors = training.as_sent(matrix, site, trained, head)
             left[:, used : used + factors.rank] = factors.b[rows].astype(np.float64) * factors.scale * work.shares[site]
             right[used : used + factors.rank] = factors.a
             used += factors.rank

@@ -18,8 +18,8 @@ BUFFERED_S = 0.2
 class Direction:
     """One way of a link, which all of a site's connections share in the order in which their bytes come."""
 
-    def __init__(self, bytes_per_s: float) -> None:
-        self._bytes_per_s = bytes_per_s
+    def __init__(self, bytes_per_s: float, lifted: asyncio.Event | None = None) -> None:
+        self._bytes_per_s, self._lifted = bytes_per_s, lifted
         self._free_at = 0.0
 
     def book(self, size: int, asked_at: float, now: float) -> float:
@@ -28,6 +28,8 @@ class Direction:
         return self._free_at
 
     async def carry(self, size: int, asked_at: float) -> None:
+        if self._lifted and self._lifted.is_set():
+            return
         now = time.monotonic()
         if (wait_s := self.book(size, asked_at, now) - now) > 0:
             await asyncio.sleep(wait_s)
@@ -59,9 +61,9 @@ class _PacedBody:
         return await self._carried(data), ends
 
 
-def pacing(link: SiteLink) -> aiohttp.TraceConfig:
-    """For `Transport.traces`."""
-    up, down = Direction(link.up_bytes_per_s), Direction(link.down_bytes_per_s)
+def pacing(link: SiteLink, lifted: asyncio.Event | None = None) -> aiohttp.TraceConfig:
+    """For `Transport.traces`. Once `lifted` is set, downloads go at full speed."""
+    up, down = Direction(link.up_bytes_per_s), Direction(link.down_bytes_per_s, lifted)
 
     async def start(_: object, request: SimpleNamespace, __: object) -> None:
         request.body_began_at = None

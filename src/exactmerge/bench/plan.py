@@ -6,9 +6,11 @@ from typing import Literal
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from exactmerge import limits
-from exactmerge.bench.links import Links
+from exactmerge.bench.links import Links, SiteLink, sample_link, with_rare
+from exactmerge.bench.shapes import SHORTEST_SIDE, Shapes
 from exactmerge.bench.workload import HEAD_RANK, Workload, site_name
 from exactmerge.client.http.download import LANES
 from exactmerge.client.http.transport import Transport
@@ -18,6 +20,10 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.names import check_name, new_site_token
 
 Arrivals = Literal["rush", "spread"]
+Moment = Literal["uploads", "close"]
+
+AGEING_SITES = 20
+_CUT, _REPEATED = range(2)
 
 
 class Access(Struct, frozen=True):
@@ -34,9 +40,13 @@ class Access(Struct, frozen=True):
 class Plan(Struct, frozen=True, kw_only=True):
     """The same on every load machine."""
 
-    sites: int
-    matrices: int
-    width: int
+    sites: int  # that upload
+    shapes: Shapes
+    scale: float = 1.0  # of the sites' links, in a slice of a model
+    absent: int = 0  # further sites, which are only enrolled
+    rank: int = 0
+    heavy_sites: int = 0
+    age: int = 1
     rounds: int = 2
     residual: float = 1e-5
     upload_tolerance: float = 0.0
@@ -49,12 +59,29 @@ class Plan(Struct, frozen=True, kw_only=True):
     dense: int = 0  # sites that fetch the whole base in place of the patch
     lanes: int = LANES
     full_checks: int = 2
-    keep_uploads: int = 0
+    keep_uploads: int = Policy().keep_uploads
+    keep_versions: int = Policy().keep_versions
+    cut: float = 0.0  # the share of the uploads whose connection is cut once
+    repeated: float = 0.0  # and of those that are sent again after their receipt
+    lose_node: Moment | Literal["never", "turns"] = "never"
+    node_cores: int = 0  # to which a node is held, or 0
+    node_gib: float = 0.0
+    # Codes uploads before the clock starts, and charges each site its own time for that. Rounded uploads then take a
+    # tenth of the memory. Off, since the figures of earlier releases include the coding. Turn it on where the factors
+    # do not fit, or the load's own queueing shows. See journal/ready-benchmark.md.
+    code_ahead: bool = False
+    # In a slice, a site waits while the other layers would be sent, and then sends at its link's whole rate. Its last
+    # byte leaves no sooner, and a node has far fewer uploads open at once. Off, since it makes the intake bursty. Turn
+    # it on in a thin slice, whose nodes each face many times their real crowd. See journal/ready-benchmark.md.
+    late_uploads: bool = False
     patience_s: float = 120.0
     timeout_s: float = 1800.0  # of one round
     parts: int = 1
     processes: int = 2  # that make load, in each part
     pulls: int = 3
+    real: bool = False  # whether those push too, in place of the synthetic sites
+    site_weights: Literal["folders", "memory"] = "folders"
+    site_cores: float = 0.0  # to which a site is held, or 0
     pull_parts: tuple[int, ...] = (0,)
     pulls_alone: bool = False
 
@@ -64,7 +91,24 @@ class Plan(Struct, frozen=True, kw_only=True):
         rules = {
             "--sites must be from 3 to 100000": 3 <= self.sites <= 100_000,
             f"--matrices must be from 1 to {limits.MATRICES}": 1 <= self.matrices <= limits.MATRICES,
-            f"--width must be from {2 * HEAD_RANK} to 32768": 2 * HEAD_RANK <= self.width <= 32768,
+            f"--width, and each side of --shapes, must be {SHORTEST_SIDE} or more": all(
+                min(shape) >= SHORTEST_SIDE for shape in self.shapes
+            ),
+            f"--width and --shapes cannot give a matrix over {limits.MATRIX_ENTRIES} entries": all(
+                math.prod(shape) <= limits.MATRIX_ENTRIES for shape in self.shapes
+            ),
+            "--absent must be from 0 to 100000": 0 <= self.absent <= 100_000,
+            f"--rank must be from 1 to {HEAD_RANK}, or 0 for the mix": 0 <= self.rank <= HEAD_RANK,
+            "--heavy-sites must be 0 or more, and fewer than --sites": 0 <= self.heavy_sites < self.sites,
+            "--age must be from 1 to 10000": 1 <= self.age <= 10_000,
+            "--cut and --repeated must be from 0 to 1": 0 <= self.cut <= 1 and 0 <= self.repeated <= 1,
+            "--keep-versions must be 2 or more, since the checks read two": self.keep_versions >= 2,
+            "--node-cores, --node-gib and --site-cores must be from 0 to 65536": all(
+                0 <= limit <= 1 << 16 for limit in (self.node_cores, self.node_gib, self.site_cores)
+            ),
+            "--ordered, --dense, --cut, --repeated and --late-uploads cannot go with --real": not (
+                self.real and (self.ordered or self.dense or self.cut or self.repeated or self.late_uploads)
+            ),
             "--residual must be from 1e-9 to 1e-2": 1e-9 <= self.residual <= 1e-2,
             "--upload-tolerance must be from 0 to 0.5": 0 <= self.upload_tolerance <= 0.5,
             "--rounds, --processes and --lanes must be 1 or more": min(self.rounds, self.processes, self.lanes) >= 1,
@@ -84,6 +128,46 @@ class Plan(Struct, frozen=True, kw_only=True):
         for rule, holds in rules.items():
             if not holds:
                 raise Refused(rule)
+
+    @property
+    def matrices(self) -> int:
+        return len(self.shapes)
+
+    def of_round(self, round: int) -> "Plan":
+        """The round that ages a new model is not timed, so a few sites play it, as fast as they can."""
+        if round > 1 or self.age == 1:
+            return self
+        sites = min(self.sites, max(AGEING_SITES, self.pulls))
+        return replace(self, sites=sites, heavy_sites=0, links="none", arrivals="rush", site_cores=0.0)
+
+    def loss_in(self, round: int) -> Moment | None:
+        """When this round loses a node. A warm-up never does."""
+        if round == 1 or self.lose_node == "never":
+            return None
+        if self.lose_node == "turns":
+            return "close" if round % 2 else "uploads"
+        return self.lose_node
+
+    def cuts(self, seed: int, round: int) -> dict[int, float]:
+        """By site, the share of its upload after which the connection is cut."""
+        random = np.random.default_rng([_CUT, round, seed])
+        return {site: random.random() for site in self._draw(random, self.cut)}
+
+    def repeats(self, seed: int, round: int) -> set[int]:
+        return set(self._draw(np.random.default_rng([_REPEATED, round, seed]), self.repeated))
+
+    def _draw(self, random: np.random.Generator, share: float) -> list[int]:
+        return [int(site) for site in random.permutation(self.sites)[: math.ceil(share * self.sites)]]
+
+    def site_links(self, seed: int) -> list[SiteLink | None]:
+        dealt = with_rare(self.links, self.workload(seed).ranks.tolist(), seed)
+        return [link and link.scaled(self.scale) for link in dealt]
+
+    def real_link(self, seed: int, number: int) -> SiteLink | None:
+        if self.real:
+            return self.site_links(seed)[number]
+        link = sample_link(self.links, number)
+        return link and link.scaled(self.scale)
 
     @property
     def load_parts(self) -> list[int]:
@@ -107,16 +191,18 @@ class Plan(Struct, frozen=True, kw_only=True):
         return Transport(access.url, token or access.token, access.ca, self.patience_s, first)
 
     def workload(self, seed: int) -> Workload:
-        return Workload(self.sites, self.matrices, self.width, self.residual, seed)
+        return Workload(self.sites, self.shapes, self.residual, seed, self.rank, self.heavy_sites, self.age)
 
     def policy(self, workload: Workload) -> Policy:
+        first = self.of_round(1).workload(workload.seed)
         return Policy(
             min_sites=1,
             close_at=self.sites if self.arrivals == "rush" else None,
             max_update=workload.max_update,
-            max_examples=int(workload.examples.max()),  # Some seeds give one site most of the weight.
+            # Some seeds give one site most of the weight.
+            max_examples=int(max(workload.examples.max(), first.examples.max())),
             upload_tolerance=self.upload_tolerance,
-            keep_versions=2,
+            keep_versions=self.keep_versions,
             keep_uploads=self.keep_uploads,
         )
 
@@ -131,13 +217,14 @@ class Plan(Struct, frozen=True, kw_only=True):
         """The sample is evenly spaced, so that every load process has its share of it."""
         return site * self.dense % self.sites < self.dense
 
-    def full_check_rows(self, loader: int) -> list[tuple[int, slice]]:
-        """This loader's share of the full checks: which of them, and which rows."""
+    def full_check_rows(self, loader: int, round: int) -> list[tuple[int, slice]]:
+        """This loader's share of the full checks: which matrices, other ones each round, and which rows."""
         checks = min(self.full_checks, self.matrices)
         blocks = max(1, min(16, self.loaders // max(1, checks)))
-        shares = [(check, block) for check in range(checks) for block in range(blocks)]
+        matrices = [(round * self.full_checks + check) % self.matrices for check in range(checks)]
+        shares = [(matrix, self.shapes[matrix][0], block) for matrix in matrices for block in range(blocks)]
         return [
-            (check, slice(self.width * block // blocks, self.width * (block + 1) // blocks))
-            for index, (check, block) in enumerate(shares)
+            (matrix, slice(rows * block // blocks, rows * (block + 1) // blocks))
+            for index, (matrix, rows, block) in enumerate(shares)
             if index * self.loaders // len(shares) == loader
         ]

@@ -3,6 +3,7 @@
 import numpy as np
 
 from exactmerge.arithmetic.types import Float64Matrix, Head
+from exactmerge.bench.shapes import Shape, Shapes
 from exactmerge.bench.workload import HEAD_RANK
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.download import Span, download
@@ -13,22 +14,24 @@ from exactmerge.errors import Unavailable
 from exactmerge.formats.pack import Buffer
 
 
-async def read_heads(transport: Transport, version: Version, width: int) -> list[Head]:
+async def read_heads(transport: Transport, version: Version, shapes: Shapes) -> list[Head]:
     heads: dict[int, Head] = {}
 
     async def receive(span: Span, buffers: list[Buffer]) -> None:
-        heads[span.item] = decode_head(b"".join(buffers), width, width, HEAD_RANK)
+        heads[span.item] = decode_head(b"".join(buffers), *shapes[span.item], HEAD_RANK)
 
     await download(transport, version.spans("head"), receive)
     return [heads[matrix] for matrix in sorted(heads)]
 
 
-async def read_residual(transport: Transport, version: Version, matrix: int, width: int, rows: slice) -> Float64Matrix:
+async def read_residual(
+    transport: Transport, version: Version, matrix: int, shape: Shape, rows: slice
+) -> Float64Matrix:
     """Some rows have no hash of their own. The comparison with the exact mean is what vouches for them."""
     span = version.spans("residual")[matrix]
-    values = np.zeros((len(range(width)[rows]), width))
+    values = np.zeros((len(range(shape[0])[rows]), shape[1]))
     room = values.reshape(-1).view(np.uint8).data
-    first = span.offset + range(width)[rows].start * values.strides[0]
+    first = span.offset + range(shape[0])[rows].start * values.strides[0]
     filled = 0
 
     async def fetch(attempt: Attempt) -> None:

@@ -41,15 +41,22 @@ class SiteRun(Struct):
     link: SiteLink | None = None
     trained_at: float = 0.0
     queued_s: float = 0.0  # behind other sites of its load process, before its upload was coded
+    coding_s: float = 0.0  # that it was charged for an upload which was coded ahead
     upload: str = ""
     sent_bytes: int = 0
     received_bytes: int = 0
     receipt: Receipt | None = None
+    was_cut: bool = False
+    sent_twice: bool = False
+    second_receipt: Receipt | None = None
     holds: VersionId | None = None
     calls: list[Call] = []
 
+    def done(self, kind: CallKind) -> Call | None:
+        return next((call for call in self.calls if (call.kind, call.outcome) == (kind, "done")), None)
+
     def done_at(self, kind: CallKind) -> float | None:
-        return next((call.ended for call in self.calls if (call.kind, call.outcome) == (kind, "done")), None)
+        return call.ended if (call := self.done(kind)) else None
 
 
 class Load(Struct, frozen=True):
@@ -58,6 +65,7 @@ class Load(Struct, frozen=True):
     sites: list[SiteRun]
     cpu_s: float
     longest_stall_s: float  # of its event loop
+    behind_s: float  # for which that loop had more to do than it could
 
 
 class Pull(Struct, frozen=True):
@@ -69,6 +77,9 @@ class Pull(Struct, frozen=True):
     holds: VersionId
     cpu_s: float
     peak_memory_bytes: int
+    last_byte_at: float
+    link: SiteLink | None
+    run: SiteRun | None  # if it pushed too, and so is one of the round's sites
 
 
 class Rows(Struct, frozen=True):
@@ -88,6 +99,11 @@ class Findings(Struct, frozen=True):
     rows: list[Rows]
 
 
+class Reading(Struct, frozen=True):
+    at: float
+    status: ClusterStatus
+
+
 class RoundRecord(Struct, frozen=True, kw_only=True):
     """All that is known of one round, before any judgement."""
 
@@ -96,13 +112,24 @@ class RoundRecord(Struct, frozen=True, kw_only=True):
     manifest: Manifest
     receipts: Receipts
     before: ClusterStatus
-    after: ClusterStatus
+    readings: dict[str, Reading]  # by phase, at its end
     settled: bool  # whether copying and collecting had ended before the start
+    lost_at: float | None  # when it was time to lose a node
     loads: list[Load]
     pulls: list[Pull]
     expected: list[list[float]]  # by matrix, the exact mean update, probed
     findings: list[Findings]
 
     @property
+    def after(self) -> ClusterStatus:
+        return self.readings["downloads"].status
+
+    @property
+    def lost_nodes(self) -> list[str]:
+        """Those that answered before the round, and not after it."""
+        answering = {node.name for node in self.after.nodes if node.usage}
+        return [node.name for node in self.before.nodes if node.usage and node.name not in answering]
+
+    @property
     def sites(self) -> list[SiteRun]:
-        return [site for load in self.loads for site in load.sites]
+        return [site for load in self.loads for site in load.sites] + [pull.run for pull in self.pulls if pull.run]

@@ -1,4 +1,4 @@
-"""Starts the processes of one part, and for a benchmark on one machine also the system that it measures."""
+"""Starts the processes of one part, and the plain server if that is what it measures."""
 
 import asyncio
 import logging
@@ -13,23 +13,29 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from multiprocessing.process import BaseProcess
 from pathlib import Path
+from typing import NamedTuple
 
 from threadpoolctl import threadpool_limits
 
-from exactmerge.bench import baseline_http, loader, meeting, puller
+from exactmerge.bench import baseline_http, loader, meeting, real_site
 from exactmerge.bench.conductor import Conduct, Conductor
+from exactmerge.bench.cores import Cores, Seating
 from exactmerge.bench.figures import Report
 from exactmerge.bench.meeting import Address
 from exactmerge.bench.plan import Access, Plan
-from exactmerge.deploy import local
-from exactmerge.deploy.local_plan import LedgerKind
 from exactmerge.errors import ExactMergeError
 from exactmerge.loops import new_loop
 
-log = logging.getLogger(__name__)
-
 ANY_LOOPBACK_PORT = Address("127.0.0.1", 0)
 SPAWN = multiprocessing.get_context("spawn")
+
+
+class Part(NamedTuple):
+    """One load machine."""
+
+    number: int
+    folder: Path
+    seating: Seating
 
 
 def allow_many_connections() -> None:
@@ -44,16 +50,6 @@ def scratch(within: Path | None) -> Iterator[Path]:
         within.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="exactmerge-bench-", dir=within) as folder:
         yield Path(folder)
-
-
-@contextmanager
-def own_cluster(folder: Path, nodes: int, ledger: LedgerKind, tls: bool) -> Iterator[Access]:
-    log.info("starting a cluster in %s", folder)
-    cluster = local.up(folder, nodes, ledger, tls)
-    try:
-        yield Access(",".join(node.url for node in cluster.nodes), cluster.admin_token, cluster.ca)
-    finally:
-        local.down(folder)
 
 
 @contextmanager
@@ -80,14 +76,16 @@ def _running(processes: list[BaseProcess]) -> Iterator[None]:
                 process.join()
 
 
-def _member(plan: Plan, access: Access, member: int, coordinator: Address, folder: Path, speaks: bool) -> None:
+def _member(
+    plan: Plan, access: Access, member: int, coordinator: Address, folder: Path, cores: Cores, speaks: bool
+) -> None:
     async def attend() -> None:
         async with meeting.attend(coordinator, member, plan.key(access)) as link:
             if member < plan.loaders:
                 threadpool_limits(1)
-                await loader.attend(link, plan, access, member)
+                await loader.attend(link, plan, access, member, cores)
             else:
-                await puller.attend(link, plan, access, member, folder)
+                await real_site.attend(link, plan, access, member, folder, cores)
             # Only part 0 can tell whether the checks passed.
             if failures := await link.receive(list[str]):
                 raise ExactMergeError(failures[0])
@@ -111,29 +109,32 @@ async def _conduct(listener: socket.socket, plan: Plan, access: Access, conduct:
         return report
 
 
-def _members(plan: Plan, access: Access, part: int, coordinator: Address, folder: Path) -> list[BaseProcess]:
-    # Every member hears why a run has failed. One on each machine is enough to say it, and on part 0 the chair does.
-    return [
-        SPAWN.Process(target=_member, args=(plan, access, member, coordinator, folder, part > 0 and index == 0))
-        for index, member in enumerate(plan.members(part))
-    ]
+def _members(plan: Plan, access: Access, part: Part, coordinator: Address) -> list[BaseProcess]:
+    members: list[BaseProcess] = []
+    real_sites = iter(part.seating.real_sites)
+    for member in plan.members(part.number):
+        cores = part.seating.load if member < plan.loaders else next(real_sites)
+        # All hear why a run has failed. One on each machine is enough to say it, and on part 0 the chair does.
+        speaks = part.number > 0 and not members
+        members.append(
+            SPAWN.Process(target=_member, args=(plan, access, member, coordinator, part.folder, cores, speaks))
+        )
+    return members
 
 
-def lead(
-    plan: Plan, access: Access, conduct: Conduct, folder: Path, coordinator: Address = ANY_LOOPBACK_PORT
-) -> Report:
+def lead(plan: Plan, access: Access, conduct: Conduct, part: Part, coordinator: Address) -> Report:
     """Be part 0."""
     with socket.create_server(coordinator, backlog=socket.SOMAXCONN) as listener:
         address = Address(coordinator.host, listener.getsockname()[1])
-        with _running(_members(plan, access, 0, address, folder)):
+        with _running(_members(plan, access, part, address)):
             return asyncio.run(_conduct(listener, plan, access, conduct))
 
 
-def take_part(plan: Plan, access: Access, part: int, folder: Path, coordinator: Address) -> None:
+def take_part(plan: Plan, access: Access, part: Part, coordinator: Address) -> None:
     """Be any other part."""
-    members = _members(plan, access, part, coordinator, folder)
+    members = _members(plan, access, part, coordinator)
     with _running(members):
         for member in members:
             member.join()
     if any(member.exitcode for member in members):
-        raise ExactMergeError(f"part {part} did not finish; part 0 has the cause")
+        raise ExactMergeError(f"part {part.number} did not finish; part 0 has the cause")

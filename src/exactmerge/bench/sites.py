@@ -2,21 +2,20 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Sequence
-from typing import TypeVar
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple, TypeVar
 
-from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.bench.meeting import sleep_until
 from exactmerge.bench.plan import Plan
 from exactmerge.bench.records import Call, CallKind, Outcome, SiteRun, VersionId
+from exactmerge.bench.uploads import Upload
 from exactmerge.client.http.download import download
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.uploading import send_upload
 from exactmerge.client.http.versions import get_version, wait_for_version
-from exactmerge.codec.upload import Draft
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
-from exactmerge.formats.layout import Layout
+from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.upload import Cover
 
@@ -25,33 +24,64 @@ T = TypeVar("T")
 RESEND_PAUSE_S = 1.0
 
 
+class Mishaps(NamedTuple):
+    cut_after: float | None  # a share of the upload
+    sends_twice: bool
+
+
+async def recorded(run: SiteRun, kind: CallKind, call: Callable[[], Awaitable[T]]) -> T | None:
+    """Record how the call ends, and repeat it for as long as that is safe. The round's time limit ends this."""
+    while True:
+        began = time.time()
+        try:
+            result = await call()
+        except ExactMergeError as error:
+            outcome: Outcome = "refused" if isinstance(error, Refused) else "unknown"
+            run.calls.append(Call(kind, outcome, began, time.time(), str(error)))
+            if not isinstance(error, Unavailable):
+                return None
+        else:
+            run.calls.append(Call(kind, "done", began, time.time()))
+            return result
+
+
 class LoadSite:
-    def __init__(self, plan: Plan, model: str, transport: Transport, cover: Cover, run: SiteRun) -> None:
+    def __init__(
+        self, plan: Plan, model: str, transport: Transport, cover: Cover, run: SiteRun, mishaps: Mishaps
+    ) -> None:
         self.run = run
-        self._plan, self._model, self._transport, self._cover = plan, model, transport, cover
+        self._plan, self._model, self._transport, self._cover, self._mishaps = plan, model, transport, cover, mishaps
         self._buffers: list[Buffer] = []
         self._tried = False
+        self._offered_bytes = 0
 
-    async def upload(
-        self, records: Sequence[Factors], layout: Layout, heads: Sequence[Head], coding: asyncio.Lock
-    ) -> None:
-        await sleep_until(self.run.trained_at)
-        async with coding:
-            self.run.queued_s = max(0.0, time.time() - self.run.trained_at)
-            header, self._buffers = await asyncio.to_thread(
-                lambda: Draft(self._cover, records, layout).code(heads.__getitem__, self._plan.upload_tolerance)
-            )
-        self.run.upload, self.run.sent_bytes = header.name, header.total_size
-        await self._call("upload", self._send)
+    async def upload(self, upload: Upload | Callable[[], Upload], coding: asyncio.Lock) -> None:
+        """Takes an upload that was coded ahead, or the function that codes it."""
+        run = self.run
+        if isinstance(upload, Upload):
+            run.coding_s = upload.cpu_s / (self._plan.site_cores or 1)
+            await sleep_until(run.trained_at + run.coding_s)
+        else:
+            await sleep_until(run.trained_at)
+            async with coding:
+                run.queued_s = max(0.0, time.time() - run.trained_at)
+                upload = await asyncio.to_thread(upload)
+        run.upload, run.sent_bytes, self._buffers = upload.header.name, upload.header.total_size, upload.buffers
+        if self._plan.late_uploads and run.link:
+            await asyncio.sleep((1 - self._plan.scale) * run.sent_bytes / run.link.up_bytes_per_s)
+        await recorded(run, "upload", self._send)
 
     async def follow(self) -> None:
         """Wait for the next version and fetch it."""
         async with self._transport:
-            while latest := await self._call("wait", self._wait):
+            if self._mishaps.sends_twice and self.run.receipt:
+                self.run.sent_twice = True
+                self.run.second_receipt = await recorded(self.run, "upload", self._send_again)
+            while latest := await recorded(self.run, "wait", self._wait):
                 if latest.version > self._cover.version:
-                    await self._call("download", lambda: self._fetch(latest))
+                    await recorded(self.run, "download", lambda: self._fetch(latest))
                     return
-                await self._call("upload", lambda: self._send(resend=True))
+                await recorded(self.run, "upload", lambda: self._send(resend=True))
                 await asyncio.sleep(RESEND_PAUSE_S)
 
     async def _send(self, resend: bool = False) -> None:
@@ -64,7 +94,21 @@ class LoadSite:
             self.run.upload,
             self._buffers,
             tried_before=tried_before,
+            progress=self._cut_once,
         )
+
+    def _cut_once(self, size: int) -> None:
+        """Called before each block leaves. The error ends the request and its connection, as a lost link would."""
+        self._offered_bytes += size
+        share = self._mishaps.cut_after
+        if share is not None and not self.run.was_cut and self._offered_bytes > share * self.run.sent_bytes:
+            self.run.was_cut = True
+            raise ConnectionResetError("the benchmark cut this upload")
+
+    async def _send_again(self) -> Receipt:
+        """As a site that remembers nothing of the first time, on a new connection."""
+        await self._transport.close()
+        return await send_upload(self._transport, self._model, self._cover.version + 1, self.run.upload, self._buffers)
 
     async def _wait(self) -> Latest:
         return await wait_for_version(self._transport, self._model, self._cover.version, self._cover.version)
@@ -77,18 +121,3 @@ class LoadSite:
         await download(self._transport, spans, lanes=self._plan.lanes)
         self.run.received_bytes = sum(span.size for span in spans)
         self.run.holds = VersionId(version.number, version.digest)
-
-    async def _call(self, kind: CallKind, call: Callable[[], Awaitable[T]]) -> T | None:
-        """Record how the call ends, and repeat it for as long as that is safe. The round's time limit ends this."""
-        while True:
-            began = time.time()
-            try:
-                result = await call()
-            except ExactMergeError as error:
-                outcome: Outcome = "refused" if isinstance(error, Refused) else "unknown"
-                self.run.calls.append(Call(kind, outcome, began, time.time(), str(error)))
-                if not isinstance(error, Unavailable):
-                    return None
-            else:
-                self.run.calls.append(Call(kind, "done", began, time.time()))
-                return result

@@ -4,12 +4,14 @@ import statistics
 from collections.abc import Iterator, Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from exactmerge.bench.records import SiteRun
+from exactmerge.bench.records import RoundRecord, SiteRun
 from exactmerge.formats.api import ClusterStatus, Usage
 
 COUNTERS = ("received_bytes", "sent_bytes", "written_bytes", "cpu_s", "idle_s", "stolen_s")
 STEPS = ("byte", "upload", "sum", "result")
+PHASES = ("uploads", "merge", "downloads")
 
 
 class NodeFigures(Struct, frozen=True, kw_only=True):
@@ -18,10 +20,12 @@ class NodeFigures(Struct, frozen=True, kw_only=True):
     sent_bytes: int
     written_bytes: int
     cpu_s: float
-    idle_s: float  # of its machine's cores together
+    idle_s: float  # of its cores together: those that it is held to, or else its machine's
     stolen_s: float
     peak_memory_bytes: int  # since the node started
     ended_s: dict[str, float]  # by step, when its last one ended, from the start of the round
+    phase_cpu_s: dict[str, float] = {}
+    busy_cores: dict[str, float] = {}  # by phase, on average
 
 
 class Queueing(Struct, frozen=True):
@@ -48,6 +52,26 @@ def node_figures(before: ClusterStatus, after: ClusterStatus, started_at: float)
     return figures
 
 
+def nodes_by_phase(record: RoundRecord, held_cores: int) -> list[NodeFigures]:
+    cpu_s: dict[str, dict[str, float]] = {}
+    lengths_s, earlier, began_at = {}, record.before, record.started_at
+    for phase in PHASES:
+        reading = record.readings[phase]
+        for node in node_figures(earlier, reading.status, began_at):
+            if any(then.name == node.name and then.usage for then in earlier.nodes):
+                cpu_s.setdefault(node.name, {})[phase] = node.cpu_s
+        lengths_s[phase], earlier, began_at = reading.at - began_at, reading.status, reading.at
+    return [
+        replace(
+            node,
+            idle_s=max(0.0, held_cores * sum(lengths_s.values()) - node.cpu_s) if held_cores else node.idle_s,
+            phase_cpu_s=cpu_s.get(node.name, {}),
+            busy_cores={phase: used_s / lengths_s[phase] for phase, used_s in cpu_s.get(node.name, {}).items()},
+        )
+        for node in node_figures(record.before, record.after, record.started_at)
+    ]
+
+
 def queueing(sites: Sequence[SiteRun]) -> Queueing:
     last = max(sites, key=lambda run: run.done_at("upload") or 0.0)
     return Queueing(max(run.queued_s for run in sites), last.queued_s)
@@ -65,17 +89,17 @@ def summary(nodes: Sequence[NodeFigures]) -> Iterator[tuple[str, str]]:
             yield f"last {step}", f"at {last.ended_s[step]:.2f} s on {last.name}; on the median node at {usual_s:.2f} s"
     if last := last_to_end(nodes, "result"):
         yield (
-            "the round waited for",
+            "slowest node",
             f"{last.name}: {last.cpu_s:.1f} CPU s, {last.idle_s:.1f} idle, {last.stolen_s:.1f} stolen",
         )
 
 
 def table(nodes: Sequence[NodeFigures]) -> Iterator[str]:
     """A row for each node, the last to record a result first."""
-    yield f"{'node':<16}" + "".join(
-        f"{name:>12}" for name in ("CPU s", "idle s", "stolen s", *(f"last {step}" for step in STEPS))
-    )
+    titles = ("CPU s", "idle s", "stolen s", *(f"last {step}" for step in STEPS))
+    yield f"{'node':<16}" + "".join(f"{title:>12}" for title in titles) + f"  busy cores: {', '.join(PHASES)}"
     for node in sorted(nodes, key=lambda node: -node.ended_s.get("result", 0.0)):
         ends = (f"{node.ended_s[step]:.1f}" if step in node.ended_s else "" for step in STEPS)
         cells = (*(f"{seconds:.1f}" for seconds in (node.cpu_s, node.idle_s, node.stolen_s)), *ends)
-        yield f"{node.name:<16}" + "".join(f"{cell:>12}" for cell in cells).rstrip()
+        busy = (f"{node.busy_cores[phase]:.1f}" if phase in node.busy_cores else "?" for phase in PHASES)
+        yield f"{node.name:<16}" + "".join(f"{cell:>12}" for cell in cells) + f"  {', '.join(busy)}"
