@@ -277,7 +277,7 @@ class Operations:
                 self.settle()
 
     def rounds(self, repeats):
-        self.admin.create_model("m", self.truth.folder, TARGETS, keep_versions=max(2, repeats))
+        self.admin.create_model("m", self.truth.folder, TARGETS, keep_versions=max(2, repeats), allow_unverified=True)
         self.tokens = self.admin.add_sites("m", WAYS)
         spare = self.folder / "spare"
         for way in WAYS:
@@ -306,7 +306,9 @@ class Operations:
             shutil.rmtree(spare)
 
     def steering(self, repeats):
-        self.admin.create_model("m", self.truth.folder, TARGETS, keep_versions=2, min_sites=1, hold=True)
+        self.admin.create_model(
+            "m", self.truth.folder, TARGETS, keep_versions=2, min_sites=1, hold=True, allow_unverified=True
+        )
         self.tokens = self.admin.add_sites("m", WAYS[:2])
         for way in WAYS * repeats:
             self.review(way)
