@@ -4,14 +4,16 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 PIP := $(BIN)/python -m pip install --quiet --disable-pip-version-check
-# Most tests start a cluster of three nodes.
-WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 3 ? 1 : cores / 3)))
+# Workers for that many eighths of the cores.
+workers = $(shell echo $$((($$(nproc) * $(1) + 7) / 8)))
+PYTEST := $(BIN)/python -m pytest -q --dist worksteal --durations=15 $(PYTEST_ARGS)
 # The oldest Python that we allow, the newest that there is, and the first whose headers take None for immortal.
 # They come from conda-forge.
 OLDEST := 3.11
 NEWEST := 3.15
 IMMORTAL := 3.12
 FREE_THREADED := 3.14
+CONDA := micromamba create --yes --quiet --override-channels --channel conda-forge --prefix
 SOURCES := pyproject.toml setup.py $(shell find src -name '*.[ch]')
 # Each is a program that the tests run, and its Debian package.
 TEST_PROGRAMS := etcd:etcd-server etcdctl:etcd-client nginx:nginx-light haproxy:haproxy chromium:chromium \
@@ -21,14 +23,28 @@ APT := $(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive 
 	apt-get install -qq -y --no-install-recommends
 
 export PATH := $(abspath $(BIN)):$(PATH):/usr/sbin:/sbin
+# The tests start thousands of processes. Each would otherwise compile the source again, and spin a thread on every core.
+unexport PYTHONDONTWRITEBYTECODE
+export OPENBLAS_THREAD_TIMEOUT := 4
+export OMP_WAIT_POLICY := passive
 
-.PHONY: demo test lint dist test-wheel test-free-threaded test-sanitized clean test-programs
+.PHONY: demo test test-real test-simulated test-setup lint dist test-wheel test-wheel-on-newest test-wheels-on-oldest \
+	test-free-threaded test-sanitized clean test-programs
 
 demo: $(VENV)/.installed
 	$(BIN)/exactmerge demo
 
-test: test-programs $(VENV)/.installed-for-tests
-	$(BIN)/python -m pytest -n $(WORKERS) --dist worksteal $(PYTEST_ARGS)
+test: test-setup
+	$(MAKE) --jobs --keep-going --output-sync --no-print-directory test-real test-simulated
+
+test-setup: test-programs $(VENV)/.installed-for-tests
+
+test-real: test-setup
+	$(PYTEST) -n $(call workers,5) --ignore=tests/simulation
+
+# The simulator has its own clock, so no delay changes its results. It gets the cores that the real clusters leave idle.
+test-simulated: test-setup
+	chrt --idle 0 $(PYTEST) -n $(call workers,3) tests/simulation
 
 lint: $(VENV)/.installed-for-tests
 	$(BIN)/ruff check .
@@ -37,33 +53,39 @@ lint: $(VENV)/.installed-for-tests
 
 # The wheel is built from the sdist, which shows that the sdist is whole. It leaves OpenSSL to the system, which updates it.
 # auditwheel refuses a module that does not name its C library, and the linker leaves that out where no call needs it.
-dist: $(VENV)/.installed
-	$(PIP) auditwheel build patchelf
+dist: export PATH := $(abspath build/packaging/bin):$(PATH)
+dist: $(VENV)/.made
+	$(PYTHON) -m venv build/packaging
+	build/packaging/bin/python -m pip install --quiet auditwheel build patchelf
 	rm -rf dist
-	LDFLAGS=-Wl,--no-as-needed $(BIN)/python -m build
-	$(BIN)/auditwheel repair --exclude 'libssl.so.*' --exclude 'libcrypto.so.*' --wheel-dir dist dist/*-linux_*.whl
+	LDFLAGS=-Wl,--no-as-needed build/packaging/bin/python -m build
+	build/packaging/bin/auditwheel repair --exclude 'libssl.so.*' --exclude 'libcrypto.so.*' --wheel-dir dist dist/*-linux_*.whl
 	rm dist/*-linux_*.whl
 
 # One wheel serves every Python, so wheels are used across versions both ways. Debian 12's Python builds dist/.
-test-wheel: $(foreach version,$(OLDEST) $(IMMORTAL) $(NEWEST),build/python$(version)/bin/python) test-programs dist test-free-threaded
+test-wheel: test-wheel-on-newest test-wheels-on-oldest test-free-threaded
+
+test-wheel-on-newest: build/.pythons test-programs dist
+	tests/try_wheel.sh build/python$(NEWEST)/bin/python dist/*.whl
+
+test-wheels-on-oldest: build/.pythons test-programs dist
 	rm -rf build/wheels
 	printf '%s\n' $(IMMORTAL) $(NEWEST) | xargs -P 2 -I VERSION env build/pythonVERSION/bin/python -m pip wheel --quiet \
 		--no-deps --no-cache-dir --wheel-dir build/wheels/VERSION dist/*.tar.gz
-	tests/try_wheel.sh build/python$(NEWEST)/bin/python dist/*.whl
 	tests/try_wheel.sh build/python$(OLDEST)/bin/python build/wheels/*/*.whl
 
 # One import that does not declare itself safe would turn the GIL back on, with only a warning.
-test-free-threaded: dist
-	micromamba create --yes --quiet --prefix $(abspath build/free) --override-channels --channel conda-forge \
-		python-freethreading=$(FREE_THREADED) pip
+test-free-threaded: build/.pythons dist
 	build/free/bin/python -m pip install --quiet --no-cache-dir dist/*.tar.gz
 	build/free/bin/python -I -c 'import sys, exactmerge.server.node.main; sys.exit(sys._is_gil_enabled())'
 	cd build/free && bin/python -I -m exactmerge demo
 
-build/python%/bin/python:
-	@command -v micromamba >/dev/null || { echo >&2 "test-wheel needs micromamba, to get Python $* from conda-forge." \
+build/.pythons:
+	@command -v micromamba >/dev/null || { echo >&2 "test-wheel needs micromamba, to get other Pythons from conda-forge." \
 		"Debian 12 has no package of it: put its program on PATH, and run this again."; exit 1; }
-	micromamba create --yes --quiet --prefix $(abspath build/python$*) --override-channels --channel conda-forge python=$* pip
+	for version in $(OLDEST) $(IMMORTAL) $(NEWEST); do $(CONDA) $(abspath build)/python$$version python=$$version pip || exit; done
+	$(CONDA) $(abspath build/free) python-freethreading=$(FREE_THREADED) pip
+	@touch $@
 
 # The tests of the native modules, on a build that stops at a bad access or undefined behaviour. Python itself leaks.
 test-sanitized: dist $(VENV)/.installed-for-tests
@@ -72,13 +94,14 @@ test-sanitized: dist $(VENV)/.installed-for-tests
 		$(PIP) --no-deps --no-cache-dir --target build/sanitized dist/*.tar.gz
 	LD_PRELOAD="$$(gcc -print-file-name=libasan.so) $$(gcc -print-file-name=libstdc++.so.6)" ASAN_OPTIONS=detect_leaks=0 \
 		PYTHONMALLOC=malloc PYTHONPATH=$(abspath build/sanitized) \
-		$(BIN)/python -m pytest -n $(WORKERS) --capture=sys tests/arithmetic tests/codec tests/wire
+		$(PYTEST) -n $(call workers,1) --capture=sys tests/arithmetic tests/codec tests/wire
 
 clean:
 	rm -rf $(VENV) build dist src/*.egg-info
 	find src -name '*.so' -delete
 
-test-programs:
+# After the environment, since only one apt can run at a time.
+test-programs: | $(VENV)/.made
 	@missing=$$(for pair in $(TEST_PROGRAMS); do command -v $${pair%:*} >/dev/null || echo $${pair#*:}; done); \
 	[ -z "$$missing" ] || { echo Installing $$missing; $(APT) $$missing; }
 

@@ -42,5 +42,5 @@ setup(
         )
         for source in sorted(Path("src").rglob("_*.c"))
     ],
-    options={"bdist_wheel": {"py_limited_api": "cp311"}} if IS_STABLE else {},
+    options={"build_ext": {"parallel": True}, "bdist_wheel": {"py_limited_api": "cp311"} if IS_STABLE else {}},
 )

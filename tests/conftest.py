@@ -3,6 +3,7 @@
 import os
 import tempfile
 from contextlib import ExitStack
+from itertools import islice
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,17 @@ os.environ["EXACTMERGE_ALLOW_UNVERIFIED"] = "1"
 def pytest_terminal_summary(terminalreporter):
     if os.geteuid():
         terminalreporter.write_sep("!", "not root: the fault tests that need it were skipped", yellow=True, bold=True)
+
+
+def pytest_collection_modifyitems(items):
+    """Each worker is dealt an equal run of the tests. The long ones go to their fronts, so none is left to last."""
+    workers = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    long = [item for item in items if item.get_closest_marker("long")]
+    short, dealt = (item for item in items if not item.get_closest_marker("long")), []
+    for worker in range(workers):
+        share, first = (len(items) - len(dealt)) // (workers - worker), long[worker::workers]
+        dealt += [*first, *islice(short, max(0, share - len(first)))]
+    items[:] = [*dealt, *short]
 
 
 def _stop(folder):

@@ -3,6 +3,7 @@ import resource
 import time
 
 import numpy as np
+import pytest
 
 from exactmerge import Refused, Unavailable
 from exactmerge.arithmetic.types import Factors
@@ -17,6 +18,7 @@ SITES = 2000
 LATE = 100  # sites whose first try comes after the close
 
 
+@pytest.mark.long
 async def test_2000_sites_retrying_across_the_close_count_once_or_not_at_all(tmp_path, script):
     """Each site sends the same upload through two nodes at once, over and over. A node dies owing receipts."""
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)

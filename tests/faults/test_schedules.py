@@ -12,7 +12,10 @@ from tests.faults.network import isolated
 from tests.faults.schedule import CONDITIONAL
 from tests.faults.stories import STORIES
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="cutting links and filling disks takes root")
+pytestmark = [
+    pytest.mark.long,
+    pytest.mark.skipif(os.geteuid() != 0, reason="cutting links and filling disks takes root"),
+]
 
 
 def passed(folder, *options, command="one-schedule"):

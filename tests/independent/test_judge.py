@@ -193,6 +193,7 @@ CORRUPTIONS = {
 }
 
 
+@pytest.mark.long
 def test_a_true_record_passes_and_each_corruption_of_it_is_caught(true_records):
     # One test, so that parallel workers do not each start a cluster.
     assert {*CORRUPTIONS, *misdeeds.CORRUPTIONS} == set(judge.PROMISES)

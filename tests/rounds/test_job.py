@@ -78,7 +78,7 @@ def test_a_node_that_starts_raises_an_older_ledger_and_keeps_its_identity():
     toy, new = Toy(), Cluster("other", 1)
     toy.put("cluster", {"format": 2, "id": "old", "copies": 3})
     assert toy.commit(admin.take_up(toy.view(), new))
-    assert toy.view().cluster == Cluster("old", 3, format=5)
+    assert toy.view().cluster == Cluster("old", 3, format=6)
     assert admin.take_up(toy.view(), new) is None
 
 
@@ -118,6 +118,6 @@ async def test_a_job_that_waits_for_lost_data_leaves_the_room_to_others():
 
 def test_a_ledger_of_a_later_format_asks_for_an_upgrade():
     toy = Toy()
-    toy.put("cluster", {"format": 6, "id": "later", "copies": 3})
-    with pytest.raises(Refused, match=r"ledger.*format 6.*upgrade exactmerge"):
+    toy.put("cluster", {"format": 7, "id": "later", "copies": 3})
+    with pytest.raises(Refused, match=r"ledger.*format 7.*upgrade exactmerge"):
         toy.view()

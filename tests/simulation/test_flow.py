@@ -57,6 +57,7 @@ def added_s(rounds):
         ("paused", "start", 4, "clinic", switches.asking_elsewhere),
     ],
 )
+@pytest.mark.long
 def test_one_failing_node_adds_a_few_seconds(fault, at, after_s, links, switch):
     on, off = on_and_off(switch, scenarios.one_fault, fault, at, after_s, links=links, **HEAVY)
     assert max(map(added_s, on)) < (8 if links == "clinic" else 10) < added_s(off)
@@ -83,6 +84,7 @@ def deal_after_a_rush(cluster, speed):
     return cluster.ledger.view().models["model"].round.weights, unfit, rounds
 
 
+@pytest.mark.long
 def test_a_node_of_half_the_speed_stays_and_is_dealt_half():
     on, (unweighed, _, even_rounds) = on_and_off(switches.weighing, deal_after_a_rush, 0.5)
     for weights, unfit, rounds in on:
@@ -98,18 +100,21 @@ def round_with_a_starved_node(cluster, sites=200):
     return [federation.round(), federation.round(at_start=lambda: node.slow_down(cores=0.25))]
 
 
+@pytest.mark.long
 def test_a_node_that_falls_behind_has_its_sums_made_elsewhere_too():
     on, off = on_and_off(switches.cover, round_with_a_starved_node)
     assert max(map(added_s, on)) < 4 < added_s(off)
 
 
 @pytest.mark.parametrize("sites", [100, 150])
+@pytest.mark.long
 def test_a_starved_node_whose_sums_keep_up_adds_no_more_than_is_promised(sites):
     """It is late only in finishing, which no mechanism mends. So there is none to switch off."""
     runs = [Run(round_with_a_starved_node, (sites,), seed, SCALE) for seed in SEEDS]
     assert max(map(added_s, simulate_each(runs, PROCESSES))) < 8
 
 
+@pytest.mark.long
 def test_a_rush_makes_no_healthy_node_seem_slow_and_loads_all_alike():
     def most_over_mean(rounds):
         """Five uploads are a fifth of a round's bytes, so one round alone is uneven by chance."""

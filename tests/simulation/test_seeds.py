@@ -12,6 +12,7 @@ MOST_SEEDS = 100  # to find a planted bug. Any change to the nodes changes which
 
 
 @pytest.mark.parametrize("first", [0, 20, 40])
+@pytest.mark.long
 def test_seeds_of_combined_faults_keep_every_promise(first):
     outcomes = list(simulate_each((Run(combined, seed=seed) for seed in range(first, first + 20)), PROCESSES))
     assert {outcome.seed: outcome.violations for outcome in outcomes if outcome.violations} == {}

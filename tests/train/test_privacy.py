@@ -14,6 +14,7 @@ from examples.clinic_notes import CLINICS, training_notes
 GOAL = Goal(epsilon=2, delta=1e-5, rounds=2, batch_size=8, steps=5)
 
 
+@pytest.mark.long
 def test_a_changed_goal_keeps_what_was_spent(tmp_path):
     path = tmp_path / "budget"
     first = charge(path, open_budget(path, GOAL, 500))
@@ -61,6 +62,7 @@ def test_records_are_drawn_whole_and_at_the_stated_rate():
     assert len(drawn) == pytest.approx(10_000, rel=0.08)
 
 
+@pytest.mark.long
 def test_a_push_is_paid_for_first_and_the_budget_cannot_be_lost_by_a_slip(federation, tmp_path, monkeypatch, capsys):
     (tmp_path / "notes.txt").write_text("\n".join(training_notes(CLINICS[0])[:50]))
     command = ["train", str(tmp_path / "notes.txt"), "--url", federation.url, "--token", federation.token("site")]

@@ -53,6 +53,7 @@ def independent_epsilon(budget):
     return max(opacus.get_epsilon(delta, eps_error=0.001) - 0.002, google.get_epsilon(delta) - 1e-8)
 
 
+@pytest.mark.long
 def test_a_four_bit_a_two_process_a_private_and_a_plain_site_train_together(cluster, tiny_model, tmp_path, launch):
     settings = {"learning_rate": 5e-3, "steps": 4, "rank": 4}
     federation = Federation(cluster, tmp_path, tiny_model(), close_at=4, settings=settings)
