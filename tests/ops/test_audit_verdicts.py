@@ -116,3 +116,29 @@ def test_a_mean_update_far_below_the_head_is_no_mismatch(cluster, tmp_path, case
         push_step(small, 1e-7, 1, scale=1.5)
     admin.close_round(model, wait=True)
     assert audit(admin, model).problems == []
+
+
+# Nodes load this as they start, and then measure an update from the head, as releases up to 0.5.0 did.
+FROM_THE_HEAD = """
+import dataclasses, msgspec, numpy
+from exactmerge.arithmetic.pulled import Pulls
+from exactmerge.server.merger import results
+
+def unrecorded(*arguments, make=results.next_version):
+    made = make(*arguments)
+    return dataclasses.replace(made, result=msgspec.structs.replace(made.result, measured_from=None))
+
+Pulls.shortfall = lambda self, head: numpy.zeros(head.b.shape)
+"""
+
+
+@pytest.mark.parametrize(("release", "verdict"), [("", "failed"), ("results.next_version = unrecorded", "passed")])
+def test_only_an_earlier_release_may_measure_from_the_head(start_cluster, tmp_path, monkeypatch, release, verdict):
+    (tmp_path / "sitecustomize.py").write_text(FROM_THE_HEAD + release)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    federation = Federation(start_cluster(nodes=1), tmp_path)
+    site = federation.site("a")
+    for step in (1e-2, 1e-6):  # Beside the second, the rounding of B over a scale of 3 is large.
+        site.push(federation.train(site.pull(rank=4, alpha=12), step=step), examples=1)
+        federation.close()
+    assert audit(federation.admin, federation.model).verdict == verdict

@@ -44,6 +44,8 @@ class Result(Struct, frozen=True):
     grid_hash: str = ""  # of the grid's plain form
     head_patch: Piece = EMPTY  # coded by codec.head_patch, from the parent's head
     update: tuple[Kind, ...] = ("head", "base")  # the pieces that a site needs if it holds the parent
+    # What each site's update was taken against: its adapter as pulled. None if the release, before 0.7.0, did not say.
+    measured_from: Literal["pull"] | None = None
 
     def piece(self, kind: Kind) -> Piece:
         piece: Piece = getattr(self, kind)

@@ -237,7 +237,7 @@ class _Recomputation:
         return await self._transport.call(fetch)
 
     def _compare(self, matrix: int, summed: _Sum, pieces: Mapping[Span, Buffer]) -> tuple[MatrixCheck, list[str]]:
-        spec = self._layout.matrices[matrix]
+        spec, result = self._layout.matrices[matrix], self._version.manifest.matrices[matrix]
         data = {name: pieces[spans[matrix]] for name, spans in self._spans.items()}
 
         def weights(head_data: Buffer, rest: Buffer) -> tuple[Float64Matrix, Float64Matrix, Float64Matrix]:
@@ -269,15 +269,16 @@ class _Recomputation:
             blocks.append([*norms, _norm(unrounded)])
         totals = (math.hypot(*each) for each in zip(*blocks, strict=True))
         from_head, from_pulled, old_norm, off_head, off_pulled, base_norm, base_error = totals
-        # An update is measured from the adapter as it was pulled. Releases up to 0.5.0 measured it from the head.
-        error, update_norm = min((off_pulled, from_pulled), (off_head, from_head))
+        error, update_norm = off_pulled, from_pulled
+        if result.measured_from is None:  # 0.6.0 measured from the pull too, and earlier releases from the head.
+            error, update_norm = min((off_pulled, from_pulled), (off_head, from_head))
 
         magnitude = summed.magnitude + old_norm + float(np.linalg.norm(old_b, axis=0).sum())
         exact = error <= TOLERANCE * update_norm + ROUNDING * magnitude
         if not exact:
             problems.append(f"{spec.module} is off by {error:.3g}, where the exact mean update is {update_norm:.3g}")
         # Where the terms cancel, the manifest's norm is as good as this one.
-        noise, stated = ROUNDING * magnitude, self._version.manifest.matrices[matrix].update_norm
+        noise, stated = ROUNDING * magnitude, result.update_norm
         self.update_norms[matrix] = min(max(stated, update_norm - noise), update_norm + noise)
         limits = [finfo(each) for each in ((dtype,) if grid else (dtype, original.dtype))]  # type: ignore[no-untyped-call]
         eps, least = max(float(each.eps) for each in limits), max(float(each.smallest_subnormal) for each in limits)
@@ -286,7 +287,7 @@ class _Recomputation:
             problems.append(f"{spec.module}: the base that sites get is not the merged weights, rounded")
         if not self._patches_hold(matrix, data):
             problems.append(f"{spec.module}: the patches do not lead to the head and the grid")
-        if grid and digest(*plain_grid(grid)) != self._version.manifest.matrices[matrix].grid_hash:
+        if grid and digest(*plain_grid(grid)) != result.grid_hash:
             problems.append(f"{spec.module}: the grid is not the one that the manifest names")
         return MatrixCheck(spec.module, update_norm, error / (update_norm or 1.0), exact), problems
 

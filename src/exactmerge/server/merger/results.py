@@ -133,7 +133,7 @@ def next_version(previous: Weights, held: SiteState, mean: Mean, number: int, ma
         mean.update[:] = residual
         residual = mean.update
     made = _packed_result(signed(head, matrix, number - 1, number), residual, held, matrix)
-    result = replace(made.result, update_norm=mean.norm, error=mean.error, precise=mean.precise)
+    result = replace(made.result, update_norm=mean.norm, error=mean.error, precise=mean.precise, measured_from="pull")
     return PackedResult(result, made.header, made.parts)
 
 
