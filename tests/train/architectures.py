@@ -9,9 +9,10 @@ SIZES = {
     2: """num_hidden_layers num_layers num_decoder_layers n_layer n_layers depth encoder_layers decoder_layers
         num_experts_per_tok linear_num_key_heads""",
     4: """num_attention_heads num_key_value_heads num_heads n_head n_heads encoder_attention_heads patch_size
-        decoder_attention_heads num_experts num_local_experts linear_num_value_heads mm_tokens_per_image""",
+        decoder_attention_heads num_experts num_local_experts linear_num_value_heads mm_tokens_per_image
+        mamba_n_heads""",
     8: "head_dim d_kv linear_key_head_dim linear_value_head_dim",
-    16: "image_size moe_intermediate_size shared_expert_intermediate_size",
+    16: "mamba_d_head image_size moe_intermediate_size shared_expert_intermediate_size",
     128: "vocab_size",
     1: "pad_token_id bos_token_id eos_token_id decoder_start_token_id cls_token_id sep_token_id",
 }

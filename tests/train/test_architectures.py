@@ -6,11 +6,14 @@ import sys
 import pytest
 import torch
 import transformers
-from peft import PeftModel
+from msgspec.structs import replace
+from peft import LoraConfig, PeftModel, get_peft_model
 from safetensors.torch import load_file, save_file
 
 from exactmerge import Site
 from exactmerge.checkpoints.base import Checkpoint
+from exactmerge.checkpoints.starting import target_modules
+from exactmerge.cli.main import run
 from examples.clinic_notes import CLINICS, training_notes
 from tests.train.architectures import apart, nudge, outputs, tiny
 from tests.train.federation import Federation
@@ -122,7 +125,8 @@ def test_the_train_command_teaches_text_to_a_model_that_also_sees(cluster, tmp_p
     [
         ("OPTForCausalLM", "embed_positions", "not a linear layer or an embedding"),
         ("Llama4ForCausalLM", "router", "not a linear layer"),
-        ("MixtralForCausalLM", "w1", "split, fused or reordered"),
+        ("MixtralForCausalLM", "w1", "packed experts"),
+        ("BambaForCausalLM", "out_proj", "reads its weight"),
         ("MambaForCausalLM", "out_proj", "PEFT cannot adapt"),
     ],
 )
@@ -131,3 +135,65 @@ def test_a_layer_that_an_adapter_would_not_reach_is_skipped_with_the_cause(tmp_p
     checkpoint = Checkpoint(tmp_path)
     assert not any(matrix.module.endswith(target) for matrix in checkpoint.layout(["all-linear", target]).matrices)
     assert cause in checkpoint.skipped([target])[0]
+
+
+def with_draft_head(folder):
+    """Qwen3.5's checkpoints hold a layer for speculative decoding, which transformers never loads."""
+    tensors = {key: values.clone() for key, values in load_file(folder / "model.safetensors").items()}
+    draft = {
+        f"mtp.layers.0.{key.split('.layers.1.')[1]}": tensors[key].clone() for key in tensors if ".layers.1." in key
+    }
+    save_file(tensors | draft, folder / "model.safetensors", {"format": "pt"})
+
+
+def adapted(model, layout):
+    config = LoraConfig(r=1, target_modules=target_modules(layout, layout.matrices))
+    body = get_peft_model(model, config).get_base_model()
+    return {name for name, module in body.named_modules() if hasattr(module, "lora_A")}
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_keys_that_no_class_loads_change_no_name_in_a_pull(tmp_path):
+    tiny("Qwen3_5ForConditionalGeneration", **QWEN35).save_pretrained(tmp_path)
+    plain = Checkpoint(tmp_path).layout(None)
+    with_draft_head(tmp_path)
+    layout = Checkpoint(tmp_path).layout(None)
+    assert target_modules(layout, layout.matrices) == target_modules(plain, plain.matrices)
+    of_an_earlier_release = replace(layout, tensors=tuple(replace(each, unused=False) for each in layout.tensors))
+    for each in (layout, of_an_earlier_release):
+        text_model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path)
+        assert adapted(text_model, each) == {matrix.alias for matrix in layout.matrices} - {None}
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_targets_reach_the_text_model_where_a_vision_layers_name_ends_in_the_same_way(tmp_path):
+    model = tiny("Llama4ForConditionalGeneration")
+    model.save_pretrained(tmp_path)
+    layout = Checkpoint(tmp_path).layout([f"language_model.model.layers.{at}.self_attn.q_proj" for at in (0, 1)])
+    assert adapted(model, layout) == {matrix.module for matrix in layout.matrices}
+    text_model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path)
+    assert adapted(text_model, layout) == {matrix.alias for matrix in layout.matrices}
+
+
+@pytest.mark.parametrize(
+    ("saved", "targets", "part", "cause"),
+    [
+        ("Qwen3MoeForCausalLM", None, ".experts.", "packed experts"),  # stored one by one
+        ("Llama4ForCausalLM", None, ".experts.", "packed experts"),  # stored packed
+        ("NomicBertForMaskedLM", None, ".Wqkv.", "split, fused or reordered"),
+        ("Qwen2ForCausalLM", "q_proj,k_proj,v_proj,o_proj", ".mlp.", "not among the targets"),
+        ("Gemma2ForCausalLM", None, ".embed_tokens.", "tied"),
+    ],
+)
+def test_creating_a_model_says_what_share_is_not_trained_and_why(
+    cluster, tmp_path, capsys, saved, targets, part, cause
+):
+    tiny(saved).save_pretrained(tmp_path)
+    sizes = {key: values.numel() for key, values in load_file(tmp_path / "model.safetensors").items()}
+    options = ["--url", cluster.url, "--token", cluster.admin_token, *(["--targets", targets] if targets else [])]
+    assert not run(["model", "create", f"share-{saved}", "--base", str(tmp_path), *options])
+    said, total = capsys.readouterr().err, sum(sizes.values())
+    trained = sum(sizes[matrix.key] for matrix in Checkpoint(tmp_path).layout(targets).matrices)
+    assert f"{1 - trained / total:.1%} of the checkpoint's {total:,} weights will not be trained" in said
+    share = sum(size for key, size in sizes.items() if part in key) / total
+    assert any(f" {share:.1%} " in line and cause in line for line in said.splitlines()), said

@@ -46,6 +46,7 @@ class Architecture:
     partial_classes: tuple[tuple[str, str], ...] = ()
     own_names: Mapping[str, str] | None = None  # by key, in `model_class`; None where the keys are the names
     aliases: Mapping[str, str] = field(default_factory=dict)  # by key: other names in the text model
+    why_not: Mapping[str, str] = field(default_factory=dict)  # by key, for tensors that are no layer's weight as loaded
 
     def name_of(self, tensor: Tensor) -> str | None:
         """None if the model does not load it as it is."""

@@ -16,6 +16,7 @@ from exactmerge.checkpoints import companions
 from exactmerge.checkpoints.architecture import MATRIX_DTYPES, Layer, ModelConfig, ends_in, from_keys
 from exactmerge.checkpoints.casting import sparing
 from exactmerge.checkpoints.tensorfile import LONGEST_HEADER_BYTES, open_file, read_header, read_json, transpose
+from exactmerge.checkpoints.untrained import account
 from exactmerge.checkpoints.whole import BIAS, whole_matrices, within
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import decode, encode
@@ -30,6 +31,7 @@ WEIGHTS = "model.safetensors"
 INDEX = "model.safetensors.index.json"
 ALL_LINEAR = "all-linear"  # PEFT's name for the default targets
 LISTED = 30  # of the files that stay behind
+TIED = "is tied (tie_word_embeddings), so changing it would change another layer too"
 PICKLES = (".bin", ".pt", ".pth", ".ckpt")
 PICKLED = (
     "the model's weights are a pickle, which can run code when it is loaded. Convert them with transformers: "
@@ -112,14 +114,32 @@ class Checkpoint:
         """A sentence for each target, or part of one, that `layout` leaves out."""
         sentences = []
         for target in dict.fromkeys(_names([ALL_LINEAR] if targets is None else targets)):
-            obstacles = [self._obstacle(layer) for layer in self._layers if _wanted(layer, [target])]
+            wanted = (layer for layer in self._layers if _wanted(layer, [target]))
+            obstacles = [(reason := self._obstacle(layer)) and f"{layer.module} {reason}" for layer in wanted]
             if not obstacles:
                 tied = [module for module in self._tied if ends_in(module, target)]
-                obstacles = [_tied_sentence(tied[0]) if tied else "it matches no layer of the model"]
+                obstacles = [f"{tied[0]} {TIED}" if tied else "it matches no layer of the model"]
             if reasons := [obstacle for obstacle in obstacles if obstacle]:
                 part = f" for {len(reasons)} of its {len(obstacles)} layers" if len(reasons) < len(obstacles) else ""
                 sentences.append(f"target {quote(target)} is skipped{part}: {reasons[0]}")
         return sentences
+
+    def untrained(self, layout: Layout) -> str | None:
+        """In words: what share of the weights this layout leaves as they are, and why."""
+        layers = {layer.tensor.key: layer for layer in self._layers}
+
+        def reason_for(tensor: Tensor) -> str:
+            if tensor.key in self._model.why_not:
+                return self._model.why_not[tensor.key]
+            if tensor.key not in layers or len(tensor.shape) != 2:
+                return "is a norm, a bias or another tensor that takes no factors; --extras trains such modules whole"
+            if obstacle := self._obstacle(layers[tensor.key]):
+                return obstacle
+            if _wanted(layers[tensor.key], None):
+                return "is not among the targets"
+            return "is an embedding or the output head, and is trained only if --targets names it"
+
+        return account(layout, reason_for)
 
     def remarks(self) -> list[str]:
         """A sentence for each way in which the model is not the folder that it was made from, and for its code."""
@@ -212,14 +232,15 @@ class Checkpoint:
             raise Refused(f"{INDEX} lists tensor {quote(min(missing))}, which none of its files holds")
 
     def _obstacle(self, layer: Layer) -> str | None:
+        """Why the layer can have no factors, in words that follow its name."""
         if layer.module in self._tied:
-            return _tied_sentence(layer.module)
+            return TIED
         if layer.role == "other" or not layer.tensor.size:
-            return f"{layer.module} {layer.why_not}"
+            return layer.why_not
         if layer.module in self._objections:
-            return f"PEFT cannot adapt {layer.module}: {self._objections[layer.module]}"
+            return f"is a layer that PEFT cannot adapt: {self._objections[layer.module]}"
         if layer.tensor.dtype not in MATRIX_DTYPES:
-            return f"{layer.module} is stored as {layer.tensor.dtype}, not as float32, float16 or bfloat16"
+            return f"is stored as {layer.tensor.dtype}, not as float32, float16 or bfloat16"
         return None
 
     def _trainable(self) -> list[str]:
@@ -271,10 +292,6 @@ def _wanted(layer: Layer, targets: Sequence[str] | None) -> bool:
     if ALL_LINEAR in names and layer.role in ("linear", "conv1d"):
         return True
     return any(ends_in(layer.module, name) for name in names)
-
-
-def _tied_sentence(module: str) -> str:
-    return f"{module} is tied (tie_word_embeddings), so changing it would change another layer too"
 
 
 def _choices(modules: Sequence[str]) -> str:

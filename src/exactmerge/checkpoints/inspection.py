@@ -27,6 +27,8 @@ from exactmerge.formats.layout import Layout, Tensor
 
 # PEFT's names and transformers'. Other tasks go unnamed, since PEFT would then train their heads unasked.
 TASK_TYPES = {"CAUSAL_LM": "FOR_CAUSAL_LM", "SEQ_2_SEQ_LM": "FOR_SEQ_TO_SEQ_CAUSAL_LM"}
+PACKED = "is part of a layer of packed experts, whose factors cannot be merged"
+CONVERTED = "is split, fused or reordered as transformers loads it"
 
 
 class Inspection:
@@ -90,10 +92,17 @@ class Inspection:
         causal = auto_classes(self._config, TASK_TYPES["CAUSAL_LM"])
         text = next((each for each in whole if each.name in causal), own)
         kept, loaded = kept_in_float32(own.model), own.names | own.converted
+        used = {key for each in skeletons for key in (*each.names, *each.converted)}
         named = [
-            replace(tensor, names=_names(tensor.key, whole), not_in=kept.get(loaded.get(tensor.key, ""), ()))
+            replace(
+                tensor,
+                names=_names(tensor.key, whole),
+                not_in=kept.get(loaded.get(tensor.key, ""), ()),
+                unused=tensor.key not in used,
+            )
             for tensor in tensors
         ]
+        reasons = {tensor.key: reason for tensor in tensors if (reason := _why_no_layer(own, tensor))}
         heads, layers = _heads(own.model), {}
         for tensor in named:
             name = own.names.get(tensor.key, "")
@@ -105,9 +114,7 @@ class Inspection:
                     why_not = "is not called by the model, which reads its weight, so factors there would do nothing"
                     layers[module] = Layer(module, "other", tensor, why_not)
             elif not name and tensor.key.endswith(".weight"):
-                converted = "is split, fused or reordered as transformers loads it"
-                why_not = converted if tensor.key in own.converted else f"is no part of {own.name}"
-                layers.setdefault(module, Layer(module, "other", tensor, why_not))
+                layers.setdefault(module, Layer(module, "other", tensor, reasons[tensor.key]))
         shared = (name for name, twins in own.twins.items() if len(twins) > 1 and name.endswith(".weight"))
         tasks = (task for task, auto in TASK_TYPES.items() if own.name in auto_classes(self._config, auto))
         return Architecture(
@@ -119,6 +126,7 @@ class Inspection:
             tuple((each.name, each.missing[0]) for each in skeletons if each.missing),
             own.names,
             {key: name for key, name in text.names.items() if name != own.names.get(key)},
+            reasons,
         )
 
 
@@ -155,6 +163,18 @@ def _names(key: str, skeletons: Sequence[Skeleton]) -> tuple[str, ...]:
     return tuple(dict.fromkeys(name for each, own in found for name in (own, *each.twins[own])))
 
 
+def _why_no_layer(own: Skeleton, tensor: Tensor) -> str | None:
+    """If the model does not hold the tensor as it is stored, or holds it with those of other experts."""
+    name = own.names.get(tensor.key) or own.converted.get(tensor.key)
+    if name is None:
+        return f"is no part of {own.name}"
+    owner, _, attribute = name.rpartition(".")
+    module = own.model.get_submodule(owner)
+    if "Expert" in type(module).__name__ and getattr(module, attribute).ndim == 3:
+        return PACKED
+    return CONVERTED if tensor.key in own.converted else None
+
+
 def _heads(model: Any) -> list[Any]:
     """The layers that give the model's answer: over its vocabulary, or over its labels."""
     parts = [part for part in model.modules() if isinstance(part, transformers.PreTrainedModel)]
@@ -182,8 +202,9 @@ def _is_bypassed(model: Any, module: str) -> bool:
     kind: type = type(model.get_submodule(parent))
     code, layer = _running_code(kind), rf"self\.{re.escape(name)}"
     is_read = re.search(rf"{layer}\.weight\b(?!\.(dtype|device|shape|size))", code)
-    # Some call the layer only if it is quantized.
-    return bool(is_read and (re.search(rf"{layer}\.weight @", code) or not re.search(rf"{layer}\b(?!\.)", code)))
+    # Some call the layer only if it is quantized, and some only where no fused kernel is installed.
+    is_used_directly = re.search(rf"{layer}\.weight @|\w+_weight={layer}\.weight\b", code)
+    return bool(is_read and (is_used_directly or not re.search(rf"{layer}\b(?!\.)", code)))
 
 
 @functools.cache

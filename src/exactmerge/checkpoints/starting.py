@@ -1,6 +1,7 @@
 """The adapter that a site starts from, as PEFT's two files."""
 
 import math
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from typing import Any
@@ -104,17 +105,24 @@ def adapter_file(
     return [header_for(tensors), *map(raw_bytes, arrays.values())]
 
 
-def target_modules(layout: Layout, matrices: Sequence[Matrix]) -> list[str]:
-    """For each module the shortest ending, such as `q_proj`, that names none but these."""
+def target_modules(layout: Layout, matrices: Sequence[Matrix]) -> list[str] | str:
+    """For each module the shortest ending, such as `q_proj`, that names none but these, in the text model too.
+
+    If one of them has no such ending there, the answer is a pattern, which PEFT holds against whole names.
+    """
     keys = {matrix.key for matrix in matrices}
     own = [name for tensor in layout.tensors if tensor.key in keys for name in (tensor.key, *tensor.names)]
     modules = {name.rpartition(".")[0] for name in own} | {matrix.module for matrix in matrices}
-    others = {*layout.tied, *(name for tensor in layout.tensors for name in (tensor.key, *tensor.names))}
+    loaded = (tensor for tensor in layout.tensors if not tensor.unused)
+    others = {*layout.tied, *(name for tensor in loaded for name in (tensor.key, *tensor.names))}
     # A name also matches a block of layers, or a parameter that stands for packed experts.
     paths = {".".join(parts[: end + 1]) for parts in (name.split(".") for name in others) for end in range(len(parts))}
     taken = {ending for path in paths - modules for ending in _endings(path)}
-    free = ([ending for ending in _endings(matrix.module) if ending not in taken] for matrix in matrices)
-    return sorted({(endings or [matrix.module])[0] for matrix, endings in zip(matrices, free, strict=True)})
+    aliases = {matrix.alias for matrix in matrices if matrix.alias}
+    names = aliases | {matrix.module for matrix in matrices}
+    if aliases & taken:
+        return "|".join(map(re.escape, sorted(names)))
+    return sorted({next((ending for ending in _endings(name) if ending not in taken), name) for name in names})
 
 
 def _endings(name: str) -> list[str]:

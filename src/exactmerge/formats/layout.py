@@ -44,6 +44,7 @@ class Tensor(Struct, frozen=True, omit_defaults=True):
     file: FileName
     names: tuple[Key, ...] = ()  # under which transformers' classes hold it once it is loaded
     not_in: tuple[Half, ...] = ()  # the dtypes that it is never cast to, since a model in them holds it in float32
+    unused: bool = False  # no class of transformers loads it, as with a head for speculative decoding
 
     @property
     def size(self) -> int:

@@ -104,6 +104,8 @@ async def create_model(
 ) -> ModelStatus:
     for sentence in checkpoint.remarks():
         log.warning("%s", sentence)
+    if untrained := checkpoint.untrained(layout):
+        log.warning("%s", untrained)
     request = NewModel(name=name, layout=layout, policy=policy, id=secrets.token_hex(8))
     draft = await change(transport, "POST", route("models"), Draft, request)
     if draft.chunks != layout.chunks():
