@@ -165,6 +165,7 @@ SPOILT = [
     ("false obstacle", lambda r: obstruct(r, "exposed_update")),
     ("false obstacle", lambda r: obstruct(r, "over_cap")),
     ("false obstacle", lambda r: obstruct(r, "dominant_site")),
+    ("false obstacle", lambda r: obstruct(r, "conflict")),
     ("forgotten too soon", lambda r: forget_c(r, 15.0)),
     (
         "unavailable without a fault",

@@ -57,7 +57,7 @@ SETTINGS = [
 # The refusals that a well-behaved client can earn. Any other would make a real site give up.
 FAIR_REFUSALS = {
     "push": {"round_closed", "duplicate", "set_aside"},
-    "close": {"too_few_sites", "exposed_update"},
+    "close": {"too_few_sites", "exposed_update", "conflict"},
     "restores": {"conflict", "not_found", "unknown"},
 }
 ADMINS = (*stewards.ROLES, "archivist")
@@ -319,7 +319,7 @@ class Workload:
         if self.record.closes is not None:
             self.record.closes.setdefault(round, time.monotonic())
         call, closed = self.call("closer", "close", steward.admin.close_round, self.shape.model, round=round)
-        if call.outcome == "refused":
+        if call.outcome == "refused" or call.detail.startswith("conflict:"):
             self.record.standings.append(Standing(round, call.start, call.end, (call.detail.partition(":")[0],)))
         if closed and closed.published:
             # It shows that this version exists, and not that it is the newest.

@@ -290,6 +290,17 @@ def test_a_dialog_does_what_it_showed_or_nothing(cluster, tmp_path, page):
     expect(page.get_by_role("dialog")).to_contain_text("merge of 7 uploads")
 
 
+def test_a_close_is_refused_once_another_admin_has_set_the_round_aside(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "abc")
+    open_at(page, federation)
+    for number, words in ((1, "was discarded"), (2, "was rolled back to version 0")):
+        upload_all(federation, "abc", 1, {})
+        page.reload()
+        ask_for(page, "Close the round", f"Close round {number} of {federation.model}?")
+        federation.admin.rollback(federation.model, 0, round=number, discard_uploads=True)
+        is_refused(page, words)
+
+
 def test_the_flagged_card_is_about_the_round_that_the_buttons_act_on(cluster, tmp_path, page):
     federation = with_sites(cluster, tmp_path, "abcde")
     upload_all(federation, "abcde", 1, {})

@@ -84,6 +84,29 @@ def test_nodes_are_restarted_added_and_drained_behind_one_url_with_no_failed_upl
     assert [node.name for node in admin.status().nodes] == ["node1", "node2", "node3"]
 
 
+def test_forgetting_the_last_holder_takes_the_word_that_its_disk_is_lost(start_cluster, tmp_path, command):
+    cluster = start_cluster(nodes=2)
+    federation = Federation(cluster, tmp_path)
+    site = federation.site("clinic")
+    site.push(federation.train(site.pull(rank=4)), examples=1)
+    stop(cluster, "node0", "node1")
+    config = Path(cluster.nodes[0].dir, "node.toml").read_text()
+    assert "node0" in config
+    (new := Path(cluster.dir, "empty")).mkdir()
+    (new / "node.toml").write_text(config.replace("node0", "empty"))
+    with subprocess.Popen([sys.executable, "-m", "exactmerge", "node", "--config", new / "node.toml"]) as node:
+        try:
+            until(lambda: [each.state for each in federation.admin.status().nodes].count("down") == 2, "their leases")
+            assert "there is no node" in command(cluster, "nodes", "forget", "nod0", code=3)
+            assert "is forgotten" in command(cluster, "nodes", "forget", "node0")
+            refusal = command(cluster, "nodes", "forget", "node1", code=3)
+            assert all(words in refusal for words in (f"version 0 of {federation.model}", "'clinic'", "--disk-lost"))
+            command(cluster, "nodes", "forget", "node1", "--disk-lost")
+            assert [each.name for each in federation.admin.status().nodes] == ["empty"]
+        finally:
+            node.kill()
+
+
 def test_a_node_that_is_forgotten_while_it_runs_is_not_restarted_by_its_unit(start_cluster):
     cluster = start_cluster(nodes=4)
     stop(cluster, "node3")

@@ -8,8 +8,8 @@ from functools import partial
 
 import pytest
 
-from exactmerge import Admin, Refused
-from exactmerge.formats.api import REQUEST_HEADER
+from exactmerge import Admin, ExactMergeError, Refused
+from exactmerge.formats.api import REQUEST_HEADER, Closed
 from exactmerge.formats.documents import encode
 from tests.client.federation import Federation
 from tests.drivers.programs import wait_until
@@ -169,3 +169,29 @@ def test_a_refused_change_bars_no_later_one(federation):
     assert ask("PATCH", "policy", None, {"keep_versions": -1}).status == 400
     assert ask("PATCH", "policy", None, {"keep_versions": 9}).status == 200
     assert ask("POST", "sites", None, {"sites": [{"name": "a"}]}).status == 200
+
+
+@pytest.mark.parametrize(("version", "words"), [(1, "was discarded"), (0, "was rolled back to version 0")])
+@pytest.mark.parametrize("is_published", [False, True])
+def test_no_command_passes_for_done_on_a_round_that_was_set_aside(federation, command, version, words, is_published):
+    admin, model, site = federation.admin, federation.model, federation.site("a")
+    federation.advance()
+    site.push(federation.train(site.pull(rank=4)), examples=1)
+    admin.rollback(model, version, discard_uploads=True, wait=is_published)
+    for action, *sites in (["close"], ["approve"], ["drop", "a"]):
+        assert words in command(federation.cluster, "round", action, model, *sites, "--round", 2, code=3)
+
+
+def test_a_close_that_a_discard_overtakes_says_so_without_denying_that_it_landed(federation, monkeypatch):
+    ask, admin, model, site = asker(federation), federation.admin, federation.model, federation.site()
+    admin.set_policy(model, hold=True)
+    site.push(federation.train(site.pull(rank=4)), examples=1)
+    assert ask("POST", "rounds/1/close", "lost").status == 200
+    admin.discard_round(model)
+    answer = ask("POST", "rounds/1/close", "lost").json
+    assert (answer.get("code"), "was discarded" in str(answer)) == ("conflict", True)
+
+    monkeypatch.setattr(admin, "_change", lambda *_, **__: Closed(1, 1, False))  # as it was answered before the discard
+    with pytest.raises(ExactMergeError, match="was discarded") as failure:
+        admin.close_round(model, round=1, wait=True)
+    assert not isinstance(failure.value, Refused)

@@ -101,6 +101,31 @@ def test_one_copy_is_not_accepted_once_the_cluster_needs_two(other):
     assert not toy.commit(paused)
 
 
+def test_the_last_holder_of_an_upload_or_a_version_is_forgotten_only_with_its_disk():
+    toy = Toy("abcde")
+    toy.round(nodes="de")
+    assert toy.commit(toy.accepting("y", "only", nodes="de"))
+    for node in "de":
+        toy.stop(node)
+    at_the_same_time = admin.forget_node(toy.view(), "e", 0)
+    assert toy.commit(admin.forget_node(toy.view(), "d", 0))
+    assert not toy.commit(at_the_same_time)
+    with pytest.raises(Refused, match=r"version 1 of m.*1 upload to round 2 of m \('y'\).*--disk-lost"):
+        admin.forget_node(toy.view(), "e", 0)
+    assert toy.commit(admin.forget_node(toy.view(), "e", 0, disk_lost=True))
+    assert any("version 1 of m" in line.detail for line in toy.view().log.values())
+
+
+def test_what_is_set_aside_or_will_be_merged_again_keeps_no_node_from_being_forgotten():
+    toy = Toy("abcde")
+    assert toy.commit(toy.accepting("x", "safe")) and toy.commit(toy.accepting("y", "bad", nodes="de"))
+    assert toy.commit(admin.exclude(toy.view(), "m", 1, "y", 0)) and toy.commit(toy.closing())
+    assert toy.commit(toy.recording(0, "result", nodes="de"))
+    for node in "de":
+        toy.stop(node)
+        assert toy.commit(admin.forget_node(toy.view(), node, 0))
+
+
 def test_copies_follow_the_nodes_but_never_fall_below_the_founding_number():
     toy = Toy("abc")
     toy.stop("c")

@@ -708,7 +708,7 @@ def test_nodes_that_came_and_went_unnoted_do_not_keep_a_model_from_resuming():
     copy = dict(toy.keys)
     for node in "de":
         toy.stop(node)
-        assert toy.commit(admin.forget_node(toy.view(), node, 0))
+        assert toy.commit(admin.forget_node(toy.view(), node, 0, disk_lost=True))
     advance(toy, 9)
     noted, toy.keys = note(toy), copy
     accept(toy, noted)

@@ -29,6 +29,8 @@ def register(commands: Commands) -> None:
         parser = add_command(nodes, name, help, _change_node, connects=True)
         parser.add_argument("node", help="the node's name")
         parser.set_defaults(change=name)
+        if name == "forget":
+            parser.add_argument("--disk-lost", action="store_true", help="give up what only its disk holds")
 
 
 def moment(at: float | None) -> str:
@@ -139,5 +141,6 @@ def _log(args: argparse.Namespace) -> None:
 
 def _change_node(args: argparse.Namespace) -> None:
     method, _, outcome = NODE_COMMANDS[args.change]
-    getattr(open_admin(args), method)(args.node)
+    options = {"disk_lost": args.disk_lost} if args.change == "forget" else {}
+    getattr(open_admin(args), method)(args.node, **options)
     show(args, {"node": args.node, "done": args.change}, f"Node {args.node} {outcome}.")

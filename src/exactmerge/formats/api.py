@@ -154,6 +154,11 @@ class Trial(Struct, frozen=True):
     max_update: float  # of the model's policy, by which a real upload would be judged
 
 
+def how_set_aside(round: int, restores: int) -> str:
+    """Of a round that repeats the weights of an earlier version."""
+    return f"round {round} was " + ("discarded" if restores == round - 1 else f"rolled back to version {restores}")
+
+
 class Closed(Struct, frozen=True):
     round: int
     sites: int | None  # None if the round's version is no longer kept
@@ -161,6 +166,13 @@ class Closed(Struct, frozen=True):
     held: str | None = None  # the manifest of its version, if that waits for approval
     restores: int | None = None  # the version whose weights it repeats; None of a discard that is no longer kept
     model_id: str = ""
+
+    def merging(self) -> "Closed":
+        """For a close that may have taken effect. Until the publish, a discard or a rollback can replace it."""
+        if self.restores is not None:
+            ended = how_set_aside(self.round, self.restores)
+            raise ExactMergeError(f"{ended} meanwhile, so none of its uploads is merged; look again", "conflict")
+        return self
 
     def restoring(self, version: int) -> "Closed":
         """For a rollback that has taken effect. Until the publish, a discard or another rollback can replace it."""

@@ -6,11 +6,11 @@ from collections.abc import Collection, Mapping, Sequence
 from msgspec.structs import asdict, replace
 
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
-from exactmerge.formats.api import Action, Policy
+from exactmerge.formats.api import Action, Policy, how_set_aside
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipts
-from exactmerge.rounds import obstacles, placement, room, rules, stretches, tokens
+from exactmerge.rounds import last_copies, obstacles, placement, room, rules, stretches, tokens
 from exactmerge.rounds.facts import MOST_TAGS, Cluster, Enrolment, Placed, Recorded, Round, blob_prefix, tag
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
@@ -216,6 +216,12 @@ def _forgotten(model: Model, number: int, what: str) -> ExactMergeError:
     )
 
 
+def check_not_set_aside(model: Model, number: int, verb: str) -> None:
+    """For a change whose sender expects the round's uploads to be merged."""
+    if (restores := restored_by(model, number)) is not None:
+        raise Refused(f"{how_set_aside(number, restores)}, so it has nothing to {verb}; look again", "conflict")
+
+
 def _check_left_out(model: Model, number: int, sites: Sequence[str], receipts: Receipts | None) -> None:
     """Passes if these sites' uploads were set aside in a published round. `receipts` are its version's, once read."""
     moved_on = {site for site in sites if site in model.entries and model.entries[site].round > number}
@@ -261,8 +267,7 @@ def approve(
     published = number < model.round.number
     if published and number not in model.versions:
         raise _forgotten(model, number, "it was approved")
-    if (model.kept(number) if published else model.round).restores is not None:
-        raise Refused(f"round {number} was discarded or rolled back, so it has nothing to approve", "conflict")
+    check_not_set_aside(model, number, "approve")
     if not published:
         if model.round.open:
             raise Refused(f"no version is held: round {number} is still open", "conflict")
@@ -286,6 +291,7 @@ def drop(
 ) -> Transaction | None:
     """Let a closed round go on without uploads that are lost."""
     model = view.model(name)
+    check_not_set_aside(model, number, "drop")
     if 0 < number < model.round.number:
         _check_left_out(model, number, sites, receipts)
         return None
@@ -344,13 +350,25 @@ def set_drain(view: View, node: str, draining: bool, now: float) -> Transaction 
     return logged(transaction, now, "drain" if draining else "undrain", node)
 
 
-def forget_node(view: View, node: str, now: float) -> Transaction | None:
+def forget_node(view: View, node: str, now: float, disk_lost: bool = False) -> Transaction | None:
     if node not in view.members:
-        return None
+        raise Refused(f"there is no node {quote(node)}; `exactmerge status` lists the nodes", "not_found")
     if node in view.live and not placement.is_drained(view, node):
         raise Refused(f"node {node} is running and holds needed copies; drain it first", "conflict")
+    lost = last_copies.only_on(view, node)
+    if lost and not disk_lost:
+        raise Refused(
+            f"node {node} has the only copy of: {lost}. Start it and drain it first. If its disk is gone for good, "
+            "forget it with --disk-lost (disk_lost). Sites then send the current round's uploads again, or "
+            "`round drop` goes on without them. If version 0 or the newest is lost, delete the model and restore it "
+            "from a backup",
+            "conflict",
+        )
     writes = tuple(Delete(f"{table}/{node}") for table in ("node", "alive", "drain", "beat"))
-    return logged(Transaction((view.unchanged(f"node/{node}"),), writes), now, "forget_node", node)
+    # The other holders were counted. One that is forgotten meanwhile leaves no key to guard, but a line in the log.
+    guards = (view.unchanged(f"node/{node}"), NotWritten("log/", view.revision))
+    detail = f"{node}, with the only copy of: {lost}" if lost else node
+    return logged(Transaction(guards, writes), now, "forget_node", detail)
 
 
 def take_up(view: View, new: Cluster) -> Transaction | None:

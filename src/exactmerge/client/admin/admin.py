@@ -316,7 +316,7 @@ class Admin(Client):
         deadline = time.monotonic() + limit_s
         with self._round("close", model, round) as number:
             path = _model(model, "rounds", number, "close", wait=f"{wait_s:.3f}")
-            return self._follow(model, self._change("POST", path, api.Closed, hold_s=wait_s), wait, deadline)
+            return self._follow(model, self._change("POST", path, api.Closed, hold_s=wait_s), wait, deadline).merging()
 
     def rollback(
         self, model: str, version: int, *, round: int | None = None, discard_uploads: bool = False, wait: bool = True
@@ -488,6 +488,6 @@ class Admin(Client):
     def undrain(self, node: str) -> None:
         self._do("DELETE", route("nodes", check_name(node, "node"), "drain"))
 
-    def forget_node(self, node: str) -> None:
-        """Remove a node that is down or drained."""
-        self._do("DELETE", route("nodes", check_name(node, "node")))
+    def forget_node(self, node: str, *, disk_lost: bool = False) -> None:
+        """Remove a node that is down or drained. If it has the only copy of something, that takes `disk_lost`."""
+        self._do("DELETE", route("nodes", check_name(node, "node"), disk_lost="true" if disk_lost else None))

@@ -14,6 +14,10 @@ from exactmerge.server.gateway.models import status_of
 routes = Routes()
 
 
+class ForgetQuery(ChangeQuery):
+    disk_lost: bool = False  # go on although the node has the only copy of something
+
+
 @routes.add("GET", "/live", Access.ANYONE, answer=str)
 async def live(call: Call) -> str:
     """Whether the process is running. Restart a node that fails this."""
@@ -79,9 +83,8 @@ async def drain(call: Call) -> None:
     )
 
 
-@routes.add("DELETE", "/v1/nodes/{node}", Access.ADMIN, query=ChangeQuery)
+@routes.add("DELETE", "/v1/nodes/{node}", Access.ADMIN, query=ForgetQuery)
 async def forget_node(call: Call) -> None:
-    """Remove a node that is down or drained."""
-    await change(
-        call, about("node/", call.path("node")), lambda view: admin.forget_node(view, call.path("node"), host.wall())
-    )
+    """Remove a node that is down or drained. Refused if it has the only copy of a version or an upload."""
+    node, disk_lost = call.path("node"), call.query(ForgetQuery).disk_lost
+    await change(call, about("node/", node), lambda view: admin.forget_node(view, node, host.wall(), disk_lost))

@@ -75,10 +75,11 @@ async def follow_round(call: Call) -> api.Closed:
 
 @routes.add("POST", A_ROUND + "/close", Access.ADMIN, query=EndingQuery, answer=api.Closed)
 async def close_round(call: Call) -> api.Closed:
-    """Close a round. Repeating it is safe."""
+    """Close a round. Repeating it is safe. It fails if the round is discarded or rolled back."""
     name, number, query = call.model.name, call.number("round"), call.query(EndingQuery)
 
     def decide(view: View) -> Transaction | None:
+        admin.check_not_set_aside(view.model(name), number, "close")
         check_closed_so(view.model(name), number, query.expected)
         now = host.wall()
         return admin.logged(rules.close(view, name, number, now), now, "close", f"{name}: round {number}")
@@ -90,9 +91,14 @@ async def close_round(call: Call) -> api.Closed:
     mark = "" if is_keyed and not has_outcome(call, ROUND, CLOSING) else CLOSING
     if not 0 < number <= call.model.version or (is_keyed and has_outcome(call, ROUND, mark)):
         await change(call, ROUND, checked, step="close", mark=mark)
-    else:
+    elif query.expected != Expected() or not _precedes_the_publish(call, number, query.revision):
         checked(call.services.view)
-    return await _closed(call, number, query.wait)
+    return (await _closed(call, number, query.wait)).merging()
+
+
+def _precedes_the_publish(call: Call, number: int, revision: int | None) -> bool:
+    """Such a close may have landed, and its outcome have been collected since. So it cannot be called refused."""
+    return revision is not None and revision < call.services.view.revision_of(f"version/{call.model.name}/{number}")
 
 
 async def _sites(call: Call) -> list[str]:
