@@ -59,3 +59,12 @@ A pushed folder's tokenizer is compared by meaning, not by bytes, because transf
 Ten published tokenizers, saved again with a padding token set, all pass, and all ten are refused with one added token.
 The first attempt missed the one whose base has `vocab.txt` but no `tokenizer.json`. A base with only a SentencePiece model is
 compared by its template and its begin and end tokens alone.
+
+## Keys that are never loaded
+
+A pull names each target by its shortest ending that names nothing else. Qwen3.5 stores a draft head under `mtp.layers.0`, which transformers
+ignores. That took every short ending of the first layer, so its targets began with `language_model.`, and the text model has no such module.
+
+Recording which keys no class loads gives the short names back. It does not help a model that exists already, and it is only half of the cause:
+the ending was chosen without looking at the layer's name in the text model. Now that name gets an ending too. In Llama 4 it can have none, since
+`model.layers.0.self_attn.q_proj` is also the end of a vision layer's name. If only one of the two is a target, the pull gives PEFT a pattern of whole names.

@@ -46,3 +46,18 @@ The round's record listed the names of the sites that were set aside. At 58 Thai
 
 An older node would count the uploads of a discarded round, so the ledger's format is 4. The other actions were already bounded:
 enrolment and restores write in batches, and a line of the log names 100 sites at most.
+
+## Nothing left to do is not success
+
+A close of a published round skipped the check of the revision, since it can undo nothing. So a close that was confirmed after another admin's
+discard answered "closed with 0 sites". Each action was then read for the same fault: does "nothing to write" mean that the sender has what it asked for?
+
+| Action | With nothing to write | Now |
+|---|---|---|
+| Close, or drop | The round was discarded or rolled back | Refused. A close that may have landed first gets an error that is no refusal. |
+| Exclude | The same | It still succeeds. Refusing it was tried, and broke the promise that a repeat succeeds: the upload is out, as was asked. |
+| Approve, discard, roll back | The round ended in another way | They were refused already. |
+| Forget a node | No node has that name | Refused, since a misspelt name left the real node in place. |
+| Unpin, undrain, revoke, cap, delete | The state is the one asked for | They succeed. |
+
+The ledger has no record of a discard once its version has expired, so a close of so old a round still answers that it is published, without a number of sites.

@@ -22,6 +22,13 @@ class Script:
 
     def publish(self, round: int) -> None:
         self.admin.close_round(self.model, round, wait=True, timeout=DEADLINE_S)
+        self._export_up_to(round)
+
+    def await_rollback(self, round: int) -> None:
+        self.insist(lambda: self.admin.latest(self.model).version >= round)
+        self._export_up_to(round)
+
+    def _export_up_to(self, round: int) -> None:
         while self.load.exported < round:
             self.insist(lambda: self.load.export_next(self.admin))
 

@@ -91,7 +91,7 @@ class Story(Script):
         time.sleep(LATE_S)
         for node in nodes:
             node.order("trap", None)
-        self.publish(3)
+        self.await_rollback(3)
 
     def enrolment_left_at_a_frozen_node(self) -> None:
         archivist = Archivist(self.load, self.steward.admin)
@@ -109,7 +109,7 @@ class Story(Script):
         self.upload()
         self.steward.roll_back(1, 0, discard=True)
         self.sites[0].push()
-        self.publish(1)
+        self.await_rollback(1)
         self.sites[1].push()
 
     def cap_after_the_upload(self) -> None:
