@@ -112,13 +112,17 @@ def test_an_adapter_in_16_bits_carries_a_router_that_is_trained_whole_in_float32
             torch.testing.assert_close(values, merged[key.removeprefix("base_model.model.")], rtol=1e-6, atol=1e-8)
 
 
-def test_a_model_of_an_earlier_release_keeps_what_its_checkpoint_stores_in_float32(cluster, tmp_path, monkeypatch):
+UNMARKED = pytest.mark.xfail(strict=True, reason="neither the layout nor a float32 checkpoint shows what to spare")
+
+
+@pytest.mark.parametrize("stored", [torch.bfloat16, pytest.param(torch.float32, marks=UNMARKED)])
+def test_a_model_of_an_earlier_release_keeps_its_routers_too(cluster, tmp_path, monkeypatch, stored):
     def unmarked(*arguments, make=Checkpoint.layout):
         layout = make(*arguments)
         tensors, matrices = ([replace(each, not_in=()) for each in part] for part in (layout.tensors, layout.matrices))
         return replace(layout, tensors=tuple(tensors), matrices=tuple(matrices))
 
-    save_base(tmp_path, "glm", torch.bfloat16)
+    save_base(tmp_path, "glm", stored)
     monkeypatch.setattr(Checkpoint, "layout", unmarked)
     federation = Federation(cluster, tmp_path, tmp_path / "base", site_dtype="bfloat16")
     exported = federation.admin.export(federation.model, tmp_path / "export", dtype="bfloat16").folder
