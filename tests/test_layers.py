@@ -1,6 +1,7 @@
 """The shape that docs/architecture.md describes."""
 
 import ast
+from graphlib import TopologicalSorter
 from pathlib import Path
 
 import pytest
@@ -17,11 +18,15 @@ IO = {"os", "asyncio", "aiohttp", "socket", "pathlib", "time", "sqlite3", "subpr
 def imports(layer):
     place = layer.replace(".", "/")
     for path in [*PACKAGE.glob(f"{place}.py"), *PACKAGE.glob(f"{place}/**/*.py")]:
-        for node in ast.walk(ast.parse(path.read_text())):
-            if isinstance(node, ast.Import):
-                yield from (alias.name.split(".") for alias in node.names)
-            elif isinstance(node, ast.ImportFrom):
-                yield from ([*node.module.split("."), alias.name] for alias in node.names)
+        yield from imports_in(path)
+
+
+def imports_in(path):
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.Import):
+            yield from (alias.name.split(".") for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            yield from ([*node.module.split("."), alias.name] for alias in node.names)
 
 
 def test_every_part_has_its_place():
@@ -45,3 +50,13 @@ def test_arithmetic_and_rules_do_no_io(layer):
 @pytest.mark.parametrize("layer", ["client", "train"])
 def test_what_runs_at_a_site_needs_nothing_of_a_node(layer):
     assert not {name[1] for name in imports(layer) if name[0] == "exactmerge"} & {"server", "deploy"}
+
+
+def test_no_modules_import_each_other():
+    """An import inside a function counts too. It hides a cycle from Python, and not from the reader."""
+    paths = {".".join(path.relative_to(PACKAGE.parent).with_suffix("").parts): path for path in PACKAGE.rglob("*.py")}
+    graph = {
+        module: {".".join(parts) for name in imports_in(path) for parts in (name, name[:-1])} & paths.keys()
+        for module, path in paths.items()
+    }
+    assert set(TopologicalSorter(graph).static_order()) == paths.keys()  # It raises an error that lists the cycle.

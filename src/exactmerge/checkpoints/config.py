@@ -3,16 +3,12 @@
 import json
 import re
 from collections.abc import Iterator, Mapping
-from pathlib import Path
 from typing import Any
 
-from exactmerge import limits
-from exactmerge.checkpoints.tensorfile import read_json
 from exactmerge.errors import Refused, quote
 
 Config = Mapping[str, Any]
-PADDING, RELEASE = "pad_token_id", "transformers_version"
-ANSWERS = ("id2label", "problem_type")
+PADDING = "pad_token_id"
 # Every other setting is compared, so one that is not known here is refused rather than lost.
 FREE = re.compile(
     # How the model was saved, and how it is loaded and run
@@ -31,11 +27,11 @@ FREE = re.compile(
 
 def check_config(own: Config, published: Config, reads_padding: bool) -> None:
     """`reads_padding` is for a classifier that takes its answer from the last token before the padding."""
-    if refusal := _refusal(own, published, reads_padding):
+    if refusal := refusal_of(own, published, reads_padding):
         raise refusal
 
 
-def _refusal(own: Config, published: Config, reads_padding: bool) -> Refused | None:
+def refusal_of(own: Config, published: Config, reads_padding: bool) -> Refused | None:
     own, published = (json.loads(json.dumps(config, default=str)) for config in (own, published))
     if own.get("label2id") == {name: int(number) for number, name in (own.get("id2label") or {}).items()}:
         # It says no more than `id2label`, and a published one may be missing or stale.
@@ -52,40 +48,6 @@ def _refusal(own: Config, published: Config, reads_padding: bool) -> Refused | N
             "wrong_start",
         )
     return None
-
-
-def check_saved_config(folder: Path, base: Path) -> None:
-    """Some trainers save the model's config beside the adapter."""
-    paths = [each / "config.json" for each in (folder, base)]
-    if not all(path.exists() for path in paths):
-        return
-    own, published = (read_json(path, dict[str, Any], limits.JSON_BYTES) for path in paths)
-    if own == published or "model_type" not in own or not isinstance(own.get("id2label", {}), dict):
-        return
-    spelled_alike = own.get(RELEASE) and all(own[name] == published.get(name) for name in (RELEASE, "model_type"))
-    if not _check_loaded(folder, base) and spelled_alike:
-        check_config(_shared(own, published), _shared(published, own), reads_padding=False)
-    # Releases spell only these settings alike.
-    own, published = ({name: each.get(name) for name in ANSWERS} for each in (own, published))
-    check_config(own, published, reads_padding=False)
-
-
-def _check_loaded(folder: Path, base: Path) -> bool:
-    """Compare the two in one spelling, with the defaults filled in. False if they cannot be loaded."""
-    try:
-        from exactmerge.checkpoints.loaded_config import Pair
-
-        pair = Pair(folder, base)
-    except Exception:  # transformers is not on this machine, or the config needs the model's own code.
-        return False
-    refusal = _refusal(pair.saved, pair.published, pair.reads_padding)
-    if refusal and all(_refusal(pair.saved, built, pair.reads_padding) for built in pair.as_built()):
-        raise refusal
-    return True
-
-
-def _shared(config: Config, other: Config) -> Config:
-    return {name: value for name, value in config.items() if name in other}
 
 
 def _padding(config: Config) -> int | None:

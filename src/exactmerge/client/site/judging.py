@@ -8,8 +8,8 @@ from exactmerge.arithmetic.ancestry import Ancestry
 from exactmerge.arithmetic.bounds import check_factors, check_update
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.adapter import Adapter, read_adapter
-from exactmerge.checkpoints.config import check_saved_config
 from exactmerge.checkpoints.model_card import folder_of_save
+from exactmerge.checkpoints.saved_config import check_saved_config
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tokenizer import check_tokenizer
 from exactmerge.client.site.unfolded import Unfolded
