@@ -22,6 +22,7 @@ from exactmerge.deploy.local import down, up
 from exactmerge.server.merger.results import seed_for
 from exactmerge.train import Learner
 from exactmerge.train.live import LiveModel, Lora
+from exactmerge.verify.trainer.verifier import Verifier
 from examples.small_model import Holder
 
 TOP_RANK = 64
@@ -74,6 +75,7 @@ class ExactMerge:
         return learner.model
 
     def factors(self) -> list[Factors]:
+        Verifier.of(self._learner.model.get_base_model()).prove()  # They are pushed once the model has moved on.
         return self._learner.live.records(self._stamps[self._turn])
 
     def merge(self, uploads: Uploads) -> tuple[float, float]:

@@ -2,7 +2,7 @@
 
     python -m examples.plain_peft
 
-Nothing here imports exactmerge, so the check shares no code with the merge.
+Its one import of exactmerge only verifies the starts, so the check shares no code with the merge.
 """
 
 import argparse
@@ -16,6 +16,7 @@ import torch
 from peft import PeftModel
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
+import exactmerge.verify.auto as _  # noqa: F401
 from examples.clinic_notes import CLINICS, training_notes
 
 SITES = dict(zip((4, 16, 64), CLINICS, strict=False))

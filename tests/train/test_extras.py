@@ -159,7 +159,6 @@ def test_a_whole_tensor_that_is_not_the_pulled_one_trained_is_refused(cluster, t
     trained = train(tmp_path / "a", tmp_path / "trained")
     tensors = load_file(trained / "adapter_model.safetensors")
     for cause, (name, values) in {
-        "initialised anew": ("pre_classifier.weight", 0.02 * torch.randn(32, 32)),
         "resized vocabulary or head": ("classifier.weight", torch.ones(5, 32)),
         "NaN": ("classifier.bias", torch.full((3,), torch.nan)),
         "too large": ("classifier.bias", torch.full((3,), 100.0)),
@@ -174,10 +173,12 @@ def test_a_whole_tensor_that_is_not_the_pulled_one_trained_is_refused(cluster, t
 def test_a_learner_may_undo_a_bias_but_not_draw_a_head_anew(cluster, tmp_path, encoder):
     start, other = np.random.default_rng(0).normal(size=(2, 256)).astype(np.float32)
     assert whole_factors(Matrix("b", "b", "whole", "F32", 16, 16), other, start)
-    round = next(Federation(cluster, tmp_path, encoder, **TASK).learner("a", rank=4).rounds())
+    round = next(Federation(cluster, tmp_path, encoder, **TASK, allow_unverified=False).learner("a", rank=4).rounds())
     torch.nn.init.normal_(round.model.base_model.model.pre_classifier.modules_to_save.default.weight, std=0.02)
-    with pytest.raises(Refused, match="initialised anew"):
+    with pytest.raises(Refused, match="something other than a step"):
         round.push(examples=1)
+    with pytest.raises(Refused, match=r"pre_classifier\.weight is not the pulled one"):
+        torch.optim.SGD(round.model.parameters()).step()
 
 
 def test_a_change_keeps_digits_that_float32_lacks():

@@ -8,6 +8,8 @@ from transformers import AutoModelForCausalLM
 from exactmerge import Refused, Site
 from tests.train.federation import TOKENS
 
+pytestmark = pytest.mark.usefixtures("real_default")
+
 
 def trained(site, folder, rank, rate=1e-3, steps=40, start=True):
     base = AutoModelForCausalLM.from_pretrained(site.pull(rank=0).base)
@@ -24,10 +26,10 @@ def trained(site, folder, rank, rate=1e-3, steps=40, start=True):
     return folder / "trained"
 
 
-def five_rounds(federation, rank, rate=1e-3, **options):
+def five_rounds(federation, rank, rate=1e-3):
     site = Site(federation.url, federation.token("site"), federation.folder / "site")
     for number in range(1, 6):
-        assert site.push(trained(site, federation.folder, rank, rate), examples=1, **options).round == number
+        assert site.push(trained(site, federation.folder, rank, rate), examples=1).round == number
         federation.close()
     return site
 
@@ -43,5 +45,5 @@ def test_at_rank_1_rows_that_are_as_short_as_drawn_ones_pass(federation):
     five_rounds(federation, 1, 1e-4)
 
 
-def test_at_rank_1_it_can_be_vouched_for(federation):
-    five_rounds(federation, 1, assume_start=True)
+def test_at_rank_1_hard_training_passes(federation):
+    five_rounds(federation, 1)

@@ -96,18 +96,6 @@ def load(folder):
     return transformers.AutoModelForCausalLM.from_pretrained(folder)
 
 
-def test_a_base_other_than_the_pulled_one_is_refused_and_a_true_copy_is_not(federation, tmp_path):
-    site, start = pull(federation)
-    stale = shutil.copytree(start.base, tmp_path / "stale")
-    site.push(save_trained(load(stale), start, tmp_path / "trained"), examples=1)
-    federation.close()
-    start = site.pull(rank=2)
-    with pytest.raises(Refused, match=r"trained on .*stale.*, whose .* is not the pulled one"):
-        site.push(save_trained(load(stale), start, tmp_path / "trained"), examples=1)
-    copy = shutil.copytree(start.base, tmp_path / "copy")
-    assert site.push(save_trained(load(copy), start, tmp_path / "trained"), examples=1).round == 2
-
-
 @pytest.mark.parametrize("times", [0.5, 2])
 def test_another_alpha_is_refused_unless_the_factors_make_up_for_it(federation, tmp_path, times):
     site, start = pull(federation)

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from exactmerge import ExactMergeError, Refused, Site
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.transport import route
-from exactmerge.client.site import scales
 from exactmerge.train import Round, payments, privacy, steps
 from tests.train.federation import train
 from tests.train.test_command import after_each_push, command
@@ -69,7 +68,6 @@ def test_pulls_at_other_alphas_during_a_private_round_do_not_waste_its_charge(
     assert command(*PRIVATE, "--until", 1)[0] == 0
     federation.close()
     after_first_steps(monkeypatch, privacy, look)
-    monkeypatch.setattr(scales, "multiplies_its_start", lambda *_: True)  # Noise makes that a toss-up.
     code, lines, _ = command(*PRIVATE, "--until", 2)
     assert (code, [line["accepted"] for line in lines], charged(tmp_path / "site")) == (0, [True], 2)
 

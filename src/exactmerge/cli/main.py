@@ -23,6 +23,7 @@ MODULES: tuple[str, ...] = (
     "login",
     "check",
     "site",
+    "run",
     "train",
     "bench",
 )  # fmt: skip

@@ -37,6 +37,7 @@ class Proof(Document, frozen=True):
     reason: Annotated[str, Meta(max_length=2048)] = ""
     extras: Annotated[tuple[Extra, ...], Meta(max_length=limits.MATRICES)] = ()
     borrowed: Marks = ()  # of the first factors, if they were taken out of the base, as PiSSA's are
+    base: Annotated[str, Meta(max_length=32)] = ""  # then, of a sample of what was left of it
 
 
 @dataclass(frozen=True)
@@ -51,6 +52,10 @@ class Verdict:
         for dtype in self.casts.get(matrix, ()):
             pulled = pulled.astype(np.float32).astype(FLOATS[dtype])
         return pulled
+
+
+def worst(verdicts: Iterable[Verdict]) -> Verdict:
+    return max(verdicts, key=lambda each: ("verified", "unverified", "wrong").index(each.state))
 
 
 def mark(trained: Trained) -> str:

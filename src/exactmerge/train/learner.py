@@ -18,10 +18,8 @@ from transformers import AutoProcessor, AutoTokenizer
 from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.client.files import disk_errors
 from exactmerge.client.site.changes import Change
 from exactmerge.client.site.folding import Scaling
-from exactmerge.client.site.scales import note_scale
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import SPARE_S, upload_bytes
 from exactmerge.client.site.unfolded import Unfolded, target_list
@@ -31,7 +29,6 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
 from exactmerge.train import frozen, steps
 from exactmerge.train.deadline import Deadline, Uplink
-from exactmerge.train.fresh import check_marks, mark
 from exactmerge.train.group import own_group
 from exactmerge.train.live import LiveModel, Lora
 from exactmerge.train.loading import Load, default_loader, without_code
@@ -40,6 +37,8 @@ from exactmerge.train.records import read_records
 from exactmerge.train.round import Round, last_pushed
 from exactmerge.train.saving import SavedBase, save_with_base
 from exactmerge.train.weights import unthreaded
+from exactmerge.verify.switch import switch_on
+from exactmerge.verify.trainer.verifier import Verifier
 
 log = logging.getLogger(__name__)
 
@@ -83,6 +82,7 @@ class Learner:
         send_losses: bool = True,
         exact: bool = False,
     ) -> None:
+        switch_on()
         self.site, self.group, self.uplink = site, own_group(), Uplink(site)
         self.rank, self.alpha, self.rslora, self.targets = rank, alpha, rslora, targets
         self.dropout, self.fresh, self.send_losses, self.exact = dropout, fresh, send_losses, exact
@@ -90,7 +90,6 @@ class Learner:
         self.loaded: Unfolded | None = None  # in the first process
         self._saved_base: SavedBase | None = None
         self._loads, self._ready = 0, False
-        self._pulled_rows: dict[int, Array] = {}
         self._round: weakref.ref[Round] | None = None  # A cycle would keep the model in memory.
         records = None
         if isinstance(held_out, str | Path):  # Several processes would each get a part of a pipe.
@@ -147,7 +146,6 @@ class Learner:
         """Refuse a model or tokenizer that has changed in a way that no upload carries. `push` calls this."""
         self.live.check()
         self._setup.check()
-        check_marks(self.live.first_rows(), self.site.name, self._stamp.version, self._pulled_rows)
 
     def rounds(
         self,
@@ -224,10 +222,7 @@ class Learner:
         fetch = functools.partial(self._fetch, shape, spoiled, apply)
         self._stamp = self.group.lead("load_newest", lambda: patiently(fetch), apply)
         self.live.attach(lora, self._stamp)
-        for matrix in () if shape.rank else shape.matrices:
-            columns = self.layout.matrices[matrix].columns
-            self.live.set_first_row(matrix, mark(self.site.name, self._stamp.version, matrix, columns))
-        self._pulled_rows = self.live.first_rows() if shape.rank else {}
+        Verifier.of(self.live.model.get_base_model()).declare(self.live.start(self._stamp, self.site.workspace.folder))
         self._saved_base = SavedBase(self._stamp, self.loaded.write_base if self.loaded else None, self._files)
         save_with_base(self.live.model, self._saved_base)
         self._ready = True
@@ -259,8 +254,6 @@ class Learner:
             if live.is_folded(matrix):
                 hand_on(Update(matrix, None, version.folded(matrix, shape), None))
         stamp = dataclasses.replace(shape, version=version.version, manifest=version.published.digest)
-        with disk_errors(self.site.workspace.folder, "this pull"):
-            note_scale(Scaling(self.alpha, self.rslora), self.site.workspace, version, stamp)
         self.loaded = version
         return stamp
 

@@ -8,6 +8,7 @@ import functools
 import re
 import warnings
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -26,6 +27,7 @@ from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.train import extras, frozen, tail, watch
 from exactmerge.train.precision import IN_HALVES, Precision
 from exactmerge.train.weights import DTYPES, as_array, as_tensor, quantized_bits, requantize, scales_of, shape_of
+from exactmerge.verify.starts import Start
 
 ADAPTER_NAME = "default"
 UNUSED = ".original_module."  # PEFT keeps a copy of each module that is trained whole.
@@ -70,6 +72,7 @@ class LiveModel:
         self._autocast_forward: Any = None
         self._body_forwards: dict[Any, Any] = {}  # by their code
         self._wrappers: dict[int, Any] = {}
+        self._leading: dict[int, Head] = {}  # the components that the adapter began with
         self._wholes: dict[int, torch.Tensor] = {}
         self._originals: dict[int, torch.Tensor] = {}  # of the wholes, which act while the adapter is off
         self._whole_starts: dict[int, Array] = {}
@@ -207,17 +210,23 @@ class LiveModel:
         tail.put(self._layers[matrix], as_tensor(head.b[:, start_rank:]), as_tensor(head.a[start_rank:]))
         if matrix in self._wrappers:
             wrapper = self._wrappers[matrix]
-            leading = Head(head.b[:, :start_rank], head.a[:start_rank])
+            leading = self._leading[matrix] = Head(head.b[:, :start_rank].copy(), head.a[:start_rank].copy())
             seed = matrix if start_rank else seed + matrix
             factors = starting_factors(leading, wrapper.r[ADAPTER_NAME], wrapper.scaling[ADAPTER_NAME], seed)
             self.set_factors(matrix, *factors)
 
-    def set_first_row(self, matrix: int, values: Array) -> None:
-        self._factors(matrix)[1].data[0].copy_(as_tensor(values))
+    def start(self, stamp: Stamp, work: Path) -> Start:
+        """What the adapter and the extras were last set to. The base is left to `check`."""
+        layout, wholes = self._layout, self._whole_starts.items()
+        heads = {
+            matrix: (self._leading[matrix], wrapper.r[ADAPTER_NAME], wrapper.scaling[ADAPTER_NAME])
+            for matrix, wrapper in self._wrappers.items()
+        }
 
-    def first_rows(self) -> dict[int, Array]:
-        """Of each matrix's A."""
-        return {matrix: as_array(self._factors(matrix)[1][0].float()) for matrix in self._wrappers}
+        def factors(matrix: int) -> Factors | None:
+            return Factors(*starting_factors(*head, matrix), head[2], 0) if (head := heads.get(matrix)) else None
+
+        return Start(stamp, layout, work, factors, {layout.matrices[at].key: values for at, values in wholes}.get)
 
     def set_factors(self, matrix: int, b: Array, a: Array) -> None:
         for parameter, values in zip(self._factors(matrix), (b, a), strict=True):

@@ -9,20 +9,21 @@ from typing import Any, Protocol
 
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.site.site import Site
-from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.units import whole_number
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.proof import Verdict, worst
 from exactmerge.formats.review import BASE_BITS
 from exactmerge.train import frozen
 from exactmerge.train.callback import RoundCallback
 from exactmerge.train.deadline import Deadline, Uplink
 from exactmerge.train.group import Group
 from exactmerge.train.live import LiveModel
-from exactmerge.train.loftq import Beginning
 from exactmerge.train.losses import LossMeter
 from exactmerge.train.patience import patiently
+from exactmerge.verify.judging import declare
+from exactmerge.verify.trainer.verifier import Verifier
 
 log = logging.getLogger(__name__)
 
@@ -50,7 +51,6 @@ class Member(Protocol):
     live: LiveModel
     send_losses: bool
     exact: bool
-    loaded: Unfolded | None
 
     @property
     def start(self) -> Stamp: ...
@@ -80,7 +80,6 @@ class Round:
         self._learner, self._stamp, self._deadline, self._size = learner, stamp, deadline, size
         self._losses = LossMeter(self.model, learner.live.trained())
         self._untrained = frozen.fingerprint(learner.live.trained())
-        self._beginning = Beginning(learner.live, stamp)
         self._sent: str | None = None
         self._step_ends: deque[float] = deque([time.monotonic()], maxlen=9)
         self._stopped_at: float | None = None  # What a trainer does from then on takes from the push's time too.
@@ -137,11 +136,12 @@ class Round:
                 "Train round.model, with an optimizer made from its parameters"
             )
         learner.group.each("push", learner.check)
+        verdict = worst(learner.group.each("push", Verifier.of(learner.live.model.get_base_model()).verdict))
         self._deadline.end()
         own = self._own_metrics()
         sent = {name: value for name, value in own.items() if math.isfinite(value)} | dict(metrics or {})
         try:
-            self.receipt = learner.group.lead("push", lambda: self._send(weight, sent, began_at, assume_start))
+            self.receipt = learner.group.lead("push", lambda: self._send(weight, sent, began_at, verdict, assume_start))
         except ExactMergeError as error:
             # The site's own folder also refuses a duplicate, of what it has sent under another site's name.
             unfounded = error.code == "duplicate" and not learner.group.lead("push", self._has_receipt)
@@ -153,7 +153,6 @@ class Round:
         else:
             self.counted = True
         self._sent = trained
-        self._beginning.remove()
         self._losses.remove()
         return self.receipt
 
@@ -166,8 +165,6 @@ class Round:
         self._losses.remove()
         self._losses = LossMeter(self.model, live.trained(), self._losses.private)
         self._untrained = frozen.fingerprint(live.trained())
-        self._beginning.remove()
-        self._beginning = Beginning(live, self._learner.start)
 
     def heed(self, latest: Latest) -> None:
         """An admin may set an upload aside after it was accepted, and a restore may lose it."""
@@ -178,7 +175,6 @@ class Round:
     def end(self) -> None:
         self._over = True
         self._deadline.end()
-        self._beginning.end()
         self._losses.remove()
 
     def _under_way(self) -> "Round | None":
@@ -196,11 +192,12 @@ class Round:
         own = own | self.metrics if learner.send_losses and not self._losses.private else {}
         return own | ({BASE_BITS: learner.live.base_bits} if learner.live.base_bits else {})
 
-    def _send(self, weight: int, metrics: Mapping[str, float], began_at: float, assume_start: bool) -> Receipt:
+    def _send(
+        self, weight: int, metrics: Mapping[str, float], began_at: float, verdict: Verdict, assume_start: bool
+    ) -> Receipt:
         learner, tries = self._learner, 0
         records = learner.live.records(self._stamp)
-        if version := learner.loaded:
-            patiently(lambda: self._beginning.check(records, version))
+        declare(records, self._stamp, verdict)
 
         def send() -> Receipt:
             nonlocal tries

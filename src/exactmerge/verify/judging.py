@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from exactmerge.arithmetic.types import Array, Factors
 from exactmerge.checkpoints.adapter import _scaled_factors, _sort_tensors, checked_weights
 from exactmerge.checkpoints.names import Names
@@ -11,11 +13,11 @@ from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import TensorFile
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.proof import Proof, Trained, Verdict, mark, match
+from exactmerge.formats.proof import NOT_CONVERTED, Proof, Trained, Verdict, mark, match
 from exactmerge.verify import proofs
 
 UNSEEN = "the verifier did not see this adapter being trained"
-ALTERED = "the adapter's values or scales are not the ones that its training ended with"
+ALTERED = "the proof in the folder is of other values, so the adapter was edited or was saved without the verifier"
 FROM_MLX = "the verifier cannot see into MLX"
 
 
@@ -68,19 +70,38 @@ def _by_matrix(records: Sequence[Factors | None]) -> Trained:
     return {matrix: factors for matrix, factors in enumerate(records) if factors}
 
 
+def resumed(held: Trained, stamp: Stamp, known: Sequence[Proof]) -> Proof | None:
+    """What a run inherits that begins at these values."""
+    if not (found := deciding(held, stamp, known)):
+        return None
+    proof, verdict = found
+    if proof.borrowed and proofs.is_of(proof, stamp):
+        # Unconverted, it goes on over what was left of the base. Converted, it is an adapter like any other.
+        return proof if verdict.reason == NOT_CONVERTED else replace(proof, borrowed=(), base="")
+    return replace(proof, stamp=stamp.text(), state=verdict.state, reason=verdict.reason, borrowed=(), base="")
+
+
+def deciding(trained: Trained, stamp: Stamp, known: Sequence[Proof]) -> tuple[Proof, Verdict] | None:
+    """Values that one right run has led to are right, whatever else has led to them."""
+    known = [proof for proof in known if proof.state == "verified" or proofs.is_of(proof, stamp)]
+    found = [(proof, _for_pull(proof, verdict, stamp)) for proof, verdict in reversed(match(trained, known))]
+    return min(found, key=lambda each: ("verified", "wrong", "unverified").index(each[1].state), default=None)
+
+
 def _judge(trained: Trained, stamp: Stamp, known: Sequence[Proof]) -> Verdict | None:
-    found = match(trained, known)[::-1]
-    if verdicts := [verdict for proof, verdict in found if proofs.is_of(proof, stamp)]:
-        # Values that one right run has led to are right, whatever else has led to them.
-        return next((verdict for verdict in verdicts if verdict.state == "verified"), verdicts[0])
-    for proof, verdict in found:
-        if verdict.state == "verified" and (own := Stamp.parse(proof.stamp)):
-            if own.manifest == stamp.manifest:
-                return Verdict("unverified", f"it was trained from another pull of this version, at rank {own.rank}")
-            source = f"version {own.version}" if own.version != stamp.version else "another model or history"
-            return Verdict(
-                "wrong",
-                f"the adapter was trained from {source}, but it is pushed as if from version {stamp.version}; train "
-                "again from the newest pull",
-            )
-    return None
+    return found[1] if (found := deciding(trained, stamp, known)) else None
+
+
+def _for_pull(proof: Proof, verdict: Verdict, stamp: Stamp) -> Verdict:
+    if proofs.is_of(proof, stamp):
+        return verdict
+    if not (own := Stamp.parse(proof.stamp)):
+        return Verdict("unverified", "the adapter's proof names no pull")
+    if own.manifest == stamp.manifest:
+        return Verdict("unverified", f"the adapter was trained from another pull of this version, at rank {own.rank}")
+    source = f"version {own.version}" if own.version != stamp.version else "another model or history"
+    return Verdict(
+        "wrong",
+        f"the adapter was trained from {source}, and not from this version {stamp.version}. Train again from the "
+        "newest pull, and resume no checkpoint of an earlier round",
+    )

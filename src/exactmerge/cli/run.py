@@ -1,0 +1,35 @@
+"""`run`: a training command, with the verifier switched on in every Python that it starts."""
+
+import argparse
+import os
+import signal
+from pathlib import Path
+
+from exactmerge.cli.common import Commands
+from exactmerge.errors import Refused, quote
+from exactmerge.verify import switch
+
+HELP = "run a training command, and verify that it starts from the pull"
+
+
+def register(commands: Commands) -> None:
+    run = commands.add_parser("run", help=HELP, description=HELP, usage="%(prog)s [--from FOLDER] -- COMMAND ...")
+    run.set_defaults(run=_run, json=False, usage_error=run.error)
+    run.add_argument("--from", dest="folder", default="work", metavar="FOLDER", help="the site's folder (default work)")
+    run.add_argument("words", nargs=argparse.REMAINDER, metavar="COMMAND", help="such as python train.py")
+
+
+def _run(args: argparse.Namespace) -> None:
+    """The command takes this process's place, and so has its signals, streams and exit code."""
+    if not (words := args.words[1:] if args.words[:1] == ["--"] else args.words) or not words[0]:
+        args.usage_error("give the command, as in `exactmerge run -- python train.py`")
+    paths = [str(Path(switch.__file__).with_name("boot")), *filter(None, [os.environ.get("PYTHONPATH")])]
+    added = {"PYTHONPATH": os.pathsep.join(paths), switch.WORK_VARIABLE: str(Path(args.folder).expanduser().absolute())}
+    ignored = {number: signal.signal(number, signal.SIG_DFL) for number in (signal.SIGPIPE, signal.SIGXFSZ)}
+    try:
+        os.execvpe(words[0], words, os.environ | added)
+    except OSError as error:
+        raise Refused(f"cannot run {quote(words[0])}: {error.strerror}") from error
+    finally:
+        for number, handler in ignored.items():  # Python ignores these, which the command would inherit.
+            signal.signal(number, handler)

@@ -1,0 +1,52 @@
+"""What a model should begin at."""
+
+import functools
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from exactmerge.arithmetic.types import Array, Factors
+from exactmerge.checkpoints.options import read_options
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS, factor_key
+from exactmerge.checkpoints.tensorfile import TensorFile
+from exactmerge.errors import Refused
+from exactmerge.formats.layout import Layout
+from exactmerge.verify.pulls import Pull
+
+
+@dataclass(frozen=True)
+class Start:
+    stamp: Stamp
+    layout: Layout
+    work: Path | None  # that keeps the proofs
+    factors: Callable[[int], Factors | None]  # by matrix
+    stored: Callable[[str], Array | None]  # by the checkpoint's key; None for a tensor that the caller watches
+
+
+def start_of(pull: Pull) -> Start:
+    """It maps the pull's files, and so keeps their space on the disk for as long as it lasts."""
+    files = {tensor.key: tensor.file for tensor in pull.layout.tensors}
+
+    @functools.cache
+    def opened(name: str) -> TensorFile:
+        return TensorFile(pull.unchanged(name))
+
+    @functools.cache
+    def scale() -> float:
+        """Not from `lora_alpha`, which a user may have edited."""
+        stamp = Stamp.parse(read_options(pull.folder / "adapter").revision)
+        if not stamp or stamp != pull.stamp or not stamp.scale:
+            raise Refused(f"the config in {pull.work / 'adapter'} is not the pulled one; pull again")
+        return stamp.scale
+
+    def factors(matrix: int) -> Factors | None:
+        if not pull.stamp.trains(matrix):
+            return None
+        file, spec = opened(f"adapter/{ADAPTER_WEIGHTS}"), pull.layout.matrices[matrix]
+        b, a = factor_key(spec, "B"), factor_key(spec, "A")
+        if file.entries[a].offset < file.entries[b].offset:  # PEFT's order. pull.tar has no samples to show that.
+            raise Refused(f"{pull.work / 'adapter'} has been saved over since the pull; pull again")
+        return Factors(file.floats(b), file.floats(a), scale(), 0)
+
+    return Start(pull.stamp, pull.layout, pull.work, factors, lambda key: opened(f"base/{files[key]}").floats(key))

@@ -1,0 +1,237 @@
+"""Compares a model in memory with the start that it should have."""
+
+import math
+from collections.abc import Collection, Iterator
+
+import torch
+from msgspec.structs import replace
+from torch import Tensor
+
+from exactmerge.formats.pack import digest
+from exactmerge.formats.proof import Casts, Extra, Proof, Verdict, worst
+from exactmerge.verify import judging, proofs
+from exactmerge.verify.starts import Start
+from exactmerge.verify.trainer import products
+from exactmerge.verify.trainer.chain import Look, look_at
+from exactmerge.verify.trainer.comparing import DTYPES, as_tensor, casts_between, is_loaded_from, quantized_bits, steps
+from exactmerge.verify.trainer.held import Held, Pair
+from exactmerge.verify.trainer.shards import Weight
+
+# Of each weight that was found right: what for, and how it looked then.
+Compared = dict[str, tuple[object, Look]]
+
+RELOAD = "Load the pulled base anew after each pull"
+FROM_A_CHECKPOINT = "a checkpoint of an earlier round or of a run without the verifier"
+
+
+def _pulled_pair(start: Start, matrix: int) -> Pair | None:
+    """None where the start adds nothing to the base."""
+    factors = start.factors(matrix)
+    pair = Pair(as_tensor(factors.b), as_tensor(factors.a), factors.scale) if factors else None
+    return None if products.is_zero(pair) else pair
+
+
+class Examination:
+    """`stepped` has the ids of the optimizer's parameters. `is_converted` says that the base was in a lossy format."""
+
+    def __init__(
+        self, held: Held, start: Start, compared: Compared, stepped: Collection[int], is_converted: bool
+    ) -> None:
+        self._held, self._start, self._compared, self._stepped = held, start, compared, stepped
+        self._is_converted = is_converted
+        self._borrowers: set[int] = set()  # matrices with a product that only a change of the base can make up for
+
+    def origin(self, reached: Proof | None = None) -> Proof:
+        """The proof of the state that the model is in, but for its marks. `reached` is the adapter's, if known."""
+        held = self._held
+        casts = {} if reached else {matrix: self._casts_of(matrix) for matrix in held.extras}
+        strange = [matrix for matrix, found in casts.items() if found is None]
+        objections = [] if reached else list(self._of_factors())
+        if (objections or strange or self._borrowers) and (reached := self._known(bool(strange))):
+            objections, strange, self._borrowers = [], [], set()
+        origin = reached or Proof(stamp=self._start.stamp.text(), marks=(), state="verified")
+        if not origin.extras:
+            extras = (Extra(at, held.extra_marks(at), found or (), found is None) for at, found in casts.items())
+            origin = replace(origin, extras=tuple(extras))
+        objections += [Verdict(origin.state, origin.reason), *self._of_training()]
+        if all(each.state != "wrong" for each in objections):
+            objections += [*self._of_base(origin, strange), *self._of_casts()]
+        if len(held.active) > 1 or any(layer.merged or layer.disable_adapters for layer, _, _ in held.adapted.values()):
+            objections = [Verdict("unverified", "the model does not have exactly one adapter, active and unmerged")]
+        verdict = worst(objections)
+        if self._borrowers and verdict.state == "verified":
+            return replace(origin, borrowed=held.factor_marks(), base=self._base_mark())
+        return replace(origin, state=verdict.state, reason=verdict.reason)
+
+    def _casts_of(self, matrix: int) -> Casts | None:
+        weight, stored = self._held.extras[matrix], self._stored(self._held.layout.matrices[matrix].key)
+        return () if stored is None else casts_between(weight.cut(stored), weight.values())
+
+    def _known(self, with_extras: bool) -> Proof | None:
+        """The proof of an earlier run that reached this state, as when a checkpoint is resumed."""
+        held, start = self._held, self._start
+        known = proofs.known(start.stamp, start.work)
+        return judging.resumed(held.trained() if with_extras else held.factors(), start.stamp, known)
+
+    def _of_factors(self) -> Iterator[Verdict]:
+        held, start = self._held, self._start
+        for matrix, name in held.matrices.items():
+            now, pulled, module = held.pair(matrix), _pulled_pair(start, matrix), name.removesuffix(".weight")
+            if pulled and not now:
+                yield Verdict(
+                    "wrong",
+                    f"{module} has no factors, so it lacks what earlier rounds taught it. Train the pulled adapter, "
+                    "or pull with --targets for the layers that you train",
+                )
+                return
+            if not now or self._is_pulled(matrix, now, pulled):
+                continue
+            if not pulled:
+                self._borrowers.add(matrix)
+                continue
+            yield self._unless_resharded(
+                f"the factors of {module} are not the pulled ones at the pulled scale. They were drawn anew, loaded "
+                f"only in part, or taken from {FROM_A_CHECKPOINT}. Load the pulled adapter as it is, with "
+                "PeftModel.from_pretrained, and give each round its own output_dir"
+            )
+            return
+
+    def _is_pulled(self, matrix: int, now: Pair, pulled: Pair | None) -> bool:
+        _, b, a = self._held.adapted[matrix]
+        is_shard = b.is_shard or a.is_shard
+        if pulled:
+            if (b.shape, a.shape) == (pulled.b.shape, pulled.a.shape) and products.is_cast_of(
+                now, Pair(b.cut(pulled.b), a.cut(pulled.a), pulled.scale)
+            ):
+                return True
+        elif not now.b.any() or (not now.a.any() and (not is_shard or self._kind(matrix) == "embedding")):
+            return True
+        return not is_shard and products.has_product_of(now, pulled)
+
+    def _unless_resharded(self, reason: str) -> Verdict:
+        """A shard of this round's checkpoint is known only if the same shard was saved."""
+        start = self._start
+        if self._held.is_sharded and any(
+            proofs.is_of(each, start.stamp) for each in proofs.known(start.stamp, start.work)
+        ):
+            return Verdict("unverified", f"unless a checkpoint of this round was sharded in another way, {reason}")
+        return Verdict("wrong", reason)
+
+    def _of_training(self) -> Iterator[Verdict]:
+        for name, weight in self._held.base.items():
+            if id(weight.parameter) in self._stepped and weight.parameter.grad is not None:
+                yield Verdict(
+                    "wrong",
+                    f"{name} is set to train, and no upload carries that. Freeze it, or have the admin create the "
+                    "model with --extras for it",
+                )
+        for matrix in self._held.adapted:
+            weight = self._held.base[name := self._held.matrices[matrix]]
+            is_conv1d = type(weight.owner()).__name__ == "Conv1D"
+            is_linear = isinstance(weight.owner(), torch.nn.Linear) and not quantized_bits(weight)
+            if is_linear if self._kind(matrix) == "conv1d" else is_conv1d:
+                yield Verdict(
+                    "wrong",
+                    f"the cluster holds {name} transposed, and would merge its change so. The admin must create the "
+                    f'model with "fan_in_fan_out": {str(is_conv1d).lower()} in its config.json',
+                )
+
+    def _of_base(self, origin: Proof, strange: list[int]) -> Iterator[Verdict]:
+        """What no round changes goes first. If that differs too, the base is a lossy copy, of unknown age."""
+        held, numbers = self._held, {name: matrix for matrix, name in self._held.matrices.items()}
+        if self._is_converted:
+            yield Verdict("unverified", "the base was loaded from a quantized format other than bitsandbytes'")
+            return
+        for name in (name for name in held.keys if name not in numbers):
+            if objection := self._of_weight(name, None):
+                yield objection
+                return
+        for matrix in strange:
+            module = held.layout.matrices[matrix].module
+            yield self._unless_resharded(
+                f"{module} is not the pulled one. It was drawn anew, or taken from an earlier base or from "
+                f"{FROM_A_CHECKPOINT}. {RELOAD}"
+            )
+            return
+        if origin.borrowed:
+            if origin.base != self._base_mark():
+                yield Verdict("unverified", "the factors were taken out of a base that was not held as this one is")
+            return
+        for name, matrix in numbers.items():
+            if objection := self._of_weight(name, matrix):
+                yield objection
+                return
+
+    def _of_casts(self) -> Iterator[Verdict]:
+        """A router's bias in 16 bits sends most tokens to other experts. Other such tensors suffer little."""
+        for tensor, weight in self._held.kept_in_float32:
+            if (stored := self._stored(tensor.key)) is None or quantized_bits(weight) or _obstacle(weight, stored):
+                continue
+            if set(casts_between(weight.cut(stored), weight.values()) or ()) & set(tensor.not_in):
+                yield Verdict(
+                    "unverified",
+                    f"{tensor.key} must stay in float32, and a cast of the model has rounded it. Give the dtype to "
+                    "from_pretrained, and do not cast the model afterwards",
+                )
+
+    def _of_weight(self, name: str, matrix: int | None) -> Verdict | None:
+        weight, stored = self._held.base[name], self._stored(self._held.keys[name])
+        if stored is not None and (obstacle := _obstacle(weight, stored)):
+            return Verdict("unverified", f"{name} {obstacle}")
+        now = self._held.pair(matrix) if matrix is not None and matrix in self._borrowers else None
+        if stored is None or self._is_loaded(name, stored, is_fixed=matrix is None):
+            if not now:
+                return None
+            return self._unless_resharded(
+                f"the factors of {name.removesuffix('.weight')} do not begin at zero. They are LoftQ's, or random as "
+                f"with init_lora_weights=False, or from {FROM_A_CHECKPOINT}. Use PEFT's default initialisation, and "
+                "give each round its own output_dir"
+            )
+        if matrix is None:
+            if not quantized_bits(weight) and _is_unrelated(weight.cut(stored), weight.values()):
+                return Verdict("wrong", f"{name} is another model's, or was drawn anew. {RELOAD}")
+            return Verdict("unverified", f"{name} is not the pulled one, as in a quantized copy or a related model")
+        if not now:
+            return Verdict(
+                "wrong",
+                f"{name} is not the pulled one. The model is the original, or an earlier version's, or a copy of one, "
+                f"or has had an adapter merged into it. {RELOAD}",
+            )
+        if not (quantized_bits(weight) or weight.is_shard or self._held.is_sharded):
+            sides = (stored, weight.values())
+            if products.was_taken_from(*(sides if self._kind(matrix) == "linear" else (sides[0].T, sides[1].T)), now):
+                return None
+        return Verdict("unverified", f"{name} is not the pulled one, and its factors are not shown to make up for it")
+
+    def _is_loaded(self, name: str, stored: Tensor, is_fixed: bool) -> bool:
+        weight, stamp = self._held.base[name], self._start.stamp
+        look = (stamp.model_id if is_fixed else stamp, look_at(weight))
+        if self._compared.get(name) != look and not is_loaded_from(weight, stored):
+            return False
+        self._compared[name] = look
+        return True
+
+    def _kind(self, matrix: int) -> str:
+        return self._held.layout.matrices[matrix].kind
+
+    def _stored(self, key: str) -> Tensor | None:
+        return None if (values := self._start.stored(key)) is None else as_tensor(values)
+
+    def _base_mark(self) -> str:
+        return digest(*(look_at(self._held.base[name])[1] for name in self._held.matrices.values()))[:32]
+
+
+def _obstacle(weight: Weight, stored: Tensor) -> str | None:
+    if (values := weight.values()).is_meta:
+        return "is offloaded"
+    if quantized_bits(weight):
+        return None
+    if type(values) is not Tensor or values.dtype not in (*DTYPES.values(), torch.float64):
+        return "is quantized by another library than bitsandbytes"
+    return None if weight.shape == stored.shape else "has another shape than the pulled one"
+
+
+def _is_unrelated(stored: Tensor, held: Tensor) -> bool:
+    """No rounding takes a tensor further away than zero is."""
+    norms = [((one.float() - other.float()).norm(), one.float().norm()) for one, other in steps(stored, held)]
+    return math.hypot(*(gap for gap, _ in norms)) > math.hypot(*(size for _, size in norms))

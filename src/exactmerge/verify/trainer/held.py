@@ -1,0 +1,130 @@
+"""A PEFT model in memory, sorted by the layout into factors, extras and base."""
+
+import re
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import torch
+from torch import Tensor
+
+from exactmerge.arithmetic.types import Array, Factors
+from exactmerge.checkpoints.names import Names
+from exactmerge.formats.layout import Layout
+from exactmerge.formats.proof import Casts, Marks, Trained, mark
+from exactmerge.verify.trainer.comparing import SAVED_AS, cast, quantized_bits
+from exactmerge.verify.trainer.shards import Weight, buffers_of, weights_of
+
+WRAPPER = re.compile(r"(?<![^.])(_orig_mod|_\w+_wrapped_module|base_layer|original_module)\.")
+FACTOR = re.compile(r"(.+)\.lora_(?:embedding_)?([AB])\.([^.]+)(?:\.weight)?")
+COPY = re.compile(r"\.modules_to_save\.([^.]+)")
+
+
+class Pair(NamedTuple):
+    b: Tensor
+    a: Tensor
+    scale: float
+
+
+class Adapted(NamedTuple):
+    layer: Any  # PEFT's
+    b: Weight
+    a: Weight
+
+
+class Held:
+    def __init__(self, model: torch.nn.Module, layout: Layout) -> None:
+        names = Names(layout)
+        layers: dict[str, Any] = {
+            WRAPPER.sub("", f"{path}.")[:-1]: each for path, each in model.named_modules() if "lora_A" in each._modules
+        }
+        self.layout = layout
+        self.active = sorted({name for each in layers.values() for name in each.active_adapters if name in each.r})
+        self.adapted: dict[int, Adapted] = {}
+        self.extras: dict[int, Weight] = {}
+        self.base: dict[str, Weight] = {}  # by the model's own names
+        self.keys: dict[
+            str, str
+        ] = {}  # of those that the checkpoint has. No round changes what is rearranged on loading.
+        self.matrices: dict[int, str] = {}  # the names of the layout's, adapted or not
+        factors, others = self._sort(model)
+        for name, weight in others.items():
+            key = names.copied_key(*name.rpartition(".")[::2])
+            if key and names.is_whole(key) and weight.shape == names.shapes[key] and not quantized_bits(weight):
+                self.extras[names.matrices[key]] = weight
+                continue
+            self.base[name] = weight
+            if key:
+                self.keys[name] = key
+            if key in names.matrices:
+                self.matrices[names.matrices[key]] = name
+        for matrix, name in self.matrices.items():
+            if sides := factors.get(module := name.removesuffix(".weight")):
+                self.adapted[matrix] = Adapted(layers[module], sides["B"], sides["A"])
+        buffers = {WRAPPER.sub("", path): weight for path, weight in buffers_of(model)}
+        kept = {tensor.key: tensor for tensor in layout.tensors if tensor.not_in}
+        keyed = ((names.key(*name.rpartition(".")[::2]), weight) for name, weight in (buffers | others).items())
+        self.kept_in_float32 = [(kept[key], weight) for key, weight in keyed if key in kept]  # as transformers loads
+        self.is_sharded = any(weight.is_shard for _, weight in self.trained_weights())
+
+    def _sort(self, model: torch.nn.Module) -> tuple[dict[str, dict[str, Weight]], dict[str, Weight]]:
+        factors: dict[str, dict[str, Weight]] = {}
+        others, copies = {}, {}
+        for path, weight in weights_of(model):
+            name = WRAPPER.sub("", path)
+            if factor := FACTOR.fullmatch(name):
+                if factor[3] in self.active[:1]:
+                    factors.setdefault(factor[1], {})[factor[2]] = weight
+            elif copy := COPY.search(name):
+                if copy[1] in self.active:
+                    copies[COPY.sub("", name)] = weight
+            elif ".lora_" not in name:
+                others[name] = weight
+        return factors, others | copies
+
+    def fits(self) -> bool:
+        """Whether this is the layout's architecture at all."""
+        specs = self.layout.matrices
+        return bool(self.adapted) and all(
+            (each.b.shape[0], each.a.shape[-1]) == (specs[matrix].rows, specs[matrix].columns)
+            for matrix, each in self.adapted.items()
+        )
+
+    def is_deleted(self) -> bool:
+        return any(self.active[0] not in layer.r for layer, _, _ in self.adapted.values())
+
+    def settings(self) -> list[tuple[Any, ...]]:
+        """All but the weights that decides what the adapter adds."""
+        return [
+            (layer.scaling.get(self.active[0]), layer.disable_adapters, layer.merged, *layer.active_adapters)
+            for layer, _, _ in self.adapted.values()
+        ]
+
+    def scales(self) -> list[float]:
+        return [layer.scaling[self.active[0]] for layer, _, _ in self.adapted.values()]
+
+    def pair(self, matrix: int) -> Pair | None:
+        if not (each := self.adapted.get(matrix)):
+            return None
+        return Pair(each.b.values(), each.a.values(), float(each.layer.scaling[self.active[0]]))
+
+    def trained_weights(self) -> Iterator[tuple[int, Weight]]:
+        for matrix, each in self.adapted.items():
+            yield from ((matrix, each.b), (matrix, each.a))
+        yield from self.extras.items()
+
+    def factors(self, casts: Casts = ()) -> dict[int, Factors]:
+        pairs = {matrix: pair for matrix in self.adapted if (pair := self.pair(matrix))}
+        return {at: Factors(_array(b, casts), _array(a, casts), scale, 0) for at, (b, a, scale) in pairs.items()}
+
+    def trained(self) -> Trained:
+        return {**self.factors(), **{matrix: _array(weight.values(), ()) for matrix, weight in self.extras.items()}}
+
+    def factor_marks(self) -> Marks:
+        return tuple(mark(self.factors(casts)) for casts in SAVED_AS)
+
+    def extra_marks(self, matrix: int) -> Marks:
+        return tuple(mark({matrix: _array(self.extras[matrix].values(), casts)}) for casts in SAVED_AS)
+
+
+def _array(values: Tensor, casts: Casts) -> Array:
+    return cast(values, casts).float().cpu().numpy()

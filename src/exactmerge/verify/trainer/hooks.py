@@ -1,0 +1,130 @@
+"""Where the verifier joins torch, PEFT, transformers and DeepSpeed. No hook changes an argument or a result."""
+
+import contextlib
+import functools
+import gc
+import inspect
+import sys
+import weakref
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import torch
+from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
+
+from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS
+from exactmerge.verify import proofs, switch
+from exactmerge.verify.trainer.bypasses import noting_reads
+from exactmerge.verify.trainer.sealing import seal
+from exactmerge.verify.trainer.verifier import Verifier, dequantized, verifiers
+
+NOT_STEPPED = "no torch optimizer steps the adapter's own parameters"
+
+_models: weakref.WeakSet[Any] = weakref.WeakSet()  # that PEFT has put an adapter into
+# For each optimizer, the ids of its parameters and the verifiers of their models.
+_steppers: weakref.WeakKeyDictionary[Any, tuple[set[int], weakref.WeakSet[Verifier]]] = weakref.WeakKeyDictionary()
+
+
+@functools.cache
+def install() -> None:
+    from peft import PeftModel
+    from peft.tuners.lora import LoraLayer
+    from peft.tuners.tuners_utils import BaseTuner
+    from transformers import PreTrainedModel
+    from transformers.quantizers.base import HfQuantizer
+
+    for each in gc.get_objects():  # A notebook may have made its model already.
+        is_model = issubclass(type(each), torch.nn.Module) and "peft_config" in vars(each)
+        if is_model and not isinstance(each, BaseTuner | PeftModel):
+            _models.add(each)
+    _after(BaseTuner, "inject_adapter", lambda _, model: _models.add(model))
+    _after(BaseTuner, "__setstate__", lambda tuner, _: _models.add(tuner.model))
+    _after(HfQuantizer, "remove_quantization_config", lambda _, model: dequantized.add(model))
+    for kind in (PeftModel, PreTrainedModel):
+        _after(kind, "save_pretrained", _seal)
+        _after(kind, "load_adapter", lambda _, folder: proofs.recent.extend(proofs.beside(Path(folder))))
+    LoraLayer.weight = noting_reads(LoraLayer.weight)  # type: ignore[assignment, method-assign]
+    uncompiled: Any = torch.compiler.disable
+    register_optimizer_step_pre_hook(uncompiled(_before_step))
+    register_optimizer_step_post_hook(uncompiled(_after_step))
+    proofs.provers.append(_prove_all)
+
+
+@functools.cache
+def install_in_deepspeed() -> None:
+    """ZeRO's torch optimizer steps flat master copies, so the engine's step stands for it."""
+    kind = sys.modules["deepspeed.runtime.engine"].DeepSpeedEngine
+    step = kind.step
+
+    @functools.wraps(step)
+    def verified_step(engine: Any, *arguments: Any, **options: Any) -> Any:
+        _before_step(engine)
+        result = step(engine, *arguments, **options)
+        _after_step(engine)
+        return result
+
+    kind.step = verified_step
+
+
+def _after(kind: type, name: str, follow: Callable[[Any, Any], object]) -> None:
+    """Have `follow` called with the object and the first argument, each time that the method returns."""
+    method = getattr(kind, name)
+    first = list(inspect.signature(method).parameters)[1]
+
+    @functools.wraps(method)
+    def followed(self: Any, *arguments: Any, **options: Any) -> Any:
+        result = method(self, *arguments, **options)
+        with contextlib.suppress(Exception):  # All that can come of it is a missing proof, and the push tells of that.
+            follow(self, arguments[0] if arguments else options[first])
+        return result
+
+    setattr(kind, name, followed)
+
+
+def _before_step(stepper: Any, *_: Any) -> None:
+    """`stepper` is an optimizer, or DeepSpeed's engine."""
+    try:
+        known = _steppers.get(stepper)
+        stepped, own = known or _find_models(stepper)
+    except Exception as error:
+        return switch.warn_unverified(f"it cannot follow {type(stepper).__name__} ({error!r})")
+    for verifier in own:
+        verifier.before_step(stepped, not known)
+    _steppers[stepper] = stepped, own
+
+
+def _find_models(stepper: Any) -> tuple[set[int], weakref.WeakSet[Verifier]]:
+    if isinstance(stepper, torch.nn.Module):
+        stepped = set(map(id, stepper.parameters()))
+    else:
+        stepped = {id(each) for group in stepper.param_groups for each in group["params"]}
+    models = [model for model in _models.copy() if not stepped.isdisjoint(map(id, model.parameters()))]
+    for model in _models.copy() if switch.was_asked and not models else ():
+        if not Verifier.of(model).has_spoken and any(each.grad is not None for each in model.parameters()):
+            Verifier.of(model).warn(NOT_STEPPED)
+    return stepped, weakref.WeakSet(map(Verifier.of, models))
+
+
+def _after_step(stepper: Any, *_: Any) -> None:
+    for verifier in _steppers[stepper][1] if stepper in _steppers else ():
+        verifier.after_step()
+
+
+def _prove_all() -> None:
+    for verifier in list(verifiers):
+        verifier.prove()
+
+
+def _seal(model: Any, saved: str | Path) -> None:
+    # PEFT puts each adapter but the default one into a folder of its name.
+    folders = [Path(saved, name) for name in ("", *model.peft_config) if Path(saved, name, ADAPTER_WEIGHTS).exists()]
+    own = [Verifier.of(part) for part in model.modules() if part in _models]
+    for verifier in own:
+        if verifier.run and verifier.run.held.is_sharded:  # ZeRO-3 gathers its shards without `state_dict`.
+            verifier.prove()
+    for folder in folders:
+        for verifier in dict.fromkeys([*own, *verifiers]):  # A copy of a trained model has no run of its own.
+            with contextlib.suppress(Exception):
+                if verifier.run and seal(folder, verifier.run):
+                    break

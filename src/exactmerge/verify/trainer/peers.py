@@ -1,0 +1,62 @@
+"""Makes one proof of a sharded adapter from what each process has verified of its own shard.
+
+The processes leave that in the store of their process group, where it can be read without waiting for them.
+"""
+
+import math
+
+import torch.distributed as dist
+from msgspec.structs import replace
+
+from exactmerge.arithmetic.types import Array, Factors
+from exactmerge.formats.documents import decode, encode
+from exactmerge.formats.proof import Extra, Proof, Trained, mark
+from exactmerge.verify.trainer.comparing import as_tensor, casts_between
+from exactmerge.verify.trainer.held import Held
+from exactmerge.verify.trainer.shards import Weight
+
+SILENT = "the adapter is sharded, and the verifier was not on in every process. Launch them with `exactmerge run`"
+
+
+def tell(own: Proof) -> None:
+    if dist.is_initialized():
+        dist.distributed_c10d._get_default_store().set(_key(own, dist.get_rank()), encode(own).decode())
+
+
+def gathered(saved: Trained, held: Held, own: Proof) -> Proof | None:
+    """The proof of what was saved, if this process's shard is a part of it."""
+    if not dist.is_initialized() or not _holds_part_of(saved, held, own):
+        return None
+    store, keys = dist.distributed_c10d._get_default_store(), [_key(own, n) for n in range(dist.get_world_size())]
+    if store.check(keys):
+        told = [own, *(decode(store.get(key), Proof, "another process's proof") for key in keys)]
+    else:
+        told = [own, replace(own, state="unverified", reason=SILENT)]
+    factors = {matrix: each for matrix, each in saved.items() if isinstance(each, Factors)}
+    # A process may hold too little of an extra to show a cast.
+    extras = sorted((extra for proof in told for extra in proof.extras), key=lambda extra: len(extra.casts))
+    casts = {extra.matrix: extra.casts for extra in extras}
+    return replace(
+        next((proof for proof in told if proof.state != "verified"), own),
+        marks=(mark(factors),),
+        extras=tuple(Extra(at, (mark({at: saved[at]}),), casts[at], True) for at in saved if at not in factors),
+    )
+
+
+def _key(proof: Proof, rank: int) -> str:
+    return f"exactmerge/{proof.stamp}/{rank}"
+
+
+def _holds_part_of(saved: Trained, held: Held, own: Proof) -> bool:
+    def is_part(weight: Weight, whole: Array) -> bool:
+        return weight.shape == whole.shape and casts_between(weight.values(), weight.cut(as_tensor(whole))) is not None
+
+    def agrees(matrix: int, item: Factors | Array) -> bool:
+        if not isinstance(item, Factors):
+            return matrix in held.extras and is_part(held.extras[matrix], item)
+        if not (pair := held.pair(matrix)) or not math.isclose(pair.scale, item.scale):
+            return False
+        return is_part(held.adapted[matrix].b, item.b) and is_part(held.adapted[matrix].a, item.a)
+
+    needed = {*held.adapted, *(extra.matrix for extra in own.extras if extra.moved)}
+    return needed <= saved.keys() and all(agrees(matrix, item) for matrix, item in saved.items())

@@ -1,0 +1,276 @@
+"""Follows one model from its start to each state that leaves it."""
+
+import contextlib
+import functools
+import logging
+import weakref
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import torch
+from msgspec.structs import replace
+
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.errors import ExactMergeError, Refused
+from exactmerge.formats.proof import Extra, Proof, Verdict
+from exactmerge.verify import judging, proofs, switch
+from exactmerge.verify.pulls import pull_file
+from exactmerge.verify.starts import Start
+from exactmerge.verify.trainer import bypasses, peers
+from exactmerge.verify.trainer.chain import Chain
+from exactmerge.verify.trainer.claims import Candidate, candidates
+from exactmerge.verify.trainer.examining import Compared, Examination
+from exactmerge.verify.trainer.held import Held
+
+DISTURBED = "something other than a step of a torch optimizer has changed the adapter, or the base under it"
+REASON_LETTERS = 1000
+
+verifiers: weakref.WeakSet["Verifier"] = weakref.WeakSet()
+dequantized: weakref.WeakSet[Any] = weakref.WeakSet()  # models, which transformers leaves no sign on
+_captured: list[Chain] = []  # A CUDA graph writes to their tensors for as long as it is replayed.
+
+
+class WrongStart(Refused):
+    """Raised by an optimizer's first step, before it has changed anything."""
+
+    code = "wrong_start"
+
+
+@dataclass
+class Run:
+    stamp: Stamp
+    work: Path | None
+    held: Held
+    origin: Proof  # of the state that the chain begins at
+    chain: Chain | None  # None if the run is unverified, since no step changes that
+    has_stepped: bool = False
+    proven: Proof | None = None  # of the last state that has left the model
+
+
+class Verifier:
+    """The model holds this as a hook of `state_dict`, which every way of saving it calls."""
+
+    def __init__(self, model: Any) -> None:
+        self.run: Run | None = None
+        self._model = weakref.ref(model)
+        self._compared: Compared = {}
+        self._declared: tuple[Start, Any] | None = None  # with one of the layers that it was declared for
+        self._stepped_from: Stamp | None = None
+        self._pulls: object = None
+        self._said = ""
+        self._stopped_for = ""
+        model.register_state_dict_pre_hook(self)
+        verifiers.add(self)
+
+    @classmethod
+    def of(cls, model: Any) -> "Verifier":
+        return next((hook for hook in model._state_dict_pre_hooks.values() if isinstance(hook, cls)), None) or cls(
+            model
+        )
+
+    @property
+    def has_spoken(self) -> bool:
+        return bool(self.run or self._said)
+
+    def __call__(self, *_: Any) -> None:
+        self.prove()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy of the model is a state that leaves it. It gets a hook that does nothing, and loads anywhere."""
+        self.prove()
+        return functools.partial, (slice,)
+
+    def declare(self, start: Start) -> None:
+        """For this package's own code: the state that it has just put the model in is sound, whatever it is.
+
+        `start` serves only if something else sets the adapter afterwards.
+        """
+        self._said = self._stopped_for = ""
+        with self._harmless():
+            held = Held(self._model(), start.layout)  # type: ignore[arg-type]
+            extras = tuple(Extra(matrix, held.extra_marks(matrix), (), False) for matrix in held.extras)
+            origin = Proof(stamp=start.stamp.text(), marks=(), state="verified", extras=extras)
+            self.run, self._stepped_from = _run_from(start, held, origin), None
+            self._declared, self._pulls = (start, next(iter(held.adapted.values())).layer), self._pulls_now()
+
+    def before_step(self, stepped: Collection[int], is_first: bool) -> None:
+        """`stepped` has the ids of the optimizer's parameters, and `is_first` is about that optimizer."""
+        with self._harmless():
+            chain = self.run.chain if self.run else None
+            is_capturing = torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing()  # type: ignore[no-untyped-call]
+            if is_first or self._pulls != self._pulls_now() or (chain and not chain.looks_undisturbed()):
+                if is_capturing:
+                    raise ExactMergeError("a CUDA graph was captured with no ordinary step before it")
+                self._begin(stepped)
+            elif chain:
+                if is_capturing:
+                    _captured.append(chain)
+                chain.before_step()
+            if self.run:
+                self._stepped_from = self.run.stamp
+
+    def after_step(self) -> None:
+        with self._harmless():
+            if not (run := self.run) or not run.chain:
+                return
+            run.chain.after_step()
+            if run.has_stepped:
+                return
+            run.has_stepped = True
+            bypassed = [matrix for matrix, each in run.held.adapted.items() if bypasses.is_left_out(each)]
+            if bypassed and run.origin.state == "verified":
+                reason = (
+                    f"the model takes {run.held.matrices[bypassed[0]]} without calling its layer, as for a fused "
+                    "kernel, and so trains without what earlier rounds taught that layer. Switch the kernel off, or "
+                    "pull with --targets that leave the layer out"
+                )
+                run.origin, run.chain = replace(run.origin, state="unverified", reason=reason), None
+                self._tell(run)
+
+    def verdict(self) -> Verdict:
+        """On the adapter as it is now. Unlike a proof, this hashes no factors while the chain holds."""
+        with self._harmless():
+            if run := self.run:
+                proof = _reached(run, run.held)
+                proof = proof or judging.resumed(run.held.trained(), run.stamp, proofs.known(run.stamp, run.work))
+                return Verdict(proof.state, proof.reason) if proof else Verdict("unverified", DISTURBED)
+        if self._stopped_for:
+            return Verdict("wrong", self._stopped_for)
+        return Verdict("unverified", self._said or judging.UNSEEN)
+
+    def prove(self) -> None:
+        """Record what is known of the adapter as it is now."""
+        with self._harmless():
+            if not (run := self.run) or run.held.is_deleted():
+                return
+            if not (state := _reached(run, run.held)):
+                if self._stepped_from != run.stamp:
+                    return  # The first step will judge it.
+                state = _moved_on(replace(run.origin, state="unverified", reason=DISTURBED), run.held)
+            if (proof := replace(state, marks=run.held.factor_marks())) != run.proven:
+                run.proven = proof
+                proofs.add(proof, run.stamp, run.work)
+                if run.held.is_sharded:
+                    peers.tell(proof)
+
+    def warn(self, reason: str) -> None:
+        if reason != self._said:
+            switch.warn_unverified(reason)
+        self._said = reason
+
+    def _begin(self, stepped: Collection[int]) -> None:
+        """Look at the whole model, which takes a wait for its devices."""
+        last, self.run, self._stopped_for = self.run, None, ""
+        found = []
+        for candidate in self._candidates():
+            if (held := Held(self._model(), candidate.start.layout)).fits():  # type: ignore[arg-type]
+                if last and last.stamp != candidate.start.stamp and last.chain and last.chain.is_as_left(held):
+                    self.run = last  # It has not taken the new pull, and its proofs go on naming the old one.
+                    return
+                found.append((self._examine(candidate.start, held, last, stepped), held, candidate))
+                if found[-1][0].state == "verified":
+                    break
+        if not found:
+            self._pulls = self._pulls_now()
+            if switch.was_asked:
+                folders = ", ".join(map(str, switch.workspaces))
+                self.warn(
+                    f"{folders} has no pull that this model can be compared with. Pull first, name the folder with "
+                    "--from, and load the base unquantized or with bitsandbytes"
+                )
+            return
+        origin, held, (start, _, is_claimed) = max(found, key=lambda it: (it[0].state == "verified", it[2].is_named))
+        if origin.state == "wrong" and is_claimed and self._stepped_from != start.stamp:
+            self._pulls, self._stopped_for = None, origin.reason
+            raise WrongStart(
+                f"this run does not start from version {start.stamp.version} as it was pulled into {start.work}: "
+                f"{origin.reason}. To train without this check, set {switch.SWITCH_VARIABLE}=0"
+            )
+        self.run = _run_from(start, held, origin)
+        self._pulls = self._pulls_now()
+        if not last or (last.stamp, last.origin.state) != (start.stamp, origin.state):
+            self._tell(self.run)
+
+    def _candidates(self) -> Iterator[Candidate]:
+        model: Any = self._model()
+        if self._declared and self._declared[1] in model.modules():
+            return iter([Candidate(self._declared[0], True, True)])
+        self._declared = None
+        return candidates(model)
+
+    def _examine(self, start: Start, held: Held, last: Run | None, stepped: Collection[int]) -> Proof:
+        model = self._model()
+        quantizer = getattr(model, "hf_quantizer", None)
+        is_converted = model in dequantized or (quantizer is not None and "Bnb" not in type(quantizer).__name__)
+        reached = _reached(last, held) if last and last.chain and last.stamp == start.stamp else None
+        try:
+            origin = Examination(held, start, self._compared, stepped, is_converted and not self._declared).origin(
+                reached
+            )
+        except Exception as error:  # Its checkpoints still get proofs, so that they can be resumed.
+            return Proof(stamp=start.stamp.text(), marks=(), state="unverified", reason=_cause(error))
+        if origin.state == "wrong" and self._stepped_from == start.stamp and not (reached and reached.state == "wrong"):
+            reason = last.origin.reason if last and not last.chain else DISTURBED
+            return replace(origin, state="unverified", reason=reason)  # The change may be a part of the training.
+        return origin
+
+    def _tell(self, run: Run) -> None:
+        if run.held.is_sharded:
+            peers.tell(run.origin)
+        if run.origin.state == "unverified":
+            self.warn(run.origin.reason)
+        elif run.origin.state == "wrong":
+            switch.log.warning("exactmerge will refuse what this run trains: %s", run.origin.reason)
+        else:
+            level = logging.WARNING if switch.was_asked else logging.INFO
+            switch.log.log(level, "exactmerge has verified that this run starts from version %d", run.stamp.version)
+
+    def _pulls_now(self) -> object:
+        """Changes with a pull, by this process or by another."""
+        path = pull_file(self.run.work) if self.run and self.run.work else None
+        return switch.pulls, path and path.stat().st_mtime_ns
+
+    @contextlib.contextmanager
+    def _harmless(self) -> Iterator[None]:
+        """Nothing but the proof of a wrong start may stop a run."""
+        try:
+            with torch.no_grad(), torch._C._DisableAutocast():
+                yield
+        except WrongStart:
+            raise
+        except Exception as error:
+            self.run = None
+            self._pulls = self._pulls_now()
+            self.warn(_cause(error))
+
+
+def _run_from(start: Start, held: Held, origin: Proof) -> Run:
+    return Run(start.stamp, start.work, held, origin, None if origin.state == "unverified" else Chain(held))
+
+
+def _reached(run: Run, held: Held) -> Proof | None:
+    """The proof of the adapter as it is now, but for its marks. None if the run's steps have not led to it."""
+    if not run.chain:
+        return _moved_on(run.origin, held)
+    if (casts := run.chain.casts_into(held)) is None:
+        return None
+    extras = (
+        replace(each, casts=tuple(dict.fromkeys(each.casts + casts.get(each.matrix, ())))) for each in run.origin.extras
+    )
+    return _moved_on(replace(run.origin, extras=tuple(extras)), held)
+
+
+def _moved_on(origin: Proof, held: Held) -> Proof:
+    first, extras = {extra.matrix: extra for extra in origin.extras}, []
+    for matrix in held.extras:
+        marks = held.extra_marks(matrix)
+        was = first.get(matrix, Extra(matrix, marks, (), False))
+        extras.append(Extra(matrix, marks, was.casts, was.moved or marks[0] not in was.marks))
+    return replace(origin, extras=tuple(extras))
+
+
+def _cause(error: Exception) -> str:
+    cause = str(error) if isinstance(error, ExactMergeError) else f"the comparison failed with {error!r}"
+    return cause[:REASON_LETTERS]

@@ -1,0 +1,269 @@
+"""The verifier beside each kind of optimizer step, on the CPU and on a GPU if there is one. It needs no cluster."""
+
+import gc
+import io
+import os
+import subprocess
+import sys
+import weakref
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+import transformers
+
+from exactmerge.arithmetic.types import BFLOAT16, Head
+from exactmerge.checkpoints.base import Checkpoint
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.client.site.folding import AdapterWriter, Scaling
+from exactmerge.formats.proof import Verdict
+from exactmerge.verify import proofs
+from exactmerge.verify.judging import declare, judge_folder, read_trained
+from exactmerge.verify.pulls import PULL_FILE, describe, leave, pull_in
+from exactmerge.verify.trainer import chain, examining, hooks
+from exactmerge.verify.trainer.verifier import WrongStart
+from tests.verify.training import TOKENS, base, fresh, pulled, redrawn, trainable
+
+ON_CUDA = pytest.mark.skipif(not torch.cuda.is_available(), reason="it needs a GPU")
+SIZES = {
+    "hidden_size": 128,
+    "intermediate_size": 192,
+    "num_hidden_layers": 2,
+    "num_attention_heads": 4,
+    "vocab_size": 64,
+}
+
+
+@pytest.fixture(params=["cpu", pytest.param("cuda", marks=ON_CUDA)])
+def device(request):
+    return request.param
+
+
+@pytest.fixture(autouse=True)
+def pull(tmp_path, monkeypatch):
+    """A folder as pull.tar leaves it after some rounds, and beside it `stale`, whose matrices are 0.1% off."""
+    monkeypatch.chdir(tmp_path)
+    torch.set_num_threads(1)
+    torch.manual_seed(0)
+    proofs.recent.clear()
+    (model := transformers.LlamaForCausalLM(transformers.LlamaConfig(**SIZES))).save_pretrained("work/base")
+    for name, each in model.named_parameters():
+        each.data += 2e-5 * torch.randn_like(each) * ("proj" in name)
+    model.save_pretrained("stale")
+    layout, random = Checkpoint(Path("work/base")).layout(None), np.random.default_rng(0)
+    stamp = Stamp(tmp_path.name, 1, "manifest", 4, tuple(range(len(layout.matrices))))
+    adapter = AdapterWriter(layout, stamp, Scaling())
+    for matrix, spec in enumerate(layout.matrices):
+        sides = (random.normal(0, 0.03, shape).astype(BFLOAT16) for shape in ((spec.rows, 4), (4, spec.columns)))
+        adapter.add(matrix, Head(*sides), None)
+    adapter.write(Path("work/adapter"), Path("work/base"))
+    leave(tmp_path / "work", tmp_path / "work", layout, stamp)
+    return pull_in(tmp_path / "work")
+
+
+def steps(model, optimizer=None, count=3):
+    optimizer, tokens = optimizer or torch.optim.AdamW(trainable(model), 1e-3), TOKENS.to(model.device)
+    for _ in range(count):
+        model.train()(input_ids=tokens, labels=tokens).loss.backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    return model
+
+
+def verdict(model):
+    model.save_pretrained("trained")
+    pull = pull_in(Path("work"))
+    return judge_folder(Path("trained"), pull.layout, pull.stamp)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+@pytest.mark.parametrize("kind", ["fused", "foreach"])
+def test_adamw_is_followed_and_trains_as_it_would_unobserved(device, dtype, kind):
+    def trained(model):
+        return steps(model, torch.optim.AdamW(trainable(model), 1e-3, **{kind: True}))
+
+    model, unobserved = (pulled(dtype=dtype).to(device, dtype) for _ in range(2))
+    hooks._models.remove(unobserved.get_base_model())
+    assert all(map(torch.equal, trainable(trained(model)), trainable(trained(unobserved))))
+    assert verdict(model.cpu()).state == "verified"
+
+
+def test_an_earlier_base_stops_every_try_before_anything_has_changed(device):
+    optimizer = torch.optim.AdamW(trainable(model := pulled(path="stale", dtype=torch.bfloat16).to(device)))
+    before = [each.clone() for each in trainable(model)]
+    for _ in range(2):
+        with pytest.raises(WrongStart, match=r"q_proj\.weight is not the pulled one"):
+            steps(model, optimizer)
+    assert all(map(torch.equal, before, trainable(model)))
+
+
+@pytest.mark.parametrize("bits", [4, 8])
+def test_a_quantized_base_is_told_from_an_earlier_one(device, bits):
+    options = {
+        "quantization_config": transformers.BitsAndBytesConfig(**{f"load_in_{bits}bit": True}),
+        "device_map": device,
+        "dtype": torch.bfloat16,
+    }
+    assert verdict(steps(pulled(**options))).state == "verified"
+    with pytest.raises(WrongStart):
+        steps(pulled(path="stale", **options))
+
+
+@ON_CUDA
+@pytest.mark.parametrize(("made_on", "trained_on"), [("cpu", "cuda"), ("cuda", "cpu")])
+def test_a_quantized_copy_may_come_from_another_device(made_on, trained_on):
+    config = transformers.BitsAndBytesConfig(load_in_4bit=True, bnb_4bit_quant_type="nf4")
+    base(quantization_config=config, device_map=made_on, dtype=torch.bfloat16).save_pretrained("copy")
+    assert verdict(steps(pulled(path="copy", device_map=trained_on))).state == "verified"
+
+
+@pytest.mark.parametrize("fused", [False, True])
+def test_a_grad_scaler_may_skip_steps(device, fused):
+    model, tokens = pulled().to(device), TOKENS.to(device)
+    optimizer, scaler = torch.optim.AdamW(trainable(model), fused=fused), torch.amp.GradScaler(device)
+    for factor in (torch.inf, 1, torch.inf, 1):
+        with torch.autocast(device, torch.float16):
+            loss = model(input_ids=tokens, labels=tokens).loss
+        scaler.scale(loss * factor).backward()
+        scaler.step(optimizer)
+        scaler.update()
+        optimizer.zero_grad()
+    assert scaler.get_scale() < 2**16 and verdict(model).state == "verified"
+
+
+@pytest.mark.parametrize("part", ["lora_A", "base_layer"])
+def test_a_write_that_only_the_device_sees_ends_the_proof(device, part):
+    optimizer = torch.optim.AdamW(trainable(model := pulled().to(device)))
+    next(each for name, each in steps(model, optimizer).named_parameters() if part in name).data.mul_(1.01)
+    assert verdict(steps(model, optimizer)).state == "unverified"
+
+
+@ON_CUDA
+def test_no_later_step_waits_for_the_device():
+    optimizer = torch.optim.AdamW(trainable(model := pulled().cuda()), fused=True)
+    steps(model, optimizer, 1)(input_ids=TOKENS.cuda(), labels=TOKENS.cuda()).loss.backward()
+    torch.cuda.set_sync_debug_mode("error")
+    try:
+        optimizer.step()
+    finally:
+        torch.cuda.set_sync_debug_mode("default")
+    assert verdict(model).state == "verified"
+
+
+@ON_CUDA
+@pytest.mark.parametrize(("warm_up", "edit", "state"), [(2, 0, "verified"), (2, 1, "unverified"), (0, 0, "unverified")])
+def test_a_cuda_graph_of_the_step_keeps_the_chain(warm_up, edit, state):
+    optimizer = torch.optim.SGD(trainable(model := pulled().cuda()), 1e-3)
+    before = trainable(steps(model, optimizer, warm_up))[-1].clone()
+    for each in trainable(model):
+        each.grad = torch.ones_like(each)
+    with torch.cuda.graph(graph := torch.cuda.CUDAGraph()):
+        optimizer.step()
+    for _ in range(3):
+        trainable(model)[0].data[0, 0] += edit
+        graph.replay()
+    assert torch.allclose(trainable(model)[-1], before - 3e-3, atol=1e-6) and verdict(model).state == state
+
+
+@ON_CUDA
+def test_model_and_step_may_be_compiled_into_cuda_graphs():
+    optimizer = torch.optim.AdamW(trainable(model := pulled().cuda()))
+    optimizer.step = torch.compile(optimizer.step)
+    steps(torch.compile(model, mode="reduce-overhead"), optimizer, 5)
+    assert verdict(model).state == "verified"
+
+
+@ON_CUDA
+@pytest.mark.parametrize("version", [1, 2])
+def test_a_trainer_under_fsdp(pull, version):
+    options = (
+        f"use_cpu=False, bf16=True, save_steps=2, fsdp='full_shard auto_wrap', fsdp_config={{'version': {version}}}"
+    )
+    for arguments in ("2, None", "4, True"):
+        script = f"from training import *; fit(pulled(), {arguments}, {options})"
+        command = [sys.executable, "-m", "exactmerge", "run", "--", sys.executable, "-c", script]
+        group = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": "0", "WORLD_SIZE": "1", "RANK": "0", "LOCAL_RANK": "0"}
+        paths = os.pathsep.join([str(Path(__file__).parent), *sys.path])
+        subprocess.run(command, env=os.environ | group | {"PYTHONPATH": paths}, check=True)
+    assert judge_folder(Path("trained"), pull.layout, pull.stamp).state == "verified"
+
+
+class Fused(torch.nn.Module):
+    """Hands a weight to a kernel, as Mamba's mixer does."""
+
+    def forward(self, inputs):
+        return torch.nn.functional.linear(self.gate_proj(inputs) * self.up_proj(inputs), self.down_proj.weight)
+
+
+class Routed(torch.nn.Module):
+    """Leaves a layer out, as for an expert with no tokens, and asks another for its dtype, as T5 does."""
+
+    def forward(self, inputs):
+        return self.down_proj(self.up_proj(inputs)).to(self.down_proj.weight.dtype)
+
+
+@pytest.mark.parametrize(("kind", "state"), [(Fused, "unverified"), (Routed, "verified")])
+def test_a_layer_that_a_kernel_bypasses_is_told_from_one_that_is_idle(kind, state, caplog):
+    (model := pulled()).get_base_model().model.layers[1].mlp.__class__ = kind
+    steps(model, count=1)
+    assert ("1.mlp.down_proj.weight without calling its layer" in caplog.text) == (kind is Fused)
+    assert verdict(steps(model)).state == state
+
+
+@pytest.mark.parametrize(("module", "name"), [(examining, "is_loaded_from"), (chain, "_sums")])
+def test_a_verifier_that_runs_out_of_memory_says_so_and_lets_the_run_go_on(module, name, monkeypatch, caplog):
+    def fail(*_):
+        raise torch.OutOfMemoryError
+
+    monkeypatch.setattr(module, name, fail)
+    assert verdict(steps(pulled())).state == "unverified"
+    assert caplog.text.count("OutOfMemoryError") == 1
+
+
+def test_a_kept_model_is_compared_again_only_where_it_has_changed(monkeypatch):
+    compared, compare, model = [], examining.is_loaded_from, steps(pulled())
+    monkeypatch.setattr(examining, "is_loaded_from", lambda *both: compared.append(both[0]) or compare(*both))
+    (body := model.unload()).model.norm.load_state_dict(base().model.norm.state_dict())
+    assert verdict(steps(pulled(body))).state == "verified"
+    assert [weight.owner() for weight in compared] == [body.model.norm]
+
+
+def test_a_run_may_begin_at_factors_that_were_declared_sound(pull):
+    redrawn(init_lora_weights=False).save_pretrained("carried")
+    with pytest.raises(WrongStart):
+        steps(pulled(adapter="carried"))
+    declare(list(read_trained(Path("carried"), pull.layout).values()), pull.stamp, Verdict("verified"), pull.work)
+    proofs.recent.clear()
+    assert verdict(steps(pulled(adapter="carried"))).state == "verified"
+
+
+def test_what_was_saved_over_the_adapter_of_an_archive_does_not_pass_for_the_start(pull):
+    (pull.folder / PULL_FILE).write_bytes(describe(pull.layout, pull.stamp))
+    redrawn().save_pretrained("drawn")
+    Path("drawn/adapter_model.safetensors").replace("work/adapter/adapter_model.safetensors")
+    assert "saved over" in verdict(steps(pulled())).reason
+
+
+def test_a_cast_that_rounds_a_routers_bias_is_no_harmless_one(tmp_path):
+    experts = {"n_routed_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 32, "num_key_value_heads": 4}
+    made = transformers.Glm4MoeForCausalLM(transformers.Glm4MoeConfig(**SIZES, **experts))
+    made.model.layers[1].mlp.gate.e_score_correction_bias.normal_(5, 0.01)
+    made.save_pretrained("work/base")
+    layout = Checkpoint(Path("work/base")).layout(None)
+    leave(tmp_path / "work", tmp_path / "work", layout, Stamp("experts", 1, "manifest", 0, (0,)))
+    assert "bias must stay in float32" in verdict(steps(fresh(base().bfloat16(), target_modules=["q_proj"]))).reason
+    assert verdict(steps(fresh(base(dtype=torch.bfloat16), target_modules=["q_proj"]))).state == "verified"
+
+
+def test_a_model_pickles_without_the_verifier_and_is_freed_at_once(device):
+    torch.save(model := steps(pulled().to(device)), pickled := io.BytesIO())
+    assert b"exactmerge.verify" not in pickled.getvalue()
+    assert torch.load(io.BytesIO(pickled.getvalue()), weights_only=False).state_dict()
+    weight = weakref.ref((model := steps(pulled().to(device))).get_input_embeddings().weight)
+    gc.disable()
+    try:
+        del model
+        assert weight() is None
+    finally:
+        gc.enable()
