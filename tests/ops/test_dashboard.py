@@ -14,6 +14,7 @@ from exactmerge import Refused
 from exactmerge.formats.documents import encode
 from exactmerge.formats.review import METRICS_HEADER
 from tests.client.federation import Federation
+from tests.client.test_proof import proven
 from tests.ops.tools import fresh_factors, layout_of, packed_upload, request, until
 
 MARKUP, WIDE, ARABIC = "<img src=x onerror=alert(1)>", "W" * 64, 'عيادة "الأمل" \'); 7'
@@ -514,6 +515,18 @@ def test_odd_names_and_figures_are_shown_and_found(cluster, tmp_path, page):
     expect(page.locator("#figures dd").nth(2)).to_have_text("4")
     decide(page, "Discard the round", "Discard")
     expect(page.locator("#round")).to_have_text("Round 2 is open")
+
+
+def test_an_upload_without_proof_is_marked_for_the_admin_and_its_site(cluster, tmp_path, page, real_default):
+    federation = with_sites(cluster, tmp_path, "ab")
+    sure, unsure = map(federation.site, "ab")
+    sure.push(proven(federation.train(sure.pull(rank=4)), sure.workspace.folder), 1)
+    unsure.push(federation.train(unsure.pull(rank=4)), 1, assume_start=True)
+    open_at(page, federation)
+    expect(page.locator("#sites tr", has_text="unverified").locator("bdi")).to_have_text(["b"])
+    page.get_by_role("button", name="Sign out").click()
+    sign_in(page, federation.tokens["b"])
+    expect(page.locator("#own-upload")).to_contain_text("Your unverified upload")
 
 
 def test_the_page_says_what_it_leaves_out(cluster, tmp_path, page):

@@ -25,6 +25,7 @@ ROUNDING = "41410cf"  # 0.4.0, with ledger and backup 3, and the first that coul
 LAST = "2ad6f79"  # 0.5.0, with ledger and backup 4
 # The first has all formats at 1, and the second is 0.3.0, with ledger and backup 2.
 STORED = [(commit, ledger) for commit in ("9e8d54a", "b617721", ROUNDING, LAST) for ledger in ("sqlite", "etcd")]
+NEW_POLICY = "unknown field `allow_unverified`"  # The admin's client is upgraded with the nodes.
 
 pytestmark = pytest.mark.skipif(not (ROOT / ".git").exists(), reason="a source archive lacks the earlier releases")
 
@@ -92,6 +93,7 @@ def go_on(cluster, model, folder):
         mean = sum(EXAMPLES[name] * updates[name][key] for name in counted) / total
         assert np.linalg.norm(after[key] - before[key] - mean) <= 1e-6 * np.linalg.norm(mean)
 
+    admin.set_policy(model, allow_unverified=True)  # No trainer makes these adapters.
     for version in (4, 5):
         assert audit(admin, model, version).verdict == "passed"
         for number, (name, start) in enumerate(list(check_starts(version))):
@@ -129,10 +131,11 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
 
     if commit in (ROUNDING, LAST):
         refused = run_as(earlier, upgraded.url, upgraded.admin_token, "backup", "--out", tmp_path / "x")
+        assert refused.returncode and NEW_POLICY in refused.stderr
     else:
         token = json.loads((tmp_path / "open" / "tokens.json").read_text())["a"]
         refused = run_as(earlier, upgraded.url, token, "pull", "--out", tmp_path / "x")
-    assert refused.returncode and "upgrade exactmerge" in refused.stderr
+        assert refused.returncode and "upgrade exactmerge" in refused.stderr
 
 
 @pytest.mark.parametrize("commit", [ROUNDING, LAST])
@@ -141,7 +144,7 @@ def test_sites_of_an_earlier_release_go_on_beside_new_ones(cluster, tmp_path, co
     new, token = federation.site("new"), federation.admin.add_site(federation.model, "old")
     work = tmp_path / "old"
 
-    def as_old(*command, token=token):
+    def as_old(*command):
         done = run_as(last, cluster.url, token, *command)
         assert done.returncode == 0, done.stderr
 
@@ -155,13 +158,10 @@ def test_sites_of_an_earlier_release_go_on_beside_new_ones(cluster, tmp_path, co
         as_old("push", trained, "--from", work, "--examples", "20")
         federation.close()
         assert audit(federation.admin, federation.model).verdict == "passed"
-        if not tolerance:
-            as_old("audit", federation.model, token=cluster.admin_token)
     as_old("pull", "--rank", "8", "--out", work)
     assert contents(new.pull(rank=8).base) == contents(work / "base")
-    if commit == ROUNDING:
-        refused = run_as(last, cluster.url, cluster.admin_token, "audit", federation.model)
-        assert refused.returncode and "upgrade exactmerge" in refused.stderr
+    refused = run_as(last, cluster.url, cluster.admin_token, "audit", federation.model)
+    assert refused.returncode and NEW_POLICY in refused.stderr
 
 
 def test_a_site_that_is_upgraded_before_its_cluster_can_push_without_rounding(tmp_path):
