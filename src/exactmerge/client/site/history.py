@@ -8,19 +8,12 @@ from exactmerge.formats.documents import Document
 
 PULLS_KEPT = 64
 SENT_KEPT = 256
-SCALES_KEPT = 64
 
 
 class Pulled(Struct, frozen=True):
     version: int
     at_ns: int  # when it was first pulled so, by the file system's clock
     rank: int | None = 0  # None if it was only fetched, which leaves `base` as it was
-
-
-class Scaled(Struct, frozen=True):
-    manifest: str
-    rank: int
-    scale: float
 
 
 class Sent(Struct, frozen=True):
@@ -36,7 +29,6 @@ class History(Document, frozen=True):
     seen_manifest: str | None = None  # of `seen`, since a cluster that was restored gives that number again
     seen_forks: tuple[tuple[int, float], ...] = ()  # that led to `seen`, and outlast the cluster's copy of it
     sent: tuple[Sent, ...] = ()  # the adapters that were accepted, or may have been
-    scales: tuple[Scaled, ...] = ()  # at which the newest starts were pulled, in turn
 
     @property
     def last_pulled(self) -> int | None:
@@ -65,14 +57,6 @@ class History(Document, frozen=True):
         if version == self.last_pulled and (rank is None or held == [(version, rank)]):
             return self
         return replace(self.saw(version), pulls=(*self.pulls, Pulled(version, at_ns, rank))[-PULLS_KEPT:])
-
-    def scaled(self, manifest: str, rank: int, scale: float) -> "History":
-        if self.scales_of(manifest, rank)[-1:] == [scale]:
-            return self
-        return replace(self, scales=(*self.scales, Scaled(manifest, rank, scale))[-SCALES_KEPT:])
-
-    def scales_of(self, manifest: str, rank: int) -> list[float]:
-        return [each.scale for each in self.scales if (each.manifest, each.rank) == (manifest, rank)]
 
     def sending(self, adapter: Sent, vouched: bool) -> "History":
         """Refuses an adapter that went as another site's, unless it is `vouched` for."""

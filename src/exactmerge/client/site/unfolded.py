@@ -15,7 +15,7 @@ from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.writer import CheckpointWriter
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import Span, download
-from exactmerge.client.http.versions import Version, fixed_spans, get_version
+from exactmerge.client.http.versions import Version, fixed_spans
 from exactmerge.client.site.catchup import ways_of
 from exactmerge.client.site.pieces import Pieces, name_of
 from exactmerge.client.site.pulling import load_origin, load_version
@@ -62,15 +62,6 @@ class Unfolded:
     def base(self, matrix: int) -> Array:
         """The shared base, in the dtype that sites get."""
         return self._start(matrix, None, 0)
-
-    def original(self, matrix: int) -> Array:
-        """The matrix as version 0 has it, which the cluster always keeps."""
-        return self._first.base(matrix)
-
-    @cached_property
-    def _first(self) -> "Unfolded":
-        first = self._client.run(get_version(self._client.transport, self.origin.model, 0))
-        return Unfolded(self._client, self._pieces, self.origin, first)
 
     def head(self, matrix: int) -> Head:
         return as_head(self._read(self.published.spans("head")[matrix]), self.layout, matrix)

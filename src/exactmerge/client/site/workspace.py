@@ -51,7 +51,6 @@ class Workspace:
         self.pieces = Pieces(self._private / "pieces")
         self.outbox = Outbox(self._private / "uploads")
         self.pushes = Pushes(self._private / "pushes.json")
-        self.may_resume = True  # whether this process may push what began at a checkpoint
 
     def create(self) -> None:
         for folder in (self._starts, self.pieces.folder, self.outbox.folder):
