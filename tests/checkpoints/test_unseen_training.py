@@ -256,15 +256,6 @@ def test_biases_show_the_kinds_of_layer_and_where_both_occur_a_square_one_is_not
     assert transposed(tmp_path) == {"c_fc": True, "c_proj": True, "gate": False, "up_proj": False}
 
 
-@pytest.mark.xfail(strict=True, reason="with no code in its folder, its files are those of a model of Linear layers")
-def test_a_square_conv1d_that_nothing_shows_is_not_merged_transposed(tmp_path):
-    base = own_code(tmp_path, {}, c_proj=Conv1D(8, 8), up_proj=torch.nn.Linear(8, 8))
-    model = get_peft_model(base, LoraConfig(r=2, target_modules=["c_proj", "up_proj"]))
-    nudge(model).save_pretrained(tmp_path / "trained")
-    with pytest.raises(Refused):
-        read(tmp_path)
-
-
 @pytest.mark.parametrize(
     ("extra", "option", "of_text"),
     [

@@ -8,18 +8,20 @@ from contextlib import closing
 
 from exactmerge import Admin
 from exactmerge.server.gateway.app import ROUTES
-from tests.client.federation import make_base
+from tests.ops.test_manual import real_training
 from tests.ops.tools import ROOT, request
+from tests.train.architectures import tiny
 
 
-def test_the_examples_of_the_manual_run(start_cluster, tmp_path):
+def test_the_examples_of_the_manual_run(start_cluster, tmp_path, real_default):
     cluster = start_cluster(nodes=1, tls=True)
     admin = Admin(cluster.url, cluster.admin_token, ca=cluster.ca)
-    admin.create_model("notes", make_base(tmp_path / "checkpoint"))
+    tiny("LlamaForCausalLM").save_pretrained(tmp_path / "checkpoint")
+    admin.create_model("notes", tmp_path / "checkpoint")
     script = "\n".join(re.findall(r"```sh\n(.*?)```", (ROOT / "docs/http.md").read_text(), re.DOTALL))
-    train = "from safetensors.numpy import *; f = 'adapter/adapter_model.safetensors'; "
-    train += "save_file({key: value + 1e-4 for key, value in load_file(f).items()}, f)"
-    script = script.replace('site "$MODEL/adapters', f'{sys.executable} -c "{train}"\nsite "$MODEL/adapters')
+    (tmp_path / "train.py").write_text(real_training().replace("work/", ""))
+    train = f"{sys.executable} -m exactmerge run --from . -- {sys.executable} train.py"
+    script = script.replace('site "$MODEL/adapters', f'{train}\nsite "$MODEL/adapters')
     settings = {"URL": cluster.url, "ADMIN_TOKEN": cluster.admin_token, "CURL_CA_BUNDLE": cluster.ca}
     command = ["bash", "-euo", "pipefail", "-c", script]
     done = subprocess.run(command, cwd=tmp_path, env=os.environ | settings, capture_output=True, text=True, timeout=120)

@@ -3,6 +3,7 @@
 import os
 import re
 import shlex
+import shutil
 import subprocess
 import sys
 import textwrap
@@ -15,6 +16,7 @@ from exactmerge.cli.main import build_parser
 from exactmerge.deploy.local import down
 from tests.client.federation import make_base
 from tests.ops.tools import ROOT
+from tests.train.architectures import tiny
 
 PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
 # What a reader is meant to fill in, where the parser would not take the word itself.
@@ -36,6 +38,15 @@ def block(page, start):
     blocks = re.findall(r"(?m)(?<=\n\n)(?:    .*\n(?:\n(?=    ))?)+", (ROOT / page).read_text())
     (found,) = [textwrap.dedent(text) for text in blocks if start in text.partition("\n")[0]]
     return found
+
+
+def real_training():
+    """The script of docs/sites.md, with one step in its gap."""
+    shown = re.search(r"```python\n(.*?)```", (ROOT / "docs/sites.md").read_text(), re.DOTALL)[1]
+    step = "model(input_ids=(ids := torch.arange(2, 26)[None]), labels=ids).loss.backward()\n"
+    step += "torch.optim.AdamW(model.parameters()).step()"
+    imports = "import torch\nfrom peft import PeftModel\nfrom transformers import AutoModelForCausalLM\n"
+    return imports + shown.replace("...  # train", step)
 
 
 def commands(page):
@@ -87,13 +98,16 @@ def test_the_release_is_shown(shell):
     assert shell("exactmerge --version") == f"exactmerge {version('exactmerge')}\n"
 
 
-def test_the_quick_start(shell, tmp_path):
+def test_the_quick_start(shell, tmp_path, real_default):
+    shutil.rmtree(tmp_path / "llama")
+    tiny("LlamaForCausalLM").save_pretrained(tmp_path / "llama")
+    (tmp_path / "train.py").write_text(real_training())
     try:
         shell(block("README.md", "exactmerge up"))
         report = shell('eval "$(exactmerge up --dir cluster/)"; exactmerge round report notes')
     finally:
         down(tmp_path / "cluster")
-    assert "clinic-7" in report
+    assert "clinic-7" in report and "unverified" not in report
 
 
 def test_a_programme_by_the_manual(shell, start_cluster, tmp_path):

@@ -75,7 +75,7 @@ class Job:
         self._budget: Budget | None = None
         self._cut_for: tuple[int, bool] | None = None
         self._pieces: list[Piece] = []
-        self._site, site.workspace.may_resume = site, False
+        self._site = site
         if not self._group.leads:
             logging.getLogger("exactmerge.train").setLevel(logging.ERROR)
         self._read()
