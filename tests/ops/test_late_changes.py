@@ -195,3 +195,19 @@ def test_a_close_that_a_discard_overtakes_says_so_without_denying_that_it_landed
     with pytest.raises(ExactMergeError, match="was discarded") as failure:
         admin.close_round(model, round=1, wait=True)
     assert not isinstance(failure.value, Refused)
+
+
+def test_a_discard_is_remembered_once_its_version_has_expired(federation, command):
+    ask, admin, model, site = asker(federation), federation.admin, federation.model, federation.site("a")
+    admin.set_policy(model, keep_versions=2, keep_uploads=0)
+    before = request(federation.cluster.url, "GET", "/v1/me", federation.cluster.admin_token).json["revision"]
+    for number in (1, 2, 3, 4):
+        admin.discard_round(model, number)
+    assert wait_until(lambda: 1 not in site.latest().kept, 60)
+    for action, *sites in (["close"], ["approve"], ["drop", "a"]):
+        assert "was discarded" in command(federation.cluster, "round", action, model, *sites, "--round", 1, code=3)
+    assert "was discarded meanwhile" in str(
+        ask("POST", f"rounds/1/close?revision={before}").json
+    )  # It may have landed.
+    assert admin.discard_round(model, 1).restores == ask("GET", "rounds/1").json["restores"] == 0
+    assert (admin.metrics(model), admin.model_status(model).rollbacks) == ([], {})

@@ -164,7 +164,7 @@ class Closed(Struct, frozen=True):
     sites: int | None  # None if the round's version is no longer kept
     published: bool
     held: str | None = None  # the manifest of its version, if that waits for approval
-    restores: int | None = None  # the version whose weights it repeats; None of a discard that is no longer kept
+    restores: int | None = None  # the version whose weights it repeats; None of an expired discard from before 0.7.0
     model_id: str = ""
 
     def merging(self) -> "Closed":

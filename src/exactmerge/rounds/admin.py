@@ -265,9 +265,9 @@ def approve(
     model = view.model(name)
     rules.check_round(model, number)
     published = number < model.round.number
+    check_not_set_aside(model, number, "approve")
     if published and number not in model.versions:
         raise _forgotten(model, number, "it was approved")
-    check_not_set_aside(model, number, "approve")
     if not published:
         if model.round.open:
             raise Refused(f"no version is held: round {number} is still open", "conflict")
@@ -309,9 +309,9 @@ def drop(
 
 
 def restored_by(model: Model, number: int) -> int | None:
-    """The version whose weights this round repeats. Of a discard there is a record only while its version is kept."""
-    outcome = model.round if number == model.round.number else model.versions.get(number)
-    return outcome.restores if outcome else model.rollbacks.get(number)
+    """The version whose weights this round repeats. The record outlasts the round's own version."""
+    outcome = model.round if number == model.round.number else model.versions.get(number) or model.means.get(number)
+    return outcome.restores if outcome else None
 
 
 def rollback(view: View, name: str, number: int, version: int, discard: bool, now: float) -> Transaction | None:

@@ -12,7 +12,7 @@ entry/MODEL/SITE                Entry; one a site, so the ledger does not grow w
 refusal/MODEL/SITE              Refusals
 result/MODEL/NUMBER             Recorded, until its round is published
 held/MODEL                      Version; merged, and waiting for approval
-means/MODEL/NUMBER              RoundMetrics, for the model's life, of rounds that had any, and of rollbacks
+means/MODEL/NUMBER              RoundMetrics, for the model's life, of rounds that had any or repeat old weights
 version/MODEL/NUMBER            Version
 pin/MODEL/NUMBER                empty
 blob/MODELID.ROUND/KIND/HASH    Copies

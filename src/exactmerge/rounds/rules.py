@@ -337,7 +337,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         Delete(f"held/{name}"),
     ]
     metrics = replace(report.metrics_of(current.number, receipts), restores=current.restores)
-    if metrics.means or current.restores not in (None, model.version):
+    if metrics.means or current.restores is not None:
         writes.append(Put(f"means/{name}/{current.number}", encode(metrics)))
     return Transaction(_same_results(view, model), tuple(writes))
 

@@ -98,7 +98,8 @@ async def close_round(call: Call) -> api.Closed:
 
 def _precedes_the_publish(call: Call, number: int, revision: int | None) -> bool:
     """Such a close may have landed, and its outcome have been collected since. So it cannot be called refused."""
-    return revision is not None and revision < call.services.view.revision_of(f"version/{call.model.name}/{number}")
+    version, means = (call.services.view.revision_of(f"{of}/{call.model.name}/{number}") for of in ("version", "means"))
+    return revision is not None and revision < (version or means)
 
 
 async def _sites(call: Call) -> list[str]:
