@@ -60,4 +60,13 @@ discard answered "closed with 0 sites". Each action was then read for the same f
 | Forget a node | No node has that name | Refused, since a misspelt name left the real node in place. |
 | Unpin, undrain, revoke, cap, delete | The state is the one asked for | They succeed. |
 
-The ledger has no record of a discard once its version has expired, so a close of so old a round still answers that it is published, without a number of sites.
+A discard was on record only in its version, so once that had expired a close answered "Version 1 is published" again. The publish now records a discard
+for the model's life, as it did a rollback. Answering `forgotten` for every expired round was not built: it would fail the repeat of an honest close.
+
+### The fault tests that this changed
+
+| Before | After the change | Judgement | Now |
+|---|---|---|---|
+| `rollback_left_at_a_frozen_node` and `push_after_a_discard` closed the round to wait for it | They waited for the version | Weaker. No close met the rollback, so one that undid it would have passed. | They close, require `conflict`, and then wait with the same deadline. |
+| Any `conflict` on a close was an unexpected error | The workload allowed it, if a rollback of that round had been tried and the round was not merged | Weaker. Any kind of conflict passed, and the close in `cap_after_the_upload` was not judged at all. | Every recorded close is judged, and only a conflict that names the discard or rollback can pass. |
+| `test_nodes_that_came_and_went_unnoted_do_not_keep_a_model_from_resuming` forgot two nodes | It says `disk_lost=True` | As strict. The same keys are deleted, and the assertion is the same. | Unchanged |

@@ -103,7 +103,7 @@ def _obstacles(record: Record) -> Iterator[Violation]:
                 return any(sum(module in upload.delta for upload in fewest) < least for module in mixed)
             case "over_cap":
                 return any(_may_be_over_its_cap(record, upload, start, end) for upload in most)
-            case "conflict":
+            case "set_aside":
                 is_merged = round < len(record.versions) and record.versions[round].manifest.restores is None
                 return not is_merged and any(change.start <= end for change in tried(record, "restores", round))
         return False  # No claim of this workload is large enough to dominate.

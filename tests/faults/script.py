@@ -25,6 +25,9 @@ class Script:
         self._export_up_to(round)
 
     def await_rollback(self, round: int) -> None:
+        """A close comes first, which must fail and must not undo the rollback."""
+        call, _ = self.load.close_round("admin", self.admin, round)
+        assert call.detail.startswith("conflict:"), call
         self.insist(lambda: self.admin.latest(self.model).version >= round)
         self._export_up_to(round)
 

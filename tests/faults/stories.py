@@ -116,7 +116,7 @@ class Story(Script):
         self.upload()
         self.steward.cap("site0", 1)
         self.insist(self.sites[1].pull)
-        if self.load.call("admin", "close", self.admin.close_round, self.model, 1)[0].outcome == "refused":
+        if self.load.close_round("admin", self.admin, 1)[0].outcome == "refused":
             self.steward.change(("exclude", 1), frozenset(["site0"]), self.admin.exclude, ["site0"], 1)
         self.publish(1)
 

@@ -166,6 +166,7 @@ SPOILT = [
     ("false obstacle", lambda r: obstruct(r, "over_cap")),
     ("false obstacle", lambda r: obstruct(r, "dominant_site")),
     ("false obstacle", lambda r: obstruct(r, "conflict")),
+    ("false obstacle", lambda r: (done(r, ("restores", 2), (1, True), 21.0, "unknown"), obstruct(r, "set_aside"))),
     ("forgotten too soon", lambda r: forget_c(r, 15.0)),
     (
         "unavailable without a fault",

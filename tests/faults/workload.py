@@ -308,6 +308,15 @@ class Workload:
 
         self._threads.append(self.thread(name, lambda: self.call(name, "run", loop)))
 
+    def close_round(self, client: str, admin: Admin, round: int):
+        """Like `call`. The checker holds the cause of a failure against what the admins did."""
+        call, closed = self.call(client, "close", admin.close_round, self.shape.model, round=round)
+        if call.detail.startswith(tuple(f"conflict: round {round} was {how}" for how in ("discarded", "rolled back"))):
+            self.record.standings.append(Standing(round, call.start, call.end, ("set_aside",)))
+        elif call.outcome == "refused" or call.detail.startswith("conflict:"):
+            self.record.standings.append(Standing(round, call.start, call.end, (call.detail.partition(":")[0],)))
+        return call, closed
+
     def _close(self, steward: stewards.Steward) -> None:
         """Closes while other sites are still uploading."""
         round, enough = self.newest + 1, steward.rng.randint(MIN_SITES, self.shape.sites - 1)
@@ -318,9 +327,7 @@ class Workload:
             return
         if self.record.closes is not None:
             self.record.closes.setdefault(round, time.monotonic())
-        call, closed = self.call("closer", "close", steward.admin.close_round, self.shape.model, round=round)
-        if call.outcome == "refused" or call.detail.startswith("conflict:"):
-            self.record.standings.append(Standing(round, call.start, call.end, (call.detail.partition(":")[0],)))
+        call, closed = self.close_round("closer", steward.admin, round)
         if closed and closed.published:
             # It shows that this version exists, and not that it is the newest.
             self.saw(Call("closer", "close", 0.0, call.end, "done"), round, None)
