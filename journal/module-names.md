@@ -68,3 +68,5 @@ ignores. That took every short ending of the first layer, so its targets began w
 Recording which keys no class loads gives the short names back. It does not help a model that exists already, and it is only half of the cause:
 the ending was chosen without looking at the layer's name in the text model. Now that name gets an ending too. In Llama 4 it can have none, since
 `model.layers.0.self_attn.q_proj` is also the end of a vision layer's name. If only one of the two is a target, the pull gives PEFT a pattern of whole names.
+
+Where a pull's targets became a pattern, the check for an embedding that a save had dropped saw no targets, since it read only lists, and the push passed. It now reads that pattern too.

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from peft import LoraConfig, PeftModel, get_peft_model
 from safetensors.torch import load_file, save_file
 
-from exactmerge import Site
+from exactmerge import Refused, Site
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.checkpoints.starting import target_modules
 from exactmerge.cli.main import run
@@ -173,6 +173,24 @@ def test_targets_reach_the_text_model_where_a_vision_layers_name_ends_in_the_sam
     assert adapted(model, layout) == {matrix.module for matrix in layout.matrices}
     text_model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path)
     assert adapted(text_model, layout) == {matrix.alias for matrix in layout.matrices}
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_an_embedding_that_a_save_dropped_is_missed_where_the_targets_are_a_pattern(cluster, tmp_path):
+    tiny("Llama4ForConditionalGeneration").save_pretrained(tmp_path / "base")
+    targets = ["language_model.model.layers.0.self_attn.q_proj", "embed_tokens"]
+    federation = Federation(cluster, tmp_path, tmp_path / "base", targets, max_rank=4)
+    site = Site(federation.url, federation.token("a"), tmp_path / "a")
+    start = site.pull(rank=2)
+    model = transformers.Llama4ForConditionalGeneration.from_pretrained(start.base)
+    nudge(PeftModel.from_pretrained(model, start.adapter, is_trainable=True)).save_pretrained(tmp_path / "trained")
+    weights = tmp_path / "trained/adapter_model.safetensors"
+    whole = {key: values.clone() for key, values in load_file(weights).items()}
+    save_file({key: values for key, values in whole.items() if "embed" not in key}, weights)
+    with pytest.raises(Refused, match="embed_tokens was trained"):
+        site.push(tmp_path / "trained", examples=1)
+    save_file(whole, weights)
+    assert site.push(tmp_path / "trained", examples=1).round == 1
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
 """Training that an adapter's folder tells of, and that its factors and extras do not carry."""
 
+import re
 from collections.abc import Collection
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from exactmerge.checkpoints.starting import ADAPTER_CONFIG
 from exactmerge.checkpoints.tensorfile import TensorFile
 from exactmerge.checkpoints.whole import BIAS, within
 from exactmerge.errors import Refused, quote
-from exactmerge.formats.layout import Layout
+from exactmerge.formats.layout import Layout, Matrix
 
 
 def check_nothing_dropped(options: Options, layout: Layout, saved: Collection[int], text_only: bool) -> None:
@@ -22,7 +23,6 @@ def check_nothing_dropped(options: Options, layout: Layout, saved: Collection[in
     `text_only`, that class is the text model of one that also sees or hears, and may have none of a kind.
     """
     adapted = {f"{layout.matrices[matrix].module}.{BIAS}" for matrix in saved}
-    targets = options.target_modules if isinstance(options.target_modules, list) else []
     trained: dict[str, list[int]] = {"modules_to_save": [], "bias": [], "target_modules": []}
     for matrix, spec in enumerate(layout.matrices):
         if text_only and not (spec.alias or within(spec.module, ["lm_head"])):  # The head has one name in both.
@@ -32,7 +32,7 @@ def check_nothing_dropped(options: Options, layout: Layout, saved: Collection[in
         elif spec.whole and ends_in(spec.module, BIAS):
             if options.bias == "all" or (options.bias == "lora_only" and spec.module in adapted):
                 trained["bias"].append(matrix)
-        elif spec.kind == "embedding" and not options.picks_layers and any(ends_in(spec.module, at) for at in targets):
+        elif spec.kind == "embedding" and not options.picks_layers and _is_named(spec, options.target_modules):
             trained["target_modules"].append(matrix)
     for option, matrices in trained.items():
         if matrices and set(saved).isdisjoint(matrices):
@@ -42,6 +42,13 @@ def check_nothing_dropped(options: Options, layout: Layout, saved: Collection[in
                 "and the like, so train with the default initialisation, and save with save_pretrained. Only if it "
                 f"was not trained, take it out of {option} in {ADAPTER_CONFIG}"
             )
+
+
+def _is_named(spec: Matrix, targets: list[str] | str | None) -> bool:
+    """Of patterns, only the kind that a pull writes is read, which lists whole names."""
+    if isinstance(targets, str):
+        return re.escape(spec.module) in targets.split("|")
+    return any(ends_in(spec.module, target) for target in targets or ())
 
 
 def check_steps(folder: Path, base: Path) -> None:
