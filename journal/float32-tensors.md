@@ -28,10 +28,27 @@ and a Learner whose model was cast in its `load` or by `bf16_full_eval`. `train`
 
 The answer was compared with a real `from_pretrained` in both dtypes, for the 351 classes of six Auto tasks that could be shrunk and saved. No tensor differed.
 
-The second option is kept beside it, since transformers cannot speak for three cases: a model with code of its own, a draft head that only a
-server loads, and a model that an earlier release created. The last keeps its matrices in `site_dtype`, because their grids were made for that.
+The second option is kept beside it, since transformers cannot speak for a model with code of its own, or for a draft head that only a server loads.
 
 A spared tensor stays in the checkpoint's dtype. Widening one that is stored in 16 bits would add bytes and no information.
+
+## Models of earlier releases
+
+Their layouts have no marks, and cannot get any: every manifest names the layout by its hash. Made from a float32 checkpoint, such a model was still rounded.
+
+| Option | Outcome |
+|---|---|
+| Ask transformers at each export and pull | Not built. A node that writes `pull.tar` has no torch, and sites with different releases of it would write different bytes. |
+| Cast only the trained matrices | Not built. Packed experts, which are most of such a model, would stay in float32, and T5's `wo` would still be rounded. |
+| **Ask transformers once, and ship its answers by class** | Shipped, as `checkpoints/float32.json`: 60 rows, 18 kB. [A script](code/float32_table.py) makes it. |
+
+The table serves only layouts without marks, so it need not follow transformers. Three names are spared in every class, since the first two releases
+recorded no class, and a class such as LLaVA's can hold any text model. Such a model's other kept tensors are missed.
+
+It was tried on GLM-4.5, T5 and Llama 4 models, shrunk, that 0.6.0 itself had created and trained. The site's folder went from 0 to 4 tensors in float32 at the next pull of the GLM models.
+Adapters trained before the upgrade were accepted, and every audit passed.
+
+One case is left, with a strict xfail. If the kept tensor is itself trained and the model has a 16-bit `site_dtype`, its grids were made for that dtype, so a pull still rounds it.
 
 ## In a Learner
 

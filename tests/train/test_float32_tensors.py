@@ -112,24 +112,46 @@ def test_an_adapter_in_16_bits_carries_a_router_that_is_trained_whole_in_float32
             torch.testing.assert_close(values, merged[key.removeprefix("base_model.model.")], rtol=1e-6, atol=1e-8)
 
 
-UNMARKED = pytest.mark.xfail(strict=True, reason="neither the layout nor a float32 checkpoint shows what to spare")
-
-
-@pytest.mark.parametrize("stored", [torch.bfloat16, pytest.param(torch.float32, marks=UNMARKED)])
-def test_a_model_of_an_earlier_release_keeps_its_routers_too(cluster, tmp_path, monkeypatch, stored):
+@pytest.fixture
+def earlier_release(monkeypatch):
     def unmarked(*arguments, make=Checkpoint.layout):
         layout = make(*arguments)
         tensors, matrices = ([replace(each, not_in=()) for each in part] for part in (layout.tensors, layout.matrices))
         return replace(layout, tensors=tuple(tensors), matrices=tuple(matrices))
 
-    save_base(tmp_path, "glm", stored)
     monkeypatch.setattr(Checkpoint, "layout", unmarked)
-    federation = Federation(cluster, tmp_path, tmp_path / "base", site_dtype="bfloat16")
-    exported = federation.admin.export(federation.model, tmp_path / "export", dtype="bfloat16").folder
-    pulled = Site(federation.url, federation.token("a"), tmp_path / "a").pull(rank=2).base
-    original = load_file(tmp_path / "base/model.safetensors")[BIAS]
-    for folder in (exported, pulled):
-        assert torch.equal(load_file(folder / "model.safetensors")[BIAS], original)
+
+
+@pytest.mark.parametrize(("name", "stored", "dtype"), CASTS)
+def test_a_model_of_an_earlier_release_is_spared_alike(cluster, tmp_path, earlier_release, name, stored, dtype):
+    def loaded(folder):
+        return kind.from_pretrained(folder, dtype=dtype).state_dict()
+
+    kind = save_base(tmp_path, name, stored)
+    targets = ["q" if name == "t5" else "q_proj"]
+    federation = Federation(cluster, tmp_path, tmp_path / "base", targets, site_dtype=dtype)
+    exported = federation.admin.export(federation.model, tmp_path / "export", dtype=dtype).folder
+    pulled = Site(federation.url, federation.token("a"), tmp_path / "a").pull(rank=0).base
+    path = f"/v1/models/{federation.model}/versions/0/pull.tar?rank=0"
+    with tarfile.open(fileobj=io.BytesIO(request(cluster.url, "GET", path, cluster.admin_token).body)) as archive:
+        archive.extractall(tmp_path / "curl", filter="data")
+    for folder in (exported, pulled, tmp_path / "curl/base"):
+        assert_held_alike(loaded(folder), loaded(tmp_path / "base"))
+
+
+ON_A_GRID = pytest.mark.xfail(strict=True, reason="an earlier release made each trained matrix's grid for site_dtype")
+
+
+@pytest.mark.parametrize("way", ["export", pytest.param("pull", marks=ON_A_GRID)])
+def test_a_model_of_an_earlier_release_spares_what_it_trains(cluster, tmp_path, earlier_release, way):
+    save_base(tmp_path, "t5", torch.float32)
+    federation = Federation(cluster, tmp_path, tmp_path / "base", site_dtype="float16")
+    if way == "export":
+        folder = federation.admin.export(federation.model, tmp_path / "export", dtype="float16").folder
+    else:
+        folder = Site(federation.url, federation.token("a"), tmp_path / "a").pull(rank=0).base
+    for key, values in load_file(folder / "model.safetensors").items():
+        assert (values.dtype == torch.float32) == (".wo." in key), key
 
 
 @pytest.mark.parametrize("when", ["in load", "between rounds"])

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from exactmerge.arithmetic.rounding import in_range, narrow
 from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
 from exactmerge.checkpoints.base import CONFIG, INDEX, WEIGHTS
-from exactmerge.checkpoints.casting import spare_wide
+from exactmerge.checkpoints.casting import marked_tensors
 from exactmerge.checkpoints.tensorfile import header_for, transpose
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import ITEM_BYTES, Chunk, Layout, Tensor, dtype_in
@@ -56,7 +56,7 @@ def plan(layout: Layout, dtype: str | None = None) -> Plan:
     shards: dict[str, list[Tensor]] = {}
     # A layout from before 0.7.0 has no marks. Its matrices get none here, since their grids were made without.
     matrices = {matrix.key: matrix for matrix in layout.matrices}
-    for tensor in spare_wide(layout.tensors):
+    for tensor in marked_tensors(layout) if wanted else layout.tensors:
         cast = dtype_in(matrices.get(tensor.key, tensor), wanted)
         converted = replace(tensor, dtype=cast) if tensor.dtype in FLOATS else tensor
         shards.setdefault(tensor.file, []).append(converted)
