@@ -63,6 +63,9 @@ discard answered "closed with 0 sites". Each action was then read for the same f
 A discard was on record only in its version, so once that had expired a close answered "Version 1 is published" again. The publish now records a discard
 for the model's life, as it did a rollback. Answering `forgotten` for every expired round was not built: it would fail the repeat of an honest close.
 
+A close that was decided after a discard and arrived after its publish was told that it might have landed, which made a test fail under load.
+It is now refused, since no change to the round came after it.
+
 ### The fault tests that this changed
 
 | Before | After the change | Judgement | Now |

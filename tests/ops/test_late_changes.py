@@ -3,8 +3,11 @@
 import json
 import os
 import signal
+import sqlite3
 import time
+from contextlib import closing
 from functools import partial
+from pathlib import Path
 
 import pytest
 
@@ -211,3 +214,12 @@ def test_a_discard_is_remembered_once_its_version_has_expired(federation, comman
     )  # It may have landed.
     assert admin.discard_round(model, 1).restores == ask("GET", "rounds/1").json["restores"] == 0
     assert (admin.metrics(model), admin.model_status(model).rollbacks) == ([], {})
+
+
+def test_a_close_that_was_decided_between_a_discard_and_its_publish_is_refused(federation):
+    federation.admin.discard_round(federation.model)
+    key = f"%version/{federation.model}/1"
+    with closing(sqlite3.connect(Path(federation.cluster.dir, "ledger/ledger.db"), timeout=60)) as ledger:
+        (published,) = ledger.execute("SELECT revision FROM entries WHERE CAST(key AS TEXT) LIKE ?", [key]).fetchone()
+    answer = asker(federation)("POST", f"rounds/1/close?revision={published - 1}").json
+    assert (answer["outcome"], answer["code"]) == ("refused", "conflict")

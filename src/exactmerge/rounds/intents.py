@@ -69,9 +69,14 @@ def _same_model(view: View, intent: Intent) -> tuple[Guard, ...]:
     return (first,)
 
 
-def _nothing_since(view: View, intent: Intent) -> Guard:
+def is_overtaken(view: View, intent: Intent) -> bool:
+    """Whether a request about its subject may have been decided since."""
     later = [name for name in view.outcomes if view.revision_of(f"outcome/{name}") > intent.revision]
-    if intent.revision > view.revision or len(later) >= LOG_LINES or any(n.startswith(intent.prefix) for n in later):
+    return intent.revision > view.revision or len(later) >= LOG_LINES or any(n.startswith(intent.prefix) for n in later)
+
+
+def _nothing_since(view: View, intent: Intent) -> Guard:
+    if is_overtaken(view, intent):
         raise Refused("another change came first since this one was decided on; look again, and repeat it", "stale")
     return NotWritten(f"outcome/{intent.prefix}", intent.revision)
 

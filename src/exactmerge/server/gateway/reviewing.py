@@ -91,15 +91,18 @@ async def close_round(call: Call) -> api.Closed:
     mark = "" if is_keyed and not has_outcome(call, ROUND, CLOSING) else CLOSING
     if not 0 < number <= call.model.version or (is_keyed and has_outcome(call, ROUND, mark)):
         await change(call, ROUND, checked, step="close", mark=mark)
-    elif query.expected != Expected() or not _precedes_the_publish(call, number, query.revision):
+    elif query.expected != Expected() or not _may_have_landed(call, number, query.revision):
         checked(call.services.view)
     return (await _closed(call, number, query.wait)).merging()
 
 
-def _precedes_the_publish(call: Call, number: int, revision: int | None) -> bool:
-    """Such a close may have landed, and its outcome have been collected since. So it cannot be called refused."""
-    version, means = (call.services.view.revision_of(f"{of}/{call.model.name}/{number}") for of in ("version", "means"))
-    return revision is not None and revision < (version or means)
+def _may_have_landed(call: Call, number: int, revision: int | None) -> bool:
+    """Of a close that precedes the publish and another change. Its outcome may be collected, so it is not refused."""
+    view, name = call.services.view, call.model.name
+    published = view.revision_of(f"version/{name}/{number}") or view.revision_of(f"means/{name}/{number}")
+    if revision is None or revision >= published:
+        return False
+    return intents.is_overtaken(view, intents.Intent(name, ROUND, revision, ""))
 
 
 async def _sites(call: Call) -> list[str]:
