@@ -659,31 +659,40 @@ def _(trial):
     trial.train(lambda: wrapped("fsdp2", training.with_only_the_first_shard()), 2, verified=[0])
 
 
-def zero(stage, load=pulled):
+def under_zero(stage, load=pulled, steps=2, resume=None):
+    """Accelerate gives a Trainer DeepSpeed only on a GPU, so this makes the calls that a Trainer would."""
     import deepspeed
 
     deepspeed.init_distributed("gloo")
-    optimizer = torch.optim.AdamW(trainable(model := load()), 1e-3)
     sharding = {"stage": stage, "stage3_gather_16bit_weights_on_model_save": True}
     config = {"train_micro_batch_size_per_gpu": 1, "zero_optimization": sharding, "bf16": {"enabled": True}}
-    engine = deepspeed.initialize(model=model, optimizer=optimizer, config=config)[0]
-    for _ in range(3):
+    loads_sharded = transformers.integrations.HfDeepSpeedConfig(config)  # for as long as it lives
+    optimizer = torch.optim.AdamW(trainable(model := load()), 1e-3)
+    engine = deepspeed.initialize(model=model, optimizer=optimizer, config=loads_sharded.config)[0]
+    if resume:
+        engine.load_checkpoint("out")
+    for _ in range(steps):
         engine.backward(engine(input_ids=TOKENS, labels=TOKENS).loss)
         engine.step()
+        engine.save_checkpoint("out")
     state = engine._zero3_consolidated_16bit_state_dict() if stage == 3 else None
     if engine.global_rank == 0:
         model.save_pretrained("trained", state_dict=state)
 
 
-for stage in (2, 3):
-    case(MERGED, f"ZeRO-{stage}", lambda stage=stage: zero(stage), 2, "deepspeed")
-    case(
-        OTHER_BASE,
-        f"ZeRO-{stage}, earlier base",
-        lambda stage=stage: zero(stage, lambda: pulled(stale())),
-        2,
-        "deepspeed",
-    )
+def zero(stage):
+    case(OTHER_BASE, f"ZeRO-{stage}, earlier base", lambda: under_zero(stage, lambda: pulled(stale())), 2, "deepspeed")
+    case(MERGED, f"ZeRO-{stage} at rank 0", lambda: under_zero(stage, fresh), 2, "deepspeed", **AT_RANK_0)
+
+    @case(MERGED, f"ZeRO-{stage}, and resumed", needs="deepspeed")
+    def _(trial):
+        trial.begin()
+        trial.train(lambda: under_zero(stage), 2)
+        trial.train(lambda: under_zero(stage, resume=True), 2)
+
+
+zero(2)
+zero(3)
 
 # Right runs that the verifier cannot follow. None is stopped.
 
