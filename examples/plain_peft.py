@@ -16,7 +16,6 @@ import torch
 from peft import PeftModel
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
-import exactmerge.verify.auto as _  # noqa: F401
 from examples.clinic_notes import CLINICS, training_notes
 
 SITES = dict(zip((4, 16, 64), CLINICS, strict=False))
@@ -28,6 +27,8 @@ def exactmerge(*arguments) -> dict:
 
 
 def train(work: Path, out: Path, notes: list[str], steps: int) -> None:
+    import exactmerge.verify.auto  # noqa: F401  In a script of its own, `exactmerge run` does this.
+
     tokenizer, base = AutoTokenizer.from_pretrained(work / "base"), AutoModelForCausalLM.from_pretrained(work / "base")
     model = PeftModel.from_pretrained(base, work / "adapter", is_trainable=True)
     optimizer = torch.optim.AdamW([parameter for parameter in model.parameters() if parameter.requires_grad], lr=1e-3)

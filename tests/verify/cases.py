@@ -660,24 +660,15 @@ def _(trial):
 
 
 def under_zero(stage, load=pulled, steps=2, resume=None):
-    """Accelerate gives a Trainer DeepSpeed only on a GPU, so this makes the calls that a Trainer would."""
-    import deepspeed
-
-    deepspeed.init_distributed("gloo")
     sharding = {"stage": stage, "stage3_gather_16bit_weights_on_model_save": True}
-    config = {"train_micro_batch_size_per_gpu": 1, "zero_optimization": sharding, "bf16": {"enabled": True}}
-    loads_sharded = transformers.integrations.HfDeepSpeedConfig(config)  # for as long as it lives
-    optimizer = torch.optim.AdamW(trainable(model := load()), 1e-3)
-    engine = deepspeed.initialize(model=model, optimizer=optimizer, config=loads_sharded.config)[0]
-    if resume:
-        engine.load_checkpoint("out")
-    for _ in range(steps):
-        engine.backward(engine(input_ids=TOKENS, labels=TOKENS).loss)
-        engine.step()
-        engine.save_checkpoint("out")
-    state = engine._zero3_consolidated_16bit_state_dict() if stage == 3 else None
-    if engine.global_rank == 0:
-        model.save_pretrained("trained", state_dict=state)
+    config = {"train_micro_batch_size_per_gpu": "auto", "zero_optimization": sharding}
+    options = QUIET | {"use_cpu": False, "ddp_backend": "gloo", "save_steps": 1}
+    torch.distributed.init_process_group("gloo")
+    arguments = transformers.TrainingArguments("out", max_steps=steps, deepspeed=config, **options)
+    trainer = transformers.Trainer(load(), arguments, train_dataset=training.RECORDS)  # It is sharded as it loads.
+    trainer.train(resume_from_checkpoint=resume)
+    assert trainer.model_wrapped.zero_optimization_stage() == stage
+    trainer.save_model("trained")
 
 
 def zero(stage):
@@ -688,7 +679,7 @@ def zero(stage):
     def _(trial):
         trial.begin()
         trial.train(lambda: under_zero(stage), 2)
-        trial.train(lambda: under_zero(stage, resume=True), 2)
+        trial.train(lambda: under_zero(stage, steps=4, resume=True), 2)
 
 
 zero(2)
