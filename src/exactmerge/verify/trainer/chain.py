@@ -4,7 +4,7 @@ The host sees new memory and most writes. A write through `.data` shows only in 
 of all that is trained, samples the base, and keeps a flag of any difference. The flags are read when a proof is made.
 """
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable
 
 import torch
@@ -17,6 +17,7 @@ from exactmerge.verify.trainer.held import Held
 from exactmerge.verify.trainer.shards import Weight
 
 SAMPLED_ENTRIES = 64
+SAMPLED_WEIGHTS = 64  # of the base in one step. They take turns, since each costs 10 microseconds.
 BITS = {2: torch.int16, 4: torch.int32, 8: torch.int64}
 
 ByKind = dict[tuple[torch.device, torch.dtype], Tensor]
@@ -31,16 +32,20 @@ class Chain:
         self._identities, self._surroundings = self._identities_now(), self._surroundings_now()
         self._scales = held.scales()
         self._hold_memory()
-        self._sums, self._samples = _sums(self._batches), _samples(held.base.values())
-        self._flags = {
-            device: torch.zeros((), dtype=torch.bool, device=device) for device, _ in self._sums | self._samples
-        }
+        base = list(held.base.values())
+        turns = -(-len(base) // SAMPLED_WEIGHTS)
+        parts = (base[len(base) * turn // turns : len(base) * (turn + 1) // turns] for turn in range(turns))
+        self._sums, self._samples = _sums(self._batches), deque((part, _samples(part)) for part in parts)
+        devices = {weight.values().device for weight in base} | {device for device, _ in self._sums}
+        self._flags = {each: torch.zeros((), dtype=torch.bool, device=each) for each in devices if each.type != "meta"}
 
     def looks_undisturbed(self) -> bool:
         return self._identities == self._identities_now() and self._surroundings == self._surroundings_now()
 
     def before_step(self) -> None:
-        for last, now in ((self._sums, _sums(self._batches)), (self._samples, _samples(self._held.base.values()))):
+        self._samples.rotate()
+        part, samples = self._samples[0]
+        for last, now in ((self._sums, _sums(self._batches)), (samples, _samples(part))):
             for kind, values in now.items():
                 self._flags[kind[0]].logical_or_((values != last[kind]).any())
 
@@ -56,7 +61,7 @@ class Chain:
         same_weights = [weight.identity() for _, weight in held.trained_weights()] == self._identities
         if not (same_weights and self.looks_undisturbed() and self._has_the_sums(self._batches)):
             return False
-        return all(torch.equal(now, self._samples[kind]) for kind, now in _samples(held.base.values()).items())
+        return all(torch.equal(now, last[kind]) for part, last in self._samples for kind, now in _samples(part).items())
 
     def casts_into(self, held: Held) -> dict[int, Casts] | None:
         """How each extra has been cast since the last step. None if more than steps and casts has happened."""
