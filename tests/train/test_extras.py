@@ -188,7 +188,9 @@ def test_a_change_keeps_digits_that_float32_lacks():
 
 
 @pytest.mark.parametrize("task", classifiers.LOADERS)
-def test_the_example_trains_a_head_with_plain_peft_and_a_learner(cluster, tmp_path, tiny_model, encoder, task):
+def test_the_example_trains_a_head_with_plain_peft_and_a_learner(
+    cluster, tmp_path, tiny_model, encoder, task, real_default
+):
     tokenizer = transformers.AutoTokenizer.from_pretrained(tiny_model(), pad_token="<end>")
     tiny("DistilBertForMaskedLM", vocab_size=len(tokenizer)).save_pretrained(encoder)
     tokenizer.save_pretrained(encoder)
