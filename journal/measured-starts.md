@@ -46,13 +46,19 @@ A state is *sound* if it is the pulled start, or one optimizer step from a sound
 
 ## Results
 
-`tests/verify/cases.py` has the 72 trials and TRIALS more. No wrong run is merged, and the two with rounded extras are mended to within 1e-4. No right run is stopped.
+`tests/verify/cases.py` has the 72 trials and 49 more. No wrong run is merged, and the two with rounded extras are mended to within 1e-4. No right run is stopped.
 `init_lora_weights=False`, which 0.6.0 accepted, starts from noise, and we now count it as wrong. Five right runs go unverified: steps by hand, a script's own master
 copies, averaged weights, an emulated GGUF base and a dequantized one. ZeRO-2 and ZeRO-3 ran under a Trainer with DeepSpeed 0.20.4 on the CPU, and FSDP1 and FSDP2 in a plain loop.
 
 Of transformers' 274 classes of language model, 214 could be shrunk, built and trained by one script. All 214 were verified.
 
-COST
+## Cost
+
+docs/starts.md has the figures. Sampling all 809 weights of a 27B model's base took 8 ms of each step, so they take turns, 64 at a time. A merge or a reload changes
+every layer, and any turn shows it.
+
+No GPU could be had, so the design was cut to what is safe unseen. A first version kept its sums in place, so that a CUDA graph of the step would have kept them up.
+But an error during a capture spoils the user's graph, and a replay would write to our memory for ever. So the verifier now launches nothing during a capture, and such a run is unverified.
 
 ## For code that makes a start of its own
 

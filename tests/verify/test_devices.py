@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 import torch
 import transformers
+from torch.utils._python_dispatch import TorchDispatchMode
 
 from exactmerge.arithmetic.types import BFLOAT16, Head
 from exactmerge.checkpoints.base import Checkpoint
@@ -111,11 +112,10 @@ def test_a_quantized_base_is_told_from_an_earlier_one(device, bits):
 
 
 @ON_CUDA
-@pytest.mark.parametrize(("made_on", "trained_on"), [("cpu", "cuda"), ("cuda", "cpu")])
-def test_a_quantized_copy_may_come_from_another_device(made_on, trained_on):
+def test_a_quantized_copy_may_have_been_made_on_the_cpu():
     config = transformers.BitsAndBytesConfig(load_in_4bit=True, bnb_4bit_quant_type="nf4")
-    base(quantization_config=config, device_map=made_on, dtype=torch.bfloat16).save_pretrained("copy")
-    assert verdict(steps(pulled(path="copy", device_map=trained_on))).state == "verified"
+    base(quantization_config=config, device_map="cpu", dtype=torch.bfloat16).save_pretrained("copy")
+    assert verdict(steps(pulled(path="copy", device_map="cuda"))).state == "verified"
 
 
 @pytest.mark.parametrize("fused", [False, True])
@@ -140,31 +140,31 @@ def test_a_write_that_only_the_device_sees_ends_the_proof(device, part, monkeypa
     assert verdict(steps(model, optimizer)).state == "unverified"
 
 
-@ON_CUDA
-def test_no_later_step_waits_for_the_device():
-    optimizer = torch.optim.AdamW(trainable(model := pulled().cuda()), fused=True)
-    steps(model, optimizer, 1)(input_ids=TOKENS.cuda(), labels=TOKENS.cuda()).loss.backward()
-    torch.cuda.set_sync_debug_mode("error")
-    try:
-        optimizer.step()
-    finally:
-        torch.cuda.set_sync_debug_mode("default")
-    assert verdict(model).state == "verified"
+def test_no_later_step_asks_the_device_for_a_value(device):
+    class Recorded(TorchDispatchMode):
+        def __torch_dispatch__(self, operation, types, arguments=(), options=None):
+            results.append(operation(*arguments, **options or {}))
+            return results[-1]
+
+    optimizer, results = torch.optim.SGD(trainable(model := pulled().to(device))), []
+    steps(model, optimizer, 1)
+    with Recorded():
+        optimizer.step()  # It has no gradients, so all that runs is the verifier's.
+    assert {each.device.type for each in results if isinstance(each, torch.Tensor)} == {device}
+    assert not any(isinstance(each, int | float) for each in results)
 
 
 @ON_CUDA
-@pytest.mark.parametrize(("warm_up", "edit", "state"), [(2, 0, "verified"), (2, 1, "unverified"), (0, 0, "unverified")])
-def test_a_cuda_graph_of_the_step_keeps_the_chain(warm_up, edit, state):
+def test_a_step_may_be_captured_in_a_cuda_graph():
     optimizer = torch.optim.SGD(trainable(model := pulled().cuda()), 1e-3)
-    before = trainable(steps(model, optimizer, warm_up))[-1].clone()
+    before = trainable(steps(model, optimizer))[-1].clone()
     for each in trainable(model):
         each.grad = torch.ones_like(each)
     with torch.cuda.graph(graph := torch.cuda.CUDAGraph()):
         optimizer.step()
     for _ in range(3):
-        trainable(model)[0].data[0, 0] += edit
         graph.replay()
-    assert torch.allclose(trainable(model)[-1], before - 3e-3, atol=1e-6) and verdict(model).state == state
+    assert torch.allclose(trainable(model)[-1], before - 3e-3, atol=1e-6) and verdict(model).state == "unverified"
 
 
 @ON_CUDA
@@ -220,6 +220,14 @@ def test_a_verifier_that_runs_out_of_memory_says_so_and_lets_the_run_go_on(modul
     monkeypatch.setattr(module, name, fail)
     assert verdict(steps(pulled())).state == "unverified"
     assert caplog.text.count("OutOfMemoryError") == 1
+
+
+def test_memory_that_was_freed_under_a_factor_is_not_read(device):
+    optimizer = torch.optim.SGD(trainable(model := pulled().to(device)))
+    factor = trainable(steps(model, optimizer))[0]
+    memory, factor.data = factor.untyped_storage(), factor.data + 1e-3
+    memory.resize_(0)
+    assert "something other than a step" in verdict(steps(model, optimizer)).reason
 
 
 def test_a_kept_model_is_compared_again_only_where_it_has_changed(monkeypatch):

@@ -25,8 +25,6 @@ Look = tuple[tuple[int, int], bytes]  # a weight's identity, and its sample
 
 
 class Chain:
-    """Its tensors are written in place, so that a CUDA graph of a step keeps them up."""
-
     def __init__(self, held: Held) -> None:
         self._held, self._weights = held, list(held.trained_weights())
         self._identities, self._surroundings = self._identities_now(), self._surroundings_now()
@@ -53,8 +51,7 @@ class Chain:
         before, self._identities = self._identities, self._identities_now()
         if any(old[0] != new[0] for old, new in zip(before, self._identities, strict=True)):
             self._hold_memory()
-        for kind, sums in _sums(self._batches).items():
-            self._sums[kind].copy_(sums)
+        self._sums = _sums(self._batches)
 
     def is_as_left(self, held: Held) -> bool:
         """Whether nothing at all has changed since the last step. This waits for the devices."""
@@ -72,7 +69,9 @@ class Chain:
             return None
         if self._has_the_sums(_batches(weight.values() for _, weight in weights)):
             return {}
-        if not self._has_the_sums(self._batches):
+        # FSDP frees a gathered weight's memory under its tensors, and reading that would end the process.
+        is_freed = any(last.numel() and not last.untyped_storage().nbytes() for last in self._memory)
+        if is_freed or not self._has_the_sums(self._batches):
             return None
         found = {}
         for (matrix, weight), last in zip(weights, self._memory, strict=True):

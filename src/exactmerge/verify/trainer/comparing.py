@@ -86,7 +86,9 @@ def is_loaded_from(weight: Weight, stored: Tensor) -> bool:
         return library.quantize_4bit(values, **options)[0]
 
     ways = [way for way in WAYS if not way or DTYPES[way[0]] != stored.dtype]
-    sides = (side.to(held.device).contiguous() for side in (stored, stored.T))  # A Conv1D becomes a Linear.
+    # A saved copy may have been made on the CPU, which can round a tie otherwise. And a Conv1D becomes a Linear.
+    devices = dict.fromkeys([held.device, stored.device])
+    sides = (side.to(device).contiguous() for device in devices for side in (stored, stored.T))
     return any(torch.equal(_bytes(weight.cut(codes(cast(side, way)))), _bytes(held)) for side in sides for way in ways)
 
 

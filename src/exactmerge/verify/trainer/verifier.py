@@ -29,7 +29,6 @@ REASON_LETTERS = 1000
 
 verifiers: weakref.WeakSet["Verifier"] = weakref.WeakSet()
 dequantized: weakref.WeakSet[Any] = weakref.WeakSet()  # models, which transformers leaves no sign on
-_captured: list[Chain] = []  # A CUDA graph writes to their tensors for as long as it is replayed.
 
 
 class WrongStart(Refused):
@@ -99,14 +98,12 @@ class Verifier:
         """`stepped` has the ids of the optimizer's parameters, and `is_first` is about that optimizer."""
         with self._harmless():
             chain = self.run.chain if self.run else None
-            is_capturing = torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing()  # type: ignore[no-untyped-call]
+            # Nothing of ours may become a part of the user's graph. See journal/measured-starts.md.
+            if torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing():  # type: ignore[no-untyped-call]
+                raise ExactMergeError("the optimizer's step is replayed from a CUDA graph")
             if is_first or self._pulls != self._pulls_now() or (chain and not chain.looks_undisturbed()):
-                if is_capturing:
-                    raise ExactMergeError("a CUDA graph was captured with no ordinary step before it")
                 self._begin(stepped)
             elif chain:
-                if is_capturing:
-                    _captured.append(chain)
                 chain.before_step()
             if self.run:
                 self._stepped_from = self.run.stamp
