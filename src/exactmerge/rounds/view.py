@@ -32,6 +32,7 @@ from exactmerge.rounds.facts import (
     Version,
 )
 from exactmerge.rounds.ledger import Change, Is, Snapshot
+from exactmerge.rounds.lineage import INHERITED, STRETCH, Lineage, Position
 from exactmerge.rounds.seals import DamagedFact, opened
 
 K = TypeVar("K")
@@ -217,6 +218,7 @@ class Model:
 class View:
     revision: int = 0
     cluster: Cluster | None = None
+    lineage: Lineage = field(default_factory=Lineage)
     members: dict[str, Member] = field(default_factory=dict)
     presence: dict[str, Presence] = field(default_factory=dict)
     draining: set[str] = field(default_factory=set)
@@ -240,6 +242,10 @@ class View:
         view.apply(sorted(snapshot.entries, key=lambda change: (change.key != "cluster", change.revision)))
         view.revision = snapshot.revision
         return view
+
+    @property
+    def position(self) -> Position:
+        return self.lineage.position
 
     def copies_with(self, nodes: int) -> int:
         """How many copies of each blob the cluster keeps if it has so many nodes."""
@@ -293,7 +299,10 @@ class View:
             table, _, rest = change.key.partition("/")
             tables.add(table)
             try:
-                self._apply(table, rest, change.value)
+                if table in (STRETCH, INHERITED):
+                    self.lineage.apply(change)
+                else:
+                    self._apply(table, rest, change.value)
             except ValueError as error:
                 raise DamagedFact(change.key) from error
             if change.value is None:

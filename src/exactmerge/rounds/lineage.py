@@ -1,0 +1,55 @@
+"""The names of points in the ledger's history, by which descent is one comparison.
+
+A stretch is one writer's run of writes, and has a random id. Each transaction that changes a fact also writes its
+stretch's key, and is guarded by the last position that its writer has seen. So the writes of a stretch all lie in one
+history, and a ledger whose key of that stretch has reached a position has everything that came before it.
+A writer begins a new stretch when it starts, and after a write whose outcome it never learned.
+See journal/named-history.md.
+"""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from exactmerge.rounds.facts import Round
+from exactmerge.rounds.ledger import Change
+
+STRETCH, INHERITED = "stretch", "inherited"  # the tables: of this ledger, and of those that it was founded from
+
+
+class Position(NamedTuple):
+    """A write, and with it all the history before that write."""
+
+    stretch: str
+    revision: int
+
+    def __str__(self) -> str:
+        return f"{self.stretch}@{self.revision}"
+
+
+NOWHERE = Position("", 0)  # of an empty ledger, and of one that no release since 0.7.0 has written to
+
+
+@dataclass
+class Lineage:
+    position: Position = NOWHERE
+    ends: dict[str, int] = field(default_factory=dict)  # the last revision of each stretch
+
+    def includes(self, position: Position) -> bool:
+        return position.revision <= self.ends.get(position.stretch, 0)
+
+    def apply(self, change: Change) -> None:
+        """In the order of their revisions."""
+        table, _, stretch = change.key.partition("/")
+        if change.value is None:
+            self.ends.pop(stretch, None)
+        elif table == INHERITED:
+            self.ends[stretch] = int(change.value)
+        else:
+            self.ends[stretch], self.position = change.revision, Position(stretch, change.revision)
+
+
+def forked(current: Round, now: float) -> Round:
+    """The round as a restore or a recovery puts it back. A site that saw a later version can tell by this mark."""
+    return replace(current, forks=(*current.forks, (current.number - 1, now)))
