@@ -11,7 +11,6 @@ from exactmerge.flow.memory import MemoryPlan
 from exactmerge.formats.manifest import Manifest, Piece, Result
 from exactmerge.formats.pack import digest
 from exactmerge.rounds import admin
-from exactmerge.rounds.facts import Cluster
 from exactmerge.server.merger.job import Job, Tools
 from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.mirror import Signals
@@ -72,14 +71,6 @@ async def test_a_job_that_a_rollback_has_overtaken_records_nothing(first_choice)
     assert not toy.model().results
     await Job(tools, toy.model(), LAYOUT, [0]).run()
     assert list(toy.model().results) == [0]
-
-
-def test_a_node_that_starts_raises_an_older_ledger_and_keeps_its_identity():
-    toy, new = Toy(), Cluster("other", 1)
-    toy.put("cluster", {"format": 2, "id": "old", "copies": 3})
-    assert toy.commit(admin.take_up(toy.view(), new))
-    assert toy.view().cluster == Cluster("old", 3, format=5)
-    assert admin.take_up(toy.view(), new) is None
 
 
 async def test_a_residual_is_stored_packed_and_described_as_it_is_served():

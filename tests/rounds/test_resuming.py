@@ -88,7 +88,7 @@ def test_a_token_that_an_earlier_release_ended_stays_ended():
     copy = dict(toy.keys)
     toy.put("site/m/x", {"token_hash": None})
     noted, toy.keys = note(toy), copy
-    assert toy.commit(admin.take_up(toy.view(), Cluster("other", 3)))
+    assert toy.commit(admin.take_up(toy.view(), Cluster("other", 3), "a"))
     accept(toy, noted)
     assert (token_of(toy, "x"), token_of(toy, "y")) == (None, "hash")
 

@@ -20,11 +20,13 @@ from safetensors.numpy import load_file, save_file
 
 import exactmerge
 from exactmerge import Admin, Site
+from exactmerge.deploy import local_plan
 from exactmerge.deploy.local import down, up
 from exactmerge.formats import upload
 from exactmerge.formats.pack import Header
 from tests.client.federation import WEIGHTS, make_base
 
+LEDGERS = {"sqlite": ("sqlite", 0), "etcd": ("etcd", 3), "one-member": ("etcd", 1)}
 RANKS = {"a": 4, "b": 16, "c": 8, "d": 2}
 EXAMPLES = {"a": 10, "b": 20, "c": 30, "d": 40}
 TOLERANCE = 0.1
@@ -102,8 +104,9 @@ def main(folder, ledger, models):
     hook.mkdir()
     (hook / "sitecustomize.py").write_text(STALL)
     os.environ["PYTHONPATH"] += f"{os.pathsep}{hook}"
+    kind, local_plan.MEMBERS = LEDGERS[ledger]
     try:
-        cluster = up(folder / "cluster", nodes=3, ledger=ledger)
+        cluster = up(folder / "cluster", nodes=3, ledger=kind)
         admin = Admin(cluster.url, cluster.admin_token)
         for model in models:
             fill(admin, cluster.url, model, folder / model)

@@ -18,13 +18,14 @@ from exactmerge.client.admin.backup import back_up, restore, verify
 from exactmerge.deploy.local import down
 from exactmerge.formats.upload import COUNTED
 from tests.client.federation import Federation, contents, distance, make_base, weights, with_adapter
-from tests.upgrade.earlier import EXAMPLES, EXCLUDED, RANKS, TOLERANCE, sent_by, train
+from tests.upgrade.earlier import EXAMPLES, EXCLUDED, LEDGERS, RANKS, TOLERANCE, sent_by, train
 
 ROOT = Path(__file__).parents[2]
 ROUNDING = "41410cf"  # 0.4.0, with ledger and backup 3, and the first that could round an upload
-LAST = "2ad6f79"  # 0.5.0, with ledger and backup 4
+LAST = "1e64b1e"  # 0.6.0, with ledger and backup 5
+SINCE_ROUNDING = (ROUNDING, "2ad6f79", LAST)
 # The first has all formats at 1, and the second is 0.3.0, with ledger and backup 2.
-STORED = [(commit, ledger) for commit in ("9e8d54a", "b617721", ROUNDING, LAST) for ledger in ("sqlite", "etcd")]
+STORED = [(commit, ledger) for commit in ("9e8d54a", "b617721", *SINCE_ROUNDING) for ledger in LEDGERS]
 
 pytestmark = pytest.mark.skipif(not (ROOT / ".git").exists(), reason="a source archive lacks the earlier releases")
 
@@ -113,7 +114,7 @@ def run_as(release, url, token, *command):
 
 @pytest.mark.parametrize(("commit", "ledger"), STORED)
 def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, tmp_path, commit, ledger):
-    earlier, models = built(commit), ["open", "merged", *["rounded"] * (commit in (ROUNDING, LAST))]
+    earlier, models = built(commit), ["open", "merged", *["rounded"] * (commit in SINCE_ROUNDING)]
     script = [sys.executable, "-m", "tests.upgrade.earlier", tmp_path, ledger, *models]
     subprocess.run(script, env=earlier, cwd=ROOT, check=True, timeout=300)
     for model in models:
@@ -127,7 +128,7 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
         go_on(restored, model, tmp_path / "copy" / model)
     assert back_up(Admin(upgraded.url, upgraded.admin_token), tmp_path / "backup").versions == dict.fromkeys(models, 7)
 
-    if commit in (ROUNDING, LAST):
+    if commit in SINCE_ROUNDING:
         refused = run_as(earlier, upgraded.url, upgraded.admin_token, "backup", "--out", tmp_path / "x")
     else:
         token = json.loads((tmp_path / "open" / "tokens.json").read_text())["a"]
@@ -135,7 +136,7 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
     assert refused.returncode and "upgrade exactmerge" in refused.stderr
 
 
-@pytest.mark.parametrize("commit", [ROUNDING, LAST])
+@pytest.mark.parametrize("commit", SINCE_ROUNDING)
 def test_sites_of_an_earlier_release_go_on_beside_new_ones(cluster, tmp_path, commit):
     last, federation = built(commit), Federation(cluster, tmp_path)
     new, token = federation.site("new"), federation.admin.add_site(federation.model, "old")

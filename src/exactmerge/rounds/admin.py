@@ -352,6 +352,14 @@ def forget_node(view: View, node: str, now: float) -> Transaction | None:
     return logged(Transaction((view.unchanged(f"node/{node}"),), writes), now, "forget_node", node)
 
 
-def take_up(view: View, new: Cluster) -> Transaction | None:
-    """Found the cluster as `new`, or raise the format of its ledger, so that older releases refuse it from then on."""
-    return _set(view, "cluster", encode(replace(view.cluster or new, format=Cluster.NEWEST)))
+def older_nodes(view: View, own: str) -> list[str]:
+    """Those that run a release with an older format. No node of this release joins a ledger that has one."""
+    return sorted(view.live - {own}) if view.cluster and view.cluster.format < Cluster.NEWEST else []
+
+
+def take_up(view: View, new: Cluster, own: str) -> Transaction | None:
+    """Found the cluster as `new`, or raise the format of its ledger. That would stop any older node, so it waits."""
+    raising = _set(view, "cluster", encode(replace(view.cluster or new, format=Cluster.NEWEST)))
+    if raising is None or older_nodes(view, own):
+        return None
+    return Transaction((*raising.guards, NotWritten("alive/", view.revision)), raising.writes)

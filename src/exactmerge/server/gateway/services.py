@@ -44,6 +44,7 @@ class Services:
     summed: Callable[[str, int, int], int]  # uploads, by model, round and matrix
     workers: Workers
     stopping: bool = False
+    held_back: str | None = None  # why the node does not join the cluster yet
     unsaved: set[str] = field(default_factory=set)  # the node's notes of the ledger that its disk would not take
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
     pending: dict[str, asyncio.Task[web.StreamResponse]] = field(default_factory=dict)  # slow requests, by ticket
@@ -61,6 +62,9 @@ class Services:
     def view(self) -> View:
         return self.store.mirror.view
 
+    def hold_back(self, reason: str | None) -> None:
+        self.held_back = reason
+
     def problem(self) -> str | None:
         """Why this node cannot take part in a round just now. Anyone may be told, so it names no model or site."""
         if self.stopping:
@@ -68,7 +72,7 @@ class Services:
         if self.mirror.problem:
             return self.mirror.problem
         if not self.store.holdings.incarnation or self.store.node not in self.view.live:
-            return "the node has not joined the cluster yet"
+            return self.held_back or "the node has not joined the cluster yet"
         if host.now() - self.mirror.confirmed_at > 5:
             return "the node cannot reach a quorum of the ledger"
         if lack := placement.lack_of_quorum(self.view, placement.serving(self.view)):

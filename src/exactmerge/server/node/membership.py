@@ -2,13 +2,16 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin, starts
 from exactmerge.rounds.facts import Cluster, Member
 from exactmerge.rounds.ledger import Delete, Is, Ledger, Put, Transaction
+from exactmerge.rounds.obstacles import listed
 from exactmerge.server import host
 from exactmerge.server.host import Aside
 from exactmerge.server.node.config import NodeConfig
@@ -19,6 +22,7 @@ LEASE_S = 3
 BEAT_S = 0.5
 OVERDUE_S = 1.0  # since the last renewal, after which the loop beside the node's own takes over
 WEDGED_S = 15.0  # A node whose own loop has begun no beat for this long is as good as dead, and may lose its lease.
+_WAITING = "this node waits until those of an older release have stopped; upgrade {} too"
 
 log = logging.getLogger(__name__)
 
@@ -31,10 +35,23 @@ class Membership:
         self._aside, self._is_staying = aside, False
         self._beat_at = self._renewed_at = 0.0
 
-    async def take_up(self) -> None:
-        """Before this node writes any fact, so that no earlier release goes on with a ledger of the new format."""
-        new = Cluster(host.token(8), self._config.copies)
-        await persist(lambda: self._mirror.transact(lambda view: admin.take_up(view, new)), "reading the ledger")
+    async def take_up(self, tell: Callable[[str | None], None]) -> None:
+        """Before this node writes any fact, so that no earlier release goes on with a ledger of the new format.
+
+        `tell` is told what the node waits for meanwhile.
+        """
+        mirror, new = self._mirror, Cluster(host.token(8), self._config.copies)
+        rule, told = partial(admin.take_up, new=new, own=self._name), list[str]()
+        while True:
+            await persist(lambda: mirror.transact(rule), "reading the ledger")
+            if mirror.view.cluster and mirror.view.cluster.format == Cluster.NEWEST:
+                return tell(None)
+            while older := admin.older_nodes(mirror.view, self._name):
+                if older != told:
+                    told, reason = older, _WAITING.format(listed(older))
+                    log.warning("%s", reason)
+                    tell(reason)
+                await mirror.milestone.wait(LEASE_S)
 
     async def join(self) -> None:
         """Take a new incarnation, then own up to what the disk has lost. Only then does this node count."""

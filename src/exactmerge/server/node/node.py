@@ -159,7 +159,7 @@ class Node:
 
 
 async def _work(membership: Membership, tools: Tools, services: Services, accept_ledger: bool) -> None:
-    await membership.take_up()
+    await membership.take_up(services.hold_back)
     if accept_ledger:
         await persist(lambda: mend_ledger(tools.store, services.unsaved), "mending the ledger")
     await membership.join()
