@@ -63,6 +63,7 @@ for program in ledger-member node; do
     on node setsid -f exactmerge "$program" --config "$dir/cluster/hosts/one/${program%-member}.toml" \
         >"$dir/$program.log" 2>&1
 done
+on node exactmerge cluster found --config "$dir/cluster/hosts/one/ledger.toml" >/dev/null
 ready=(curl -sf --noproxy '*' --cacert "$EXACTMERGE_CA" -o /dev/null "$EXACTMERGE_URL/ready")
 on node "${ready[@]}" --retry 60 --retry-delay 1 --retry-all-errors
 for site in rank4 rank16 rank64 slow; do

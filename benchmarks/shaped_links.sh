@@ -83,6 +83,7 @@ for n in $(seq "$NODES"); do
     [ "$n" -le 3 ] && start "$n" ledger-member
     start "$n" node
 done
+ip netns exec "$net-1" exactmerge cluster found --config "$dir/cluster/hosts/h1/ledger.toml" >/dev/null
 for url in "${urls[@]}"; do
     on "$load" curl -sf --retry 60 --retry-delay 1 --retry-all-errors --cacert "$EXACTMERGE_CA" "$url/ready" >/dev/null
 done

@@ -11,8 +11,9 @@ from exactmerge import Refused, durable
 from exactmerge.client import files
 from exactmerge.client.admin.exporting import check_replaceable
 from exactmerge.deploy.files import update_settings
-from exactmerge.deploy.member_data import Data
+from exactmerge.deploy.member.data import Data
 from exactmerge.server.files import Files
+from tests.deploy.test_member_log import config_in
 from tests.store.test_folder import BLOB, disk_in, with_a_blob
 
 
@@ -42,11 +43,11 @@ async def test_a_blob_is_not_taken_for_removed(tmp_path):
 def test_a_member_does_not_start_without_its_recovered_data(tmp_path):
     (recovered := tmp_path / "etcd.next").mkdir()
     with failing("stat", recovered), pytest.raises(OSError, match="Input/output"):
-        Data(tmp_path).settle()
+        Data(config_in(tmp_path))
 
 
 def test_a_member_does_not_vote_while_its_data_is_marked_for_deletion(tmp_path):
-    (data := Data(tmp_path)).clear_for_rejoin(is_learner=False)
+    data = Data(config_in(tmp_path))
     with failing("stat", data.live / "joining"), pytest.raises(OSError, match="Input/output"):
         data.joined()
 

@@ -9,7 +9,6 @@ import sys
 import urllib.request
 from contextlib import ExitStack, closing, contextmanager, suppress
 from http.client import HTTPSConnection
-from itertools import pairwise
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -20,8 +19,8 @@ from cryptography.exceptions import InvalidSignature
 from exactmerge import Admin
 from exactmerge.cli.main import run
 from exactmerge.deploy import bundle
-from exactmerge.deploy.member_config import load_member_config
-from exactmerge.deploy.member_seats import Seats
+from exactmerge.deploy.member.config import load_member_config
+from exactmerge.deploy.member.founding import found_first
 from exactmerge.deploy.ports import ports_in_a_row, take_ports
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.names import token_hash, token_matches
@@ -167,20 +166,24 @@ def test_a_host_that_keeps_the_name_of_the_one_it_replaces_is_not_to_be_drained(
     assert ("copy its data folder" in said) == (nodes == "a")
 
 
-def test_of_two_members_that_list_each_other_as_retired_only_the_later_is_right(tmp_path):
-    def takes_for_retired(own, other):
-        seats = Seats(own, {})
-        seats.note_edition(other.seat, other.edition)
-        return other.seat.peer_url in seats.retired_urls
+@pytest.mark.parametrize("zones, warned", [("xxy", True), ("xyz", False), ("xxyz", False)])
+def test_a_zone_that_would_hold_the_ledgers_majority_is_named(tmp_path, capsys, zones, warned):
+    assert run(["cluster", "init", "--dir", str(tmp_path), *(f"h{i},zone={z}" for i, z in enumerate(zones))]) == 0
+    assert ("The zone x holds 2 of the ledger's 3 members" in capsys.readouterr().out) == warned
 
-    bundle.init(tmp_path, ["n"], ["a"])
-    held = {"a": load_member_config(tmp_path / "hosts/a/ledger.toml")}
-    for old, new in pairwise("aadaeda"):
-        bundle.add(tmp_path, new, replaces=old)
-        own = held[new] = load_member_config(tmp_path / f"hosts/{new}/ledger.toml")
-        assert own.edition == 0 or old != new
-        for other in (held[name] for name in held.keys() - {new}):
-            assert takes_for_retired(own, other) and not takes_for_retired(other, own)
+
+def test_only_a_change_of_seats_asks_for_a_new_ledger(tmp_path, capsys):
+    bundle.init(tmp_path, ["a", "b", "c"])
+    for successor in "bd":
+        assert run(["cluster", "add", "--dir", str(tmp_path), successor, "--replaces", "b"]) == 0
+        reseated = load_member_config(tmp_path / "hosts/a/ledger.toml").reseated
+        assert ("exactmerge recover" in capsys.readouterr().out) == reseated == (successor == "d")
+
+
+@pytest.mark.parametrize("option", [["--recover"], ["--without", "b"]])
+def test_a_withdrawn_option_says_what_replaces_it(capsys, option):
+    assert run(["ledger-member", "--config", "ledger.toml", *option]) == 3
+    assert "exactmerge recover" in capsys.readouterr().err
 
 
 def test_a_changed_admin_token_is_the_one_that_new_hosts_get(tmp_path):
@@ -243,7 +246,7 @@ def test_the_ledger_runs_from_its_folders_demands_certificates_and_survives_a_re
             ledger = EtcdLedger([config.seat.client_url], config.tls.client_context())
             try:
                 await ledger.commit(Transaction((), (Put(key, b""),)))
-                return [entry.key for entry in (await ledger.snapshot()).entries]
+                return [entry.key for entry in (await ledger.snapshot()).entries if entry.key.isdecimal()]
             except Unavailable:
                 return None
             finally:
@@ -253,23 +256,24 @@ def test_the_ledger_runs_from_its_folders_demands_certificates_and_survives_a_re
 
     with ExitStack() as started:
         members = {name: start(name) for name in "abc"}
+        assert run(["cluster", "found", "--config", str(tmp_path / "hosts/b/ledger.toml")]) == 0
         assert keys_after_writing("1", "a") == ["1"]
         seat = load_member_config(tmp_path / "hosts" / "a" / "ledger.toml").seat
         anonymous = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=tmp_path / "ca.pem"))
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), anonymous)
-        for url in (f"{seat.client_url}/v3/kv/range", f"{seat.peer_url}/members", f"{seat.supervisor_url}/v3/standing"):
+        for url in (f"{seat.client_url}/v3/kv/range", f"{seat.peer_url}/members", f"{seat.supervisor_url}/v3/survey"):
             with pytest.raises(OSError) as refusal:
                 opener.open(url, b"{}", timeout=10)
             assert not isinstance(refusal.value, urllib.error.HTTPError)
 
         members["c"].terminate()
         members["c"].wait()
-        bundle.add(tmp_path, member_host("d"), replaces="c")
-        start("d")
-        assert keys_after_writing("2", "d") == ["1", "2"]
+        shutil.rmtree(tmp_path / "hosts/c/data")
+        start("c")
+        assert keys_after_writing("2", "c") == ["1", "2"]
         members["a"].terminate()
         members["a"].wait()
-        assert keys_after_writing("3", "d") == ["1", "2", "3"]
+        assert keys_after_writing("3", "c") == ["1", "2", "3"]
 
 
 def test_a_renewal_keeps_trust_and_a_rotation_shuts_out_all_that_a_host_had(tmp_path):
@@ -286,6 +290,7 @@ def test_a_renewal_keeps_trust_and_a_rotation_shuts_out_all_that_a_host_had(tmp_
             for command, file in (("ledger-member", "m/ledger.toml"), ("node", "a/node.toml")):
                 line = [sys.executable, "-m", "exactmerge", command, "--config", folder / "hosts" / file]
                 started.callback(started.enter_context(subprocess.Popen(line)).terminate)
+            found_first(folder / "hosts/m/ledger.toml")
             admin = Admin(url, token, ca=ca, patience_s=60)
             admin.log()
             yield admin

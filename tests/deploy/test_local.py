@@ -188,7 +188,9 @@ def test_ports_taken_at_the_same_time_differ_though_nothing_listens_on_them():
 
 
 @pytest.mark.parametrize("ledger", ["sqlite", "etcd"])
-def test_a_copy_of_a_running_clusters_folder_neither_stops_it_nor_passes_for_it(start_cluster, tmp_path, ledger):
+def test_a_copy_of_a_running_clusters_folder_neither_stops_it_nor_passes_for_it(
+    start_cluster, tmp_path, monkeypatch, ledger
+):
     original = start_cluster(nodes=1, ledger=ledger)
     for copy in ("for-down", "for-up"):
         shutil.copytree(original.dir, tmp_path / copy, ignore=shutil.ignore_patterns("data"))
@@ -198,6 +200,11 @@ def test_a_copy_of_a_running_clusters_folder_neither_stops_it_nor_passes_for_it(
     assert up(original.dir) == original
     assert down(Path(original.dir).rename(tmp_path / "moved"))
     assert not listens(original.url)
+    if ledger == "etcd":  # The copy has no data, and `up` founds a cluster's ledger only once.
+        with monkeypatch.context() as patch, pytest.raises(Unavailable, match="no member that answers has a ledger"):
+            patch.setattr("exactmerge.deploy.local.LOST_LEDGER_S", 0)
+            up(tmp_path / "for-up")
+        assert run(["cluster", "found", "--config", str(tmp_path / "for-up/ledger0/ledger.toml")]) == 0
     assert start_cluster(dir=tmp_path / "for-up").url == original.url
 
 

@@ -1,32 +1,52 @@
 """A log that is read as it grows."""
 
-import dataclasses
 import errno
 import random
 from pathlib import Path
 
 import pytest
 
-from exactmerge.deploy import member_log, member_memory
-from exactmerge.deploy.member_config import MemberConfig
-from exactmerge.deploy.member_data import Data
-from exactmerge.deploy.member_log import (
+from exactmerge.deploy.member import log as member_log
+from exactmerge.deploy.member import memory as member_memory
+from exactmerge.deploy.member.config import MemberConfig
+from exactmerge.deploy.member.data import Data
+from exactmerge.deploy.member.log import (
     ADD_VOTER,
     ENTRY,
-    MEMBERSHIP,
     METADATA,
     REMOVE,
     STATE,
     LogReader,
-    _checksum,
-    _log_from,
-    _message,
+    _checksum_steps,
     _records,
-    commit_all,
+    requests_after,
 )
-from exactmerge.deploy.member_memory import Memory
+from exactmerge.deploy.member.memory import Memory
 
+MEMBERSHIP = 1  # a kind of entry
 FACT = b"/exactmerge/entry/m/site"
+
+
+def _checksum(data, before):
+    value = before ^ 0xFFFFFFFF
+    for byte in data:
+        value = _checksum_steps()[(value ^ byte) & 0xFF] ^ value >> 8
+    return value ^ 0xFFFFFFFF
+
+
+def _message(numbers):
+    out = bytearray()
+    for field, number in numbers.items():
+        out.append(field << 3)
+        while number > 0x7F:
+            out.append(number & 0x7F | 0x80)
+            number >>= 7
+        out.append(number)
+    return bytes(out)
+
+
+def config_in(folder):
+    return MemberConfig(name="a", cluster="c", members={}, dir=folder, pid_file=folder / "pid")
 
 
 def with_length(field, data):
@@ -59,7 +79,7 @@ class LogFile:
 
 def test_a_look_at_a_running_member_parses_only_what_is_new(tmp_path, monkeypatch):
     monkeypatch.setattr(member_memory, "IN_MEMORY", tmp_path)
-    memory = Memory(MemberConfig(name="a", cluster="c", members={}, dir=tmp_path, pid_file=tmp_path / "pid"), tmp_path)
+    memory = Memory(config_in(tmp_path), tmp_path)
     file, parsed = LogFile(tmp_path), []
     for index in range(1, 1000):
         file.add_entry(2, index)
@@ -68,19 +88,18 @@ def test_a_look_at_a_running_member_parses_only_what_is_new(tmp_path, monkeypatc
     file.add_entry(2, 1000)
     file.write()
     monkeypatch.setattr(
-        member_log, "_records", lambda content, at: parsed.append(len(content)) or _records(content, at)
+        member_log, "_records", lambda *given: (parsed.append(each) or each for each in _records(*given))
     )
-    assert memory.look().log.position == (2, 1000)
-    assert 0 < sum(parsed) < len(file.content) / 100
+    assert memory.look()[0].position == (2, 1000)
+    assert len(parsed) == 2
 
 
-def test_the_last_fact_is_told_from_the_writes_that_nodes_make_anew(tmp_path):
+def test_the_requests_after_an_index_leave_out_those_that_a_later_leader_voided(tmp_path):
     file = LogFile(tmp_path)
-    writes = [FACT, bytes(80) + FACT, b"/exactmerge/\0", b"/exactmerge/beat/a", b"/exactmerge/alive/a", b""]
-    for index, write in enumerate(writes, 1):
-        file.add_entry(2, index, write=write)
+    for term, index in [(2, 1), (2, 2), (2, 3), (2, 4), (3, 3)]:
+        file.add_entry(term, index, write=f"{term}.{index}".encode())
     file.write()
-    assert LogReader(tmp_path).read().last_fact == (2, 2)
+    assert requests_after(tmp_path, 1) == [b"2.2", b"3.3"] and requests_after(tmp_path, 3) == []
 
 
 @pytest.mark.parametrize("lost", ["the rest", "one sector"])
@@ -112,10 +131,12 @@ def test_a_voter_is_leaving_until_its_removal_is_marked_as_committed(tmp_path):
     for index, (change, member) in enumerate([(ADD_VOTER, 5), (ADD_VOTER, 7), (REMOVE, 5)], 1):
         file.add_entry(2, index, _message({2: change, 3: member}))
     file.write()
-    before = LogReader(tmp_path).read()
-    assert before.awaits_leaver and before.counted == {5, 7}
-    commit_all(tmp_path)
-    assert LogReader(tmp_path).read() == dataclasses.replace(before, committed=3, leaving=0, leaving_at=0)
+    log = LogReader(tmp_path).read()
+    assert (log.voters, log.next_voters) == ({5, 7}, {7})
+    file.add_entry(2, 4, _message({2: ADD_VOTER, 3: 5}))  # etcd rejects a promotion that follows the removal.
+    file.write()
+    log = LogReader(tmp_path).read()
+    assert log.voters == log.next_voters == {7}
 
 
 def test_an_entry_of_zeros_is_not_taken_for_a_torn_one(tmp_path):
@@ -132,14 +153,14 @@ def test_data_that_cannot_be_read_is_neither_missing_nor_damaged(tmp_path, monke
             raise OSError(errno.EIO, "bad sector")
         return works(path, *arguments, **options)
 
-    data = Data(tmp_path)
+    data = Data(config_in(tmp_path))
     LogFile(data.live).write()
     (data.live / "member/snap").mkdir()
     (data.live / "member/snap/1.snap").touch()
     monkeypatch.setattr(Path, call, failing)
-    assert "bad sector" in LogReader(data.live).read().read_error and "bad sector" in data.hindrance()
-    with pytest.raises(OSError, match="bad sector"):  # A recovery would otherwise check its result against no log.
-        member_log.read_log(data.live)
+    assert "bad sector" in data.hindrance()
+    with pytest.raises(OSError, match="bad sector"):
+        LogReader(data.live).read()
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -163,5 +184,4 @@ def test_a_reader_agrees_with_all_the_records_while_a_log_is_overwritten_torn_an
             change = _message({2: draw.randrange(2), 3: draw.randint(5, 9)})
             file.add_entry(term, index, change if draw.random() < 0.2 else b"", draw.choice([b"", b"", b"", FACT]))
         file.write(unwritten=draw.choice([0, 0, 3, 9]))
-        whole = ([record for record, _ in _records(each.path.read_bytes())] for each in reversed(files))
-        assert reader.read() == _log_from(tmp_path, whole)
+        assert reader.read() == LogReader(tmp_path).read()

@@ -4,9 +4,9 @@ import shutil
 
 import pytest
 
-from exactmerge.deploy import member_memory
-from exactmerge.deploy.member_config import MemberConfig
-from exactmerge.deploy.member_memory import Memory, note_path
+from exactmerge.deploy.member import memory as member_memory
+from exactmerge.deploy.member.config import MemberConfig
+from exactmerge.deploy.member.memory import Memory, note_path
 
 
 @pytest.fixture
@@ -23,7 +23,7 @@ def write_log(config, records):
 
 
 def looks_vouched(config):
-    return Memory(config, config.dir).look().vouched
+    return Memory(config, config.dir).look()[1]
 
 
 @pytest.fixture
@@ -31,7 +31,7 @@ def memory(config):
     write_log(config, 2)
     assert not looks_vouched(config)
     memory = Memory(config, config.dir)
-    memory.vouch(recovered=False)
+    memory.vouch()
     write_log(config, 5)
     memory.follow()
     return memory
@@ -46,7 +46,7 @@ def test_a_log_that_has_only_grown_is_vouched_for_until_the_machine_restarts(con
 
 def test_a_log_that_was_rolled_back_in_place_is_not(config, memory):
     write_log(config, 4)
-    assert not looks_vouched(config) and not memory.look().vouched and memory.look().rolled_back
+    assert not looks_vouched(config) and not memory.look()[1]
 
 
 @pytest.mark.parametrize("part", ["", "member"])
@@ -60,5 +60,5 @@ def test_nor_is_a_copy_of_it_however_new(config, memory, tmp_path, part):
 def test_a_member_runs_on_a_machine_that_can_keep_no_note(config, monkeypatch, tmp_path, caplog):
     monkeypatch.setattr(member_memory, "IN_MEMORY", tmp_path / "missing")
     write_log(config, 2)
-    Memory(config, config.dir).vouch(recovered=False)
+    Memory(config, config.dir).vouch()
     assert not looks_vouched(config) and "as after a reboot" in caplog.text

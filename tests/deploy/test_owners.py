@@ -23,16 +23,14 @@ AS_NOBODY = f"""
 import os, sys
 import encodings.idna, encodings.utf_8_sig, concurrent.futures.thread
 from exactmerge.cli.main import main
-from exactmerge.deploy import member
+from exactmerge.deploy.member import supervisor as member
 run = member.run
 member.run = lambda *arguments: (os.setuid({NOBODY}), run(*arguments))
 main()
 """
 
 
-@pytest.mark.parametrize(
-    "command, option, name", [("node", "--accept-ledger", "node"), ("ledger-member", "--recover", "ledger")]
-)
+@pytest.mark.parametrize("command, option, name", [("node", "--accept-ledger", "node")])
 def test_root_is_told_to_repair_as_the_services_user(tmp_path, command, option, name):
     bundle.init(tmp_path, ["localhost"])
     host = tmp_path / "hosts" / "localhost"
@@ -53,7 +51,7 @@ def test_a_read_only_disk_is_not_taken_for_a_wrong_owner(tmp_path, monkeypatch):
 def test_a_member_that_may_not_read_its_data_says_so_and_stays_a_voter():
     # Only its owner may enter the folder that holds tmp_path.
     with tempfile.TemporaryDirectory() as folder, Scene(Path(folder)) as scene:
-        scene.start(0, 1, 2)
+        scene.found()
         scene.write()
         voters = scene.voters(1)
         scene.kill(0)

@@ -9,6 +9,7 @@ from base64 import b64decode, b64encode
 from pathlib import Path
 
 from exactmerge.deploy.local_plan import member_text, node_text, revise
+from exactmerge.deploy.member.founding import found_first
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.pack import Header
 from exactmerge.server.ledger.etcd_wire import ROOT as LEDGER_ROOT
@@ -103,6 +104,7 @@ class Cluster:
     def __enter__(self) -> "Cluster":
         try:
             self.revive()
+            found_first(self.members[0].folder / "config.toml")
             self.wait_until_ready()
         except BaseException:
             self.kill()

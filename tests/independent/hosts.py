@@ -92,11 +92,14 @@ class Host:
         shutil.rmtree(self.settings, ignore_errors=True)
         shutil.copytree(cluster / "hosts" / self.name, self.settings)
 
+    def found(self):
+        run(*self.enter, *EXACTMERGE, "cluster", "found", "--config", self.settings / "ledger.toml")
+
     def is_rejoining(self):
         """Whether its ledger member has lost its data and cannot vote yet, by the log, as an operator would tell."""
         log = self.folder / "ledger.log"
         text = log.read_text() if log.exists() else ""
-        return max(text.rfind("rejoin:"), text.rfind("has no log")) > text.rfind("serving as voter")
+        return max(text.rfind("rejoin:"), text.rfind("has no data")) > text.rfind("serving as voter")
 
     def deaf_to(self, others):
         return self.firewall.rules(drop(f"ip saddr {other.address}" for other in others))

@@ -220,6 +220,7 @@ def storm(folder, kind, seed):
     hosts, cluster = build(folder, "abcde")
     for host in hosts:
         host.boot()
+    hosts[0].found()
     urls, ca = [host.url for host in hosts], str(cluster / "ca.pem")
     wait_until_ready(urls, ca)
     load = kind(folder / "load", urls, (cluster / "admin-token").read_text().strip(), ca, seed=seed)

@@ -83,6 +83,7 @@ def walk(folder):
     ca = str(cluster / "ca.pem")
     for host in hosts:
         host.boot()
+    hosts[0].found()
     example = Path(__file__).parents[2] / "deploy-examples" / "haproxy.cfg"
     (folder / "haproxy.cfg").write_text(example.read_text().replace("/etc/exactmerge/ca.pem", ca))
     with open(folder / "haproxy.log", "wb") as log:
@@ -128,6 +129,7 @@ def walk(folder):
         host.disk.erase()
         host.install(cluster)
         host.boot()
+    hosts[0].found()
     wait_until_ready([*(host.url for host in hosts), URL], ca)
     operator.type("restore --from backup/")
     restored = len(hashes) == 5 and operator.hashes() == hashes and same(operator.export(3), weights)

@@ -8,20 +8,40 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import suppress
+from contextlib import aclosing, suppress
 
 from msgspec.structs import replace
 
 from exactmerge.deploy import processes
 from exactmerge.deploy.certificates import Authority
 from exactmerge.deploy.local_plan import member_text, revise
-from exactmerge.deploy.member_config import load_member_config
-from exactmerge.deploy.member_memory import note_path
+from exactmerge.deploy.member.config import load_member_config
+from exactmerge.deploy.member.founding import Seats, found_first
+from exactmerge.deploy.member.log import LogReader
+from exactmerge.deploy.member.memory import note_path
 from exactmerge.deploy.ports import ports_in_a_row
 from exactmerge.durable import write_private
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Is, Put, Transaction
 from exactmerge.server.ledger.etcd import EtcdLedger
+
+# Runs the command, and dies at the step that its first argument names.
+CRASHING = """
+import os, sys
+from exactmerge import failpoints
+from exactmerge.cli.main import main
+step = sys.argv.pop(1)
+failpoints.hooks.append(lambda reached: reached == step and os._exit(9))
+main()
+"""
+
+
+def read_log(data):
+    return LogReader(data).read()
+
+
+def files_in(folder):
+    return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
 
 def eventually(condition, timeout_s=60):
@@ -76,6 +96,30 @@ class Members:
             command = [sys.executable, *program, "ledger-member", "--config", str(self.config_path(i)), *options]
             processes.start(command, self.log(i), self._pid_files(i)[0])
 
+    def found(self, count=None):
+        """Start a new ledger on the first seats."""
+        which = range(count or len(self.names))
+        self.start(*which)
+        found_first(self.config_path(0))
+        self.wait(*which)
+
+    def give_settings(self, seats, *which, settings=""):
+        plan = replace(self.plan, members={self.names[i]: self.plan.members[self.names[i]] for i in seats})
+        for i in which:
+            self.config_path(i).write_text(settings + member_text(plan, self.names[i]))
+
+    def ask(self, i, call, *arguments):
+        """One of an operator's calls, made with this member's settings."""
+
+        async def ask():
+            async with aclosing(Seats(self.config(i))) as seats:
+                return await getattr(seats, call)(*arguments)
+
+        return asyncio.run(ask())
+
+    def await_answers(self, *which):
+        eventually(lambda: all(self.names[i] in self.ask(i, "survey").answered for i in which))
+
     def kill(self, *which):
         for process in filter(None, [find(i) for i in which for find in (self.supervisor, self.etcd)]):
             with suppress(ProcessLookupError):
@@ -87,10 +131,6 @@ class Members:
         self.kill(*which)
         for i in which:
             note_path(self.config(i)).unlink(missing_ok=True)
-
-    def go_on_without(self, i, *names):
-        command = [sys.executable, "-m", "exactmerge", "ledger-member", "--config", self.config_path(i)]
-        return subprocess.run([*command, "--without", *names], capture_output=True, text=True)
 
     def etcdctl(self, i, *arguments):
         """The output of etcd's own client, or None if it fails."""
@@ -108,7 +148,7 @@ class Members:
             eventually(lambda i=i: self.serves(i))
 
     def leader(self):
-        for i in range(3):
+        for i in range(len(self.names)):
             for reply in json.loads(self.etcdctl(i, "endpoint", "status", "-w=json") or "[]"):
                 if reply["Status"].get("leader") == reply["Status"]["header"]["member_id"]:
                     return i
@@ -152,6 +192,17 @@ class Scene(Members):
 
         asyncio.run(commit_all())
 
+    def outrun_the_log(self):
+        """After so many writes each member has made a snapshot, and a newcomer is sent the leader's database."""
+
+        async def write_nothing():
+            ledger = self.ledger()
+            await asyncio.gather(*(ledger.commit(Transaction((), ())) for _ in range(500)), return_exceptions=True)
+            await ledger.close()
+
+        while not all(any(self.data(i).glob("etcd/member/snap/*.snap")) for i in range(len(self.names))):
+            asyncio.run(write_nothing())
+
     def held_by(self, i):
         entries = json.loads(eventually(lambda: self.etcdctl(i, "get", "--prefix", "/exactmerge/k", "-w=json")))
         return sorted(entry["mod_revision"] for entry in entries.get("kvs", []))
@@ -179,8 +230,24 @@ class Scene(Members):
         self.wipe(i)
         (self.folder / f"copy{i}").rename(self.data(i))
 
-    def check_whole(self):
-        for i in range(len(self.names)):
+    def recover(self, *answering):
+        """The members' part of `exactmerge recover`, with the first one's settings. It must find every write."""
+        self.await_answers(*answering)
+        i = answering[0]
+        for old in self.ask(i, "survey").ledger_ids:
+            self.ask(i, "retire", old)
+        found = self.ask(i, "survey")
+        assert self.written in [self.read(i, found.furthest(old)[0]) for old in found.ledger_ids]
+        self.ask(i, "found")
+        count, self.written = len(self.written), {}
+        self.write(i, count=count)
+
+    def read(self, i, copy):
+        return {entry.key: entry.revision for entry in self.ask(i, "read", copy).entries if entry.key[0] == "k"}
+
+    def check_whole(self, *which):
+        which = which or range(len(self.names))
+        for i in which:
             held = self.held_by(i)
             assert held == sorted(self.written.values()), f"member {i} holds {held} of {self.written}"
-        assert sorted(self.voters(0)) == self.names
+        assert sorted(self.voters(which[0])) == sorted(self.names[i] for i in which)

@@ -16,8 +16,7 @@ from tests.ledger.members import Members
 @pytest.fixture(scope="module")
 def members(tmp_path_factory):
     with Members(tmp_path_factory.mktemp("etcd"), tls=True) as members:
-        members.start(0, 1, 2)
-        members.wait(0, 1, 2)
+        members.found()
         yield members
 
 
@@ -156,16 +155,21 @@ async def test_a_watch_never_splits_a_revision_however_large(ledger):
     assert sorted(revisions) == list(range(start + 1, last + 1))
 
 
-async def test_compaction_ends_only_the_watches_that_need_what_it_forgot(ledger):
+async def test_compaction_ends_only_the_watches_that_need_what_it_forgot(ledger, request):
     put = await write(ledger, Put("a", b""), Put("b", b""))
     deleted = await write(ledger, Delete("a"))
     for revision in (deleted, deleted, put, 0):
         await ledger.compact(revision)
+    if isinstance(ledger, etcd.EtcdLedger):  # A node leaves it to etcd, which may have other users.
+        assert await watch_until(ledger, put - 1, deleted)
+        members = request.getfixturevalue("members")
+        assert members.etcdctl(0, "compaction", "--physical", str(put))
+    else:
+        with pytest.raises(Unavailable):
+            await ledger.compact(deleted + 100)
     assert await watch_until(ledger, put, deleted) == [[Change("a", None, deleted)]]
     with pytest.raises(Unavailable, match="compacted"):
         await watch_until(ledger, put - 1, deleted)
-    with pytest.raises(Unavailable):
-        await ledger.compact(deleted + 100)
     assert (await ledger.snapshot()).entries == [Change("b", b"", put)]
 
 

@@ -15,6 +15,7 @@ from tests.ledger.members import Members
 @pytest.fixture(scope="module")
 def shared_members(tmp_path_factory):
     with Members(tmp_path_factory.mktemp("etcd")) as members:
+        members.found()
         yield members
 
 

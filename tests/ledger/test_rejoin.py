@@ -1,39 +1,23 @@
 """Real etcd members lose or roll back their disks. No committed write may be lost, and no hand work is allowed."""
 
 import asyncio
-import itertools
 import json
-import os
-import shutil
-import subprocess
 import time
-from contextlib import suppress
 
 import pytest
 
-from exactmerge.deploy.member_data import Data
-from exactmerge.deploy.member_log import _records, read_log
-from exactmerge.deploy.member_recovery import require_tools
+from exactmerge.deploy.member.config import Charter
+from exactmerge.deploy.member.data import Data
+from exactmerge.deploy.member.log import Log
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Put, Transaction
-from tests.ledger.members import Scene, eventually
-
-# Runs the command, and dies at the step that its first argument names.
-CRASHING = """
-import os, sys
-from exactmerge import failpoints
-from exactmerge.cli.main import main
-step = sys.argv.pop(1)
-failpoints.hooks.append(lambda reached: reached == step and os._exit(9))
-main()
-"""
+from tests.ledger.members import CRASHING, Scene, eventually, files_in, read_log
 
 
 @pytest.fixture
 def scene(tmp_path, request):
     with Scene(tmp_path, **getattr(request, "param", {})) as scene:
-        scene.start(*range(len(scene.names)))
-        scene.wait(*range(len(scene.names)))
+        scene.found()
         scene.write()
         yield scene
 
@@ -87,7 +71,7 @@ def test_a_member_rolled_back_to_before_its_last_rejoin_rejoins_again(scene):
     scene.write()
     scene.check_whole()
     assert scene.said(0, "not that of a current voter")
-    assert read_log(scene.data(0) / "set-aside" / "1").used
+    assert read_log(scene.data(0) / "set-aside" / "1").votes
 
 
 @either_stop
@@ -117,24 +101,14 @@ def test_a_majority_restarts_without_a_member_that_is_gone_for_good(scene):
     assert scene.held_by(0) == sorted(scene.written.values())
 
 
-def test_a_majority_reboots_without_a_member_that_is_gone_for_good_on_an_operators_word(scene):
-    scene.cut_power(0, 1, 2)
-    scene.start(0, 1)
-    eventually(lambda: all(scene.said(i, "--without ledger2") for i in (0, 1)))
-    assert not any(map(scene.etcd, range(3)))
-    eventually(lambda: "has a quorum" in scene.go_on_without(0, "ledger2").stderr)
-    scene.write(0, 1)
-    assert scene.held_by(0) == sorted(scene.written.values())
-
-
 @either_stop
 def test_a_wiped_member_founds_nothing_while_the_others_are_down(scene, stop):
     stop(scene, 1, 2)
     scene.wipe(0)
     scene.start(0)
-    eventually(lambda: scene.said(0, "cannot tell whether there is a ledger yet"))
+    eventually(lambda: scene.said(0, "no member that answers has a ledger"))
     scene.start(1)
-    eventually(lambda: scene.said(0, "no quorum without ledger2"))
+    eventually(lambda: scene.said(0, "joins once the others have a quorum"))
     assert not (scene.data(0) / "etcd").exists()
     scene.start(2)
     scene.check_whole()
@@ -183,144 +157,15 @@ def test_a_member_with_corrupt_data_rejoins(scene, file):
     scene.check_whole()
 
 
-def test_the_last_member_with_data_waits_for_an_operator_and_then_recovers(scene):
-    scene.check_whole()
-    scene.supervisor(0).terminate()
-    eventually(lambda: not scene.supervisor(0))
-    scene.wipe(1, 2)
-    scene.start(0, 1, 2)
-    eventually(lambda: scene.said(0, "--recover"))
-    assert not any(map(scene.etcd, range(3)))
-    scene.kill(0)
-    scene.start(0, options=["--recover"])
-    scene.check_whole()
-
-
-def files_in(folder):
-    return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
-
-
-def keys_of(scene, i):
-    return json.loads(eventually(lambda: scene.etcdctl(i, "get", "--prefix", "/", "-w=json")))["kvs"]
-
-
-@pytest.mark.parametrize("quiet_s", [0, 0.5])
-def test_members_agree_after_a_recovery_from_one_that_was_killed_under_writes(scene, quiet_s):
-    """In a quiet moment the database takes in the last write, while the log's mark of it is still in memory."""
-
-    async def write_and_kill():
-        async def write(writer):
-            for turn in itertools.count():
-                with suppress(Unavailable):
-                    await ledger.commit(Transaction((), (Put(f"busy{writer}.{turn}", b""),)))
-
-        ledger = scene.ledger(0)
-        writers = [asyncio.create_task(write(writer)) for writer in range(4)]
-        await asyncio.sleep(1)
-        if quiet_s:
-            for writer in writers:
-                writer.cancel()
-            await asyncio.sleep(quiet_s)
-        await asyncio.to_thread(scene.kill, 0, 1, 2)
-        for writer in writers:
-            writer.cancel()
-        await ledger.close()
-
-    scene.check_whole()
-    asyncio.run(write_and_kill())
-    scene.wipe(1, 2)
-    original = files_in(scene.data(0) / "etcd")
-    scene.start(1, 2)
-    scene.start(0, options=["--recover"])
-    scene.write()
-    scene.check_whole()
-    assert keys_of(scene, 0) == keys_of(scene, 1) == keys_of(scene, 2)
-    assert len(keys_of(scene, 0)) > len(scene.written)
-    assert not scene.said(0, "rejoin:")
-    assert files_in(scene.data(0) / "set-aside" / "1") == original
-
-
-@pytest.mark.parametrize("torn", [False, True])
-def test_a_recovery_keeps_the_write_that_was_acknowledged_just_before_a_kill(scene, torn):
-    """Neither the database nor the log's commit mark has it yet."""
-    scene.check_whole()
-    leader = scene.leader()
-    others, etcds = [i for i in range(3) if i != leader], [scene.etcd(i) for i in (leader, *range(3))]
-    scene.write(leader)
-    for etcd in etcds:
-        etcd.suspend()
-    scene.kill(0, 1, 2)
-    scene.wipe(*others)
-    if torn:  # The length and the first bytes of one more entry reached the disk.
-        file = max(scene.data(leader).glob("etcd/member/wal/*.wal"))
-        with file.open("r+b") as log:
-            log.seek(max(end for _, end in _records(file.read_bytes())))
-            log.write((2048).to_bytes(8, "little") + b"\x08\x02\x10\x07\x1a\xf9\x0f\x08\x00\x10\x02\x18\x7f")
-    scene.start(*others)
-    scene.start(leader, options=["--recover"])
-    scene.check_whole()
-
-
-@pytest.mark.parametrize("options", [[], ["--recover"]])
-def test_a_recovery_that_is_killed_at_each_step_is_taken_up_again(scene, options):
-    scene.check_whole()
-    time.sleep(0.5)  # for the last write to reach the database
-    scene.kill(0, 1, 2)
-    scene.wipe(1, 2)
-    scene.start(1, 2)
-    for step in ("after_recovery_started", "after_recovery_rebuilt", "after_recovery_set_aside"):
-        scene.start(0, program=("-c", CRASHING, step), options=["--recover"])
-        eventually(lambda: not scene.supervisor(0))
-    assert not (scene.data(0) / "etcd").exists()
-    scene.start(0, options=options)
-    scene.check_whole()
-    assert sorted(os.listdir(scene.data(0))) == ["etcd", "set-aside"]
-
-
-@pytest.mark.parametrize("cause", ["apt install etcd-client", "which is unchanged"])
-def test_a_recovery_that_cannot_be_made_changes_nothing(scene, monkeypatch, cause):
-    scene.kill(0, 1, 2)
-    if "apt" in cause:
-        (scene.folder / "etcd").symlink_to(shutil.which("etcd"))
-        monkeypatch.setenv("PATH", str(scene.folder))
-    else:
-        (scene.data(0) / "etcd/member/snap/db").write_bytes(b"damaged" * 10_000)
-    before = files_in(scene.data(0))
-    scene.start(0, options=["--recover"])
-    eventually(lambda: not scene.supervisor(0))
-    assert scene.said(0, cause)
-    assert files_in(scene.data(0)) == before
-
-
 def test_only_the_newest_folders_stay_set_aside(tmp_path):
-    data = Data(tmp_path)
+    config = Scene(tmp_path).config(0)
+    data = Data(config)
     for turn in range(1, 12):
-        data.live.mkdir()
-        (data.live / "db").write_text(str(turn))
-        data.set_aside()
-    assert sorted(map(int, files_in(tmp_path).values())) == [9, 10, 11]
-
-
-def test_a_ledger_is_restored_from_a_snapshot_as_the_manual_says(scene):
-    snapshot, seat = scene.folder / "ledger.snapshot", scene.config(0).seat
-    scene.wait(0)
-    assert scene.etcdctl(0, "snapshot", "save", snapshot) is not None
-    scene.wipe(0, 1, 2)
-    restore = ["snapshot", "restore", snapshot, f"--data-dir={scene.data(0) / 'etcd'}", "--name=ledger0"]
-    peers = [f"--initial-cluster=ledger0={seat.peer_url}", f"--initial-advertise-peer-urls={seat.peer_url}"]
-    subprocess.run([require_tools(scene.config(0)), *restore, *peers], check=True)
-    scene.start(1, 2)
-    scene.start(0, options=["--recover"])
-    scene.write()
-    scene.check_whole()
-
-
-def test_recovery_is_refused_while_there_is_a_quorum(scene):
-    scene.kill(0)
-    scene.write(1, 2)
-    scene.start(0, options=["--recover"])
-    eventually(lambda: not scene.supervisor(0))
-    assert scene.said(0, "nothing to recover")
+        (data.live / "member/snap").mkdir(parents=True)
+        (data.live / "member/snap/db").write_text(str(turn))
+        data.begin(Charter("1", config.members), Log())
+        data.joined()
+    assert sorted(int(text) for path, text in files_in(config.dir).items() if path.name == "db") == [9, 10, 11]
 
 
 @pytest.mark.parametrize("scene", [{"settings": "quota_bytes = 8388608\n"}], indirect=True)

@@ -1,25 +1,35 @@
-"""`status` says whom the ledger waits for, and what ends the wait."""
+"""`status` and the metrics show each ledger member, whom it waits for, and what ends the wait."""
 
 import re
 import sys
 from pathlib import Path
 
 from exactmerge.deploy import processes
-from exactmerge.deploy.member_config import load_member_config
-from exactmerge.deploy.member_memory import note_path
+from exactmerge.deploy.member.config import load_member_config
+from exactmerge.deploy.member.memory import note_path
 from tests.ledger.members import eventually
 from tests.ops.test_deployment import stop
+from tests.ops.tools import request
 
 
-def test_status_names_the_member_that_is_awaited_and_a_command_that_works(start_cluster, command, monkeypatch):
+def test_status_names_a_dead_member_and_the_one_that_awaits_it(start_cluster, command):
+    def shows(pattern):
+        return eventually(lambda: re.search(pattern, command(cluster, "status")))
+
+    def gauges():
+        text = request(cluster.url, "GET", "/metrics", ca=cluster.ca).body.decode()
+        return re.findall(r'exactmerge_ledger_member_up\{member="ledger."\} (.)', text)
+
     cluster = start_cluster(nodes=1, ledger="etcd", tls=True)
-    stop(cluster, "ledger1", "ledger2")
-    eventually(lambda: "ledger0 waits: there is no quorum without ledger1, ledger2" in command(cluster, "status"))
+    shows(r"(ledger. +voting .*\n){3}The zone 127.0.0.1 holds 3 of the ledger's 3 members")
+    stop(cluster, "ledger2")
+    shows("ledger2 +unreachable")
+    eventually(lambda: gauges() == ["1", "1", "0"])
+    stop(cluster, "ledger1")
+    shows("ledger0 waits: there is no quorum without ledger1, ledger2")
 
-    monkeypatch.chdir(folder := Path(cluster.ledger[1].dir))
+    folder = Path(cluster.ledger[1].dir)
     note_path(load_member_config(folder / "ledger.toml")).unlink()  # as a reboot does
     member = [sys.executable, "-m", "exactmerge", "ledger-member", "--config", str(folder / "ledger.toml")]
     processes.start(member, Path(cluster.ledger[1].log), Path(cluster.dir, "run/ledger1.pid"))
-    advice = r"ledger1 waits: no word from ledger2, .* run `exactmerge (.*)`"
-    command(None, *eventually(lambda: re.search(advice, command(cluster, "status")))[1].split())
-    eventually(lambda: "last knew" not in command(cluster, "status"))
+    shows("ledger1 waits: no word from ledger2, .* run `exactmerge recover`")

@@ -6,6 +6,7 @@ from collections.abc import AsyncGenerator, Callable
 from dataclasses import dataclass
 
 from exactmerge.errors import Unavailable
+from exactmerge.formats.api import LedgerMember
 from exactmerge.rounds.ledger import Change, Guard, Is, Put, Snapshot, Transaction
 from exactmerge.rounds.view import View
 from exactmerge.server.ledger.bounds import CALL_DEADLINE_S, check_transaction
@@ -202,7 +203,7 @@ class Connection:
     async def compact(self, revision: int) -> None:
         await self._call(self._ledger.compact, revision, is_write=True)
 
-    async def troubles(self) -> list[str]:
+    async def members(self) -> list[LedgerMember]:
         return []
 
     def suspect(self) -> None:

@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from exactmerge.deploy.bundle import Written
 
 EXIT_REMOVED = 5  # A service manager must not restart the node then, since any start joins.
+FOUND = "exactmerge cluster found --config ledger.toml"
 HOST_FORM = "HOST[:PORT][,zone=ZONE][,data=FOLDER][,name=NAME][,listen=IP]"
 ACCEPT_LEDGER = "use the ledger even if it lacks changes that were seen before, as after restoring it from a backup"
 
@@ -34,16 +35,8 @@ def register(commands: Commands) -> None:
 
     member = add_command(commands, "ledger-member", "run one etcd member of the ledger", _member)
     member.add_argument("--config", type=Path, required=True, help="its ledger.toml")
-    word = member.add_mutually_exclusive_group()
-    word.add_argument(
-        "--recover", action="store_true", help="once, after most members are lost: make this one's data the ledger"
-    )
-    word.add_argument(
-        "--without",
-        nargs="+",
-        metavar="NAME",
-        help="tell the running members to wait no longer for these, which are lost with whatever only they hold",
-    )
+    member.add_argument("--recover", action="store_true", help=argparse.SUPPRESS)
+    member.add_argument("--without", nargs="+", help=argparse.SUPPRESS)
 
     group = add_group(commands, "cluster", "write the certificates and settings of a cluster on several machines")
     init = add_command(group, "init", "write a CA, the admin token and a folder for each host", _init)
@@ -60,6 +53,9 @@ def register(commands: Commands) -> None:
         "--public-name", action="append", default=[], metavar="NAME", help="a load balancer's name or address"
     )
     init.add_argument("--data", metavar="FOLDER", help="where each host keeps its data (default: beside its settings)")
+
+    found = add_command(group, "found", "found a new cluster's ledger, once its members are running", _found)
+    found.add_argument("--config", type=Path, required=True, help="any member's ledger.toml")
 
     add = add_command(group, "add", "write the folder for one more node", _add)
     add.add_argument("host", metavar="HOST", help=HOST_FORM)
@@ -90,10 +86,30 @@ def _init(args: argparse.Namespace) -> None:
         f"  export EXACTMERGE_CA={shlex.quote(str(Path(written.ca).resolve()))}",
         f"  export EXACTMERGE_TOKEN=$(cat {shlex.quote(str(Path(written.admin_token_file).resolve()))})",
     ]
-    lines = ["Copy each folder to its host, and run these in it:", *_steps(written), "Then, from anywhere:", *connect]
+    lines = ["Copy each folder to its host, and run these in it:", *_steps(written)]
+    lines += [
+        "Then found the ledger, once, on any host that has a member:",
+        f"    {FOUND}",
+        "Then, from anywhere:",
+        *connect,
+    ]
     if written.copies < 3:
         lines.append("This cluster keeps one copy of its data on each node, and three once it has three nodes.")
-    show(args, written, "\n".join(lines))
+    show(args, written, "\n".join([*lines, *_ledger_advice(written)]))
+
+
+def _found(args: argparse.Namespace) -> None:
+    from exactmerge.deploy.member.founding import found_first
+
+    founded = found_first(args.config)
+    show(args, {"founded": founded}, "The ledger is founded." if founded else "There is a ledger already.")
+
+
+def _ledger_advice(written: "Written") -> Iterator[str]:
+    if written.new_seats:
+        yield "The ledger stays on its old seats until you run `exactmerge recover`, so keep those members running."
+    if written.warning:
+        yield f"Warning: {written.warning}"
 
 
 def _add(args: argparse.Namespace) -> None:
@@ -102,18 +118,12 @@ def _add(args: argparse.Namespace) -> None:
 
     written = add(args.dir, args.host, args.replaces)
     lines = ["Copy each folder to its host, and run these in it:", *_steps(written)]
-    if written.members == 1 and any("ledger.toml" in folder.files for folder in written.folders):
-        lines.append(
-            "The old host has the ledger's only member. Keep it running until the new one has logged its removal. "
-            "If it is lost, see docs/ledger.md: the new member waits, and founds no empty ledger. "
-            "If it never took over from an earlier host, copy that one its node.toml again, and restart its node."
-        )
     if len(written.folders) > 1:
         lines.append("Start the new host first. Then restart the others with their new files, one at a time.")
+    lines += _ledger_advice(written) if written.new_seats else []
     if args.replaces:
         keeps_name = parse_host(args.host, NODE_PORT, None).name == args.replaces
         lines.append(_old_node_advice(args.replaces, keeps_name, written.copies))
-        lines.append("If the new host has served this cluster before, move its old ledger data folder away first.")
         command = f"exactmerge cluster rotate --dir {shlex.quote(str(args.dir))}"
         lines.append(f"The old host still has a certificate and the peer secret. To end both, run: {command}")
     if written.members == 1 and written.copies == 3:
@@ -139,11 +149,7 @@ def _grow_ledger(args: argparse.Namespace) -> None:
     from exactmerge.deploy.bundle import grow_ledger
 
     written = grow_ledger(args.dir, args.hosts)
-    order = [
-        "If a new member's host has served this cluster before, move its old ledger data folder away first.",
-        "Start the two new ledger members first, and wait until each logs `serving as voter`.",
-        "Then restart the earlier members and the nodes with their new files, one at a time.",
-    ]
+    order = ["Start the new members, and restart the others and the nodes, one at a time.", *_ledger_advice(written)]
     show(args, written, "\n".join(["Copy each folder to its host, and run these in it:", *_steps(written), *order]))
 
 
@@ -216,10 +222,11 @@ def _node(args: argparse.Namespace) -> int | None:
 
 
 def _member(args: argparse.Namespace) -> None:
-    from exactmerge.deploy.member import go_on_without, run
+    from exactmerge.deploy.member.supervisor import run
 
-    if args.without:
-        told = go_on_without(args.config, args.without)
-        show(args, {"told": told}, f"Told {', '.join(told)} to go on without {', '.join(args.without)}.")
-    else:
-        run(args.config, args.recover)
+    if args.recover or args.without:
+        raise Refused(
+            f"{'--recover' if args.recover else '--without'} is withdrawn. Start the members that are left as usual, "
+            "and run `exactmerge recover`"
+        )
+    run(args.config)

@@ -78,6 +78,17 @@ def model_text(model: "ModelStatus") -> str:
     return "\n".join(lines)
 
 
+def ledger_lines(status: "ClusterStatus") -> list[str]:
+    if not (members := status.ledger_members):
+        return []
+    rows = [
+        ("ledger member", "state", "zone", "url"),
+        *((each.name, each.state, each.zone, each.url) for each in members),
+    ]
+    problems = [f"Ledger member {each.name} waits: {each.problem}." for each in members if each.problem]
+    return ["", table(rows), *problems, *filter(None, [status.ledger_warning])]
+
+
 def cluster_text(status: "ClusterStatus") -> str:
     from exactmerge.client.units import size_text
 
@@ -88,7 +99,7 @@ def cluster_text(status: "ClusterStatus") -> str:
         sizes = map(size_text, (use.memory_bytes, use.disk_bytes, use.disk_free_bytes)) if use else "---"
         rows.append((node.name, node.state, node.zone, node.url, node.blobs, *sizes))
     if status.problem and not status.nodes:  # The ledger is unread, so nothing is known of models or copies.
-        return "\n".join(lines)
+        return "\n".join([lines[0], *ledger_lines(status)])
     copies = f"{status.blobs:,} blobs, each to have {status.copies} {'copy' if status.copies == 1 else 'copies'}: "
     if status.blobs_short_of_copies or status.blobs_unreachable:
         copies += f"{status.blobs_short_of_copies:,} have fewer and {status.blobs_unreachable:,} cannot be reached."
@@ -96,7 +107,7 @@ def cluster_text(status: "ClusterStatus") -> str:
         copies += "none is missing."
     models = [model_text(model) for model in status.models] or ["No models yet; `exactmerge model create` makes one."]
     problems = [f"Node {node.name}: {node.problem}." for node in status.nodes if node.problem]
-    return "\n".join([*lines, table(rows), *problems, copies, "", "\n\n".join(models)])
+    return "\n".join([*lines, table(rows), *problems, copies, *ledger_lines(status), "", "\n\n".join(models)])
 
 
 def site_text(model: str, latest: "Latest") -> str:

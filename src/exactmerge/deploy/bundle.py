@@ -14,10 +14,11 @@ from exactmerge.deploy import hosts
 from exactmerge.deploy.certificates import Authority
 from exactmerge.deploy.files import TLS_FILES, admin_hash_in, read_settings, update_settings
 from exactmerge.deploy.hosts import Host
-from exactmerge.deploy.member_config import Seat, url_of
+from exactmerge.deploy.member.config import Seat, url_of
 from exactmerge.durable import exists, sync, write_private
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.names import new_secret, token_hash
+from exactmerge.rounds.zones import majority_warning
 
 RECORD_FILE = "hosts.json"
 TOKEN_FILE = "admin-token"
@@ -36,6 +37,7 @@ class Record(Struct, frozen=True, kw_only=True):
     nodes: list[Host]
     members: list[Host]
     retired: list[Host]  # members whose machines were replaced
+    reseated: bool = False  # as in ledger.toml
 
 
 class Folder(Struct, frozen=True):
@@ -54,6 +56,8 @@ class Written(Struct, frozen=True):
     ca: str
     admin_token_file: str
     folders: list[Folder]
+    new_seats: bool  # whether `exactmerge recover` must move the ledger to them
+    warning: str | None
 
 
 def init(
@@ -106,7 +110,9 @@ def add(dir: Path, host: str, replaces: str | None = None) -> Written:
         members.append(hosts.parse_host(host, hosts.MEMBER_PORT, before.data))
     hosts.check_apart(nodes, members)
     left = [old for old in lost if _seat(old) not in map(_seat, members)]
-    record = replace(before, nodes=nodes, members=members, retired=before.retired + left)
+    record = replace(
+        before, nodes=nodes, members=members, retired=before.retired + left, reseated=before.reseated or bool(left)
+    )
     return _write(dir, authority, before, record, replaced=replaces)
 
 
@@ -127,7 +133,7 @@ def grow_ledger(dir: Path, members: Sequence[str] = ()) -> Written:
     if len(grown) < len(before.members) + 2:
         raise Refused("fewer than two nodes are without a ledger member; add nodes first, or name two other hosts")
     hosts.check_apart(before.nodes, grown)
-    return _write(dir, authority, before, replace(before, members=grown))
+    return _write(dir, authority, before, replace(before, members=grown, reseated=True))
 
 
 def renew(dir: Path) -> Written:
@@ -229,7 +235,11 @@ def _write(
     write_private(dir / RECORD_FILE, msgspec.json.format(msgspec.json.encode(record)))
     urls = [url_of(node.address, node.port, tls=True) for node in record.nodes]
     copies, members = min(3, len(record.nodes)), len(record.members)
-    return Written(urls, copies, members, str(dir / TLS_FILES["ca"]), str(dir / TOKEN_FILE), folders)
+    new_seats = bool(before and set(map(_seat, before.members)) != set(map(_seat, record.members)))
+    warning = majority_warning([member.zone or member.address for member in record.members])
+    return Written(
+        urls, copies, members, str(dir / TLS_FILES["ca"]), str(dir / TOKEN_FILE), folders, new_seats, warning
+    )
 
 
 def _follow_ledger(dir: Path, old: Host, new: Host) -> None:
@@ -252,7 +262,6 @@ def _clear(folder: Path, is_reused: bool, has_the_ledger: bool) -> None:
 def _settings(record: Record, admin_hash: str) -> dict[str, dict[str, dict[str, object]]]:
     """By folder and by file."""
     seats = {member.name: _seat(member) for member in record.members}
-    ever = [_seat(member) for member in (*record.retired, *record.members)]
     folders: dict[str, dict[str, dict[str, object]]] = {}
     for node in record.nodes:
         folders.setdefault(node.name, {})["node.toml"] = {
@@ -276,7 +285,8 @@ def _settings(record: Record, admin_hash: str) -> dict[str, dict[str, dict[str, 
             "dir": f"{member.data or 'data'}/ledger",
             "pid_file": f"{member.data or 'data'}/etcd.pid",
             "retired": [_seat(old).peer_url for old in record.retired if _seat(old) not in seats.values()] or None,
-            "edition": len(ever) if len(set(ever)) < len(ever) else None,
+            "reseated": record.reseated or None,
+            "zones": {each.name: each.zone for each in record.members if each.zone},
             "tls": TLS_FILES,
             "members": msgspec.to_builtins(seats),
         }

@@ -32,7 +32,7 @@ from exactmerge.deploy.local_plan import (
     revise,
     write_plan,
 )
-from exactmerge.deploy.member_config import require_etcd
+from exactmerge.deploy.member.etcd import require_etcd
 from exactmerge.deploy.ports import is_listening
 from exactmerge.durable import exists
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
@@ -42,6 +42,7 @@ from exactmerge.server.ledger.etcd_wire import Failure
 from exactmerge.server.node.config import Tls
 
 READY_S = 90.0  # The longest wait for one more process to become ready
+LOST_LEDGER_S = 20.0  # A member that asks for an operator for this long is not merely the first to have started.
 STALE_LEDGER_S = 5.0  # A node that refuses the ledger for this long is not merely reading a stale member.
 
 
@@ -142,6 +143,8 @@ def up(
             changed = {"admin_token_hash": admin_hash} if admin_hash and service.is_node else {}
             update_settings(service.config, None, service.settings(plan) | changed)
         try:
+            if not plan.founded:
+                _found_ledger(dir, plan, services)
             return _describe(dir, plan, services, _bring_up(dir, plan, services, accept_ledger))
         except BaseException:
             if before is None:
@@ -215,6 +218,19 @@ def _stop(services: list[_Service]) -> None:
     processes.stop([member.server_pid_file for member in members], grace_s=0)
 
 
+def _found_ledger(dir: Path, plan: Plan, services: list[_Service]) -> None:
+    from exactmerge.deploy.member.founding import found_first  # slow to import, and seldom needed
+
+    members = [service for service in services if not service.is_node]
+    for member in members:
+        _keep_running(member, False)
+    try:
+        found_first(members[0].config)
+    except Unavailable as error:
+        raise Unavailable(f"{error}. The members' logs are in {members[0].log.parent}", "not_ready") from error
+    write_plan(dir, msgspec.structs.replace(plan, founded=True))
+
+
 def _bring_up(dir: Path, plan: Plan, services: list[_Service], accept_ledger: bool) -> dict[str, int]:
     """Returns the pid of each service."""
     files = {setting: dir / "tls" / file for setting, file in TLS_FILES.items()}
@@ -230,6 +246,8 @@ def _bring_up(dir: Path, plan: Plan, services: list[_Service], accept_ledger: bo
             pids[service.name], progress_s = server.pid, time.monotonic()
             continue
         waited_s = time.monotonic() - progress_s
+        if waited_s > LOST_LEDGER_S and not service.is_node and "recover`" in processes.last_lines(service.log, 1):
+            raise Unavailable(f"the ledger does not start: {processes.last_lines(service.log, 1)}", "no_quorum")
         if waited_s > (STALE_LEDGER_S if "--accept-ledger" in (trouble or "") else READY_S):
             raise Unavailable(
                 f"{service.name} is not ready after {waited_s:.0f} s: {trouble}. {_log_end(service)}", "not_ready"

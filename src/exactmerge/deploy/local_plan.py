@@ -11,7 +11,7 @@ import psutil
 from msgspec import Struct
 
 from exactmerge.deploy.files import TLS_FILES, toml_text
-from exactmerge.deploy.member_config import Seat, url_of
+from exactmerge.deploy.member.config import Seat, url_of
 from exactmerge.deploy.ports import ports_in_a_row, take_ports
 from exactmerge.durable import write_private
 from exactmerge.errors import Refused, quote
@@ -39,6 +39,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     nodes: dict[str, int]  # ports
     members: dict[str, tuple[int, int, int]]  # client, peer and supervisor ports
     settings: dict[str, object]
+    founded: bool = True  # False until an etcd ledger has been founded, which `up` does only once
 
     def url(self, port: int) -> str:
         return url_of(HOST, port, self.tls)
@@ -115,6 +116,7 @@ def _first_plan(ledger: LedgerKind, tls: bool) -> Plan:
         nodes={},
         members={f"ledger{i}": ports_in_a_row() for i in range(MEMBERS) if ledger == "etcd"},
         settings={},
+        founded=ledger != "etcd",
     )
 
 

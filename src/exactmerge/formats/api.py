@@ -250,6 +250,19 @@ class NodeStatus(Struct, frozen=True):
     problem: str | None = None  # that its state does not tell, such as a failed disk
 
 
+MemberState = Literal["voting", "joining", "waiting", "unreachable"]
+
+
+class LedgerMember(Struct, frozen=True):
+    """One seat of an etcd ledger, as the answering node finds it."""
+
+    name: str
+    url: str
+    zone: str
+    state: MemberState
+    problem: str | None = None  # what it waits for, and what ends the wait
+
+
 class ClusterStatus(Struct, frozen=True):
     answered_by: str
     problem: str | None  # why the answering node cannot vouch for this being current
@@ -262,6 +275,8 @@ class ClusterStatus(Struct, frozen=True):
     ledger_revision: int
     ledger_keys: int
     ledger_bytes: int  # of keys and values
+    ledger_members: list[LedgerMember] = []  # none with SQLite
+    ledger_warning: str | None = None
 
 
 class CopyCheck(Struct, frozen=True):

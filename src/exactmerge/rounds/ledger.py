@@ -8,6 +8,8 @@ from collections.abc import AsyncGenerator
 from dataclasses import dataclass
 from typing import Protocol
 
+from exactmerge.formats.api import LedgerMember
+
 MOST_OPERATIONS = 128  # etcd's limit on the guards, and on the writes, of one transaction
 
 
@@ -89,10 +91,10 @@ class Ledger(Protocol):
         """The ledger's revision, or None if the lease has expired."""
 
     async def compact(self, revision: int) -> None:
-        """Forget the history before a revision. Repeating it is harmless."""
+        """Forget the history before a revision. Repeating it is harmless. etcd does this by itself instead."""
 
-    async def troubles(self) -> list[str]:
-        """For an operator: what each member that does not run is waiting for, and what ends that."""
+    async def members(self) -> list[LedgerMember]:
+        """For an operator: how each member is, with or without a quorum."""
 
     def suspect(self) -> None:
         """The member that gave the last snapshot seems stale, damaged or stuck, so later calls try another."""

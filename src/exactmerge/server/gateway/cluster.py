@@ -1,11 +1,12 @@
 """Routes about the cluster as a whole."""
 
+import asyncio
 from contextlib import suppress
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Action, ClusterStatus, Identity, Usage
 from exactmerge.formats.names import named_in
-from exactmerge.rounds import admin, status
+from exactmerge.rounds import admin, status, zones
 from exactmerge.server import host
 from exactmerge.server.gateway.call import Access, Call, Routes
 from exactmerge.server.gateway.changing import ChangeQuery, about, change
@@ -44,20 +45,24 @@ async def me(call: Call) -> Identity:
 
 @routes.add("GET", "/v1/status", Access.ADMIN, answer=ClusterStatus, current=False)
 async def cluster_status(call: Call) -> ClusterStatus:
-    """Nodes, copies and models. It answers without a quorum too, and then says so in `problem`."""
-    services, problem, troubles = call.services, None, []
+    """Nodes, ledger members, copies and models. It answers without a quorum too, and then says so in `problem`."""
+    services, problem = call.services, None
     try:
         await services.mirror.sync()
     except Unavailable as error:
-        problem, troubles = str(error), await services.mirror.ledger.troubles()
-    usage = {services.store.node: services.usage(), **await services.store.peers.ask_all("GET", "usage", Usage)}
+        problem = str(error)
+    of_peers, members = await asyncio.gather(
+        services.store.peers.ask_all("GET", "usage", Usage), services.mirror.ledger.members()
+    )
+    usage = {services.store.node: services.usage(), **of_peers}
     models = []
     for name in sorted(services.view.models):
         with suppress(Refused):  # It was deleted meanwhile.
             models.append(await status_of(services, name))
     problem = services.mirror.whole_problem or problem or services.problem()
-    problem = problem and ".\n".join([problem, *troubles])
-    return status.cluster_status(services.view, services.store.node, problem, usage, models)
+    return zones.with_members(
+        status.cluster_status(services.view, services.store.node, problem, usage, models), members
+    )
 
 
 @routes.add("GET", "/v1/log", Access.ADMIN, answer=list[Action])

@@ -10,6 +10,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from exactmerge.formats.api import LedgerMember
 from exactmerge.rounds import report, rules, status
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
@@ -79,6 +80,11 @@ def _of_node(services: Services) -> Iterator[Metric]:
     yield CounterMetricFamily("exactmerge_written_bytes", "Bytes synced to this node's disk.", usage.written_bytes)
 
 
+def _of_ledger(members: list[LedgerMember]) -> Metric:
+    help = "1 if this ledger member follows a leader and votes; `exactmerge status` says why one does not."
+    return _labelled("ledger_member_up", help, "member", ((each.name, each.state == "voting") for each in members))
+
+
 def _of_model(view: View, model: Model) -> dict[str, float]:
     current, figures = model.round, round_figures(view, model.name)
     values: dict[str, float] = {
@@ -121,7 +127,11 @@ def _means(view: View) -> Metric:
 async def metrics(call: Call) -> web.Response:
     """This node's metrics for Prometheus. Those that name a model are given only for the admin's token."""
     services = call.services
-    found = [*_of_node(services), *services.timings.registry.collect()]
+    found = [
+        _of_ledger(await services.mirror.ledger.members()),
+        *_of_node(services),
+        *services.timings.registry.collect(),
+    ]
     if "Authorization" in call.request.headers:
         await access.admit(call, replace(routes[0], access=Access.ADMIN, current=False))
         view = services.view

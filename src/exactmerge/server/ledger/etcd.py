@@ -16,6 +16,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from exactmerge.errors import Unavailable
+from exactmerge.formats.api import LedgerMember
 from exactmerge.rounds.ledger import Change, Snapshot, Transaction
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger import supervisors
@@ -51,6 +52,7 @@ class EtcdLedger:
         self._gateway = Gateway(tls)
         self._slots = asyncio.Semaphore(MOST_CALLS)
         self._term = 0
+        self._asking: asyncio.Task[list[LedgerMember]] | None = None
         self._source: _Member | None = None  # of the last snapshot, and of the watch that follows it
         self._read_at = 0  # that snapshot's revision
         self._last_failure = "no member answered"
@@ -136,23 +138,19 @@ class EtcdLedger:
             await _cancel(*tries)
 
     async def compact(self, revision: int) -> None:
-        if revision <= 1:
-            return
-        try:
-            # One revision more is kept, since a watch starts one early.
-            await self._call("kv/compaction", {"revision": str(revision - 1)}, wire.Reply, _about_no_revision)
-        except CallFailed as failure:
-            if _not_compacted(failure):
-                raise
+        """Each member compacts its own history."""
 
-    async def troubles(self) -> list[str]:
-        return await supervisors.troubles(self._gateway, [member.url for member in self._members])
+    async def members(self) -> list[LedgerMember]:
+        """Anyone may ask for the metrics, so callers share one round of questions."""
+        if self._asking is None or self._asking.done():
+            self._asking = asyncio.create_task(supervisors.members(self._gateway, [each.url for each in self._members]))
+        return await asyncio.shield(self._asking)
 
     def suspect(self) -> None:
         (self._source or self._member()).failed_s = time.monotonic()
 
     async def close(self) -> None:
-        await _cancel(*[member.probe for member in self._members if member.probe])
+        await _cancel(*filter(None, [self._asking, *(member.probe for member in self._members)]))
         await self._gateway.close()
 
     def _member(self) -> _Member:
@@ -303,10 +301,6 @@ def _never_proposed(failure: CallFailed) -> bool:
 
 def _not_compacted(failure: CallFailed) -> bool:
     return "has been compacted" not in failure.reason
-
-
-def _about_no_revision(failure: CallFailed) -> bool:
-    return "required revision" not in failure.reason
 
 
 async def _cancel(*tasks: asyncio.Future[Any]) -> None:

@@ -43,6 +43,15 @@ class Page(Reply):
     more: bool = False
 
 
+class Status(Reply):
+    db_bytes: int = field(default=0, name="dbSize")
+    is_learner: bool = field(default=False, name="isLearner")
+    errors: list[str] = field(default_factory=list)
+    leader: int = 0
+    term: int = field(default=0, name="raftTerm")
+    index: int = field(default=0, name="raftIndex")
+
+
 class Outcome(Reply):
     succeeded: bool = False
 

@@ -17,6 +17,7 @@ from queue import SimpleQueue
 from typing import Any, NamedTuple, TypeVar
 
 from exactmerge.errors import Unavailable
+from exactmerge.formats.api import LedgerMember
 from exactmerge.rounds.ledger import Change, Snapshot, Transaction
 from exactmerge.server.ledger.bounds import CALL_DEADLINE_S, check_transaction
 from exactmerge.server.ledger.sqlite_tables import Tables
@@ -179,7 +180,7 @@ class SqliteLedger:
         if not await self._writer.call(partial(Tables.compact, revision=revision)):
             raise Unavailable(f"the ledger has not reached revision {revision}")
 
-    async def troubles(self) -> list[str]:
+    async def members(self) -> list[LedgerMember]:
         return []
 
     def suspect(self) -> None:

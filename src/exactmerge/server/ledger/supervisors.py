@@ -1,24 +1,60 @@
-"""Asks the members' supervisors why the ledger stands still. etcd cannot say, since a member that waits runs none."""
+"""Asks how the ledger's members are. Only its supervisor can say why one waits, since it then runs no etcd."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Sequence
 from contextlib import suppress
+from typing import TypeVar
 from urllib.parse import urlsplit
 
+from msgspec import Struct
+
 from exactmerge.errors import Unavailable
-from exactmerge.server.ledger.etcd_gateway import CONNECT_S, Gateway
+from exactmerge.formats.api import LedgerMember, MemberState
+from exactmerge.server.ledger.etcd_gateway import Gateway
+from exactmerge.server.ledger.etcd_wire import Status
 
-TROUBLE = "trouble"  # the call
+HEALTH = "health"  # the call
 PORTS_ON = 2  # from a member's client port to its supervisor's
+ASK_S = 1.0
+
+T = TypeVar("T")
 
 
-async def troubles(gateway: Gateway, client_urls: Iterable[str]) -> list[str]:
-    async def ask(client_url: str) -> str:
-        member = urlsplit(client_url)
-        if member.port:
-            url = f"{member.scheme}://{member.netloc.rpartition(':')[0]}:{member.port + PORTS_ON}"
-            with suppress(Unavailable, TimeoutError):
-                return await asyncio.wait_for(gateway.call(url, TROUBLE, {}, str), CONNECT_S)
-        return ""
+class Health(Struct, frozen=True):
+    names: dict[str, str]  # of all the seats, by client URL, so that one which does not answer has a name
+    zones: dict[str, str]  # by name
+    trouble: str
 
-    return sorted(filter(None, await asyncio.gather(*map(ask, client_urls))))
+
+async def members(gateway: Gateway, client_urls: Sequence[str]) -> list[LedgerMember]:
+    async def ask(url: str, path: str, reply: type[T]) -> T | None:
+        with suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(ASK_S):
+                return await gateway.call(url, path, {}, reply)
+        return None
+
+    statuses, healths = await asyncio.gather(
+        asyncio.gather(*(ask(url, "maintenance/status", Status) for url in client_urls)),
+        asyncio.gather(*(ask(_supervisor_url(url), HEALTH, Health) for url in client_urls)),
+    )
+    names = {url: name for health in healths if health for url, name in health.names.items()}
+    zones = {name: zone for health in healths if health for name, zone in health.zones.items()}
+    found = []
+    for url, status, health in zip(client_urls, statuses, healths, strict=True):
+        name, state = names.get(url, urlsplit(url).netloc), _state(status, health)
+        problem = health.trouble if health and health.trouble and state != "voting" else None
+        found.append(LedgerMember(name, url, zones.get(name, ""), state, problem))
+    return sorted(found, key=lambda member: member.name)
+
+
+def _state(status: Status | None, health: Health | None) -> MemberState:
+    if status and status.leader:
+        return "joining" if status.is_learner else "voting"
+    return "waiting" if health else "unreachable"
+
+
+def _supervisor_url(client_url: str) -> str:
+    member = urlsplit(client_url)
+    return (
+        f"{member.scheme}://{member.netloc.rpartition(':')[0]}:{member.port + PORTS_ON}" if member.port else client_url
+    )

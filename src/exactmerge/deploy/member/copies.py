@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from exactmerge.deploy.member_calls import SLOW_CALL_S, Calls
+from exactmerge.deploy.member.calls import SLOW_CALL_S, Calls
 from exactmerge.rounds.seals import DamagedFact, opened
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger.etcd import PAGE_KEYS

@@ -3,17 +3,18 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 
 from msgspec import Struct, field
 
 from exactmerge import failpoints
-from exactmerge.deploy.member_calls import SLOW_CALL_S, Calls, Status
-from exactmerge.deploy.member_config import MemberConfig
-from exactmerge.deploy.member_copies import Verdict, better_than, judge, read_copy
-from exactmerge.deploy.member_rules import Enrolled, Quorum, can_spare
-from exactmerge.deploy.member_seats import Seats
+from exactmerge.deploy.member.calls import SLOW_CALL_S, Calls
+from exactmerge.deploy.member.config import Charter, MemberConfig
+from exactmerge.deploy.member.copies import Verdict, better_than, judge, read_copy
+from exactmerge.deploy.member.data import Data
+from exactmerge.deploy.member.rules import Enrolled
+from exactmerge.deploy.member.voters import Voters
 from exactmerge.errors import Unavailable
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger.etcd_gateway import CallFailed
@@ -36,11 +37,12 @@ class Alarms(Struct):
 
 
 class Upkeep:
-    def __init__(self, config: MemberConfig, calls: Calls, seats: Seats, before_voting: Callable[[], None]) -> None:
+    def __init__(self, config: MemberConfig, calls: Calls, charter: Charter, data: Data) -> None:
         self._config = config
         self._calls = calls
-        self._seats = seats
-        self._before_voting = before_voting
+        self._charter = charter
+        self._data = data
+        self._voters = Voters(calls, charter, config.seat.client_url)
         self._url = config.seat.client_url
         self._compare_at_s = 0.0
         self._was_out_of_step = False
@@ -56,14 +58,18 @@ class Upkeep:
                     await self._make_room(status.header.revision)
                 voters = [member for member in await self._calls.roll(self._url) if not member.is_learner]
                 others = [voter for voter in voters if voter.id != status.header.member_id]
-                await self._remove_leavers(voters, others)
+                if status.leader == status.header.member_id:
+                    await self._voters.remove_the_gone(voters, status.term, self._config.remove_after_s)
+                if not others or all(map(self._voters.seat_of, voters)):
+                    with suppress(OSError):  # Data from before 0.7.0, whose seats the ledger has now confirmed
+                        await asyncio.to_thread(self._data.label, self._charter)
                 if others and (await self._is_out_of_step(others) or await self._is_outvoted(others)):
                     if len(await self._calls.live(others)) > len(voters) // 2:
                         return
                     log.error("its data is damaged, but the others have no quorum without it")
             await asyncio.sleep(UPKEEP_S)
 
-    async def _status(self) -> Status:
+    async def _status(self) -> wire.Status:
         return await self._calls.status(self._url)
 
     async def _become_voter(self) -> bool:
@@ -73,10 +79,12 @@ class Upkeep:
             with suppress(CallFailed):
                 status = await self._status()
                 if not status.is_learner:
-                    self._before_voting()
+                    self._data.joined()
+                    with suppress(CallFailed):  # Only the next write marks the promotion as committed in its log.
+                        await self._calls.write_nothing(self._url)
                     log.info("serving as voter %x", status.header.member_id)
                     return True
-                quorum = quorum or await self._quorum_of(status.header.cluster_id)
+                quorum = quorum or await self._calls.quorum(self._charter.seats.values())
                 if quorum and status.header.revision >= quorum.revision:
                     caught_up, quorum = quorum, None
                     verdict = await self._compare(caught_up.voters, status.header.revision, votes=False)
@@ -84,28 +92,11 @@ class Upkeep:
                         return False
                     if verdict is Verdict.SOUND:
                         failpoints.reach("before_member_promoted")
-                        self._before_voting()
+                        self._data.joined()
                         # etcd refuses until the learner has caught up.
                         learner = {"ID": str(status.header.member_id)}
                         await self._calls.call(caught_up.url, "cluster/member/promote", learner, wire.Reply)
             await asyncio.sleep(0.1)
-
-    async def _quorum_of(self, ledger_id: int) -> Quorum | None:
-        """Replaced machines are asked too, and may serve a ledger that was given up."""
-        return await self._calls.quorum(self._seats.others.values(), lambda quorum: quorum.ledger_id == ledger_id)
-
-    async def _remove_leavers(self, voters: Sequence[Enrolled], others: Sequence[Enrolled]) -> None:
-        """A replaced member leaves once its successor votes. One that was given up must not return with its log."""
-        retired = self._seats.retired_urls if len(voters) > len(self._config.members) else ()
-        leavers = [voter for voter in others if voter.peer_urls[0] in retired or self._seats.is_given_up(voter)]
-        if not leavers:
-            self._seats.given_up.clear()
-            return
-        live = await self._calls.live(voters)
-        leaver = min(leavers, key=lambda voter: (voter.id in live, voter.id))
-        if can_spare(voters, leaver.id, live):
-            await self._calls.remove(self._url, leaver)
-            log.warning("the member at %s is removed from the ledger", leaver.peer_urls[0])
 
     async def _is_out_of_step(self, others: Sequence[Enrolled]) -> bool:
         """A sound member's revision lies between the others' of just before and just after.

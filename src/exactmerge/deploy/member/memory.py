@@ -10,14 +10,12 @@ import stat
 import threading
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
 
-from exactmerge.deploy.member_config import MemberConfig, Seat
-from exactmerge.deploy.member_log import End, Log, LogReader, end_of_log
+from exactmerge.deploy.member.config import MemberConfig
+from exactmerge.deploy.member.log import End, Log, LogReader
 
 IN_MEMORY = Path("/dev/shm")
 
@@ -27,15 +25,6 @@ log = logging.getLogger(__name__)
 class Note(Struct, frozen=True):
     folder: tuple[int, ...] = ()  # what tells the data folder from any copy of it
     end: End | None = None
-    recovered: bool = False
-    seats: dict[str, Seat] = {}  # all that it has heard of, since its settings may be rolled back too
-    stands_back: bool = False
-
-
-class Look(NamedTuple):
-    log: Log
-    vouched: bool
-    rolled_back: bool
 
 
 def note_path(config: MemberConfig) -> Path:
@@ -49,58 +38,45 @@ class Memory:
     def __init__(self, config: MemberConfig, data: Path) -> None:
         self._path, self._data = note_path(config), data
         self._lock = threading.RLock()
-        self._end: End | None = None
         self._reader = LogReader(data)
-        self._read: tuple[object, Log] = (None, Log())
         self._kept = True
-        self.note = Note()
+        self._note = Note()
         with suppress(OSError, msgspec.DecodeError):
             self._require_own_folder()
-            self.note = msgspec.json.decode(self._path.read_bytes(), type=Note)
+            self._note = msgspec.json.decode(self._path.read_bytes(), type=Note)
 
-    def look(self) -> Look:
+    def look(self) -> tuple[Log, bool]:
+        """The log, and whether it has kept all that it was given since the rules last let it start."""
         with self._lock:
-            folder, noted = self._folder(), self.note.end
-            end = self._end = end_of_log(self._data, self._end if folder == self.note.folder else None)
-            state = (folder, end, _identity(self._data / "member/wal" / end.file) if end else ())
-            if state != self._read[0] or not self._read[1].member_id:
-                self._read = (state, self._reader.read())
-            rolled_back = bool(noted and end and end.place < noted.place)
-            same_file = not noted or (end is not None and (end.file != noted.file or end.inode == noted.inode))
-            vouched = bool(folder) and folder == self.note.folder and same_file and not rolled_back
-            return Look(self._read[1], vouched, rolled_back)
+            found, folder, noted = self._reader.read(), self._folder(), self._note.end
+            end = self._reader.end or End("", 0, 0, 0)
+            has_grown = not noted or (end[:2] >= noted[:2] and (end.file != noted.file or end.inode == noted.inode))
+            return found, bool(folder) and folder == self._note.folder and has_grown
 
-    def vouch(self, recovered: bool) -> None:
+    def vouch(self) -> None:
         """The rules have let the member start from this folder as it is."""
         with self._lock:
-            self._data.mkdir(mode=0o700, parents=True, exist_ok=True)
             if not self._folder():
                 (self._data / "identity").touch()
-            self._end = end_of_log(self._data)
-            self._keep(Note(self._folder(), self._end, recovered, self.note.seats))
+            self._reader.read()
+            self._keep(Note(self._folder(), self._reader.end))
 
-    def stand_back(self) -> None:
-        """Until the rules next let it start, it is as after a reboot."""
+    def forget(self) -> None:
         with self._lock:
-            self._keep(replace(self.note, folder=(), stands_back=True))
+            self._keep(Note())
 
     def follow(self) -> None:
         """While etcd runs, and once it has stopped."""
-        with self._lock:
-            end = self._end = end_of_log(self._data, self._end)
-            if end and (not self.note.end or end.place > self.note.end.place):
-                self._keep(replace(self.note, end=end))
-                self._reader.read()  # so that a look finds little left to parse
-
-    def learn(self, seats: dict[str, Seat]) -> None:
-        with self._lock:
-            self._keep(replace(self.note, seats=self.note.seats | seats))
+        with self._lock, suppress(OSError):
+            self._reader.read()
+            if (end := self._reader.end) and (not self._note.end or end[:2] > self._note.end[:2]):
+                self._keep(Note(self._note.folder, end))
 
     def _folder(self) -> tuple[int, ...]:
         return _identity(self._data / "identity")
 
     def _keep(self, note: Note) -> None:
-        self.note, unfinished = note, self._path.with_suffix(".new")
+        self._note, unfinished = note, self._path.with_suffix(".new")
         try:
             self._require_own_folder()
             unfinished.write_bytes(msgspec.json.encode(note))

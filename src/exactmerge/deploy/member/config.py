@@ -1,0 +1,86 @@
+"""The settings of one ledger member, as in ledger.toml."""
+
+import tomllib
+from pathlib import Path
+from typing import Annotated
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec import Meta, Struct
+
+from exactmerge.errors import Refused
+from exactmerge.formats.names import check_name
+from exactmerge.limits import MIB
+from exactmerge.server.node.config import Tls, is_loopback
+
+LedgerId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{1,32}\Z")]  # It names files.
+
+
+class Seat(Struct, frozen=True, forbid_unknown_fields=True):
+    """A place in the ledger. The member that fills it changes at each rejoin, and its addresses do not."""
+
+    client_url: str
+    peer_url: str
+    supervisor_url: str
+
+
+class Charter(Struct, frozen=True):
+    """What is fixed when a ledger is founded. Each member keeps it with its data."""
+
+    id: LedgerId
+    seats: dict[str, Seat]
+    replaces: frozenset[LedgerId] = frozenset()  # A member that hears of this retires those ledgers.
+
+
+class MemberConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    name: str
+    cluster: str  # tells this cluster's members from those of any other
+    members: dict[str, Seat]  # the seats of the next ledger to be founded, and usually of the present one
+    zones: dict[str, str] = {}  # by name
+    retired: tuple[str, ...] = ()  # the peer URLs of members whose machines were replaced
+    reseated: bool = False  # whether `members` was changed by 0.7.0 or later, so that older data cannot belong to them
+    edition: int = 0  # By this 0.6.0 counted replacements, once an address had been used twice.
+    host: str = "127.0.0.1"  # to listen on
+    dir: Path
+    pid_file: Path  # of etcd itself
+    program: str = "etcd"
+    quota_bytes: Annotated[int, Meta(ge=MIB)] = 2048 * MIB
+    remove_after_s: Annotated[float, Meta(gt=0)] = 300.0  # how long an unreachable member keeps its vote
+    tls: Tls | None = None
+
+    @property
+    def seat(self) -> Seat:
+        return self.members[self.name]
+
+    @property
+    def retired_seats(self) -> dict[str, Seat]:
+        """Named by address. `cluster init` gives a member three ports in a row, with the peers' in the middle."""
+        peers = [urlsplit(url) for url in self.retired]
+        return {
+            peer.netloc: Seat(*(url_of(peer.hostname, peer.port + i, peer.scheme == "https") for i in (-1, 0, 1)))
+            for peer in peers
+            if peer.hostname and peer.port
+        }
+
+
+def load_member_config(path: Path) -> MemberConfig:
+    try:
+        settings = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        config = msgspec.convert(settings, MemberConfig, dec_hook=lambda _, value: path.resolve().parent / value)
+        for name in config.members:
+            check_name(name, "ledger member")
+    except (OSError, ValueError, msgspec.ValidationError, Refused) as error:
+        raise Refused(f"cannot use {path}: {error}") from error
+    if config.name not in config.members:
+        raise Refused(f"{path} has no [members] entry for its own name, {config.name}")
+    urls = [url for seat in config.members.values() for url in msgspec.structs.astuple(seat)]
+    if not is_loopback(config.host) and (config.tls is None or not all(url.startswith("https://") for url in urls)):
+        raise Refused(
+            f"{path} listens beyond loopback, so it needs a [tls] section and https URLs; "
+            "`exactmerge cluster init` writes such files"
+        )
+    return config
+
+
+def url_of(host: str, port: int | None, tls: bool) -> str:
+    return f"{'https' if tls else 'http'}://{f'[{host}]' if ':' in host else host}:{port}"

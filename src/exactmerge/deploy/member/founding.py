@@ -1,0 +1,174 @@
+"""What an operator's command asks of the members' supervisors: to show, read and retire ledgers, and to found one.
+
+Each call can be repeated after a cut.
+"""
+
+import asyncio
+import secrets
+import time
+from contextlib import aclosing
+from multiprocessing.pool import ThreadPool
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from msgspec import Struct
+
+from exactmerge import failpoints
+from exactmerge.deploy.member.calls import SLOW_CALL_S, Calls, answers_of
+from exactmerge.deploy.member.config import Charter, MemberConfig, Seat, load_member_config
+from exactmerge.deploy.member.log import Log
+from exactmerge.deploy.member.reading import snapshot_at
+from exactmerge.errors import Refused, Unavailable
+from exactmerge.rounds.ledger import Snapshot
+
+ANSWER_S = 15.0  # A supervisor may have to read its logs first.
+READ_S = 600.0
+
+
+class Copy(Struct, frozen=True):
+    """One member's data of one ledger."""
+
+    name: str  # of the seat
+    seat: Seat
+    folder: str  # within its data folder
+    ledger_id: str
+    charter: Charter | None  # None unless it could start
+    log: Log
+    retired: bool = False
+    running: bool = False
+
+    @property
+    def position(self) -> tuple[int, int]:
+        return self.log.position
+
+    @property
+    def seats(self) -> dict[str, Seat]:
+        return self.charter.seats if self.charter else {}
+
+
+class Holding(Struct, frozen=True):
+    """What one seat has."""
+
+    seat: Seat
+    copies: list[Copy]
+    retired: dict[str, dict[str, Seat]]  # each ledger that it has retired, with its seats if it knew them
+
+
+class Holdings(Struct, frozen=True):
+    answered: list[str]
+    silent: list[str]
+    copies: list[Copy]
+
+    @property
+    def ledger_ids(self) -> list[str]:
+        return sorted({copy.ledger_id for copy in self.copies})
+
+    def furthest(self, ledger_id: str) -> list[Copy]:
+        copies = (copy for copy in self.copies if copy.ledger_id == ledger_id)
+        return sorted(copies, key=lambda copy: (copy.position, copy.log.votes), reverse=True)
+
+
+class Seats:
+    def __init__(self, config: MemberConfig) -> None:
+        self._config = config
+        self._calls = Calls(config)
+        self._names = {seat: name for name, seat in config.members.items()}  # of all that should answer
+        self.client_urls = [seat.client_url for seat in config.members.values()]
+        self.tls = config.tls.client_context() if config.tls else None
+
+    async def aclose(self) -> None:
+        await self._calls.aclose()
+
+    async def survey(self) -> Holdings:
+        """Asks the seats in the settings, the replaced machines, and the seats of each ledger that could start."""
+        holdings = await self._holdings()
+        answered, silent = (
+            [n for seat, n in self._names.items() if (seat in holdings) == did] for did in (True, False)
+        )
+        return Holdings(answered, silent, [copy for holding in holdings.values() for copy in holding.copies])
+
+    async def _holdings(self) -> dict[Seat, Holding]:
+        holdings: dict[Seat, Holding] = {}
+        asked: set[Seat] = set()
+        while new := {*self._names, *self._config.retired_seats.values()} - asked:
+            asked |= new
+            answers = await answers_of(new, lambda seat: self._calls.ask(seat, "holding", Holding, ANSWER_S))
+            holdings |= {seat: holding for seat, holding in answers.items() if holding.seat == seat}
+            for copy in (copy for holding in holdings.values() for copy in holding.copies):
+                for name, seat in copy.seats.items():  # A replaced machine's name may be its successor's now.
+                    self._names.setdefault(
+                        seat, urlsplit(seat.peer_url).netloc if name in self._config.members else name
+                    )
+        return holdings
+
+    async def read(self, copy: Copy) -> Snapshot:
+        """Every write in that member's log; or, while its ledger has a quorum, every write of that ledger."""
+        seats = {*copy.seats.values(), *self._names}
+        quorum = await self._calls.quorum(seats, lambda quorum: quorum.cluster_id == copy.log.cluster_id)
+        if not quorum:
+            return await self._calls.ask(copy.seat, "read", Snapshot, READ_S, folder=copy.folder)
+        return await snapshot_at(self._config, quorum.url)
+
+    async def retire(self, ledger_id: str) -> bool:
+        """Stop it for good at every seat that answers. Returns whether it can no longer commit a write."""
+        reached = await self._holdings()
+        await answers_of(reached, lambda seat: self._calls.ask(seat, "retire", bool, SLOW_CALL_S, ledger_id=ledger_id))
+        done = {
+            seat: each.retired[ledger_id]
+            for seat, each in (await self._holdings()).items()
+            if ledger_id in each.retired
+        }
+        seats = max(done.values(), key=len, default={}) or self._config.members
+        return sum(seat in done for seat in seats.values()) > len(seats) // 2
+
+    async def found(self) -> str:
+        """Found an empty ledger on the seats in the settings, and return its id once it commits writes.
+
+        Each seat is told once, and a repeat draws another id. So no member can found the same ledger twice.
+        """
+        holdings, seats = await self._holdings(), self._config.members
+        founders = [seat for seat in seats.values() if seat in holdings]
+        if len(founders) <= len(seats) // 2:
+            silent = ", ".join(name for name, seat in seats.items() if seat not in holdings)
+            raise Unavailable(f"a new ledger needs most of its members; start `ledger-member` on {silent}")
+        for copy in (copy for holding in holdings.values() for copy in holding.copies if copy.charter):
+            raise Refused(f"{copy.name} has the ledger {copy.ledger_id}, which is not retired", "conflict")
+        replaces = frozenset(old for holding in holdings.values() for old in holding.retired)
+        charter = Charter(secrets.token_hex(8), seats, replaces)
+        for seat in sorted(founders, key=lambda seat: seat.peer_url):  # Of two commands, the first seat refuses one.
+            await self._calls.ask(seat, "found", bool, SLOW_CALL_S, charter=charter)
+            failpoints.reach("after_seat_founded")
+        deadline_s = time.monotonic() + SLOW_CALL_S
+        while not await self._calls.quorum(founders):
+            if time.monotonic() > deadline_s:
+                raise Unavailable("the new ledger has no quorum yet; its members' logs say why", "no_quorum")
+            await asyncio.sleep(0.05)
+        return charter.id
+
+    async def prune(self, ledger_id: str) -> None:
+        reached = await self._holdings()
+        await answers_of(reached, lambda seat: self._calls.ask(seat, "prune", bool, SLOW_CALL_S, ledger_id=ledger_id))
+
+
+def found_first(config_path: Path, wait_s: float = SLOW_CALL_S) -> bool:
+    """Found a new cluster's ledger, once all its members answer. False if it is there already."""
+    founding = _found_first(load_member_config(config_path), time.monotonic() + wait_s)
+    with ThreadPool(1) as thread:  # `up` may be called where an event loop is running, as in a notebook.
+        return thread.apply(lambda: asyncio.run(founding))
+
+
+async def _found_first(config: MemberConfig, deadline_s: float) -> bool:
+    async with aclosing(Seats(config)) as seats:
+        while (found := await seats.survey()).silent:
+            if time.monotonic() > deadline_s:
+                raise Unavailable(f"no word from {', '.join(found.silent)}; start `ledger-member` there first")
+            await asyncio.sleep(0.05)
+        if sum(bool(copy.charter and copy.log.votes) for copy in found.copies) > len(config.members) // 2:
+            return False
+        # Founders write the list of members in term 1, before any election.
+        for copy in (copy for copy in found.copies if copy.position[0] > 1):
+            raise Refused(f"{copy.name} has data of a ledger; run `exactmerge recover` instead", "conflict")
+        for cut_short in found.ledger_ids:
+            await seats.retire(cut_short)
+        await seats.found()
+        return True

@@ -1,0 +1,185 @@
+"""Reads the facts in one member's data, with no quorum.
+
+Its database is restored into a scratch etcd. After a kill that database lags behind writes that were acknowledged, so
+the later requests in its log are made again through the API. That may also keep a write that had no answer yet, as
+any failover may.
+"""
+
+import asyncio
+import mmap
+import shutil
+import struct
+import subprocess
+import time
+from collections.abc import Mapping
+from contextlib import aclosing
+from pathlib import Path
+from typing import Any
+
+from msgspec import Struct
+
+from exactmerge import failpoints
+from exactmerge.deploy import processes
+from exactmerge.deploy.member.calls import SLOW_CALL_S, Calls, answers_of
+from exactmerge.deploy.member.config import MemberConfig, url_of
+from exactmerge.deploy.member.etcd import environment, tls_settings
+from exactmerge.deploy.member.log import LogReader, fields, requests_after
+from exactmerge.deploy.ports import take_ports
+from exactmerge.errors import Unavailable
+from exactmerge.rounds.ledger import Snapshot, Transaction
+from exactmerge.server.ledger import etcd_wire as wire
+from exactmerge.server.ledger.etcd import EtcdLedger
+from exactmerge.server.ledger.etcd_gateway import CallFailed
+
+DATABASE = "member/snap/db"
+START_S = 120.0
+RENEW_S = 0.5
+HEADER = 100  # the field that every logged request of the API has
+# The API's messages, by field: a name, or a name with the form of a message, in a list if it repeats.
+_PUT = {1: "key", 2: "value", 3: "lease"}
+_DELETE = {1: "key", 2: "range_end"}
+_WRITE = {2: ("request_put", _PUT), 3: ("request_delete_range", _DELETE)}
+_GUARD = {1: "result", 2: "target", 3: "key", 6: "mod_revision", 64: "range_end"}
+_CALLS: dict[int, tuple[str, Mapping[int, Any]]] = {
+    4: ("kv/put", _PUT),
+    5: ("kv/deleterange", _DELETE),
+    6: ("kv/txn", {1: ("compare", [_GUARD]), 2: ("success", [_WRITE])}),
+    8: ("lease/grant", {1: "TTL", 2: "ID"}),
+    9: ("lease/revoke", {1: "ID"}),
+}
+_FAILED_BEFORE = ("lease not found", "lease already exists", "database space exceeded")  # and so fails again
+_NOTHING = wire.transaction_request(Transaction((), ()))["success"]
+
+
+class _Leases(Struct):
+    leases: list[wire.Lease] = []
+
+
+def clear(scratch: Path) -> None:
+    processes.stop([scratch / "pid"], grace_s=0)
+    shutil.rmtree(scratch, ignore_errors=True)
+
+
+async def read_facts(config: MemberConfig, data: Path, scratch: Path) -> Snapshot:
+    """`data` is an etcd data folder that does not change meanwhile. `scratch` is made and deleted."""
+    if not shutil.which("etcdctl"):
+        raise Unavailable("reading a ledger needs `etcdctl` on PATH; on Debian, run `apt install etcd-client`")
+    try:
+        await asyncio.to_thread(clear, scratch)
+        scratch.mkdir(mode=0o700)
+        requests = await asyncio.to_thread(_unapplied, data)
+        async with aclosing(Calls(config)) as calls:
+            url = await _restore(config, calls, data / DATABASE, scratch)
+            await _repeat(calls, url, requests)
+        return await snapshot_at(config, url)
+    except (Unavailable, OSError) as error:
+        raise Unavailable(f"cannot read the ledger in {data}, which is unchanged: {error}") from error
+    finally:
+        await asyncio.to_thread(clear, scratch)
+
+
+async def snapshot_at(config: MemberConfig, url: str) -> Snapshot:
+    ledger = EtcdLedger([url], config.tls.client_context() if config.tls else None)
+    try:
+        return await ledger.snapshot()
+    finally:
+        await ledger.close()
+
+
+def _unapplied(data: Path) -> list[tuple[str, wire.Request]]:
+    """The calls that are in the log and not yet in the database, each with its path."""
+    try:
+        log, applied = LogReader(data).read(), _applied_index(data / DATABASE)
+        if len(logged := requests_after(data, applied)) != log.position[1] - applied:
+            raise Unavailable("its database does not follow its log")
+        requests = [request for request in map(dict, map(fields, logged)) if HEADER in request]
+        calls = [
+            (path, _decoded(each[kind], form))
+            for each in requests
+            for kind, (path, form) in _CALLS.items()
+            if kind in each
+        ]
+    except (ValueError, LookupError, OverflowError, RecursionError, struct.error) as error:
+        raise Unavailable("its database or its log is damaged") from error
+    return [(path, call) for path, call in calls if call.get("success") != _NOTHING]
+
+
+async def _restore(config: MemberConfig, calls: Calls, database: Path, scratch: Path) -> str:
+    """Returns the URL of an etcd that has it, and that no member can join."""
+    command = ("etcdctl", "snapshot", "restore", database, "--skip-hash-check", "--data-dir", scratch / "etcd")
+    done = await asyncio.to_thread(subprocess.run, command, env=environment({}), capture_output=True)
+    if done.returncode:
+        raise Unavailable(f"etcdctl failed: {done.stderr.decode(errors='replace').strip()[-500:]}")
+    client_port, peer_port = take_ports(2)
+    url = url_of("127.0.0.1", client_port, bool(config.tls))
+    settings = tls_settings(config.tls) | {
+        "data-dir": scratch / "etcd",
+        "listen-client-urls": url,
+        "advertise-client-urls": url,
+        "listen-peer-urls": url_of("127.0.0.1", peer_port, tls=False),
+        "heartbeat-interval": 20,
+        "election-timeout": 100,
+        "quota-backend-bytes": 2 * config.quota_bytes,
+        "enable-grpc-gateway": "true",
+    }
+    etcd = await asyncio.create_subprocess_exec(config.program, env=environment(settings))
+    processes.record(etcd.pid, scratch / "pid")
+    failpoints.reach("after_copy_started")
+    deadline_s = time.monotonic() + START_S
+    while not await answers_of([url], calls.write_nothing):
+        if etcd.returncode is not None or time.monotonic() > deadline_s:
+            raise Unavailable("etcd does not run from it, and says why in the member's log")
+        await asyncio.sleep(0.05)
+    return url
+
+
+async def _repeat(calls: Calls, url: str, requests: list[tuple[str, wire.Request]]) -> None:
+    renewed_s = 0.0
+    for path, request in requests:
+        if time.monotonic() > renewed_s + RENEW_S:  # A lease that ran out would take a revision, which guards name.
+            renewed_s = time.monotonic()
+            for lease in (await calls.call(url, "lease/leases", {}, _Leases)).leases:
+                await calls.call(url, "lease/keepalive", {"ID": str(lease.id)}, wire.Renewal)
+        try:
+            await calls.call(url, path, request, wire.Reply, SLOW_CALL_S)
+        except CallFailed as failure:
+            if not failure.reason.endswith(_FAILED_BEFORE):
+                raise
+
+
+def _decoded(message: Any, form: Mapping[int, Any]) -> wire.Request:
+    request: wire.Request = {}
+    for field, value in fields(message):
+        match form[field]:
+            case (name, [inner]):
+                request.setdefault(name, []).append(_decoded(value, inner))
+            case (name, inner):
+                request[name] = _decoded(value, inner)
+            case name:
+                request[name] = value
+    return request
+
+
+def _applied_index(database: Path) -> int:
+    """Of the last entry that is in the database, which is a bbolt file. None of etcd's tools tells it."""
+    with database.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:
+        [page_bytes] = struct.unpack_from("<I", pages, 24)
+
+        def values(page: int) -> dict[bytes, int]:
+            """Where each key's value lies, in and under this page."""
+            found, (is_leaf, count) = {}, struct.unpack_from("<HH", pages, page + 8)
+            for at in range(page + 16, page + 16 + 16 * count, 16):
+                if is_leaf & 2:
+                    offset, size = struct.unpack_from("<II", pages, at + 4)
+                    found[pages[at + offset : at + offset + size]] = at + offset + size
+                else:
+                    found |= values(number(at + 8) * page_bytes)
+            return found
+
+        def number(at: int) -> int:
+            return int.from_bytes(pages[at : at + 8], "little")
+
+        newer = max(0, page_bytes, key=lambda meta: number(meta + 64))
+        bucket = values(number(newer + 32) * page_bytes)[b"meta"]
+        at = values(number(bucket) * page_bytes or bucket + 16).get(b"consistent_index")  # A small one lies inline.
+        return int.from_bytes(pages[at : at + 8]) if at else 0

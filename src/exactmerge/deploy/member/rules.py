@@ -1,0 +1,180 @@
+"""When a ledger member may start, and as what. No rule takes a time: silence proves nothing, however long it lasts.
+
+At most one seat is ever without a vote, so every quorum is a majority of the seats: 2 of 3, or 3 of 5. The rules keep
+one thing true: for each committed write, the members that may run and lack it are no such majority.
+
+1. If the others commit a write without a member, they hold everything. It resumes, or rejoins as a learner.
+2. A member that has kept all it was given since it was last let start resumes. memory.py vouches for that.
+3. Any other may have been rolled back. It waits until every voter has answered, since the newest log then has every
+   write. It starts if those that are behind that log stay short of a majority.
+4. Otherwise it waits for an operator, who founds a new ledger.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from enum import Enum
+from typing import NamedTuple
+
+from msgspec import Struct, field
+
+from exactmerge.deploy.member.config import Charter, Seat
+from exactmerge.deploy.member.log import Log
+
+RECOVER = "run `exactmerge recover`"
+
+
+class Standing(Struct, frozen=True):
+    """What a member's supervisor tells the others."""
+
+    seat: Seat
+    charter: Charter | None  # of its data
+    log: Log
+    vouched: bool = False
+    claims: bool = False  # It is about to start, and looks once more, so two that decide at once see each other.
+    running: bool = False
+    damaged: bool = False  # etcd has been found unable to run from its data.
+    hindered: bool = False  # etcd last failed because its disk was full, or could not be read.
+    supervisor: str = ""  # drawn by each process, to tell two machines that claim one seat apart
+
+
+class Enrolled(Struct, frozen=True):
+    """A member as the ledger lists it."""
+
+    id: int = field(name="ID")
+    peer_urls: list[str] = field(name="peerURLs")
+    is_learner: bool = field(default=False, name="isLearner")
+    client_urls: list[str] = field(default_factory=list, name="clientURLs")
+
+
+class Quorum(Struct, frozen=True):
+    """Members that have just committed a write."""
+
+    url: str  # of one of them
+    members: list[Enrolled]
+    position: tuple[int, int]  # their term and index, just after that write
+    revision: int = 0
+    cluster_id: int = 0
+
+    @property
+    def voters(self) -> list[Enrolled]:
+        return [member for member in self.members if not member.is_learner]
+
+
+class Start(Enum):
+    RESUME = "resume"
+    REJOIN = "rejoin"  # leave the ledger, set its data aside, and come back as a learner
+    STAND_BACK = "stand back"  # count as rebooted, so that another may start in its place
+    WAIT = "wait"
+
+
+class Decision(NamedTuple):
+    start: Start
+    reason: str
+
+
+def may_leave(members: Sequence[Enrolled], leaving: Collection[int], seats: int) -> bool:
+    """Whether all seats but one keep a vote when these have gone."""
+    return sum(not member.is_learner and member.id not in leaving for member in members) >= max(1, seats - 1)
+
+
+def beside_quorum(own: Standing, quorum: Quorum) -> Decision:
+    log = own.log
+    if not log.member_id:
+        return Decision(Start.REJOIN, "it has no log")
+    is_listed = any((voter.id, voter.peer_urls) == (log.member_id, [own.seat.peer_url]) for voter in quorum.voters)
+    if not own.charter or not is_listed:
+        return Decision(Start.REJOIN, "its log is not that of a current voter")
+    if log.position >= quorum.position or log.committed >= quorum.position[1]:
+        return Decision(Start.REJOIN, "its log has writes that the ledger has lost")
+    if own.damaged:
+        return Decision(Start.REJOIN, "its data is damaged or was rolled back")
+    return Decision(Start.RESUME, "the others hold every write without it")
+
+
+def without_quorum(own: Standing, heard: Mapping[Seat, Standing]) -> Decision:
+    if not own.charter:
+        return Decision(Start.WAIT, _without_charter(own, heard))
+    heard = {**heard, own.seat: own}
+    silent = ", ".join(name for name, seat in own.charter.seats.items() if seat not in heard)
+    ledger = _Ledger(own.charter, heard)
+    if own.vouched and ledger.is_complete and ledger.is_in_the_way(own):
+        return Decision(Start.STAND_BACK, "another member must start in its place")
+    if own.vouched and own.log.member_id in own.log.voters | own.log.next_voters and not own.damaged:
+        return Decision(Start.RESUME, "this machine has not restarted, and its log is as it was left")
+    if ledger.is_complete and own in ledger.wanted() and ledger.admits(own, ledger.may_run):
+        return Decision(Start.RESUME, "its log is among the newest")
+    if silent:
+        why = "which could elect a leader with it" if ledger.is_complete else "whose log may be the newest"
+        advice = f"start that member, with this release; if it is lost, replace its machine or {RECOVER}"
+        return Decision(Start.WAIT, f"no word from {silent}, {why}; {advice}")
+    if not ledger.is_complete:
+        return Decision(Start.WAIT, f"most members have lost their data; {RECOVER}")
+    ahead = next(name for name, seat in own.charter.seats.items() if seat == ledger.newest.seat)
+    advice = f"if that lasts, mend what keeps {ahead} from running, or {RECOVER}"
+    return Decision(Start.WAIT, f"it may lack what {ahead} holds, so the others elect a leader first; {advice}")
+
+
+def _without_charter(own: Standing, heard: Mapping[Seat, Standing]) -> str:
+    charters = [each.charter for each in heard.values() if each.charter]
+    if any(own.seat in charter.seats.values() for charter in charters):
+        return f"it has no data of the ledger, and joins once the others have a quorum; if they cannot, {RECOVER}"
+    if charters or own.log.member_id:
+        return f"there is no ledger on the seats that its ledger.toml lists; to move the ledger there, {RECOVER}"
+    first = "for a new cluster, run `exactmerge cluster found --config ledger.toml` once"
+    return f"no member that answers has a ledger; {first}; if the ledger is lost or retired, {RECOVER}"
+
+
+class _Ledger:
+    """The members that have answered with data of one ledger."""
+
+    def __init__(self, charter: Charter, heard: Mapping[Seat, Standing]) -> None:
+        answers = [heard[seat] for _, seat in sorted(charter.seats.items()) if seat in heard]
+        members = [each for each in answers if each.charter and each.charter.id == charter.id]
+        self._minority, self._silent = len(charter.seats) // 2, len(charter.seats) - len(answers)
+        self._ids = {each.log.member_id for each in members}
+        self.may_run = [each for each in members if each.vouched or each.claims]
+        self._voting = [each for each in members if each.log.votes]
+        # A damaged log counts as none, if a majority answers that has all that it knew as committed.
+        if len(ends := [each.log.position[1] for each in self._voting if not each.damaged]) > self._minority:
+            self._voting = [each for each in self._voting if not each.damaged or each.log.committed > max(ends)]
+        self.newest = max(self._voting or members, key=lambda each: (each.log.position, each.log.committed))
+        self.is_complete = len(self._voting) > self._minority and not self._counts_the_silent(self.newest)
+
+    def _counts_the_silent(self, member: Standing) -> bool:
+        """Whether it would ask a silent member for its vote, or give it one."""
+        log = member.log
+        return bool(
+            self._silent and ((log.voters | log.next_voters) - self._ids or self.newest.log.removed - log.removed)
+        )
+
+    def _votes(self, member: Standing) -> int:
+        """2 for a voter, and 1 for one that is being promoted or removed."""
+        return sum(member.log.member_id in voters for voters in (self.newest.log.voters, self.newest.log.next_voters))
+
+    def admits(self, member: Standing, others: Sequence[Standing]) -> bool:
+        """Whether it may run beside these. One that is silent may be running too, and be behind."""
+        group = [member, *(each for each in others if each.seat != member.seat)]
+        # A candidate that still runs may hold a vote which its giver has forgotten.
+        term = max((each.log.term for each in self._voting if each.running and self._votes(each)), default=0)
+        short = [each for each in group if each.log.position < self.newest.log.position]
+        late = [each for each in group if each.log.term < term]
+        return all(
+            len(behind) + self._silent * any(map(self._counts_the_silent, behind)) <= self._minority
+            for behind in (short, late)
+            if member in behind
+        )
+
+    def wanted(self) -> list[Standing]:
+        """Those that should start. Few that are behind may, so their places go to those that can help to elect."""
+
+        def rank(each: Standing) -> tuple[bool, int, bool, tuple[int, int]]:
+            return not (each.hindered or each.damaged), self._votes(each), each.vouched, each.log.position
+
+        chosen: list[Standing] = []
+        for each in sorted(filter(self._votes, self._voting), key=rank, reverse=True):
+            if self.admits(each, chosen):
+                chosen.append(each)
+        return chosen
+
+    def is_in_the_way(self, member: Standing) -> bool:
+        wanted = self.wanted()
+        return member not in wanted and any(not each.vouched and not self.admits(each, self.may_run) for each in wanted)

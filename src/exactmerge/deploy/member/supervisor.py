@@ -1,0 +1,158 @@
+"""The supervisor of one etcd member: it answers the others and the operator's commands, and keeps its member going."""
+
+import asyncio
+import logging
+import shutil
+import signal
+from collections.abc import Set
+from contextlib import aclosing, suppress
+from pathlib import Path
+
+from exactmerge import failpoints
+from exactmerge.deploy import processes
+from exactmerge.deploy.member import reading
+from exactmerge.deploy.member.calls import Calls, Question, answering, answers_of
+from exactmerge.deploy.member.config import Charter, MemberConfig, load_member_config
+from exactmerge.deploy.member.data import Data
+from exactmerge.deploy.member.etcd import require_etcd
+from exactmerge.deploy.member.founding import Copy, Holding
+from exactmerge.deploy.member.log import LogReader
+from exactmerge.deploy.member.running import GREET_S, STOP_S, Member
+from exactmerge.deploy.owners import require_access
+from exactmerge.deploy.ports import require_free
+from exactmerge.errors import Refused
+from exactmerge.rounds.ledger import Snapshot
+from exactmerge.server.ledger.supervisors import Health
+
+log = logging.getLogger(__name__)
+
+
+def run(config_path: Path) -> None:
+    config = load_member_config(config_path)
+    require_etcd(config.program)
+    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.name}: %(message)s")
+    with suppress(asyncio.CancelledError):
+        asyncio.run(_serve(config))
+
+
+async def _serve(config: MemberConfig) -> None:
+    main = asyncio.current_task()
+    assert main
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, main.cancel)
+    require_free(config.host, config.seat.supervisor_url)
+    processes.stop([config.pid_file], STOP_S)  # Only a supervisor that was killed leaves its etcd running.
+    async with aclosing(Calls(config)) as calls:
+        await _Supervisor(config, calls).serve()
+
+
+class _Supervisor:
+    def __init__(self, config: MemberConfig, calls: Calls) -> None:
+        self._config = config
+        self._calls = calls
+        self._data = Data(config)
+        require_access(self._data.live)
+        self._scratch = config.dir / "reading"
+        reading.clear(self._scratch)
+        self._member = Member(config, calls, self._data)
+        self._busy = asyncio.Lock()  # while the data is moved or read
+        self._going: asyncio.Task[None] | None = None
+
+    async def serve(self) -> None:
+        answers = (self.survey, self.hello, self.holding, self.read, self.retire, self.found, self.prune)
+        async with answering(self._config, {answer.__name__: answer for answer in answers}, self._health):
+            greeting = asyncio.create_task(self._keep_greeting())
+            try:
+                while not self._going or self._going.cancelled():
+                    async with self._busy:
+                        self._going = asyncio.create_task(self._member.keep_going())
+                    await asyncio.wait([self._going])
+                self._going.result()
+            finally:
+                greeting.cancel()
+                await self._stop()
+
+    async def _stop(self) -> None:
+        if self._going:
+            self._going.cancel()
+            await asyncio.wait([self._going])
+
+    def _health(self) -> Health:
+        seats = self._member.charter.seats if self._member.charter else self._config.members
+        return Health({seat.client_url: name for name, seat in seats.items()}, self._config.zones, self._member.trouble)
+
+    async def _keep_greeting(self) -> None:
+        """So a member that missed a recovery hears of it, even if its settings were rolled back too."""
+        while True:
+            seats = {*self._member.others, *self._config.retired_seats.values()}
+            own = self._member.charter
+            answers = await answers_of(seats, lambda seat: self._calls.ask(seat, "hello", list[Charter], charter=own))  # noqa: B023
+            for charter in (charter for charters in answers.values() for charter in charters):
+                with suppress(OSError):
+                    await self._retire(charter.replaces)
+            await asyncio.sleep(GREET_S)
+
+    async def hello(self, question: Question) -> list[Charter]:
+        if question.charter:
+            await self._retire(question.charter.replaces)
+            self._member.hear_of(question.charter)
+        return [self._member.charter] if self._member.charter else []
+
+    async def survey(self, _: Question) -> object:
+        return await self._member.standing()
+
+    async def holding(self, _: Question) -> Holding:
+        config, own, retired = self._config, await self._member.standing(), self._data.retired()
+        copies = []
+        if held := self._data.ledger_id(own.log):
+            copies.append(Copy(config.name, own.seat, "etcd", held, own.charter, own.log, held in retired, own.running))
+        for path in self._data.kept():
+            found = await asyncio.to_thread(LogReader(path).read)
+            copies.append(
+                Copy(config.name, own.seat, f"kept/{path.name}", path.stem, None, found, path.stem in retired)
+            )
+        return Holding(own.seat, copies, retired)
+
+    async def read(self, question: Question) -> Snapshot:
+        async with self._busy:
+            if (folder := self._config.dir / question.folder) not in (self._data.live, *self._data.kept()):
+                raise Refused("it has no such data")
+            with self._member.paused(folder == self._data.live):
+                return await reading.read_facts(self._config, folder, self._scratch)
+
+    async def retire(self, question: Question) -> bool:
+        await self._retire({question.ledger_id} if question.ledger_id else set(), again=True)
+        return True
+
+    async def _retire(self, ledger_ids: Set[str], again: bool = False) -> None:
+        if ledger_ids <= self._member.retired and not again:
+            return
+        async with self._busy:
+            own = await self._member.standing()
+            held = self._data.ledger_id(own.log)
+            if held in ledger_ids or not own.running:  # One that does not run may be about to join it.
+                await self._stop()
+            for old in ledger_ids - self._data.retired().keys():
+                self._data.retire(old, own.charter.seats if own.charter and old == held else {})
+                log.warning("the ledger %s is retired", old)
+            self._member.retired |= ledger_ids
+            failpoints.reach("after_ledger_retired")
+            if (held := self._data.ledger_id((await self._member.standing()).log)) in ledger_ids:
+                self._data.keep(held)
+
+    async def found(self, question: Question) -> bool:
+        if not (charter := question.charter) or self._config.seat not in charter.seats.values():
+            raise Refused("that ledger has no seat for it")
+        await self._retire(charter.replaces)
+        async with self._busy:
+            if not (await self._member.standing()).charter:
+                await self._stop()
+            if (own := await self._member.standing()).charter or charter.id in self._member.retired:
+                raise Refused("another command has founded a ledger meanwhile", "conflict")
+            self._member.found(charter, own.log)
+        return True
+
+    async def prune(self, question: Question) -> bool:
+        async with self._busy:
+            for path in (path for path in self._data.kept() if path.stem == question.ledger_id):
+                await asyncio.to_thread(shutil.rmtree, path)
+        return True

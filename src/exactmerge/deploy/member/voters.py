@@ -1,0 +1,84 @@
+"""Changes of who votes. None leaves more than one seat without a vote, on which the start rules rest.
+
+etcd cannot make a removal conditional. So a member is first named in a key, by a guarded write, and only a member that
+is named there is ever removed. Ids are not used twice, so a removal that arrives late does no harm.
+"""
+
+import logging
+import time
+from collections.abc import Sequence
+
+import msgspec
+
+from exactmerge.deploy.member.calls import Calls, Roll
+from exactmerge.deploy.member.config import Charter, Seat
+from exactmerge.deploy.member.rules import Enrolled, may_leave
+from exactmerge.rounds.ledger import Is, Put, Transaction
+from exactmerge.server.ledger import etcd_wire as wire
+
+LEAVING = "leaving-members"
+
+log = logging.getLogger(__name__)
+
+
+class Voters:
+    def __init__(self, calls: Calls, charter: Charter, url: str) -> None:
+        """`url` is that of a member with a quorum."""
+        self._calls, self._seats, self._url = calls, charter.seats, url
+        self._unreachable_since_s: dict[tuple[int, int], float] = {}  # by term and member
+
+    def seat_of(self, member: Enrolled) -> Seat | None:
+        return next((seat for seat in self._seats.values() if [seat.peer_url] == member.peer_urls), None)
+
+    def _is_unseated(self, member: Enrolled) -> bool:
+        return any([seat.supervisor_url] == member.peer_urls for seat in self._seats.values())
+
+    async def vacate(self, seat: Seat) -> None:
+        """Make room for a learner in this seat, whose etcd is stopped."""
+        for member in sorted(await self._calls.roll(self._url), key=self._is_unseated, reverse=True):
+            if (held := self.seat_of(member)) == seat:
+                # With another seat empty it must stay a voter until its successor is one. It gives up only its address,
+                # for one at which no etcd listens.
+                if not await self._remove(member):
+                    moved = {"ID": str(member.id), "peerURLs": [seat.supervisor_url]}
+                    await self._calls.call(self._url, "cluster/member/update", moved, wire.Reply)
+            # etcd allows one learner at a time, so one whose machine died must not keep the place.
+            elif self._is_unseated(member) or (member.is_learner and not (held and await self._calls.survey([held]))):
+                await self._remove(member)
+
+    async def add_learner(self, name: str, seat: Seat) -> dict[str, str]:
+        """Returns the peer URL of each member that its etcd is to expect."""
+        learner = {"peerURLs": [seat.peer_url], "isLearner": True}
+        roll = await self._calls.call(self._url, "cluster/member/add", learner, Roll)
+        return {name if self.seat_of(each) == seat else f"{each.id:x}": each.peer_urls[0] for each in roll.members}
+
+    async def remove_the_gone(self, voters: Sequence[Enrolled], term: int, after_s: float) -> None:
+        """For the leader. Members that reboot wait for every voter, so one that stays unreachable must not be one."""
+        live, now_s, (leaving, _) = await self._calls.live(voters), time.monotonic(), await self._leaving()
+        absent = {voter.id: self.seat_of(voter) for voter in voters if voter.id not in live}
+        heard = await self._calls.survey(filter(None, absent.values()))
+        silent = [(term, member) for member, seat in absent.items() if seat not in heard]
+        since_s = self._unreachable_since_s = {each: self._unreachable_since_s.get(each, now_s) for each in silent}
+        for voter in voters:
+            is_overdue = now_s - since_s.get((term, voter.id), now_s) >= after_s
+            is_gone = is_overdue or voter.id in leaving or self._is_unseated(voter)
+            if is_gone and len(live - {voter.id}) > len(self._seats) // 2 and await self._remove(voter):
+                log.warning("the member at %s has lost its vote; its seat stays", voter.peer_urls[0])
+
+    async def _leaving(self) -> tuple[set[int], int]:
+        """With the key's revision."""
+        page = await self._calls.call(self._url, "kv/range", {"key": wire.ROOT + LEAVING.encode()}, wire.Page)
+        found = page.kvs[0] if page.kvs else wire.Entry(b"", b"[]")
+        return msgspec.json.decode(found.value, type=set[int]), found.mod_revision
+
+    async def _remove(self, member: Enrolled) -> bool:
+        """False if it cannot be spared."""
+        while member.id not in (named := await self._leaving())[0]:
+            members = await self._calls.roll(self._url)
+            leaving = {member.id, *(each.id for each in members if each.id in named[0])}
+            if not may_leave(members, leaving, len(self._seats)):
+                return False
+            naming = Transaction((Is(LEAVING, named[1]),), (Put(LEAVING, msgspec.json.encode(leaving)),))
+            await self._calls.call(self._url, "kv/txn", wire.transaction_request(naming), wire.Outcome)
+        await self._calls.call(self._url, "cluster/member/remove", {"ID": str(member.id)}, wire.Reply)
+        return True

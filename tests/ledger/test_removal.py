@@ -1,0 +1,70 @@
+"""A real member that stays unreachable loses its vote and keeps its seat, so the others need not wait for it."""
+
+import time
+
+import pytest
+
+from tests.ledger.members import CRASHING, Scene, eventually, read_log
+
+
+@pytest.fixture
+def scene(tmp_path, request):
+    """The last member is dead, and has lost its vote."""
+    with Scene(tmp_path, count=getattr(request, "param", 3), settings="remove_after_s = 3\n") as scene:
+        scene.found()
+        scene.write()
+        scene.check_whole()
+        scene.copy_disk(0)
+        scene.cut_power(len(scene.names) - 1)
+        eventually(lambda: sorted(scene.voters(0)) == scene.names[:-1])
+        scene.write(0, 1)
+        yield scene
+
+
+def test_the_others_reboot_without_it_and_it_rejoins_by_itself(scene):
+    for rebooted in ([0], [1], [0, 1]):
+        scene.cut_power(*rebooted)
+        scene.start(*rebooted)
+        scene.write(0, 1)
+        scene.check_whole(0, 1)
+    scene.start(2)
+    scene.check_whole()
+
+
+def test_a_member_that_is_rolled_back_to_before_the_removal_waits_for_the_removed_one(scene):
+    """The two would be a majority of the voters that they know, and neither has the later writes."""
+    scene.roll_back(0)
+    scene.start(0)
+    eventually(lambda: scene.said(0, "no word from ledger2") or scene.etcd(0))
+    time.sleep(2.5)  # Longer than an election takes
+    assert scene.etcd(0) is None
+    scene.start(2)
+    scene.check_whole()
+
+
+@pytest.mark.parametrize("step", ["after_member_wiped", "after_member_added", "before_member_promoted"])
+def test_a_power_cut_during_its_rejoin_needs_no_operator(scene, step):
+    scene.start(2, program=("-c", CRASHING, step))
+    eventually(lambda: not scene.supervisor(2))
+    scene.cut_power(0, 1, 2)
+    scene.start(0, 1)
+    scene.write(0, 1)
+    scene.start(2)
+    scene.check_whole()
+
+
+@pytest.mark.parametrize("scene", [5], indirect=True)
+def test_a_second_of_five_keeps_its_vote_and_can_still_be_replaced(scene):
+    voters = scene.voters(0)
+    scene.wipe(3)
+    scene.write(0, 1, 2)
+    time.sleep(8)  # Past its time, and the leader's next look
+    assert scene.voters(0) == voters
+    scene.start(3, program=("-c", CRASHING, "after_member_added"))
+    eventually(lambda: not scene.supervisor(3))
+    assert scene.voters(0) == voters
+    scene.start(3)
+    eventually(lambda: voters["ledger3"] not in read_log(scene.data(0) / "etcd").next_voters)
+    scene.check_whole(0, 1, 2, 3)
+    scene.start(4)
+    scene.check_whole()
