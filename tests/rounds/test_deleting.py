@@ -4,10 +4,8 @@ import pytest
 
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Policy
-from exactmerge.formats.documents import decode
 from exactmerge.rounds import admin, history, retention
 from exactmerge.rounds.facts import BlobId, Enrolment, Placed
-from exactmerge.rounds.witness import Witness
 from tests.rounds.toy import LAYOUT, Toy
 
 
@@ -30,7 +28,7 @@ def creating(toy, model_id):
 
 
 def keys_of_models(toy):
-    return {key for key in toy.keys if not key.startswith(("cluster", "node/", "alive/", "log/"))}
+    return {key for key in toy.keys if not key.startswith(("cluster", "stretch", "node/", "alive/", "log/"))}
 
 
 def test_no_write_that_was_decided_before_the_deletion_lands_after_it(toy):
@@ -72,24 +70,3 @@ def test_a_late_repeat_neither_deletes_a_successor_nor_brings_a_model_back(toy):
     assert not toy.commit(twin)
     with pytest.raises(Refused, match="was deleted"):
         creating(toy, "m2")
-
-
-def test_a_witness_takes_a_deletion_but_neither_its_loss_nor_a_model_that_just_vanished(toy):
-    before, keys = Witness.of(toy.view()), dict(toy.keys)
-    assert toy.commit(deleting(toy))
-    assert toy.commit(creating(toy, "m2"))
-    after, mark = Witness.of(toy.view()), toy.keys["deleted/m1"]
-    assert before.missing_from(toy.view()) is None
-    del toy.keys["deleted/m1"]
-    assert "lacks version 2" in before.missing_from(toy.view()).what
-    toy.keys = dict(keys)
-    assert "lacks the deletion" in after.missing_from(toy.view()).what
-
-    toy.keys["deleted/m1"] = mark  # as after a restore, when the old mark must excuse nothing more
-    restored = Witness.of(toy.view())
-    toy.keys = {key: change for key, change in toy.keys.items() if not key.startswith("site/")}
-    assert "lacks sites" in restored.missing_from(toy.view()).what
-
-
-def test_a_witness_file_from_before_deletions_opens(toy):
-    assert decode(b'{"format":1,"cluster":"id","models":{}}', Witness, "it").missing_from(toy.view()) is None

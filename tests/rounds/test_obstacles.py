@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds import admin, backup, obstacles, resuming, rules, status
+from exactmerge.rounds import admin, backup, ended_tokens, obstacles, rules, status
 from exactmerge.rounds.facts import Enrolment, Exposure
 from tests.rounds.toy import Toy
 
@@ -234,15 +234,15 @@ def test_a_discarded_round_has_not_set_aside_a_site_that_it_never_had():
         admin.exclude(toy.view(), "m", 2, ["a"], 0)
 
 
-def test_a_ledger_from_before_a_leavers_first_pull_keeps_the_minimum_once_accepted():
+def test_a_ledger_from_before_a_leavers_first_pull_keeps_the_minimum_once_recovered():
     toy = Toy(sites="ab", min_sites=None)
     assert toy.commit(admin.add_sites(toy.view(), "m", {"c": Enrolment("hash", unused=True)}, 0))
     older = dict(toy.keys)
     assert toy.commit(admin.join(toy.view(), "m", "c"))
     assert toy.commit(admin.set_token(toy.view(), "m", "c", None, 0))
-    noted, toy.keys = resuming.note(toy.view(), 0), older
-    for step in resuming.steps(noted, toy.view(), 0):
-        assert not (mending := step(toy.view())) or toy.commit(mending)
+    marks, toy.keys = ended_tokens.marks(toy.view()), older
+    while step := ended_tokens.carry_over(toy.view(), marks, 0):
+        assert toy.commit(step)
     assert (toy.model().valid_tokens, obstacles.min_sites(toy.model())) == (2, 3)
 
 

@@ -4,7 +4,6 @@ import pytest
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.rounds import admin, backup, retention, rules
-from exactmerge.rounds.witness import Witness
 from tests.rounds.toy import Toy
 
 
@@ -137,23 +136,6 @@ def test_inputs_stay_until_the_results_have_all_their_copies(toy):
     toy.round()
     toy.round(nodes="ab")
     assert retention.collect(toy.view(), "m") is None
-
-
-def test_a_restored_ledger_is_refused_even_after_its_revision_has_caught_up(toy):
-    backup = dict(toy.keys)
-    assert toy.commit(toy.accepting("x", "one"))
-    witness = Witness.of(toy.view())
-    toy.keys = dict(backup)
-    assert toy.commit(toy.accepting("y", "other"))
-    assert "lacks uploads" in witness.missing_from(toy.view()).what
-
-    toy.round()
-    witness = Witness.of(toy.view())
-    assert witness.missing_from(toy.view()) is None
-    toy.keys = dict(backup)
-    assert "lacks version 1" in witness.missing_from(toy.view()).what
-    toy.round()
-    assert "different version 1" in witness.missing_from(toy.view()).what
 
 
 def test_a_node_that_takes_no_more_copies_only_delays_collection_by_a_round(toy):

@@ -1,14 +1,16 @@
 """A ledger in a dict, so that a scenario can hold an old view while others move on."""
 
+import secrets
+
 from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout, Matrix, Tensor
 from exactmerge.formats.manifest import Manifest, Piece, Result
 from exactmerge.formats.review import Measures
 from exactmerge.formats.upload import Cover
-from exactmerge.rounds import admin, rules, starts
+from exactmerge.rounds import admin, lineage, rules
 from exactmerge.rounds.facts import BlobId, Cluster, Enrolment, Member, Placed, Presence, Recorded
-from exactmerge.rounds.ledger import Change, Is, Put, Snapshot, Transaction
+from exactmerge.rounds.ledger import Change, Is, Put, Reached, Snapshot, Transaction
 from exactmerge.rounds.view import View
 
 LAYOUT = Layout(
@@ -20,7 +22,7 @@ LAYOUT = Layout(
 
 class Toy:
     def __init__(self, nodes="abc", zones=None, sites="xyz", **policy):
-        self.revision, self.keys = 0, {}
+        self.revision, self.keys, self.stretch = 0, {}, secrets.token_hex(6)
         self.put("cluster", Cluster("id", 3))
         for node, zone in zip(nodes, zones or nodes, strict=True):
             self.start(node, zone)
@@ -39,9 +41,12 @@ class Toy:
         return self.view().models["m"]
 
     def commit(self, transaction):
+        transaction = lineage.following(lineage.NOWHERE, self.stretch, transaction)
         for guard in transaction.guards:
             if isinstance(guard, Is):
                 holds = (self.keys[guard.key].revision if guard.key in self.keys else 0) == guard.revision
+            elif isinstance(guard, Reached):
+                holds = guard.key in self.keys and self.keys[guard.key].revision >= guard.revision
             else:
                 holds = all(c.revision <= guard.after for key, c in self.keys.items() if key.startswith(guard.prefix))
             if not holds:
@@ -58,8 +63,10 @@ class Toy:
     def put(self, key, value):
         self.commit(Transaction((), (Put(key, encode(value)),)))
 
-    def start(self, node, zone=None, now=0):
-        assert self.commit(starts.start(self.view(), node, Member(f"http://{node}", zone or node), now))
+    def start(self, node, zone=None):
+        """It begins a stretch, so a scenario that puts `keys` back must start a node."""
+        self.stretch = secrets.token_hex(6)
+        assert self.commit(admin.start_node(self.view(), node, Member(f"http://{node}", zone or node)))
         self.put(f"alive/{node}", Presence(self.revision))
 
     def stop(self, node):

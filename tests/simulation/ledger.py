@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import LedgerMember
-from exactmerge.rounds.ledger import Change, Guard, Is, Put, Snapshot, Transaction
+from exactmerge.rounds.ledger import Change, Guard, Is, Put, Reached, Snapshot, Transaction
 from exactmerge.rounds.view import View
 from exactmerge.server.ledger.bounds import CALL_DEADLINE_S, check_transaction
 from tests.simulation.network import Network
@@ -113,6 +113,8 @@ class Ledger:
     def _holds(self, guard: Guard) -> bool:
         if isinstance(guard, Is):
             return guard.revision == (self.entries[guard.key].revision if guard.key in self.entries else 0)
+        if isinstance(guard, Reached):
+            return guard.key in self.entries and self.entries[guard.key].revision >= guard.revision
         later = self.history[bisect_right(self.history, guard.after, key=lambda change: change.revision) :]
         return not any(change.key.startswith(guard.prefix) and change.key in self.entries for change in later)
 

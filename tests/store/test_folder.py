@@ -13,8 +13,8 @@ from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.room import Reserve
 from exactmerge.server.files import Files
 from exactmerge.server.host import Threads
-from exactmerge.server.node.folder import load_witness
 from exactmerge.server.store.disk import Disk
+from exactmerge.server.store.memory import load_witness
 from exactmerge.server.store.meter import Meter
 
 BLOB = BlobId("m", 1, "hash")

@@ -52,7 +52,7 @@ async def test_a_file_that_is_put_back_under_a_running_node_is_refused(ledger, t
         copy(tmp_path / "ledger.db", tmp_path / "copy.db")
         await mirror.transact(lambda _: put("deleted/m1"))
         copy(tmp_path / "copy.db", tmp_path / "ledger.db")
-        await problem_of(mirror, "lacks the deletion")
+        await problem_of(mirror, "rolled back")
         with pytest.raises(Unavailable):
             await mirror.transact(lambda _: put("deleted/m2"))
 
@@ -83,8 +83,8 @@ async def test_a_damaged_fact_is_never_taken_in_and_only_the_admin_is_told_its_k
     async with following(ledger) as mirror:
         await mirror.transact(lambda _: put("deleted/secret"))
     with closing(sqlite3.connect(tmp_path / "ledger.db", timeout=60)) as file, file:
-        (value,) = file.execute("SELECT value FROM entries").fetchone()
-        file.execute("UPDATE entries SET value = ?", (value.replace(b"1", b"9"),))
+        (value,) = file.execute("SELECT value FROM entries ORDER BY key").fetchone()
+        file.execute("UPDATE entries SET value = ? WHERE value = ?", (value.replace(b"1", b"9"), value))
     mirror = Mirror(ledger, "a", Witness())
     running = asyncio.create_task(mirror.run())
     assert "secret" not in await problem_of(mirror, "damaged")

@@ -15,7 +15,6 @@ if TYPE_CHECKING:
 EXIT_REMOVED = 5  # A service manager must not restart the node then, since any start joins.
 FOUND = "exactmerge cluster found --config ledger.toml"
 HOST_FORM = "HOST[:PORT][,zone=ZONE][,data=FOLDER][,name=NAME][,listen=IP]"
-ACCEPT_LEDGER = "use the ledger even if it lacks changes that were seen before, as after restoring it from a backup"
 
 
 def register(commands: Commands) -> None:
@@ -24,14 +23,14 @@ def register(commands: Commands) -> None:
     up.add_argument("--nodes", type=int, help="how many nodes (default: 3, or as many as it has)")
     up.add_argument("--ledger", choices=["sqlite", "etcd"], help="default: sqlite, or the one that it has")
     up.add_argument("--tls", action="store_true", help="make certificates and use them on every connection")
-    up.add_argument("--accept-ledger", action="store_true", help=ACCEPT_LEDGER)
+    up.add_argument("--accept-ledger", action="store_true", help=argparse.SUPPRESS)
 
     down = add_command(commands, "down", "stop a cluster that `up` started, and keep its data", _down)
     down.add_argument("--dir", type=Path, required=True, help="the folder that `up` was given")
 
     node = add_command(commands, "node", "run one node", _node)
     node.add_argument("--config", type=Path, required=True, help="its node.toml")
-    node.add_argument("--accept-ledger", action="store_true", help=ACCEPT_LEDGER)
+    node.add_argument("--accept-ledger", action="store_true", help=argparse.SUPPRESS)
 
     member = add_command(commands, "ledger-member", "run one etcd member of the ledger", _member)
     member.add_argument("--config", type=Path, required=True, help="its ledger.toml")
@@ -205,14 +204,14 @@ def _node(args: argparse.Namespace) -> int | None:
     from exactmerge.server.node.tuning import exec_with_tunables
 
     exec_with_tunables()
-    from exactmerge.deploy.owners import require_same_user
-    from exactmerge.server.node.config import load_config
     from exactmerge.server.node.main import run
 
     if args.accept_ledger:
-        require_same_user(load_config(args.config).dir)
+        from exactmerge.deploy.local import WITHDRAWN_ACCEPTANCE
+
+        raise Refused(WITHDRAWN_ACCEPTANCE)
     try:
-        run(args.config, accept_ledger=args.accept_ledger)
+        run(args.config)
     except Refused as refusal:
         if refusal.code != "removed":
             raise

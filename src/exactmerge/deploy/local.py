@@ -44,6 +44,7 @@ from exactmerge.server.node.config import Tls
 READY_S = 90.0  # The longest wait for one more process to become ready
 LOST_LEDGER_S = 20.0  # A member that asks for an operator for this long is not merely the first to have started.
 STALE_LEDGER_S = 5.0  # A node that refuses the ledger for this long is not merely reading a stale member.
+WITHDRAWN_ACCEPTANCE = "--accept-ledger is withdrawn. Start without it, and run `exactmerge recover --dir FOLDER`"
 
 
 class LocalNode(Struct, frozen=True):
@@ -116,6 +117,8 @@ def up(
     accept_ledger: bool = False,
 ) -> LocalCluster:
     """Make the cluster in `dir` if it is new, start whatever is down, and return once all of it is ready."""
+    if accept_ledger:
+        raise Refused(WITHDRAWN_ACCEPTANCE)
     dir = Path(dir).resolve()
     with _alone_in(dir):
         before = read_plan(dir)
@@ -132,8 +135,7 @@ def up(
         if before:
             _require_own_ports(_services(dir, before))
             stale = [old for old in _services(dir, before) if old.settings(before) != old.settings(plan)]
-            restarted = [service for service in services if service.is_node] if accept_ledger else stale
-            processes.stop([service.pid_file for service in restarted])
+            processes.stop([service.pid_file for service in stale])
             for service in stale:
                 if service not in unwritten:
                     update_settings(service.config, service.settings(before), service.settings(plan))
@@ -145,7 +147,7 @@ def up(
         try:
             if not plan.founded:
                 _found_ledger(dir, plan, services)
-            return _describe(dir, plan, services, _bring_up(dir, plan, services, accept_ledger))
+            return _describe(dir, plan, services, _bring_up(dir, plan, services))
         except BaseException:
             if before is None:
                 _stop(services)
@@ -163,6 +165,31 @@ def down(dir: Path) -> bool:
         was_running = any(service.runs() for service in services)
         _stop(services)
     return was_running
+
+
+@contextmanager
+def members_running(dir: Path) -> Iterator[None]:
+    """For a recovery, which has the cluster to itself meanwhile. If nothing ran before, nothing runs afterwards."""
+    with _alone_in(dir):
+        services = _services(dir, plan) if (plan := read_plan(dir)) else []
+        _require_own_ports(services)
+        was_running, deadline = any(service.runs() for service in services), time.monotonic() + READY_S
+        try:
+            for member in (service for service in services if not service.is_node):
+                _keep_running(member)
+            for *_, port in plan.members.values() if plan else ():
+                while not is_listening(HOST, port) and time.monotonic() < deadline:
+                    time.sleep(0.02)
+            yield
+        finally:
+            if not was_running:
+                _stop(services)
+
+
+def stop_nodes(dir: Path) -> None:
+    """Within `members_running`."""
+    services = _services(dir, plan) if (plan := read_plan(dir)) else []
+    _stop([service for service in services if service.is_node])
 
 
 @contextmanager
@@ -223,7 +250,7 @@ def _found_ledger(dir: Path, plan: Plan, services: list[_Service]) -> None:
 
     members = [service for service in services if not service.is_node]
     for member in members:
-        _keep_running(member, False)
+        _keep_running(member)
     try:
         found_first(members[0].config)
     except Unavailable as error:
@@ -231,7 +258,7 @@ def _found_ledger(dir: Path, plan: Plan, services: list[_Service]) -> None:
     write_plan(dir, msgspec.structs.replace(plan, founded=True))
 
 
-def _bring_up(dir: Path, plan: Plan, services: list[_Service], accept_ledger: bool) -> dict[str, int]:
+def _bring_up(dir: Path, plan: Plan, services: list[_Service]) -> dict[str, int]:
     """Returns the pid of each service."""
     files = {setting: dir / "tls" / file for setting, file in TLS_FILES.items()}
     tls = Tls(**files).client_context() if plan.tls else None
@@ -239,7 +266,7 @@ def _bring_up(dir: Path, plan: Plan, services: list[_Service], accept_ledger: bo
     progress_s = time.monotonic()
     while waiting := [service for service in services if service.name not in pids]:
         for service in waiting:
-            _keep_running(service, accept_ledger)
+            _keep_running(service)
         service = waiting[0]
         trouble = _trouble(service, tls)
         if trouble is None and (server := processes.find(service.server_pid_file)):
@@ -248,7 +275,7 @@ def _bring_up(dir: Path, plan: Plan, services: list[_Service], accept_ledger: bo
         waited_s = time.monotonic() - progress_s
         if waited_s > LOST_LEDGER_S and not service.is_node and "recover`" in processes.last_lines(service.log, 1):
             raise Unavailable(f"the ledger does not start: {processes.last_lines(service.log, 1)}", "no_quorum")
-        if waited_s > (STALE_LEDGER_S if "--accept-ledger" in (trouble or "") else READY_S):
+        if waited_s > (STALE_LEDGER_S if service.is_node and "exactmerge recover`" in (trouble or "") else READY_S):
             raise Unavailable(
                 f"{service.name} is not ready after {waited_s:.0f} s: {trouble}. {_log_end(service)}", "not_ready"
             )
@@ -256,7 +283,7 @@ def _bring_up(dir: Path, plan: Plan, services: list[_Service], accept_ledger: bo
     return pids
 
 
-def _keep_running(service: _Service, accept_ledger: bool) -> None:
+def _keep_running(service: _Service) -> None:
     if processes.find(service.pid_file):
         for process in filter(None, map(processes.find, {service.pid_file, service.server_pid_file})):
             with suppress(psutil.NoSuchProcess):
@@ -265,9 +292,9 @@ def _keep_running(service: _Service, accept_ledger: bool) -> None:
         return
     if service.starts:
         raise ExactMergeError(f"{service.name} stopped before it was ready. {_log_end(service)}")
-    command = ["node", *(["--accept-ledger"] if accept_ledger else [])] if service.is_node else ["ledger-member"]
+    command = "node" if service.is_node else "ledger-member"
     processes.start(
-        [sys.executable, "-m", "exactmerge", *command, "--config", str(service.config)], service.log, service.pid_file
+        [sys.executable, "-m", "exactmerge", command, "--config", str(service.config)], service.log, service.pid_file
     )
     service.starts += 1
 
@@ -315,7 +342,7 @@ def _describe(dir: Path, plan: Plan, services: list[_Service], pids: Mapping[str
 def _weak_points(dir: Path, plan: Plan) -> list[str]:
     points = ["It is all on one machine, and does not survive the loss of its disk. Take backups to another."]
     if plan.ledger == "sqlite":
-        points.append(f"Its SQLite ledger has one copy. If {dir / 'ledger'} is lost or damaged, so is every model.")
+        points.append(f"Its SQLite ledger has one copy. If {dir / 'ledger'} is lost, run `exactmerge recover`.")
     if len(plan.nodes) == 1:
         points.append("Its single node keeps one copy of each upload and version, and cannot mend a damaged file.")
     if len(plan.nodes) < 3:

@@ -10,8 +10,8 @@ from exactmerge.formats.api import Action, Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipts
-from exactmerge.rounds import obstacles, placement, room, rules, stretches, tokens
-from exactmerge.rounds.facts import MOST_TAGS, Cluster, Enrolment, Placed, Recorded, Round, blob_prefix, tag
+from exactmerge.rounds import obstacles, placement, room, rules, tokens
+from exactmerge.rounds.facts import MOST_TAGS, Cluster, Enrolment, Member, Placed, Recorded, Round, blob_prefix, tag
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
 
@@ -195,7 +195,7 @@ def set_pin(view: View, name: str, number: int, pinned: bool, now: float) -> Tra
 
 def _redirect(view: View, model: Model, changed: Round, *relied_on: Guard) -> Transaction:
     """Change what the round under way is made from. Results made so far no longer apply, nor does a held version."""
-    name, changed = model.name, stretches.with_change(view, model, changed)
+    name = model.name
     results = (f"result/{name}/", blob_prefix(changed.model_id, changed.number, "version"))
     deletes = (Delete(f"held/{name}"), *(Delete(prefix, prefix=True) for prefix in results))
     return Transaction((view.unchanged(f"model/{name}"), *relied_on), (Put(f"model/{name}", encode(changed)), *deletes))
@@ -350,6 +350,11 @@ def forget_node(view: View, node: str, now: float) -> Transaction | None:
         raise Refused(f"node {node} is running and holds needed copies; drain it first", "conflict")
     writes = tuple(Delete(f"{table}/{node}") for table in ("node", "alive", "drain", "beat"))
     return logged(Transaction((view.unchanged(f"node/{node}"),), writes), now, "forget_node", node)
+
+
+def start_node(view: View, node: str, member: Member) -> Transaction:
+    """Gives the node a new incarnation."""
+    return Transaction((view.unchanged(f"node/{node}"),), (Put(f"node/{node}", encode(member)),))
 
 
 def older_nodes(view: View, own: str) -> list[str]:

@@ -120,7 +120,7 @@ def _saved(view: View, model: Model) -> SavedModel:
         policy=model.policy,
         # A valid token may be used after the backup, and a restore cannot tell.
         sites={site: replace(item, unused=False) if item.token_hash else item for site, item in model.sites.items()},
-        entries={site: replace(model.entries[site], taken_by={}) for site in order},
+        entries={site: model.entries[site] for site in order},
         versions=dict(model.versions),
         pins=sorted(model.pins),
         history=list(history.points(view, model.name).values()),

@@ -13,10 +13,8 @@ from functools import cached_property
 
 from exactmerge.formats.api import Action
 from exactmerge.formats.review import RoundMetrics
-from exactmerge.rounds import stretches
 from exactmerge.rounds.backup import SavedModel
 from exactmerge.rounds.going_back import ACCEPTANCE, Position, forks_at, put_back_at, went_back_to
-from exactmerge.rounds.starts import is_same_era
 
 
 def _figures(model: SavedModel) -> dict[int, tuple[int, float, int]]:
@@ -72,7 +70,7 @@ class Descent:
             return False
         if was.version in now.versions:
             return True
-        verdicts = (is_same_era(was.round, now.round), _agree(_figures, was, now), _agree(_means, was, now))
+        verdicts = (None, _agree(_figures, was, now), _agree(_means, was, now))
         if False in verdicts:
             return False
         has_same_era, has_same_figures, _ = verdicts
@@ -80,7 +78,7 @@ class Descent:
 
     def _has_version_by_log(self, has_same_figures: bool) -> bool:
         """Of one that an earlier release has published, or whose era is forgotten."""
-        version, eras = self.was.version, self.now.round.eras
+        version, eras = self.was.version, list[tuple[int, str]]()
         if not self._since_own:
             return True
         if any(position.version < version for position in self._unlisted()):
@@ -102,9 +100,7 @@ class Descent:
 
     def has_round(self) -> bool:
         """Whether the round that was under way went on from all that the backup has of it."""
-        needed = stretches.needed(self.was.round, self.was.uploads.values())
-        verdicts = {stretches.has_reached(self.now.round, reach) for reach in needed}
-        return False not in verdicts and (None not in verdicts or self._has_round_by_log())
+        return self._has_round_by_log()
 
     def _has_round_by_log(self) -> bool:
         was, own = self.was, self.was.position
@@ -112,7 +108,7 @@ class Descent:
             return True
         if any(position.version == own.version for position in self._unlisted()):
             return False
-        if not was.round.eras and any(own.version < at for at in self._accepted_at):
+        if any(own.version < at for at in self._accepted_at):
             return False
         forks = tuple(fork for fork in self.now.round.forks if fork[0] == own.version)
         if forks == forks_at(self.old_log, was.name, own.version):

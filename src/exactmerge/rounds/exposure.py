@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import PRIVATE_ROUNDS, Measures
-from exactmerge.rounds import going_back, obstacles
+from exactmerge.rounds import obstacles
 from exactmerge.rounds.facts import Exposure, Version
 from exactmerge.rounds.view import Model
 
@@ -45,11 +45,9 @@ def _first_with_weights(model: Model, number: int) -> int:
         if kept and kept.restores is not None and kept.start is not None:
             return kept.start
         record = kept or model.means.get(number)
-        # Once a discard has expired, only the log tells of it.
-        restores = record.restores if record else going_back.restored_by(model.log.values(), model.name, number)
-        if restores is None:
+        if record is None or record.restores is None:
             return number
-        number = restores
+        number = record.restores
 
 
 def _start(model: Model, number: int) -> int:

@@ -1,6 +1,10 @@
 """The facts in the ledger, and their keys. Each value ends with a checksum; see seals.py.
 
 cluster                         Cluster
+founding                        Founding
+filling/ID                      empty; only while a recovery copies the facts in
+stretch/ID                      empty; the revision of this key is how far the stretch has come. See lineage.py
+inherited/ID                    how far a stretch came in the ledger that this one was founded from
 node/NAME                       Member; the revision of this key is the node's incarnation
 alive/NAME                      Presence, under a lease
 drain/NAME                      empty
@@ -12,7 +16,7 @@ entry/MODEL/SITE                Entry; one a site, so the ledger does not grow w
 refusal/MODEL/SITE              Refusals
 result/MODEL/NUMBER             Recorded, until its round is published
 held/MODEL                      Version; merged, and waiting for approval
-means/MODEL/NUMBER              RoundMetrics, for the model's life, of rounds that had any, and of rollbacks
+means/MODEL/NUMBER              RoundMetrics, for the model's life, of rounds that had any or repeat old weights
 version/MODEL/NUMBER            Version
 pin/MODEL/NUMBER                empty
 blob/MODELID.ROUND/KIND/HASH    Copies
@@ -58,17 +62,20 @@ class Cluster(Document, frozen=True):
     copies: int  # the fewest that it keeps; with more nodes than that it keeps more, up to COPIES
 
 
-class Start(NamedTuple):
-    incarnation: int
-    time: float  # only to tell it from a start with that revision in another history of the ledger
+class Founding(Struct, frozen=True):
+    """Of a ledger that a recovery has founded. A cluster's first ledger goes by the cluster's id."""
+
+    id: str
+    replaces: tuple[str, ...] = ()  # the ids of all earlier ledgers. A node that has used one moves on to this.
+    continues: tuple[str, ...] = ()  # those of them of which it is known to lack nothing
+    source: str = ""  # the candidate that it was made from
+    is_open: bool = True  # False while its facts are being copied in
 
 
 class Member(Struct, frozen=True):
     url: str
     zone: str
     memory_bytes: int | None = None  # None if it last ran a release that did not say
-    started_at: float = 0.0
-    earlier: tuple[Start, ...] = ()  # its last few; see starts.py
 
 
 class Presence(Struct, frozen=True):
@@ -118,14 +125,6 @@ class Exposure(Struct, frozen=True):
     cause: str
 
 
-class Reach(NamedTuple):
-    """How far a model came in one stretch of its history; see stretches.py."""
-
-    round: int
-    steps: int  # uploads to that round, or the admin's changes to it
-    stretch: str
-
-
 class Round(Struct, frozen=True):
     """The round under way. Round 0 uploads the base, and is never open to sites."""
 
@@ -147,11 +146,8 @@ class Round(Struct, frozen=True):
     # Earlier rounds that were set aside whole, for as long as some site's latest upload is in them.
     discarded: frozenset[int] = frozenset()
     exposed: dict[str, Exposure] = {}  # by site, until its next upload is published
-    resumed_from: int | None = None  # the version of the ledger's copy, if a node's note has moved the model on from it
-    # Each version that the model was put back to and has gone on from, with the time of that; see going_back.py.
+    # Each version that a restore or a recovery has put the model back to, with the time of that. Sites are told.
     forks: tuple[tuple[int, float], ...] = ()
-    eras: tuple[tuple[int, str], ...] = ()  # each first version after a node's start, with a digest of the starts
-    reached: tuple[Reach, ...] = ()  # in order; without the uploads to this round
 
     def sets_aside(self, site: str, number: int) -> bool:
         """Of the site's latest upload, which was to round `number`. Up to format 3, long names stood for themselves."""
@@ -180,8 +176,6 @@ class Entry(Struct, frozen=True):
     recent: tuple[str, ...]  # digests of its last few adapters, to spot one that comes again
     measures: Measures = Measures()
     sketch: bytes = b""  # of a fresh adapter, to spot one that is resumed from it
-    taken_by: dict[str, Start] = {}  # its first holders, in this ledger; see starts.py
-    stretch: str = ""  # in which it was accepted, from 0.6.0; see stretches.py
 
 
 class Refusals(Struct, frozen=True):

@@ -22,6 +22,14 @@ class Is:
 
 
 @dataclass(frozen=True, slots=True)
+class Reached:
+    """The key exists, and was last written at this revision or a later one."""
+
+    key: str
+    revision: int
+
+
+@dataclass(frozen=True, slots=True)
 class NotWritten:
     """No key that now exists under the prefix was written after this revision. Deletions go unnoticed."""
 
@@ -42,7 +50,7 @@ class Delete:
     prefix: bool = False
 
 
-Guard = Is | NotWritten
+Guard = Is | Reached | NotWritten
 Write = Put | Delete
 
 

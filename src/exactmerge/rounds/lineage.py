@@ -13,9 +13,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactmerge.rounds.facts import Round
-from exactmerge.rounds.ledger import Change
+from exactmerge.rounds.ledger import Change, Put, Reached, Transaction
 
 STRETCH, INHERITED = "stretch", "inherited"  # the tables: of this ledger, and of those that it was founded from
+HEARTBEATS = ("alive/", "beat/")  # They are no facts: a ledger that has lost only these has lost nothing.
+STRETCHES = 10_000  # that a ledger keeps
 
 
 class Position(NamedTuple):
@@ -39,6 +41,10 @@ class Lineage:
     def includes(self, position: Position) -> bool:
         return position.revision <= self.ends.get(position.stretch, 0)
 
+    def has_forgotten(self, position: Position) -> bool:
+        """Of a position in this ledger: whether it is older than all the stretches that are kept."""
+        return len(self.ends) >= STRETCHES and 0 < position.revision < min(self.ends.values())
+
     def apply(self, change: Change) -> None:
         """In the order of their revisions."""
         table, _, stretch = change.key.partition("/")
@@ -48,6 +54,21 @@ class Lineage:
             self.ends[stretch] = int(change.value)
         else:
             self.ends[stretch], self.position = change.revision, Position(stretch, change.revision)
+
+
+def is_fact(key: str) -> bool:
+    return not key.startswith(HEARTBEATS)
+
+
+def changes_facts(transaction: Transaction) -> bool:
+    return any(is_fact(write.key) for write in transaction.writes)
+
+
+def following(seen: Position, stretch: str, transaction: Transaction) -> Transaction:
+    """The transaction as a part of this stretch. It lands only in a ledger that includes the position."""
+    guards = (Reached(f"{STRETCH}/{seen.stretch}", seen.revision),) if seen != NOWHERE else ()
+    marks = (Put(f"{STRETCH}/{stretch}", b"1"),) if changes_facts(transaction) else ()
+    return Transaction((*transaction.guards, *guards), (*transaction.writes, *marks))
 
 
 def forked(current: Round, now: float) -> Round:

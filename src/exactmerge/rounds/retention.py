@@ -1,6 +1,6 @@
 """What may be deleted, and who holds what. Only the ledger decides, never a file's age."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -8,6 +8,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.rounds import placement
 from exactmerge.rounds.facts import BlobId, blob_prefix
 from exactmerge.rounds.ledger import Delete, Guard, Is, Put, Transaction, Write
+from exactmerge.rounds.lineage import INHERITED, STRETCH, STRETCHES
 from exactmerge.rounds.view import Model, View
 
 LOG_LINES = 10_000
@@ -83,6 +84,14 @@ def trim_log(view: View) -> Transaction | None:
     return None
 
 
+def trim_lineage(view: View) -> Transaction | None:
+    if len(view.lineage.ends) <= STRETCHES:
+        return None
+    keys = sorted((key for key in view.raw if key.startswith((f"{STRETCH}/", f"{INHERITED}/"))), key=view.revision_of)
+    oldest = keys[:-STRETCHES][:AT_ONCE]
+    return Transaction(tuple(map(view.unchanged, oldest)), tuple(map(Delete, oldest)))
+
+
 def forget_closes(view: View) -> Transaction | None:
     """Every round may be closed by command. Once it is published, a repeat is answered without the outcome.
 
@@ -111,17 +120,6 @@ def is_under_way(view: View, blob: BlobId) -> bool:
 def is_orphan(view: View, blob: BlobId) -> bool:
     """Whether the blob belongs to no model: to a creation that was started over, or that is about to begin."""
     return all(model.round.model_id != blob.model_id for model in view.models.values())
-
-
-def is_unwanted(view: View, blob: BlobId, spared: Collection[str], has_waited: bool, is_full: bool) -> bool:
-    """Of a file that the ledger does not list. `spared` are the models of which an accepted ledger lacks versions.
-
-    That may be the wrong copy, so their files stay until they move on, unless a full disk might keep them from that.
-    An orphan can be the layout of a model whose first write is on its way, so it gets some time.
-    """
-    if is_settled(view, blob):
-        return blob.model_id not in spared or (has_waited and is_full)
-    return has_waited and is_orphan(view, blob)
 
 
 def set_holding(view: View, blobs: Iterable[BlobId], node: str, incarnation: int, holds: bool) -> Transaction | None:

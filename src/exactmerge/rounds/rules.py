@@ -17,15 +17,12 @@ from exactmerge.formats.upload import Cover, adapter_name
 from exactmerge.limits import RECENT_ADAPTERS
 from exactmerge.rounds import (
     exposure,
-    going_back,
     obstacles,
     outliers,
     placement,
     refusals,
     report,
     room,
-    starts,
-    stretches,
 )
 from exactmerge.rounds.facts import (
     BlobId,
@@ -183,7 +180,6 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
     previous = model.entries.get(site)
     recent = (offer.factors, *(previous.recent if previous else ()))[:RECENT_ADAPTERS]
     entry = Entry(model.round.number, offer.name, offer.cover.examples, now, recent, offer.measures, offer.sketch)
-    entry = replace(entry, taken_by=starts.of_holders(view, placed.holders), stretch=stretches.current(view, model))
     entry_key = f"entry/{model.name}/{site}"
     relied_on = (f"model/{model.name}", f"policy/{model.name}", f"site/{model.name}/{site}", entry_key)
     guards = (view.unchanged(refusals.key(model, site)), *guards)
@@ -318,9 +314,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         exposed=exposure.after_publish(model),
         dropped_earlier={tag(site): number for site, number in set_aside.items() if number not in whole},
         discarded=whole.intersection(set_aside.values()),
-        forks=current.forks + going_back.forks_at(view.log.values(), name, model.version),
-        eras=starts.eras(view, current),
-        reached=stretches.after_publish(model),
+        forks=current.forks,
     )
     writes: list[Write] = [
         Put(f"model/{name}", encode(following)),
@@ -329,7 +323,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         Delete(f"held/{name}"),
     ]
     metrics = replace(report.metrics_of(current.number, receipts), restores=current.restores)
-    if metrics.means or current.restores not in (None, model.version):
+    if metrics.means or current.restores is not None:
         writes.append(Put(f"means/{name}/{current.number}", encode(metrics)))
     return Transaction(_same_results(view, model), tuple(writes))
 

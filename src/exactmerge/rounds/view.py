@@ -21,6 +21,7 @@ from exactmerge.rounds.facts import (
     Copies,
     Enrolment,
     Entry,
+    Founding,
     Generation,
     Member,
     Outcome,
@@ -69,7 +70,6 @@ class Model:
     held: Version | None = None
     refusals: dict[str, Refusals] = field(default_factory=dict)
     means: dict[int, RoundMetrics] = field(default_factory=dict)
-    log: dict[str, Action] = field(default_factory=dict, repr=False)  # the view's own, of all models
     joined: set[str] = field(default_factory=set)  # sites that may have pulled, whether or not they are revoked
     obstacles: list[Obstacle] | None = None  # kept by obstacles.of, until something changes
     exposed: dict[str, str] | None = None  # likewise, by exposure.under_way
@@ -234,6 +234,7 @@ class View:
     log: dict[str, Action] = field(default_factory=dict)
     outcomes: dict[str, Outcome] = field(default_factory=dict)
     raw: dict[str, Change] = field(default_factory=dict)
+    _founding: Founding | None = None
 
     @classmethod
     def of(cls, snapshot: Snapshot) -> "View":
@@ -242,6 +243,10 @@ class View:
         view.apply(sorted(snapshot.entries, key=lambda change: (change.key != "cluster", change.revision)))
         view.revision = snapshot.revision
         return view
+
+    @property
+    def founding(self) -> Founding:
+        return self._founding or Founding(self.cluster.id if self.cluster else "")
 
     @property
     def position(self) -> Position:
@@ -338,6 +343,8 @@ class View:
             _update(self.log, rest, value, Action)
         elif table == "cluster":
             self.cluster = None if value is None else decode(value, Cluster, "the ledger")
+        elif table == "founding":
+            self._founding = None if value is None else msgspec.json.decode(value, type=Founding)
         elif table == "deleted":
             _update(self.deletions, rest, value, int)
         elif table == "model" and value is None:
@@ -345,6 +352,6 @@ class View:
         elif table in ("model", "policy", "site", "entry", "result", "version", "pin", "held", "refusal", "means"):
             name, _, item = rest.partition("/")
             if name not in self.models and value is not None:
-                self.models[name] = Model(name, log=self.log)
+                self.models[name] = Model(name)
             if name in self.models:
                 self.models[name].apply(table, item, value)

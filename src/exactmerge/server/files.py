@@ -71,6 +71,10 @@ class Files:
         """Durable once the target's folder is synced."""
         os.replace(path, target)
 
+    def link(self, path: Path, target: Path) -> None:
+        """A second name for the file, durable once the target's folder is synced."""
+        os.link(path, target)
+
     def remove(self, path: Path) -> None:
         """It need not exist."""
         path.unlink(missing_ok=True)

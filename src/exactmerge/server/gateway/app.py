@@ -30,6 +30,7 @@ from exactmerge.server.gateway import (
     multipart,
     openapi,
     proxied,
+    recovering,
     reviewing,
     uploads,
 )
@@ -45,7 +46,7 @@ ROUTES: list[Route] = [
     for part in (uploads, archive, downloads, cluster, creating, models, multipart, internal)
     for route in part.routes
 ]
-ROUTES += reviewing.routes
+ROUTES += [*reviewing.routes, *recovering.routes]
 ROUTES += [*backups.routes, *dashboard.routes, *metrics.routes, *proxied.routes, openapi.route_for(ROUTES)]
 # How many requests one site may have under way on one route of one node, so that it cannot crowd out the others.
 SITE_WRITES, SITE_READS = 4, 64

@@ -111,7 +111,7 @@ async def latest(call: Call) -> Latest:
         poll_s=crowd.poll_s,
         metrics=model.entries[call.site].measures.metrics if call.site in model.entries else {},
         exposed=exposure.told_to(model, call.site or ""),
-        forks=model.round.forks,
+        forks=tuple(fork for fork in model.round.forks if fork[0] < model.version),
     )
 
 

@@ -45,7 +45,6 @@ class Services:
     workers: Workers
     stopping: bool = False
     held_back: str | None = None  # why the node does not join the cluster yet
-    unsaved: set[str] = field(default_factory=set)  # the node's notes of the ledger that its disk would not take
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
     pending: dict[str, asyncio.Task[web.StreamResponse]] = field(default_factory=dict)  # slow requests, by ticket
     timings: Timings = field(default_factory=Timings)
@@ -77,8 +76,8 @@ class Services:
             return "the node cannot reach a quorum of the ledger"
         if lack := placement.lack_of_quorum(self.view, placement.serving(self.view)):
             return lack
-        if self.unsaved:
-            return f"the node cannot save {min(self.unsaved)}, so it could not tell an old ledger from the newest"
+        if unsaved := self.store.memory.unsaved:
+            return f"the node cannot save {min(unsaved)}, so it could not tell an old ledger from the newest"
         return None
 
     def down(self) -> tuple[str, ...]:

@@ -4,7 +4,7 @@ from typing import Any
 
 from msgspec import Struct, field
 
-from exactmerge.rounds.ledger import Change, Delete, Guard, Is, Put, Transaction, Write
+from exactmerge.rounds.ledger import Change, Delete, Guard, Is, Put, Reached, Transaction, Write
 from exactmerge.server.ledger.bounds import prefix_end
 
 ROOT = b"/exactmerge/"
@@ -108,6 +108,8 @@ def _keys(key: str, prefix: bool = False) -> Request:
 def _compare(guard: Guard) -> Request:
     if isinstance(guard, Is):
         return _keys(guard.key) | {"target": "MOD", "result": "EQUAL", "mod_revision": str(guard.revision)}
+    if isinstance(guard, Reached):
+        return _keys(guard.key) | {"target": "MOD", "result": "GREATER", "mod_revision": str(guard.revision - 1)}
     return _keys(guard.prefix, prefix=True) | {"target": "MOD", "result": "LESS", "mod_revision": str(guard.after + 1)}
 
 

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from exactmerge.errors import ExactMergeError, Unavailable
-from exactmerge.rounds.ledger import Change, Guard, Is, Put, Snapshot, Transaction, Write
+from exactmerge.rounds.ledger import Change, Guard, Is, Put, Reached, Snapshot, Transaction, Write
 from exactmerge.server.ledger.bounds import prefix_end
 
 FORMAT = 1
@@ -134,9 +134,10 @@ class Tables:
         return self._run("SELECT 1 FROM leases WHERE id = ?", (lease,)).fetchone() is not None
 
     def _holds(self, guard: Guard) -> bool:
-        if isinstance(guard, Is):
+        if isinstance(guard, Is | Reached):
             row = self._run("SELECT revision FROM entries WHERE key = ?", (guard.key.encode(),)).fetchone()
-            return bool((row[0] if row else 0) == guard.revision)
+            written: int = row[0] if row else 0
+            return written == guard.revision if isinstance(guard, Is) else written >= guard.revision
         start = guard.prefix.encode()
         later = self._run(
             "SELECT 1 FROM entries WHERE key >= ? AND key < ? AND revision > ? LIMIT 1",

@@ -1,6 +1,7 @@
 """Runs a node as a process of a real machine."""
 
 import asyncio
+import logging
 import os
 import resource
 import signal
@@ -12,6 +13,7 @@ from pathlib import Path
 
 import threadpoolctl
 
+from exactmerge.errors import Refused
 from exactmerge.flow.constants import LANES
 from exactmerge.flow.files import check_enough
 from exactmerge.flow.memory import MemoryPlan
@@ -26,6 +28,7 @@ from exactmerge.server.node.config import NodeConfig, load_config
 from exactmerge.server.node.logs import log_to_stderr
 from exactmerge.server.node.node import Node
 from exactmerge.server.node.tuning import IS_FREE_THREADED, give_memory_back, memory_limit, tune_process
+from exactmerge.server.store.mirror import NEW_LEDGER
 from exactmerge.server.workers import Workers
 from exactmerge.wire.connector import Loop, connector
 from exactmerge.wire.listener import Listener
@@ -34,7 +37,7 @@ from exactmerge.wire.pumps import Pumps
 LINGER_S = 5.0  # for threads to end, once the node has stopped
 
 
-def run(config_path: Path, accept_ledger: bool = False) -> None:
+def run(config_path: Path) -> None:
     """Returns once the node is told to stop. The process then ends soon, whatever its threads do."""
     config = load_config(config_path)
     log_to_stderr(config.name)
@@ -42,15 +45,20 @@ def run(config_path: Path, accept_ledger: bool = False) -> None:
     check_enough(resource.getrlimit(resource.RLIMIT_NOFILE)[0])
     status = 1
     try:
-        _run(config, accept_ledger)
+        _run(config)
         status = 0
+    except Refused as refusal:
+        if refusal.code == NEW_LEDGER:
+            logging.getLogger(__name__).warning("starting afresh: %s", refusal)
+            os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+        raise
     finally:  # Python would wait for ever for a thread on which a file hangs.
         timer = threading.Timer(LINGER_S, os._exit, [status])
         timer.daemon = True
         timer.start()
 
 
-def _run(config: NodeConfig, accept_ledger: bool) -> None:
+def _run(config: NodeConfig) -> None:
     # The merger has threads of its own, and BLAS gives the same bytes only for the same number of threads.
     with (
         threadpoolctl.threadpool_limits(1),
@@ -59,7 +67,7 @@ def _run(config: NodeConfig, accept_ledger: bool) -> None:
         asyncio.Runner(loop_factory=lambda: new_loop(Loop)) as runner,
     ):
         files.lock(config.dir)
-        runner.run(_serve(config, files, workers, accept_ledger))
+        runner.run(_serve(config, files, workers))
 
 
 def _worker_count(config: NodeConfig) -> int:
@@ -69,7 +77,7 @@ def _worker_count(config: NodeConfig) -> int:
     return min(threads, LANES, MemoryPlan(min(memory_limit(), config.memory_bytes or sys.maxsize)).workers)
 
 
-async def _serve(config: NodeConfig, files: Files, workers: Workers, accept_ledger: bool) -> None:
+async def _serve(config: NodeConfig, files: Files, workers: Workers) -> None:
     pumps = Pumps((config.tls.ca, config.tls.certificate, config.tls.key) if config.tls else None)
     tls = config.tls.client_context() if config.tls else None
     ledger = SqliteLedger(config.sqlite) if config.sqlite else EtcdLedger(config.etcd, tls)
@@ -96,7 +104,7 @@ async def _serve(config: NodeConfig, files: Files, workers: Workers, accept_ledg
         accepted=pumps.accepted,
         workers=workers,
     )
-    node, stop = Node(config, host, accept_ledger), asyncio.get_running_loop().create_future()
+    node, stop = Node(config, host), asyncio.get_running_loop().create_future()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.cancel)
     listener = Listener(config.host, config.port, pumps, await node.start(), node.files.connections)

@@ -8,7 +8,7 @@ from functools import partial
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import admin, starts
+from exactmerge.rounds import admin
 from exactmerge.rounds.facts import Cluster, Member
 from exactmerge.rounds.ledger import Delete, Is, Ledger, Put, Transaction
 from exactmerge.rounds.obstacles import listed
@@ -57,9 +57,7 @@ class Membership:
         """Take a new incarnation, then own up to what the disk has lost. Only then does this node count."""
         config = self._config
         member = Member(config.url.rstrip("/"), config.zone or config.name, self._memory_bytes)
-        await persist(
-            lambda: self._mirror.transact(lambda view: starts.start(view, self._name, member, host.wall())), "joining"
-        )
+        await persist(lambda: self._mirror.transact(lambda view: admin.start_node(view, self._name, member)), "joining")
         incarnation = self._mirror.view.incarnation(self._name)
         await persist(self._mend_folder, "opening the data folder")
         await persist(self._store.holdings.disown_missing, "comparing the disk")

@@ -3,19 +3,21 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any, cast
 
 from aiohttp import web
 
 from exactmerge import limits
+from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import LEAST_SLOT_BYTES, TICK_S
 from exactmerge.flow.files import FilePlan
 from exactmerge.flow.memory import head_bytes, plan_for
 from exactmerge.formats.names import token_hash
+from exactmerge.rounds import migration
 from exactmerge.rounds.facts import Generation
 from exactmerge.rounds.view import Model
-from exactmerge.rounds.witness import Witness
 from exactmerge.server.gateway.admission import Admission
 from exactmerge.server.gateway.app import build_app
 from exactmerge.server.gateway.crowding import Crowd
@@ -29,18 +31,12 @@ from exactmerge.server.merger.publishing import Driver
 from exactmerge.server.merger.scheduler import Scheduler
 from exactmerge.server.merger.timekeeping import learn_age
 from exactmerge.server.node.config import NodeConfig
-from exactmerge.server.node.folder import (
-    keep_models,
-    keep_openings,
-    keep_witness,
-    load_openings,
-    load_witness,
-    mend_ledger,
-)
 from exactmerge.server.node.membership import Membership
+from exactmerge.server.node.openings import keep_openings, load_openings
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.disk import Disk
+from exactmerge.server.store.memory import load_witness
 from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.peers import Peers
@@ -61,17 +57,17 @@ log = logging.getLogger(__name__)
 class Node:
     """Make it, `start` it, hand connections to what that returns, and `run` it. All within one task."""
 
-    def __init__(self, config: NodeConfig, host: Host, accept_ledger: bool = False) -> None:
+    def __init__(self, config: NodeConfig, host: Host) -> None:
         host.enter()
-        self._host, self._accept_ledger, meters = host, accept_ledger, Meters()
+        self._host, meters = host, Meters()
         movers = host.threads(max(FEWEST_MOVERS, min(MOST_MOVERS, config.threads or host.cores)), "disk", 0)
         waiters = host.threads(WAITING_THREADS, "sync", 0)
         disk = Disk(config.dir, config.disk_bytes, meters.written, host.files, movers, waiters, host.workers)
-        mirror = Mirror(host.ledger, config.name, Witness() if accept_ledger else load_witness(disk))
-        mirror.openings = load_openings(disk)
+        mirror = Mirror(host.ledger, config.name, load_witness(disk))
         self.store = Store(
             config.name, mirror, disk, Peers(config.name, mirror, config.peer_secret, host.connector), meters
         )
+        mirror.openings = load_openings(self.store)
         memory = plan_for(min(host.memory_bytes, config.memory_bytes or host.memory_bytes), config.cache_bytes)
         catalog = Catalog(
             self.store, config.cache_bytes or memory.cache, memory.documents, memory.sums + memory.finishing
@@ -137,7 +133,7 @@ class Node:
         """Until `stop` is done. Raises Refused if the node may not go on."""
         mirror, services = self.store.mirror, self.services
         history = forever(lambda: keep_history(services), 0, "keeping the figures of rounds")
-        work = _work(self._membership, self._tools, services, self._accept_ledger)
+        work = _work(self._membership, self._tools, services)
         working = asyncio.ensure_future(all_of(mirror.run(), work, history))
         self._measure()
         self._host.aside(self._watch_cores)
@@ -155,13 +151,16 @@ class Node:
             working.cancel()
             await asyncio.wait([working])
             await cancel_spawned()
+            with suppress(Unavailable, TimeoutError):
+                await asyncio.wait_for(self.store.memory.save_last(), STOP_S)
             await self.store.peers.close()
 
 
-async def _work(membership: Membership, tools: Tools, services: Services, accept_ledger: bool) -> None:
+async def _work(membership: Membership, tools: Tools, services: Services) -> None:
     await membership.take_up(services.hold_back)
-    if accept_ledger:
-        await persist(lambda: mend_ledger(tools.store, services.unsaved), "mending the ledger")
+    await persist(tools.store.memory.take_up, "reading this node's notes")
+    while migration.next_write(tools.store.mirror.view):
+        await persist(lambda: tools.store.mirror.transact(migration.next_write), "migrating the ledger")
     await membership.join()
     log.info("joined the cluster as incarnation %d", tools.store.holdings.incarnation)
     await all_of(
@@ -170,8 +169,8 @@ async def _work(membership: Membership, tools: Tools, services: Services, accept
         forever(membership.watch_folder, 0.5, "looking through the data folder"),
         forever(tools.store.health.probe, TICK_S, "probing peers"),
         forever(services.admission.pace_a_burst, 0, "pacing uploads"),
-        forever(lambda: keep_witness(tools.store, services.unsaved), 1, "saving what this node has seen"),
-        forever(lambda: keep_models(tools.store, services.unsaved), 1, "saving this node's note of the models"),
+        forever(tools.store.memory.keep_witness, 1, "saving what this node has seen"),
+        forever(tools.store.memory.keep_note, 1, "saving this node's note of the ledger"),
         forever(lambda: keep_openings(tools.store), 1, "noting when the rounds opened"),
         Upkeep(tools.store).run(),
         _tend_models(tools, services),

@@ -3,6 +3,7 @@
 from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.health import Health
 from exactmerge.server.store.holdings import Holdings
+from exactmerge.server.store.memory import Memory
 from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.peers import Peers
@@ -13,9 +14,8 @@ from exactmerge.server.store.writing import Writer
 class Store:
     def __init__(self, node: str, mirror: Mirror, disk: Disk, peers: Peers, meters: Meters) -> None:
         self.node, self.mirror, self.disk, self.peers, self.meters = node, mirror, disk, peers, meters
-        # Ids of the models of which an accepted ledger lacks versions. None until the node has read its note.
-        self.spared: frozenset[str] | None = None
         self.holdings = Holdings(node, mirror, disk)
+        self.memory = Memory(mirror, disk, self.holdings)
         self.health = Health(node, mirror, disk, peers, meters)
         self.reader = Reader(self.holdings, mirror, disk, peers, meters)
         self.writer = Writer(self.holdings, self.health, mirror, disk, peers, meters)

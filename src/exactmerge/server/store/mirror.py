@@ -7,15 +7,19 @@ from collections.abc import Callable, Iterable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from exactmerge import failpoints
-from exactmerge.errors import ExactMergeError, Unavailable
+from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.flow.constants import RETURN_S
+from exactmerge.rounds import lineage
 from exactmerge.rounds.ages import Age, Which
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.ledger import Change, Ledger, Put, Transaction
+from exactmerge.rounds.lineage import NOWHERE, STRETCH, Position
 from exactmerge.rounds.seals import DamagedFact, sealed
 from exactmerge.rounds.view import View
-from exactmerge.rounds.witness import Loss, Mark, Witness
+from exactmerge.rounds.witness import Witness
 from exactmerge.server import host
 from exactmerge.server.store.waiting import Signal, spawn
 
@@ -23,6 +27,7 @@ LAG_S = 3.0  # A watch that does not move for this long, while it is known to be
 CONFIRM_EVERY_S = 1.0
 ATTEMPTS = 20
 MILESTONES = {"model", "policy", "held"}
+NEW_LEDGER = "new_ledger"  # the code with which a node stops, to start afresh
 
 log = logging.getLogger(__name__)
 
@@ -36,12 +41,7 @@ class Signals:
 
 
 class _Behind(Unavailable):
-    def __init__(self, loss: Loss) -> None:
-        super().__init__(
-            f"the ledger is behind what this node has seen: {loss.what}. If it was restored on purpose, "
-            "start every node with `exactmerge node --accept-ledger`"
-        )
-        self.detail = loss.detail
+    """The witness objects to the ledger, or to the member that it was read from."""
 
 
 class Mirror:
@@ -57,6 +57,7 @@ class Mirror:
         self._ages: dict[str, Age] = {}
         self.openings: dict[Which, float] = {}  # of rounds, by this node's own time of day, as its last run noted them
         self._node, self._witness = node, witness
+        self._stretch, self._written = host.token(6), NOWHERE  # The view may not show that write yet.
         self._absent_since: dict[str, float] = {}
         self._awaited: Counter[str] = Counter()  # the hashes of blobs that work is waiting for a holder of
         self._holders_changed = Signal()  # of those blobs, or the nodes
@@ -67,7 +68,20 @@ class Mirror:
 
     @property
     def witness(self) -> Witness:
-        return Witness.of(self.view, Mark.of(self.view, self._node)) if self.view.revision else self._witness
+        if self._seen == NOWHERE:
+            return self._witness
+        ledger = self.view.founding.id
+        return Witness(ledger=ledger, position=self._seen, is_final=True, retired=self._witness.retired)
+
+    @property
+    def _seen(self) -> Position:
+        return max(self.view.position, self._written, key=lambda position: position.revision)
+
+    def retire(self, ledgers: Iterable[str]) -> None:
+        """From now on, nothing is written to these ledgers."""
+        self._witness = replace(self._witness, retired=tuple(sorted({*self._witness.retired, *ledgers})))
+        if self.view.founding.id in self._witness.retired:
+            self._read_afresh()
 
     @property
     def whole_problem(self) -> str | None:
@@ -82,7 +96,7 @@ class Mirror:
                 self._following.cancel()
             error = None if self._following.cancelled() else self._following.exception()
             problem = str(error or "the ledger's watch fell out of step")
-            detail = error.detail if isinstance(error, _Behind | DamagedFact) else ""
+            detail = error.detail if isinstance(error, DamagedFact) else ""
             is_news, self.problem, self.detail = (problem, detail) != (self.problem, self.detail), problem, detail
             if is_news:
                 log.warning("reading the ledger again: %s", self.whole_problem)
@@ -94,15 +108,19 @@ class Mirror:
 
     async def _follow(self) -> None:
         view = View.of(await self.ledger.snapshot())
-        if loss := self.witness.missing_from(view):
-            raise _Behind(loss)
+        if objection := self.witness.objection(view):
+            raise _Behind(objection)
+        if self.view.revision and view.founding.replaces and view.founding.id != self.view.founding.id:
+            raise Refused("a recovery has founded a new ledger", NEW_LEDGER)  # Its revisions mean other things.
         if view.revision < self.view.revision:
-            raise _Behind(Loss("its revision is older"))
+            raise _Behind("the ledger's revision went back. If that lasts, run `exactmerge recover`")
         self._note_absent(self.view.live - view.live)
         self.view, self.problem = view, None
         self.wake_all()
         async with aclosing(self.ledger.watch(view.revision)) as batches:
             async for changes in batches:
+                if any(change.key == "founding" for change in changes):
+                    raise Unavailable("a recovery has taken the empty ledger")
                 self._apply(view, changes)
 
     def _apply(self, view: View, changes: list[Change]) -> None:
@@ -188,10 +206,22 @@ class Mirror:
         if not await self.changed.until(lambda: not self.problem, 1.0):
             raise Unavailable(f"no ledger quorum: {self.problem}", "no_quorum")
         least = self.view.revision + any(isinstance(write, Put) for write in transaction.writes)
-        revision = await self.ledger.commit(sealed(transaction))
-        if revision is not None and revision < least:  # The view is of another history, and would never show it.
+        if any(write.key == f"{STRETCH}/{self._stretch}" for write in transaction.writes):  # It is being trimmed.
+            self._stretch = host.token(6)
+        stretch = self._stretch
+        try:
+            revision = await self.ledger.commit(sealed(lineage.following(self._seen, stretch, transaction)))
+        except BaseException:
+            if lineage.changes_facts(transaction):  # It may have landed, and no later write could be guarded by it.
+                self._stretch = host.token(6)
+            raise
+        if revision is None and transaction.guards:
+            return None
+        if revision is None or revision < least:  # The view is of another history, and would never show it.
             self._read_afresh()
             raise Unavailable("the ledger's revision went back", "no_quorum")
+        if lineage.changes_facts(transaction) and revision > self._written.revision:
+            self._written = Position(stretch, revision)
         return revision
 
     async def confirm(self) -> None:

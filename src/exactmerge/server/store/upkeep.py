@@ -58,7 +58,11 @@ class Upkeep:
         if self._mirror.problem or view.revision == self._collected:
             return
         revision = view.revision
-        rules: list[Callable[[View], Transaction | None]] = [retention.trim_log, retention.forget_closes]
+        rules: list[Callable[[View], Transaction | None]] = [
+            retention.trim_log,
+            retention.trim_lineage,
+            retention.forget_closes,
+        ]
         rules += [partial(retention.collect, name=name) for name in retention.with_expired(view)]
         for rule in rules:
             if rule(self._mirror.view):
@@ -68,18 +72,19 @@ class Upkeep:
 
     async def _sweep(self) -> None:
         """Bring the disk and the ledger into agreement."""
-        view, spared = self._mirror.view, self._store.spared
-        if self._mirror.problem or spared is None or (view.revision == self._swept and not self._waiting_since):
+        view = self._mirror.view
+        if self._mirror.problem or (view.revision == self._swept and not self._waiting_since):
             return
         self._swept = -1
         revision, now = view.revision, host.now()
         await self._store.holdings.disown_missing()
         strays = [blob for blob in (*self._disk.blobs, *self._disk.aside) if blob not in view.blobs]
-        waiting = (blob for blob in strays if blob.model_id in spared or retention.is_orphan(view, blob))
+        # An orphan can be the layout of a model whose first write is on its way, so it gets some time.
+        waiting = (blob for blob in strays if retention.is_orphan(view, blob))
         self._waiting_since = {blob: self._waiting_since.get(blob, now) for blob in waiting}
         for blob in strays:
             has_waited = now - self._waiting_since.get(blob, now) > ORPHAN_S
-            unwanted = retention.is_unwanted(view, blob, spared, has_waited, self._disk.is_full)
+            unwanted = retention.is_settled(view, blob) or (has_waited and retention.is_orphan(view, blob))
             if unwanted and blob not in self._mirror.view.blobs:
                 await self._disk.delete(blob)
         await self._disk.discard_cut(
@@ -93,12 +98,11 @@ class Upkeep:
     async def _purge(self) -> None:
         """Apart from the sweep, since a write that began before the deletion can end with no change in the ledger."""
         await self._disk.discard_litter()
-        spared = self._store.spared
-        if self._mirror.problem or spared is None or not self._mirror.view.gone:
+        if self._mirror.problem or not self._mirror.view.gone:
             return
 
         def is_gone(blob: BlobId) -> bool:
-            return blob.model_id in self._mirror.view.gone and blob.model_id not in spared
+            return blob.model_id in self._mirror.view.gone
 
         await self._disk.discard_cut(is_gone)
         for blob in filter(is_gone, (*self._disk.blobs, *self._disk.aside)):
@@ -113,17 +117,12 @@ class Upkeep:
         """On a full disk, what the round under way does not name, such as the merge from before an exclusion.
 
         A paused node could yet name this one as a holder of any of it. A new incarnation rules that out.
-        A spared model's round under way may be the newest version of the right ledger, so its files get more time.
         """
-        disk, holdings, spared = self._disk, self._store.holdings, self._store.spared
-        if self._mirror.problem or spared is None or not holdings.incarnation or not disk.is_full:
+        disk, holdings = self._disk, self._store.holdings
+        if self._mirror.problem or not holdings.incarnation or not disk.is_full:
             return
         now = host.now()
-        dropped = {
-            blob: at
-            for blob, at in disk.added_at.items()
-            if now - at > (ORPHAN_S if blob.model_id in spared else RETURN_S) and self._is_dropped(blob)
-        }
+        dropped = {blob: at for blob, at in disk.added_at.items() if now - at > RETURN_S and self._is_dropped(blob)}
         if not dropped:
             return
         log.warning("the disk is full, so this node joins again without %d blobs that no round needs", len(dropped))

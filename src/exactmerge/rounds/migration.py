@@ -1,0 +1,128 @@
+"""Reads, once, what releases before 0.7.0 stored about the ledger's history. They had no positions."""
+
+import re
+from collections.abc import Iterator
+
+from msgspec import Struct
+
+from exactmerge.formats.documents import encode
+from exactmerge.formats.review import RoundMetrics
+from exactmerge.rounds import lineage, tokens
+from exactmerge.rounds.backup import SavedModel
+from exactmerge.rounds.facts import Copies, Founding
+from exactmerge.rounds.ledger import Change, Put, Snapshot, Transaction
+from exactmerge.rounds.retention import LOG_LINES
+from exactmerge.rounds.view import Model, View
+
+GOING_BACK = ("restore", "accept_ledger")  # in their admin log
+
+
+class _Seen(Struct, frozen=True):
+    model_id: str
+    version: int
+    manifest: str
+    accepted: int  # in the round after that version
+    last_upload: str
+    sites: int
+
+    def is_in(self, model: Model | None) -> bool:
+        if model is None or model.round.model_id != self.model_id or model.version < self.version:
+            return False
+        kept = model.versions.get(self.version)
+        if (kept and kept.manifest != self.manifest) or len(model.sites) < self.sites:
+            return False
+        uploads = [receipt.upload for receipt in model.accepted]
+        return model.version > self.version or not self.accepted or self.last_upload in uploads
+
+
+class _Line(Struct, frozen=True):
+    line: str
+    revision: int
+
+    def is_in(self, view: View) -> bool:
+        trimmed = len(view.log) >= LOG_LINES and view.revision_of(f"log/{next(iter(view.log))}") >= self.revision
+        return trimmed or self.line in view.log
+
+
+class OldWitness(Struct, frozen=True):
+    """Format 1 of witness.json."""
+
+    cluster: str | None = None
+    models: dict[str, _Seen] = {}
+    deletions: dict[str, int] = {}
+    action: _Line | None = None  # the admin's last
+
+    def is_in(self, view: View) -> bool:
+        def deletions_since(model_id: str) -> int:
+            return view.deletions.get(model_id, 0) - self.deletions.get(model_id, 0)
+
+        return (
+            all(deletions_since(model_id) >= 0 for model_id in self.deletions)
+            and all(deletions_since(was.model_id) or was.is_in(view.models.get(n)) for n, was in self.models.items())
+            and (self.action is None or self.action.is_in(view))
+        )
+
+
+class OldNote(Struct, frozen=True):
+    """models.json."""
+
+    models: list[SavedModel]
+    left: tuple[SavedModel, ...] = ()  # These two are from before an `--accept-ledger` that could still be undone.
+    rivals: tuple[tuple[SavedModel, object], ...] = ()
+    ended: tuple[tuple[tuple[str, str, str], bool], ...] = ()  # model id, site and token hash
+    marks: dict[str, bytes] = {}
+
+    def view(self) -> View:
+        """As a ledger of its own, since it lacks the admin log and the nodes."""
+        models = {saved.name: saved for saved in (*self.models, *self.left, *(saved for saved, _ in self.rivals))}
+        facts = [
+            Put("founding", encode(Founding("0.6"))),
+            *(Put(key, value) for key, value in self.marks.items()),
+            *(tokens.ended(model_id, token_hash) for (model_id, _, token_hash), _ in self.ended),
+            *(fact for saved in models.values() for fact in _facts(saved)),
+        ]
+        return View.of(Snapshot(len(facts), [Change(put.key, put.value, n) for n, put in enumerate(facts, 1)]))
+
+
+def _facts(saved: SavedModel) -> Iterator[Put]:
+    """Blobs are listed with no holder. Each node that has one then checks it and says so."""
+    name = saved.name
+    yield Put(f"model/{name}", encode(saved.round))
+    yield Put(f"policy/{name}", encode(saved.policy))
+    yield Put(f"history/{name}", encode(saved.history))
+    yield from (Put(f"version/{name}/{number}", encode(item)) for number, item in saved.versions.items())
+    yield from (Put(f"pin/{name}/{number}", b"1") for number in saved.pins)
+    yield from (Put(f"means/{name}/{item.round}", encode(item)) for item in saved.metrics)
+    yield from (Put(f"site/{name}/{site}", encode(item)) for site, item in saved.sites.items())
+    yield from (Put(f"entry/{name}/{site}", encode(item)) for site, item in saved.entries.items())
+    yield from (Put(saved.id_of(blob).key(blob.kind), encode(Copies(blob.kind, blob.size, ()))) for blob in saved.blobs)
+
+
+def next_write(view: View) -> Transaction | None:
+    """Records one of the facts that those releases left only in the admin log."""
+    for model in view.models.values():
+        for fact in _unrecorded(view, model) if model.version >= 0 else ():
+            return Transaction((view.unchanged(f"model/{model.name}"),), (fact,))
+    return None
+
+
+def _unrecorded(view: View, model: Model) -> Iterator[Put]:
+    """Which versions repeat earlier weights, and whether the model was put back to its newest version."""
+    said = re.compile(rf"{re.escape(model.name)}: (?:version (\d+)(?: restores (\d+))?)?")
+    restores, put_back_at = dict[int, int](), None
+    for key, line in view.log.items():
+        if view.revision_of(f"log/{key}") > view.revision_of("cluster"):  # That key is written as the format is raised.
+            break
+        if not (found := said.match(line.detail)):
+            continue
+        if line.action in ("discard", "rollback") and found[2]:
+            restores[int(found[1])] = int(found[2])
+        elif line.action in ("create_model", *GOING_BACK):
+            version = int(found[1] or -1)
+            restores = {number: earlier for number, earlier in restores.items() if number <= version}
+            put_back_at = line.time if version == model.version else None
+    for number, earlier in restores.items():
+        if number <= model.version and number not in model.means:
+            yield Put(f"means/{model.name}/{number}", encode(RoundMetrics(number, 0, 0, {}, restores=earlier)))
+    if put_back_at is not None and all(version < model.version for version, _ in model.round.forks):
+        yield Put(f"model/{model.name}", encode(lineage.forked(model.round, put_back_at)))

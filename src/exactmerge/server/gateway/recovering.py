@@ -1,0 +1,44 @@
+"""The routes that `exactmerge recover` uses. They need no ledger."""
+
+from exactmerge.errors import Refused
+from exactmerge.rounds.witness import Note
+from exactmerge.server.gateway.call import Access, Call, Routes
+from exactmerge.server.store.folder import Report
+
+routes = Routes()
+
+
+@routes.add("GET", "/peer/history", Access.PEER)
+async def history(call: Call) -> Report:
+    """What this node has seen of the ledger, and which notes it has."""
+    return await call.services.store.memory.report()
+
+
+@routes.add("GET", "/peer/history/notes/{which}", Access.PEER)
+async def note(call: Call) -> Note:
+    """One of those notes."""
+    if found := await call.services.store.memory.note(call.path("which")):
+        return found
+    raise Refused("this node has no such note", "not_found")
+
+
+@routes.add("GET", "/peer/history/blobs", Access.PEER)
+async def blobs(call: Call) -> set[str]:
+    """The blobs on this node's disk, of any history."""
+    store = call.services.store
+    return await store.disk.wait_for(store.memory.folder.blobs)
+
+
+@routes.add("PUT", "/peer/history/retired/{ledgers}", Access.PEER)
+async def retire(call: Call) -> bool:
+    """Never use these ledgers again. Their ids have commas between them."""
+    await call.services.store.memory.retire(call.path("ledgers").split(","))
+    return True
+
+
+@routes.add("DELETE", "/peer/history/left", Access.PEER)
+async def prune(call: Call) -> bool:
+    """Delete the notes and blobs of the histories that recoveries have left."""
+    store = call.services.store
+    await store.disk.wait_for(store.memory.folder.prune)
+    return True

@@ -1,0 +1,125 @@
+"""What a node's folder holds of the ledger's history. Every call blocks, and a failure of the disk is an OSError.
+
+witness.json        Witness
+note.json           Note
+left/ID/            what the node had when it moved to the ledger with this id, if that may lack any of it:
+left/ID/note.json   its note,
+left/ID/BLOB        and a hard link to each blob, which so outlasts whatever the new ledger lets go
+
+Each JSON file is one line, and a second with its digest and padding.
+"""
+
+import logging
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec import Struct
+
+from exactmerge.errors import Refused
+from exactmerge.formats.documents import decode, encode
+from exactmerge.formats.pack import digest
+from exactmerge.rounds.migration import OldNote, OldWitness
+from exactmerge.rounds.witness import Note, Witness
+from exactmerge.server.files import Files
+
+T = TypeVar("T")
+
+WITNESS, NOTE, LEFT, OLD_NOTE = "witness.json", "note.json", "left", "models.json"
+CURRENT = "current"  # in place of a ledger's id, for the note that is not under `left/`
+
+log = logging.getLogger(__name__)
+
+
+class Report(Struct, frozen=True):
+    """A node's answer to a recovery."""
+
+    witness: Witness
+    notes: dict[str, Witness]  # where each of its notes stands
+    is_stuck: bool = False  # It runs, and cannot use the ledger.
+
+
+class Folder:
+    def __init__(self, files: Files, path: Path) -> None:
+        self._files, self.path = files, path
+
+    def load(self, name: str, kind: type[T]) -> T | None:
+        path = self.path / name
+        try:
+            text, _, checksum = self._files.read_whole(path).partition(b"\n")
+            if checksum.rstrip() != digest(text).encode():
+                raise Refused(f"{path} does not match its hash")
+            return decode(text, kind, str(path))
+        except FileNotFoundError:
+            return None
+        except Refused as error:  # As with an empty disk, the other nodes still remember.
+            log.warning("going on without a memory of the ledger: %s", error)
+            return None
+
+    def save(self, name: str, value: object) -> int:
+        """Returns the size."""
+        text = value.encoded() if isinstance(value, Note) else encode(value)
+        self._files.write_reserved(self.path / name, b"\n".join((text, digest(text).encode())))
+        return len(text)
+
+    def witness(self) -> Witness:
+        witness = self.load(WITNESS, Witness)
+        if witness and witness.format == 1 and (old := self.load(WITNESS, OldWitness)):
+            return Witness(ledger=old.cluster or "", old=old)
+        if witness is None and (note := self.load(NOTE, Note)):
+            return Witness(ledger=note.seen.ledger, position=note.seen.position)
+        return witness or Witness()
+
+    def note(self, which: str) -> Note | None:
+        if which != CURRENT:
+            return self.load(f"{LEFT}/{which}/{NOTE}", Note) if which in self.left() else None
+        if note := self.load(NOTE, Note):
+            return note
+        return Note.of(old.view()) if (old := self.load(OLD_NOTE, OldNote)) else None
+
+    def notes(self) -> Iterator[tuple[str, Note]]:
+        return ((which, note) for which in (CURRENT, *self.left()) if (note := self.note(which)))
+
+    def left(self) -> list[str]:
+        return self._names(self.path / LEFT)
+
+    def blobs(self) -> set[str]:
+        folders = (self.path / "blobs", *(self.path / LEFT / which for which in self.left()))
+        return {name for folder in folders for name in self._names(folder)}
+
+    def _names(self, folder: Path) -> list[str]:
+        return sorted(self._files.names(folder)) if self._files.exists(folder) else []
+
+    def _link(self, source: Path, target: Path, names: Iterable[str]) -> None:
+        for name in names:
+            with suppress(FileExistsError, FileNotFoundError):
+                self._files.link(source / name, target / name)
+        self._files.sync_folder(target)
+
+    def leave(self, which: str, blobs: Iterable[str]) -> None:
+        """Safe to repeat."""
+        files, kept = self._files, self.path / LEFT / which
+        files.make_folder(kept)
+        files.sync_folder(kept.parent)
+        files.sync_folder(self.path)
+        if files.exists(self.path / NOTE) and not files.exists(kept / NOTE):
+            files.rename(self.path / NOTE, kept / NOTE)
+        self._link(self.path / "blobs", kept, blobs)
+
+    def bring_back(self, blobs: set[str]) -> None:
+        for kept in (self.path / LEFT / which for which in self.left()):
+            self._link(kept, self.path / "blobs", blobs.intersection(self._names(kept)))
+
+    def prune(self) -> None:
+        self._files.remove_folder(self.path / LEFT)
+        if self._files.exists(self.path / LEFT):
+            raise Refused(f"{self.path / LEFT} could not be deleted")
+
+    def retire_old_note(self, old: OldNote, blobs: Iterable[str]) -> None:
+        if old.left or old.rivals:
+            note = Note.of(old.view())
+            self.save(f"{LEFT}/{note.seen.ledger}/{NOTE}", note)
+            self.leave(note.seen.ledger, blobs)
+        for name in (f".{OLD_NOTE}.spare", OLD_NOTE):
+            self._files.remove(self.path / name)

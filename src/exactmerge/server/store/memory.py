@@ -1,0 +1,126 @@
+"""Keeps a running node's witness and note up to date, and moves the node from one ledger to the next."""
+
+import asyncio
+import logging
+from collections.abc import Iterable
+from functools import partial
+
+from msgspec.structs import replace
+
+from exactmerge.errors import Unavailable
+from exactmerge.limits import MIB
+from exactmerge.rounds import ended_tokens
+from exactmerge.rounds.migration import OldNote
+from exactmerge.rounds.view import View
+from exactmerge.rounds.witness import Note, Witness
+from exactmerge.server import host
+from exactmerge.server.store.disk import Disk
+from exactmerge.server.store.folder import CURRENT, NOTE, OLD_NOTE, WITNESS, Folder, Report
+from exactmerge.server.store.holdings import Holdings
+from exactmerge.server.store.mirror import Mirror
+
+LOOK_S = 0.25
+NOTE_BYTES_PER_S = 2 * MIB  # so that the note of a large, busy ledger takes little of the disk and the loop
+
+log = logging.getLogger(__name__)
+
+
+def load_witness(disk: Disk) -> Witness:
+    """One that cannot be read may be whole, and the last memory of what the ledger had, so the node must not start."""
+    try:
+        return Folder(disk.files, disk.folder).witness()
+    except OSError as error:
+        raise Unavailable(
+            f"cannot read {error.filename or disk.folder / WITNESS} ({error.strerror}), so this node could not tell an "
+            "old ledger from the newest. Mend the disk or, if the other nodes are serving, remove that file"
+        ) from error
+
+
+class Memory:
+    def __init__(self, mirror: Mirror, disk: Disk, holdings: Holdings) -> None:
+        self._mirror, self._disk, self._holdings = mirror, disk, holdings
+        self.folder = Folder(disk.files, disk.folder)
+        self.unsaved: set[str] = set()  # the files that the disk would not take
+        self._at_start: Witness | None = mirror.witness  # until the folder is ready for the mirror's ledger
+        self._saving = {WITNESS: asyncio.Lock(), NOTE: asyncio.Lock()}
+
+    @property
+    def _witness(self) -> Witness:
+        seen = self._mirror.witness
+        return replace(self._at_start, retired=seen.retired) if self._at_start else seen
+
+    async def take_up(self) -> None:
+        """Once the mirror has a ledger, and before the node deletes or saves anything."""
+        view, disk, before = self._mirror.view, self._disk, self._witness
+        founding, blobs = view.founding, [str(blob) for blob in (*disk.blobs, *disk.aside)]
+        if founding.replaces and before.ledger != founding.id:
+            if (blobs or before.ledger) and not (before.ledger in founding.continues and before.is_in(view)):
+                await disk.wait_for(partial(self.folder.leave, founding.id, blobs))
+            await disk.wait_for(partial(self.folder.bring_back, set(map(str, view.blobs))))
+        for which in await disk.wait_for(self.folder.left):
+            log.warning("keeping a history that a recovery has left, until `exactmerge recover --prune`: %s", which)
+            if note := await disk.wait_for(partial(self.folder.note, which)):
+                await self._end_tokens(note.view())
+        if old := await disk.wait_for(partial(self.folder.load, OLD_NOTE, OldNote)):
+            await self._end_tokens(old.view())
+            await disk.wait_for(partial(self.folder.retire_old_note, old, blobs))
+        self._at_start = None
+
+    async def _end_tokens(self, left: View) -> None:
+        """The recovery may not have reached this node."""
+        rule = partial(ended_tokens.carry_over, marks=ended_tokens.marks(left), now=host.wall())
+        while rule(self._mirror.view):
+            await self._mirror.transact(rule)
+
+    async def _save(self, name: str, value: object) -> int:
+        async def in_turn() -> int:
+            async with self._saving[name]:
+                return await self._disk.wait_for(partial(self.folder.save, name, value))
+
+        try:
+            size = await asyncio.shield(in_turn())  # The thread writes on, so the next save must still wait for it.
+        except Unavailable:
+            self.unsaved.add(name)
+            raise
+        self.unsaved.discard(name)
+        return size
+
+    def _state(self) -> object:
+        return self._witness, self._mirror.view.position, self._holdings.incarnation  # Its folder may be emptied.
+
+    async def keep_witness(self) -> None:
+        saved = None
+        while True:
+            if (state := self._state()) != saved:
+                await self._save(WITNESS, replace(self._witness, is_final=False))
+                saved = state
+            await self._mirror.milestone.wait(LOOK_S)
+
+    async def keep_note(self) -> None:
+        saved = None
+        while True:
+            size = 0
+            if (state := self._state()) != saved:
+                size, saved = await self._save(NOTE, Note.of(self._mirror.view)), state
+            await asyncio.sleep(LOOK_S + size / NOTE_BYTES_PER_S)
+
+    async def save_last(self) -> None:
+        """Once the node has stopped following the ledger."""
+        if self._at_start is None:
+            await self._save(WITNESS, self._witness)
+            await self._save(NOTE, Note.of(self._mirror.view))
+
+    async def report(self) -> Report:
+        notes = await self._disk.wait_for(lambda: {which: note.seen for which, note in self.folder.notes()})
+        if self._at_start is None:
+            notes[CURRENT] = Witness.of(self._mirror.view)
+        return Report(self._witness, notes, is_stuck=self._mirror.problem is not None)
+
+    async def note(self, which: str) -> Note | None:
+        if which == CURRENT and self._at_start is None:
+            return Note.of(self._mirror.view)
+        return await self._disk.wait_for(partial(self.folder.note, which))
+
+    async def retire(self, ledgers: Iterable[str]) -> None:
+        self._mirror.retire(ledgers)
+        await self._save(WITNESS, self._witness)
