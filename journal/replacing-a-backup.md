@@ -1,5 +1,7 @@
 # When a backup may replace the last one
 
+This design served up to 0.6.0. [Snapshots](backup-snapshots.md) have replaced it.
+
 A run must be refused if the cluster lacks something that the folder has. While history runs straight that is easy: the
 folder's last log line is in the cluster's log. A restore in place breaks it, because the log survives and the model goes
 back. These options were weighed by reading; only the last was built.

@@ -20,7 +20,7 @@ from exactmerge.client.admin.backup import back_up
 from exactmerge.client.site import watching
 from exactmerge.client.site.rebuilding import Rebuilder
 from tests.client.federation import Federation
-from tests.ops.test_going_back import replace_with_backup
+from tests.ops.test_backup import replace_with_backup
 
 FORK = multiprocessing.get_context("fork")
 

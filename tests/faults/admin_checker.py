@@ -112,7 +112,9 @@ def _lacks(was: Saved, now: Saved | None) -> str | None:
 def _backups(record: Record) -> Iterator[Violation]:
     for folder in {backup.folder for backup in record.backups}:
         for older, newer in pairwise(backup for backup in record.backups if backup.folder == folder):
-            for id, was in older.models.items():
+            for id in (id for id, held in older.snapshots.items() if newer.snapshots.get(id) != held):
+                yield Violation("backup went back", f"at {newer.start:.1f} it lost or changed snapshot {id}")
+            for id, was in older.models.items() if older.history == newer.history else ():
                 if lacks := _lacks(was, newer.models.get(id)):
                     yield Violation("backup went back", f"at {newer.start:.1f} it lost {lacks} of {was.name}")
     name = record.versions[0].manifest.model if record.versions else None

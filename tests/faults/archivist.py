@@ -26,14 +26,17 @@ class Stopped(Exception):
     """The run has ended."""
 
 
-def read_backup(folder: Path) -> dict[str, Saved]:
-    """From the files themselves, by each model's id."""
-    if not (folder / "backup.json").exists():
-        return {}
-    index, found = json.loads((folder / "backup.json").read_text())["backup"], {}
-    for saved in (*index["models"], *index.get("deleted_models", ())):
+def read_backup(folder: Path) -> dict[str, dict[str, Saved]]:
+    """From the files themselves, by snapshot and by each model's id."""
+    whole = {path.name for path in folder.glob("blobs/*") if path.suffix != ".draft" and is_whole(path)}
+    return {path.stem: _read_snapshot(path, whole) for path in sorted(folder.glob("snapshots/*.json"))}
+
+
+def _read_snapshot(path: Path, files: set[str]) -> dict[str, Saved]:
+    found = {}
+    for saved in json.loads(path.read_text())["backup"]["models"]:
         id, number = saved["round"]["model_id"], saved["round"]["number"]
-        blobs = [blob for blob in saved["blobs"] if is_whole(folder / "blobs" / f"{id}.{blob['round']}.{blob['hash']}")]
+        blobs = [blob for blob in saved["blobs"] if f"{id}.{blob['round']}.{blob['hash']}" in files]
         whole, set_aside = {blob["hash"] for blob in blobs}, frozenset(saved["round"].get("dropped", ()))
         uploads = {(site, entry["upload"]) for site, entry in saved["entries"].items() if entry["round"] == number}
         if saved["round"].get("restores") is not None:
@@ -124,15 +127,19 @@ class Archivist:
     def close(self, round: int) -> None:
         self.insist("side close", self.admin.close_round, self.model, round, wait=True, timeout=3)
 
-    def back_up(self) -> None:
+    def back_up(self, history: int = 0) -> None:
+        """`history` counts the times that the cluster was knowingly given an older state than the folder has."""
+
         def attempt() -> None:
             start, outcome = time.monotonic(), "unknown"
             try:
                 back_up(self.admin, self.folder / "backup")
                 outcome = "done"
             finally:
-                models = read_backup(self.folder / "backup")
-                self.load.record.backups.append(Backup(NAME, start, time.monotonic(), outcome, models))
+                backups, snapshots = self.load.record.backups, read_backup(self.folder / "backup")
+                in_order = dict.fromkeys([*(name for backup in backups for name in backup.snapshots), *snapshots])
+                models = {id: saved for name in in_order for id, saved in snapshots.get(name, {}).items()}
+                backups.append(Backup(NAME, start, time.monotonic(), outcome, models, snapshots, history))
 
         self.insist("backup", attempt)
 

@@ -138,7 +138,9 @@ class Backup:
     start: float
     end: float
     outcome: Outcome
-    models: dict[str, Saved]  # by id
+    models: dict[str, Saved]  # by id, each from the last snapshot that has it
+    snapshots: dict[str, dict[str, Saved]] = field(default_factory=dict)
+    history: int = 0
 
 
 @dataclass(frozen=True)

@@ -37,7 +37,7 @@ class Story(Script):
         self.nemesis = Nemesis(cluster, links, self.record, random.Random(0))
         self.steward, self.archivist = Steward(self.load, "admin"), Archivist(self.load)
         self.steward.admin = self.load.admin(DEADLINE_S, cluster.urls[1:])
-        self.load.allow(FAIR_REFUSALS | {"backup": {"conflict"}, "pull": {"restored"}})
+        self.load.allow(FAIR_REFUSALS | {"pull": {"restored"}})
         for site in self.sites:
             site.settings = {"rank": 2, "alpha": 4}
 
@@ -54,7 +54,8 @@ class Story(Script):
             shutil.rmtree(server.data)
         self.cluster.revive()
         self.cluster.wait_until_ready()
-        restore(self.load.admin(DEADLINE_S), backup)
+        for model in restore(admin := self.load.admin(DEADLINE_S), backup).locked:
+            admin.confirm_sites(model)
 
     def copy_of_backup(self) -> Path:
         self.archivist.back_up()
@@ -175,7 +176,7 @@ class Story(Script):
         self.archivist.back_up()
         self.record.pushes.clear()  # The restore takes those back.
         self.start_empty(older)
-        self.archivist.back_up()
+        self.archivist.back_up(history=1)
 
     def version_made_anew_after_a_restore(self) -> None:
         older, watcher = self.copy_of_backup(), self.sites.pop()

@@ -94,8 +94,8 @@ def saved(version, *sites):
     return Saved("m", version, f"digest{version}", frozenset((site, "upload") for site in sites))
 
 
-def back_up(record, at, model):
-    record.backups.append(Backup("folder", at, at + 0.1, "done", {"id": model} if model else {}))
+def back_up(record, at, model, **snapshots):
+    record.backups.append(Backup("folder", at, at + 0.1, "done", {"id": model} if model else {}, snapshots))
 
 
 def replay_a_cap(record, outcome):
@@ -193,6 +193,7 @@ SPOILT = [
     ("another merge approved", lambda r: done(r, ("approve", 3), "other", 32.0)),
     ("backup went back", lambda r: (back_up(r, 21.5, saved(1, "a", "b")), back_up(r, 21.6, saved(1, "a")))),
     ("backup went back", lambda r: (back_up(r, 24.0, saved(2)), back_up(r, 25.0, None))),
+    ("backup went back", lambda r: (back_up(r, 24.0, saved(2), old={"id": saved(1)}), back_up(r, 25.0, saved(2)))),
     ("backup incomplete", lambda r: back_up(r, 21.5, saved(1, "a"))),
     ("backup incomplete", lambda r: back_up(r, 24.0, saved(1, "a", "b"))),
     ("not restored", lambda r: r.restores.append(Restore(saved(1, "a"), None))),

@@ -123,7 +123,7 @@ def walk(folder):
     operator.take_part("clinic-1")
     hashes, weights = operator.hashes(), operator.export(3)
     operator.type("backup --out backup/")
-    operator.type("restore --from backup/ --check")
+    operator.type("snapshot verify --from backup/")
     cut_power(hosts)
     for host in hosts:
         host.disk.erase()
@@ -132,6 +132,7 @@ def walk(folder):
     hosts[0].found()
     wait_until_ready([*(host.url for host in hosts), URL], ca)
     operator.type("restore --from backup/")
+    operator.type("site confirm notes")
     restored = len(hashes) == 5 and operator.hashes() == hashes and same(operator.export(3), weights)
     operator.verdict("a restore on empty hosts gives the same hashes", restored)
     operator.take_part("clinic-2")

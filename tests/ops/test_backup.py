@@ -1,13 +1,15 @@
 import json
+import shutil
 import stat
 
 import pytest
 from msgspec.structs import force_setattr
 
 from exactmerge import Admin, ExactMergeError, Refused, Site, Unavailable
-from exactmerge.client.admin import backup
+from exactmerge.client import files
 from exactmerge.client.admin.audit import audit
-from exactmerge.client.admin.backup import back_up, restore, verify
+from exactmerge.client.admin.backup import back_up, prune, restore, restoring, snapshots, verify
+from exactmerge.client.admin.backup.store import Folder
 from tests.client.federation import Federation, contents
 from tests.ops.tools import logs_of, until
 from tests.test_unseen_files import failing
@@ -26,6 +28,13 @@ def push(federation, *names):
     for name in names:
         site = federation.site(name)
         site.push(federation.train(site.pull(rank=4)), examples=len(name))
+
+
+def replace_with_backup(federation, folder, snapshot=None):
+    federation.admin.delete_model(federation.model, federation.admin.model_status(federation.model).id)
+    restore(federation.admin, folder, snapshot=snapshot)
+    shutil.rmtree(federation.folder / "other", ignore_errors=True)
+    federation.admin = admin_of(federation.cluster)
 
 
 def test_a_restored_cluster_has_the_same_hashes_and_finishes_the_open_round(federation, start_cluster, command):
@@ -50,6 +59,7 @@ def test_a_restored_cluster_has_the_same_hashes_and_finishes_the_open_round(fede
     assert versions(admin) == versions(federation.admin)
     assert admin.sites(model) == federation.admin.sites(model)
     assert admin.log()[:-1] == federation.admin.log()
+    admin.confirm_sites(model)
     with pytest.raises(Refused):
         Site(cluster.url, federation.tokens["gone"], ca=cluster.ca).whoami()
     assert federation.close() == admin.close_round(model, wait=True, timeout=120)
@@ -65,39 +75,86 @@ def test_a_restored_cluster_has_the_same_hashes_and_finishes_the_open_round(fede
     assert "Traceback" not in logs_of(cluster)
 
 
-def test_a_later_backup_copies_only_what_is_new_or_damaged_and_drops_merged_uploads(federation):
-    folder = federation.folder / "backup"
+def test_sites_are_locked_after_a_restore_on_empty_disks_until_the_admin_confirms(federation, start_cluster, command):
+    model, folder, cluster = federation.model, federation.folder / "backup", start_cluster(nodes=1)
+    for name in ("known", "unknown", "kept"):
+        federation.site(name)
+    first = back_up(federation.admin, folder).snapshot
+    federation.admin.revoke_token(model, "known")
+    back_up(federation.admin, folder)
+    federation.admin.revoke_token(model, "unknown")
+
+    def pull(name, code):
+        options = ("--out", federation.folder / name, "--patience", "0.1s", "--token", federation.tokens[name])
+        return command(cluster, "pull", *options, code=code)
+
+    way_out = f"exactmerge site confirm {model}"
+    assert way_out in command(cluster, "restore", "--from", folder, "--snapshot", first)
+    assert way_out in command(cluster, "status")
+    assert way_out in pull("unknown", 4) and way_out in pull("kept", 4)
+    command(cluster, "site", "confirm", model, "--patience", "0.1s", "--token", federation.tokens["kept"], code=4)
+    command(cluster, "site", "revoke", model, "unknown")
+    assert command(cluster, "site", "confirm", model, "--json")["sites"] == 1
+    assert way_out not in command(cluster, "status")
+    pull("known", 3), pull("unknown", 3), pull("kept", 0)
+
+
+def test_a_later_backup_copies_only_what_is_new_and_reads_no_old_blob(federation, monkeypatch):
+    folder, read, get = federation.folder / "backup", [], Folder.get
+    monkeypatch.setattr(Folder, "get", lambda self, name: read.append(name) or get(self, name))
     push(federation, "a")
-    upload = federation.admin.sites(federation.model)[0].receipt.upload
     first = back_up(federation.admin, folder)
     assert first.moved_bytes == first.bytes
-    assert list(folder.glob(f"blobs/*.{upload}"))
     assert back_up(federation.admin, folder).moved_bytes == 0
     federation.close()
     second = back_up(federation.admin, folder)
     assert 0 < second.moved_bytes < second.bytes
-    assert not list(folder.glob(f"blobs/*.{upload}"))
+    assert set(read) == {"backup.json"}
 
-    victim = max(folder.glob("blobs/*"), key=lambda path: path.stat().st_size)
-    victim.write_bytes(victim.read_bytes()[:-9] + b"corrupted")
-    with pytest.raises(Refused, match=victim.name):
-        verify(folder)
-    assert back_up(federation.admin, folder).moved_bytes == victim.stat().st_size
-    assert verify(folder).versions == {federation.model: 1}
+
+def test_each_snapshot_can_be_restored_until_it_is_pruned(federation, command):
+    cluster, model, folder = federation.cluster, federation.model, federation.folder / "backup"
+    push(federation, "a")
+    upload = federation.admin.sites(model)[0].receipt.upload
+    back_up(federation.admin, folder)
+    federation.close()
+    back_up(federation.admin, folder)
+    first, second = command(None, "snapshot", "list", "--from", folder, "--json")
+    assert [(each["versions"][model], each["newest"]) for each in (first, second)] == [(0, False), (1, True)]
+    federation.admin.delete_model(model, federation.admin.model_status(model).id)
+    assert "no snapshot 'x'" in command(cluster, "restore", "--from", folder, "--snapshot", "x", code=3)
+    command(cluster, "restore", "--from", folder, "--snapshot", first["id"])
+    status = admin_of(cluster).model_status(model)
+    assert (status.version, status.accepted, status.lost, status.locked) == (0, 1, [], False)
+
+    command(None, "snapshot", "prune", "--from", folder, "--keep", 0, code=3)
+    command(None, "snapshot", "prune", "--from", folder, "--drop", first["id"], "--drop", "../backup", code=3)
+    assert command(None, "snapshot", "prune", "--from", folder, "--keep", 1, "--json")["dropped"] == [first["id"]]
+    assert not list(folder.glob(f"blobs/*.{upload}"))
+    assert second["id"] in command(None, "snapshot", "verify", "--from", folder)
+
+
+@pytest.mark.parametrize("url", ["s3://bucket/x", "https://example.org/x", "file:///x"])
+def test_a_url_is_not_taken_for_a_folder(cluster, command, tmp_path, monkeypatch, url):
+    monkeypatch.chdir(tmp_path)
+    before = set(tmp_path.iterdir())
+    assert "is a URL" in command(cluster, "backup", "--out", url, code=3)
+    assert "is a URL" in command(cluster, "restore", "--from", url, code=3)
+    assert set(tmp_path.iterdir()) == before
 
 
 def test_a_version_that_expires_during_the_backup_is_left_out(federation, monkeypatch):
     federation.admin.set_policy(federation.model, keep_versions=1, keep_uploads=0)
     federation.advance()
-    need_space = backup.files.need_space
+    need_space = files.need_space
 
     def rounds_go_on(folder, size, job):
         if job == "the backup":
-            monkeypatch.setattr(backup.files, "need_space", need_space)
+            monkeypatch.setattr(files, "need_space", need_space)
             federation.advance()
             until(lambda: federation.admin.latest(federation.model).kept == [0, 2], "version 1 to expire")
 
-    monkeypatch.setattr(backup.files, "need_space", rounds_go_on)
+    monkeypatch.setattr(files, "need_space", rounds_go_on)
     back_up(federation.admin, federation.folder / "backup")
     assert verify(federation.folder / "backup").versions == {federation.model: 2}
 
@@ -105,7 +162,7 @@ def test_a_version_that_expires_during_the_backup_is_left_out(federation, monkey
 @pytest.mark.parametrize("then", ["the same backup", "a newer backup", "a new model"])
 def test_after_a_restore_that_was_cut(federation, start_cluster, monkeypatch, then):
     model, folder, cluster = federation.model, federation.folder / "backup", start_cluster(nodes=3)
-    admin, send = admin_of(cluster), backup._send
+    admin, send = admin_of(cluster), restoring._send
     federation.advance()
     push(federation, "a")
     back_up(federation.admin, folder)
@@ -114,7 +171,7 @@ def test_after_a_restore_that_was_cut(federation, start_cluster, monkeypatch, th
         await send(transport, folder, model, blobs[::2], progress)
 
     with monkeypatch.context() as patch, pytest.raises(Unavailable, match="run the restore again"):
-        patch.setattr(backup, "_send", half)
+        patch.setattr(restoring, "_send", half)
         restore(Admin(cluster.url, cluster.admin_token, patience_s=0.1), folder)
     with pytest.raises(Refused):
         admin.latest(model)
@@ -136,9 +193,9 @@ def test_after_a_restore_that_was_cut(federation, start_cluster, monkeypatch, th
 
 def test_nothing_is_overwritten(federation, start_cluster):
     folder, other = federation.folder / "backup", admin_of(start_cluster(nodes=1))
-    back_up(federation.admin, folder)
-    with pytest.raises(Refused, match="which this cluster lacks"):
-        back_up(other, folder)
+    taken = back_up(federation.admin, folder)
+    back_up(other, folder)  # A nightly job meets the empty cluster that is to be restored.
+    assert taken.snapshot in prune(folder, keep=1).kept
     with pytest.raises(Refused, match="holds other files"):
         back_up(federation.admin, federation.base)
     other.create_model(federation.model, federation.base)
@@ -146,21 +203,35 @@ def test_nothing_is_overwritten(federation, start_cluster):
         restore(other, folder)
     assert verify(folder).versions == {federation.model: 0}
 
-    index = (folder / "backup.json").read_text()
-    (folder / "backup.json").write_text(index.replace('"min_sites":1', '"min_sites":2'))
-    with pytest.raises(Refused, match="does not match its hash"):
-        verify(folder)
-    (folder / "backup.json").write_text(json.dumps(json.loads(index) | {"format": 2}))
+
+def test_a_snapshot_that_cannot_be_read_is_never_passed_over_and_stops_no_other(federation):
+    folder = federation.folder / "backup"
+    good = back_up(federation.admin, folder).snapshot
+    federation.advance()
+    bad = back_up(federation.admin, folder).snapshot
+    text = (path := folder / f"snapshots/{bad}.json").read_text()
+    for spoilt, cause in (
+        (text.replace('"min_sites":1', '"min_sites":2'), "does not match its hash"),
+        (json.dumps(json.loads(text) | {"format": 2}), "upgrade exactmerge"),
+    ):
+        path.write_text(spoilt)
+        for job in (verify, lambda _: restore(federation.admin, folder), lambda _: prune(folder, keep=1)):
+            with pytest.raises(Refused, match=cause):
+                job(folder)
+    last = back_up(federation.admin, folder).snapshot
+    replace_with_backup(federation, folder, good)
+    assert prune(folder, drop=[bad]).kept == [each.id for each in snapshots(folder)] == [good, last]
+    (folder / "backup.json").write_text('{"format": 3}')
     with pytest.raises(Refused, match="upgrade exactmerge"):
-        verify(folder)
+        back_up(federation.admin, folder)
 
 
 def test_a_restore_whose_model_the_nodes_refuse_leaves_no_line_in_the_log(federation, start_cluster, monkeypatch):
     folder, other = federation.folder / "backup", admin_of(start_cluster(nodes=1))
     back_up(federation.admin, folder)
-    saved = backup._read_index(folder)
+    ((_, saved),) = snapshots(folder)
     force_setattr(saved.models[0], "format", saved.models[0].NEWEST + 1)
-    monkeypatch.setattr(backup, "_read_index", lambda _: saved)
+    monkeypatch.setattr(restoring, "_with_ended_tokens", lambda *_: saved.models[0])
     with pytest.raises(Refused, match="upgrade exactmerge"):
         restore(other, folder)
     assert saved.log and not other.log()

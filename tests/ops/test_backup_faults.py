@@ -1,17 +1,20 @@
 """A backup saves all that it can, destroys nothing, and gets over faults of its own folder."""
 
 import errno
+import os
+import signal
 from pathlib import Path
 
 import pytest
 
 from exactmerge import Admin, Refused, Unavailable
-from exactmerge.client.admin import backup
-from exactmerge.client.admin.backup import back_up, restore, verify
+from exactmerge.client import files
+from exactmerge.client.admin.backup import back_up, prune, restore, snapshots, verify
+from exactmerge.deploy.local import down, up
 from exactmerge.rounds.backup import Backup
 from tests.client.federation import Federation
-from tests.ops.test_backup import admin_of, push
-from tests.ops.test_going_back import replace_with_backup
+from tests.ops.test_backup import admin_of, push, replace_with_backup
+from tests.ops.tools import until
 
 
 @pytest.fixture
@@ -37,17 +40,53 @@ def hasty(federation):
     return Admin(federation.urls, federation.cluster.admin_token, patience_s=1)
 
 
-def test_an_upload_that_no_version_has_is_not_deleted_once_its_round_is_over(federation, folder):
+@pytest.mark.parametrize("where", ["in place", "on a new cluster"])
+def test_a_cluster_that_went_back_takes_nothing_from_a_newer_snapshot(federation, folder, start_cluster, where):
+    admin, model = federation.admin, federation.model
+    admin.set_policy(model, keep_versions=1, keep_uploads=0)
+    federation.advance()
     push(federation, "a")
     federation.site("b")
-    back_up(federation.admin, federation.folder / "early")
+    back_up(admin, federation.folder / "early")
     push(federation, "b")
+    admin.pin(model, 1), admin.cap_site(model, "a", 500), admin.rotate_token(model, "a"), admin.exclude(model, ["a"])
+    admin.set_policy(model, hold=True)
+    nightly, before = back_up(admin, folder).snapshot, (admin.model_status(model), admin.sites(model))
+
+    if where == "in place":
+        admin.delete_model(model, before[0].id)
+    else:
+        federation.admin = admin = admin_of(cluster := start_cluster(nodes=1))
+        federation.cluster = cluster
+    restore(admin, federation.folder / "early")
+    admin.close_round(model, wait=True, timeout=120)
+    until(lambda: 1 not in admin.latest(model).kept, "version 1 to expire")
+    later = back_up(admin, folder).snapshot
+    assert prune(folder, keep=1).kept == [nightly, later]
+    with pytest.raises(Refused, match="does not descend from the snapshot"):
+        restore(admin, folder, snapshot=nightly)
+    assert restore(admin, federation.folder / "early").restored == ()
+    if where != "in place":
+        for names in ([], [model]):
+            with pytest.raises(Refused, match=f"rival histories.*{nightly}.*{later}"):
+                restore(admin, folder, names)
+
+    replace_with_backup(federation, folder, nightly)
+    after = federation.admin.model_status(model)
+    assert federation.admin.sites(model) == before[1]
+    for field in ("policy", "versions", "excluded", "accepted", "lost"):
+        assert getattr(after, field) == getattr(before[0], field)
+
+
+def test_a_backup_goes_on_from_a_cluster_that_was_restored_from_it(federation, folder, start_cluster):
+    other = admin_of(start_cluster(nodes=1))
     back_up(federation.admin, folder)
-    replace_with_backup(federation, federation.folder / "early")
-    federation.close()
-    with pytest.raises(Refused, match="an upload of site 'b'"):
-        back_up(federation.admin, folder)
-    assert verify(folder).versions == {federation.model: 0}
+    federation.advance()
+    back_up(federation.admin, folder)
+    restore(other, folder)
+    last = back_up(other, folder)
+    assert last.moved_bytes == 0 and restore(other, folder).snapshot == last.snapshot
+    assert prune(folder, keep=1).kept == [last.snapshot]
 
 
 def test_a_revoked_token_stays_dead_when_its_model_is_restored_in_place(federation, folder, caplog):
@@ -59,18 +98,6 @@ def test_a_revoked_token_stays_dead_when_its_model_is_restored_in_place(federati
         gone.whoami()
     assert kept.whoami() and "stay dead" in caplog.text
     back_up(federation.admin, folder)
-
-
-def test_a_restore_adds_no_log_lines_of_a_model_that_it_leaves_alone(federation, folder, start_cluster):
-    admin, other = federation.admin, admin_of(start_cluster(nodes=1))
-    back_up(admin, federation.folder / "early")
-    admin.create_model("spare", federation.base)
-    admin.set_policy(federation.model, hold=True)
-    back_up(admin, folder)
-    restore(other, federation.folder / "early")
-    assert restore(other, folder).restored == ("spare",)
-    with pytest.raises(Refused, match="another hold"):
-        back_up(other, folder)
 
 
 def test_a_faulty_snapshot_does_not_replace_the_last_backup(federation, folder, monkeypatch):
@@ -97,9 +124,11 @@ def test_all_else_is_saved_if_an_upload_is_lost_during_the_run_or_in_both_places
     a, b, _ = (site.receipt.upload for site in federation.admin.sites(federation.model))
     for path in (*copies(federation, f"*.{a}"), *folder.glob(f"blobs/*.{a}"), *copies(federation, f"*.{b}")):
         spoil(path)
-    assert back_up(hasty(federation), folder).lost == {federation.model: ["a", "b"]}
-    assert verify(folder).lost == {federation.model: ["a", "b"]}
-    assert list(backup._read_index(folder).models[0].uploads) == ["a", "b", "c"]
+    with pytest.raises(Refused, match=a):
+        verify(folder)
+    taken = back_up(hasty(federation), folder)
+    assert taken.lost == verify(folder, taken.snapshot).lost == {federation.model: ["a", "b"]}
+    assert list(snapshots(folder)[-1].backup.models[0].uploads) == ["a", "b", "c"]
 
 
 @pytest.mark.parametrize("version", [1, 2])
@@ -118,40 +147,83 @@ def test_a_lost_version_does_not_keep_the_rest_from_being_saved(federation, fold
         assert verify(folder).versions == {model: 2 if version == 1 else 0, "spare": 0}
 
 
-def test_what_a_cut_run_left_is_deleted_before_room_is_asked_for(federation, folder, monkeypatch):
+@pytest.mark.parametrize("harm", ["a flipped bit", "a bad sector", "a lost end", "a lost file"])
+def test_a_blob_that_a_check_finds_damaged_is_copied_again(federation, folder, monkeypatch, harm):
     back_up(federation.admin, folder)
-    held, left = set(folder.glob("blobs/*")), [folder / "blobs" / name for name in ("0.draft", f"a.1.{'0' * 64}")]
-    for path in left:
-        path.write_bytes(b"left")
-    found = []
-    monkeypatch.setattr(backup.files, "need_space", lambda *_: found.append(set(folder.glob("blobs/*"))))
-    back_up(federation.admin, folder)
-    assert found == [held]
+    victim, read_whole = next(folder.glob("blobs/*")), files.read_whole
+    data = victim.read_bytes()
 
-
-def test_a_file_with_a_bad_sector_is_fetched_again(federation, folder, monkeypatch):
-    back_up(federation.admin, folder)
-    victim, open_path = next(folder.glob("blobs/*")), Path.open
-
-    def failing(path, *args, **options):
+    def failing(path):
         if path == victim:
             raise OSError(errno.EIO, "Input/output error")
-        return open_path(path, *args, **options)
+        return read_whole(path)
 
-    monkeypatch.setattr(Path, "open", failing)
-    assert back_up(federation.admin, folder).moved_bytes == victim.stat().st_size
+    with monkeypatch.context() as patch:
+        {
+            "a flipped bit": lambda: spoil(victim),
+            "a bad sector": lambda: patch.setattr(files, "read_whole", failing),
+            "a lost end": lambda: victim.write_bytes(data[:-1]),
+            "a lost file": victim.unlink,
+        }[harm]()
+        with pytest.raises(Refused, match=victim.name):
+            verify(folder)
+        assert back_up(federation.admin, folder).moved_bytes == len(data)
+    assert back_up(federation.admin, folder).moved_bytes == 0
+    assert verify(folder).versions == {federation.model: 0}
 
 
-@pytest.mark.parametrize("reader", ["check", "restore"])
-def test_a_backup_waits_for_whoever_reads_the_folder(federation, folder, monkeypatch, reader):
+def test_a_backup_keeps_an_upload_that_the_cluster_lost_and_fails_for_one_that_it_never_had(
+    federation, start_cluster, command
+):
+    folder, node = federation.folder / "backup", federation.cluster.nodes[0]
+    push(federation, "a")
     back_up(federation.admin, folder)
-    check_blobs, tried = backup._check_blobs, []
+    push(federation, "b")
+    down(federation.cluster.dir)
+    for upload in Path(node.dir, "data/blobs").glob("*.1.*"):
+        upload.unlink()
+    up(federation.cluster.dir)
+    assert federation.admin.model_status(federation.model).lost == ["a", "b"]
+    assert command(federation.cluster, "backup", "--out", folder, "--json", code=4)["lost"] == {federation.model: ["b"]}
+    other = admin_of(start_cluster(nodes=1))
+    restore(other, folder)
+    assert other.model_status(federation.model).lost == ["b"]
 
-    def meanwhile(*args):
-        with pytest.raises(BlockingIOError), backup.files.locked(folder / backup.LOCK, wait=False):
-            pass
-        tried.append(check_blobs(*args))
 
-    monkeypatch.setattr(backup, "_check_blobs", meanwhile)
-    verify(folder) if reader == "check" else restore(federation.admin, folder)
-    assert tried
+def test_a_deleted_model_stays_in_the_backup_and_is_restored_beside_one_that_has_moved_on(federation, command):
+    cluster, admin, folder = federation.cluster, federation.admin, federation.folder / "backup"
+    admin.set_policy(federation.model, keep_versions=1, keep_uploads=0)
+    federation.advance()
+    spare = admin.create_model("spare", federation.base)
+    back_up(admin, folder)
+    admin.delete_model("spare", spare.id)
+    federation.advance(2)
+    until(lambda: 1 not in admin.latest(federation.model).kept, "version 1 to expire")
+    assert restore(admin, folder).restored == ("spare",)
+    assert "Nothing was restored" in command(cluster, "restore", "--from", folder)
+
+    admin.delete_model("spare", spare.id)
+    for _ in range(2):
+        assert spare.id in command(cluster, "backup", "--out", folder)
+    assert restore(admin, folder).restored == ()
+    with pytest.raises(Refused, match="no deleted model"):
+        back_up(admin, folder, forget=[admin.model_status(federation.model).id])
+    with pytest.raises(Refused, match="has no model 'spar'"):
+        restore(admin, folder, ["spar"])
+    assert "Restored spare" in command(cluster, "restore", "--from", folder, "--model", "spare")
+    assert admin.latest("spare").manifest == spare.versions[0].manifest
+    assert back_up(admin, folder).versions == {federation.model: 3, "spare": 0}
+
+
+def test_all_else_is_saved_if_the_holders_of_an_upload_have_just_died(start_cluster, tmp_path, folder):
+    federation = Federation(cluster := start_cluster(nodes=6), tmp_path)
+    back_up(federation.admin, folder)
+    push(federation, *"abcd")
+    upload = federation.admin.sites(federation.model)[0].receipt.upload
+    until(lambda: not federation.admin.status().blobs_short_of_copies, "every copy")
+    holders = {path.parts[-4] for path in copies(federation, f"*.{upload}")}
+    for node in (node for node in cluster.nodes if node.name in holders):
+        os.kill(node.pid, signal.SIGKILL)
+        federation.urls.remove(node.url)
+    assert "a" in back_up(Admin(federation.urls, cluster.admin_token, patience_s=3), folder).lost[federation.model]
+    assert list(snapshots(folder)[-1].backup.models[0].uploads) == list("abcd") and verify(folder)

@@ -7,7 +7,7 @@ from tests.client.federation import Federation
 from tests.ops.test_backup import push
 
 
-def test_a_restore_says_what_it_revives_and_what_it_may_give_away(start_cluster, tmp_path, command):
+def test_a_restore_says_what_it_may_give_away(start_cluster, tmp_path, command):
     federation = Federation(cluster := start_cluster(nodes=1), tmp_path)
     admin, model = federation.admin, federation.model
     push(federation, "a")
@@ -15,7 +15,6 @@ def test_a_restore_says_what_it_revives_and_what_it_may_give_away(start_cluster,
     assert "give away" not in command(cluster, "restore", "--from", tmp_path / "backup")
     admin.delete_model(model, admin.model_status(model).id)
     said = command(cluster, "restore", "--from", tmp_path / "backup")
-    assert "revoked or rotated since the backup work again" in said and "empty disks" in said
     assert "pulled a version 1" in said and "give away" in said and "Discarding round 1 is no cure" in said
 
 

@@ -9,12 +9,12 @@ import pytest
 
 from exactmerge import Refused, Unavailable
 from exactmerge.client.admin.audit import audit
-from exactmerge.client.admin.backup import back_up, restore, verify
+from exactmerge.client.admin.backup import back_up
 from exactmerge.deploy.local import down, up
 from exactmerge.formats.documents import decode
 from exactmerge.rounds.backup import Backup
 from tests.client.federation import Federation, contents
-from tests.ops.test_backup import admin_of, push
+from tests.ops.test_backup import replace_with_backup
 from tests.ops.tools import logs_of, until
 
 
@@ -50,100 +50,6 @@ def put_ledger_back(federation):
     for path in Path(cluster.dir, "ledger").glob("ledger.db*"):
         path.unlink()
     shutil.copy(federation.folder / "copy.db", Path(cluster.dir, "ledger/ledger.db"))
-
-
-def replace_with_backup(federation, folder):
-    federation.admin.delete_model(federation.model, federation.admin.model_status(federation.model).id)
-    restore(federation.admin, folder)
-    shutil.rmtree(federation.folder / "other", ignore_errors=True)
-    federation.admin = admin_of(federation.cluster)
-
-
-def test_a_backup_keeps_an_upload_that_the_cluster_lost_and_fails_for_one_that_it_never_had(
-    federation, start_cluster, command
-):
-    folder, node = federation.folder / "backup", federation.cluster.nodes[0]
-    push(federation, "a")
-    back_up(federation.admin, folder)
-    push(federation, "b")
-    down(federation.cluster.dir)
-    for upload in Path(node.dir, "data/blobs").glob("*.1.*"):
-        upload.unlink()
-    up(federation.cluster.dir)
-    assert federation.admin.model_status(federation.model).lost == ["a", "b"]
-    assert command(federation.cluster, "backup", "--out", folder, "--json", code=4)["lost"] == {federation.model: ["b"]}
-    other = admin_of(start_cluster(nodes=1))
-    restore(other, folder)
-    assert other.model_status(federation.model).lost == ["b"]
-
-
-def test_a_deleted_model_stays_in_the_backup_and_is_restored_beside_one_that_has_moved_on(federation, command):
-    cluster, admin, folder = federation.cluster, federation.admin, federation.folder / "backup"
-    admin.set_policy(federation.model, keep_versions=1, keep_uploads=0)
-    federation.advance()
-    spare = admin.create_model("spare", federation.base)
-    back_up(admin, folder)
-    admin.delete_model("spare", spare.id)
-    federation.advance(2)
-    until(lambda: 1 not in admin.latest(federation.model).kept, "version 1 to expire")
-    assert restore(admin, folder).restored == ("spare",)
-    assert "Nothing was restored" in command(cluster, "restore", "--from", folder)
-
-    admin.delete_model("spare", spare.id)
-    for _ in range(2):
-        assert spare.id in command(cluster, "backup", "--out", folder)
-    assert restore(admin, folder).restored == ()
-    with pytest.raises(Refused, match="no deleted model"):
-        back_up(admin, folder, forget=[admin.model_status(federation.model).id])
-    with pytest.raises(Refused, match="has no model 'spar'"):
-        restore(admin, folder, ["spar"])
-    assert "Restored spare" in command(cluster, "restore", "--from", folder, "--model", "spare")
-    assert admin.latest("spare").manifest == spare.versions[0].manifest
-    assert back_up(admin, folder).versions == {federation.model: 3, "spare": 0}
-
-
-@pytest.mark.parametrize("since", ["an upload", "the end of a token", "version 1"])
-def test_a_cluster_that_went_back_does_not_overwrite_a_newer_backup(federation, since):
-    older, newer = federation.folder / "older", federation.folder / "newer"
-    federation.admin.set_policy(federation.model, keep_versions=1, keep_uploads=0)
-    federation.site("a"), federation.site("other")
-    back_up(federation.admin, older)
-    if since == "the end of a token":
-        federation.admin.rotate_token(federation.model, "a")
-    else:
-        push(federation, "a")
-    if since == "version 1":
-        federation.close()
-    back_up(federation.admin, newer)
-    held = (newer / "backup.json").read_bytes()
-    replace_with_backup(federation, older)
-    if since == "version 1":  # It is made anew, and let go, so no hash is left to compare.
-        federation.advance(2)
-        until(lambda: 1 not in federation.admin.latest(federation.model).kept, "version 1 to expire")
-    with pytest.raises(Refused, match=f"holds {since}"):
-        back_up(federation.admin, newer)
-    assert (newer / "backup.json").read_bytes() == held and verify(newer)
-    federation.admin.rotate_token(federation.model, "a")
-    back_up(federation.admin, older)
-
-
-def test_another_history_that_has_gone_further_is_not_taken_for_a_backups_own(federation):
-    older, own, further = (federation.folder / name for name in ("older", "own", "further"))
-    federation.admin.set_policy(federation.model, keep_versions=1, keep_uploads=0)
-    federation.site("other")
-    back_up(federation.admin, older)
-    federation.advance(2)
-    until(lambda: 1 not in federation.admin.latest(federation.model).kept, "version 1 to expire")
-    back_up(federation.admin, further)
-    replace_with_backup(federation, older)
-    federation.advance()
-    back_up(federation.admin, own)
-    replace_with_backup(federation, further)
-    with pytest.raises(Refused, match="holds version 1"):
-        back_up(federation.admin, own)
-    with pytest.raises(Refused, match="without the backup's version 1"):
-        restore(federation.admin, own)
-    assert restore(federation.admin, older).restored == ()
 
 
 def test_a_ledger_from_before_a_revocation_is_refused_and_once_accepted_still_shuts_the_token_out(federation):

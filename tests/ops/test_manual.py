@@ -135,7 +135,10 @@ def test_a_programme_by_the_manual(shell, start_cluster, tmp_path):
     admin(block("docs/admin.md", "exactmerge audit").replace("[--version V]", "--version 2"))
     admin("exactmerge model policy notes --no-hold")
     admin(block("docs/admin.md", "version list").replace("41", "1"))
-    backup, *restoring = block("docs/backup.md", "exactmerge backup").splitlines()
+    backup = "\n".join(
+        block("docs/backup.md", f"exactmerge {job}") for job in ("backup", "snapshot verify", "snapshot prune")
+    )
+    restoring = [block("docs/backup.md", f"exactmerge {job}") for job in ("snapshot list", "restore", "site list")]
     asking, _ = block("docs/admin.md", "model delete").splitlines()
     admin(backup)
     admin(re.search(r"exactmerge model delete notes --id \w+", admin(f"{asking.partition('#')[0]} 2>&1 || true"))[0])

@@ -14,7 +14,7 @@ import pytest
 from exactmerge import Admin, Refused, Site
 from exactmerge.client import files
 from exactmerge.client.admin.audit import audit
-from exactmerge.client.admin.backup import back_up, restore, verify
+from exactmerge.client.admin.backup import back_up, prune, restore, snapshots, verify
 from exactmerge.deploy.local import down
 from exactmerge.formats.upload import COUNTED
 from tests.client.federation import Federation, contents, distance, make_base, weights, with_adapter
@@ -122,17 +122,28 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
     assert verify(tmp_path / "backup").versions == dict.fromkeys(models, 3)
 
     upgraded, restored = start_cluster(dir=tmp_path / "cluster"), start_cluster()
-    restore(Admin(restored.url, restored.admin_token), tmp_path / "backup")
+    admin, folder = Admin(restored.url, restored.admin_token), tmp_path / "backup"
+    assert sorted(restore(admin, folder).locked) == sorted(models)
     for model in models:
+        admin.confirm_sites(model)
         go_on(upgraded, model, tmp_path / model)
         go_on(restored, model, tmp_path / "copy" / model)
-    assert back_up(Admin(upgraded.url, upgraded.admin_token), tmp_path / "backup").versions == dict.fromkeys(models, 7)
+
+    ((first, _),) = snapshots(folder)
+    for cluster, out in ((restored, shutil.copytree(folder, tmp_path / "second")), (upgraded, folder)):
+        added = back_up(admin := Admin(cluster.url, cluster.admin_token), out)
+        assert added.versions == dict.fromkeys(models, 7) and added.moved_bytes < added.bytes
+        assert restore(admin, out).snapshot == added.snapshot
+        assert verify(out, first).versions == dict.fromkeys(models, 3)
+        assert (first in prune(out, keep=1).kept) == (cluster is upgraded)  # Only the restore has recorded its descent.
 
     if commit in SINCE_ROUNDING:
         refused = run_as(earlier, upgraded.url, upgraded.admin_token, "backup", "--out", tmp_path / "x")
     else:
         token = json.loads((tmp_path / "open" / "tokens.json").read_text())["a"]
         refused = run_as(earlier, upgraded.url, token, "pull", "--out", tmp_path / "x")
+    assert refused.returncode and "upgrade exactmerge" in refused.stderr
+    refused = run_as(earlier, upgraded.url, upgraded.admin_token, "restore", "--from", folder, "--check")
     assert refused.returncode and "upgrade exactmerge" in refused.stderr
 
 

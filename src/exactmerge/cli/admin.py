@@ -125,6 +125,7 @@ def _register_sites(commands: Commands) -> None:
     add_model_command(commands, "list", "list the sites and their last uploads", _list_sites)
     add("rotate", "print a new token for a site, and end its old one", _rotate)
     add("revoke", "end a site's token", _revoke)
+    add_model_command(commands, "confirm", "unlock the sites after a restore, once their tokens are checked", _confirm)
     cap = add("cap", "limit the weight that a site may claim", _cap)
     cap.add_argument("max_examples", type=_or_none(int), help="a number of examples, or none")
 
@@ -195,6 +196,15 @@ def _rotate(args: argparse.Namespace) -> None:
 def _revoke(args: argparse.Namespace) -> None:
     open_admin(args).revoke_token(args.model, args.site)
     show(args, {"model": args.model, "site": args.site, "revoked": True}, f"Revoked the token of {args.site}.")
+
+
+def _confirm(args: argparse.Namespace) -> None:
+    admin = open_admin(args)
+    admin.confirm_sites(args.model)
+    valid = admin.model_status(args.model).sites
+    show(
+        args, {"model": args.model, "sites": valid}, f"The sites of {args.model} are unlocked; valid tokens: {valid:,}."
+    )
 
 
 def _cap(args: argparse.Namespace) -> None:

@@ -1,9 +1,18 @@
-"""`exactmerge backup` and `restore`."""
+"""`exactmerge backup`, `restore` and `snapshot`."""
 
 import argparse
 from typing import TYPE_CHECKING
 
-from exactmerge.cli.common import Commands, add_command, exit_code, open_admin, show, spare_blas_threads, table
+from exactmerge.cli.common import (
+    Commands,
+    add_command,
+    add_group,
+    exit_code,
+    open_admin,
+    show,
+    spare_blas_threads,
+    table,
+)
 from exactmerge.cli.status import moment
 from exactmerge.errors import Unavailable
 
@@ -12,15 +21,21 @@ if TYPE_CHECKING:
 
 
 def register(commands: Commands) -> None:
-    backup = add_command(commands, "backup", "copy a running cluster to a folder", _backup, connects=True)
-    backup.add_argument("--out", required=True, metavar="FOLDER", help="a new folder, or an earlier backup to update")
+    backup = add_command(commands, "backup", "add a snapshot of a running cluster to a folder", _backup, connects=True)
+    backup.add_argument("--out", required=True, metavar="FOLDER", help="a new folder, or an earlier backup")
     backup.add_argument(
-        "--forget", action="append", default=[], metavar="ID", help="erase this deleted model from the backup"
+        "--forget", action="append", default=[], metavar="ID", help="erase this deleted model from every snapshot"
     )
     restore = add_command(
-        commands, "restore", "put a backup's models on a cluster that lacks them", _restore, connects=True
+        commands, "restore", "put a snapshot's models on a cluster that lacks them", _restore, connects=True
     )
-    restore.add_argument("--from", dest="folder", required=True, metavar="FOLDER", help="the backup")
+    group = add_group(commands, "snapshot", "list, verify or prune a backup's snapshots; needs no cluster")
+    listing = add_command(group, "list", "list the snapshots", _list)
+    verify = add_command(group, "verify", "read and hash the snapshots, so that the next backup mends them", _verify)
+    prune = add_command(group, "prune", "delete snapshots, and the blobs that no other needs", _prune)
+    for parser in (restore, listing, verify, prune):
+        parser.add_argument("--from", dest="folder", required=True, metavar="FOLDER", help="the backup")
+    restore.add_argument("--snapshot", metavar="ID", help="from `snapshot list` (by default the newest)")
     restore.add_argument(
         "--model",
         action="append",
@@ -28,7 +43,10 @@ def register(commands: Commands) -> None:
         metavar="NAME",
         help="only this model, by name or id; even a deleted one",
     )
-    restore.add_argument("--check", action="store_true", help="only read and hash the backup; needs no cluster")
+    restore.add_argument("--check", action="store_true", help="the same as `snapshot verify`")
+    verify.add_argument("--snapshot", metavar="ID", help="only this one")
+    prune.add_argument("--keep", type=int, metavar="N", help="keep the newest N of each history")
+    prune.add_argument("--drop", action="append", default=[], metavar="ID", help="delete this snapshot")
 
 
 def _show(args: argparse.Namespace, summary: "Summary", done: str, *notes: str) -> None:
@@ -36,17 +54,18 @@ def _show(args: argparse.Namespace, summary: "Summary", done: str, *notes: str) 
 
     sizes = f"{summary.blobs:,} blobs, {size_text(summary.bytes)}, of which {size_text(summary.moved_bytes)} copied now"
     rows = [(name, f"version {version}", summary.manifests[name]) for name, version in summary.versions.items()]
-    lines = [f"{done} {summary.folder}, as of {moment(summary.time)}: {sizes}.", table(rows, "  "), *notes]
-    lines += [
-        f"It keeps the deleted model {name}: `restore --model {model_id}` brings that back, "
-        f"and `backup --forget {model_id}` erases it."
-        for model_id, name in summary.deleted.items()
-    ]
+    lines = [f"{done} {summary.folder}: {sizes}.", f"Snapshot {summary.snapshot} is of {moment(summary.time)}."]
+    lines += [table(rows, "  "), *(f"It lacks {gap}." for gap in summary.gaps)]
     lines += [
         f"It lacks {len(sites)} accepted uploads to {name}, of which no copy could be reached when it was taken."
         for name, sites in summary.lost.items()
     ]
-    show(args, summary, "\n".join(filter(None, lines)))
+    lines += [
+        f"The backup keeps the deleted model {name}: `restore --model {model_id}` brings that back, "
+        f"and `backup --forget {model_id}` erases it."
+        for model_id, name in summary.deleted.items()
+    ]
+    show(args, summary, "\n".join(filter(None, [*lines, *notes])))
 
 
 def _backup(args: argparse.Namespace) -> int:
@@ -59,17 +78,74 @@ def _backup(args: argparse.Namespace) -> int:
 
 
 def _restore(args: argparse.Namespace) -> None:
-    spare_blas_threads()
-    from exactmerge.client.admin.backup import restore, verify
-
     if args.check:
-        _show(args, verify(args.folder), "Nothing is wrong with")
-        return
-    summary = restore(open_admin(args), args.folder, args.model)
+        return _verify(args)
+    spare_blas_threads()
+    from exactmerge.client.admin.backup import restore
+    from exactmerge.rounds.tokens import how_to_unlock
+
+    summary = restore(open_admin(args), args.folder, args.model, args.snapshot)
     notes = [
         f"Model {name} is there already, and was left as it is. To put the backup in its place, delete it first."
         for name in summary.versions
         if name not in summary.restored
     ]
+    notes += [
+        f"The sites of {name} are locked, since this cluster cannot know of all revocations after the snapshot. "
+        f"To let them in, {how_to_unlock(name)}."
+        for name in summary.locked
+    ]
     done = f"Restored {', '.join(summary.restored)} from" if summary.restored else "Nothing was restored from"
-    _show(args, summary, done, *notes)
+    return _show(args, summary, done, *notes)
+
+
+def _verify(args: argparse.Namespace) -> None:
+    spare_blas_threads()
+    from exactmerge.client.admin.backup import verify
+
+    _show(args, verify(args.folder, args.snapshot), "Nothing is wrong with")
+
+
+def _list(args: argparse.Namespace) -> None:
+    spare_blas_threads()
+    from exactmerge.client.admin.backup import snapshots
+    from exactmerge.rounds.snapshots import tips, versions_text
+
+    found = snapshots(args.folder)
+    newest = {each.id for each in tips(found)}
+    mark = "newest" if len(newest) == 1 else f"newest of one of {len(newest)} rival histories"
+    rows: list[tuple[object, ...]] = [("snapshot", "taken", "models", "uploads", "")]
+    listed = []
+    for name, backup in found:
+        uploads = {model.name: len(model.uploads) - len(model.lost) for model in backup.models}
+        notes = [mark] * (name in newest) + [f"lacks {gap}" for gap in backup.gaps]
+        rows.append((name, moment(backup.time), versions_text(backup), sum(uploads.values()), "; ".join(notes)))
+        listed.append(
+            {
+                "id": name,
+                "time": backup.time,
+                "position": str(backup.lineage.position),
+                "versions": {model.name: model.version for model in backup.models},
+                "uploads": uploads,
+                "gaps": backup.gaps,
+                "newest": name in newest,
+            }
+        )
+    show(args, listed, table(rows))
+
+
+def _prune(args: argparse.Namespace) -> None:
+    spare_blas_threads()
+    from exactmerge.client.admin.backup import prune
+    from exactmerge.client.units import size_text
+    from exactmerge.rounds.obstacles import counted
+
+    done = prune(args.folder, args.keep, args.drop)
+    dropped, freed = counted(len(done.dropped), "snapshot"), size_text(done.freed_bytes)
+    text = f"Deleted {dropped}, kept {len(done.kept):,}, and freed {freed}."
+    if args.keep and len(done.kept) > args.keep:
+        text += (
+            " --keep counts only whole snapshots. It also spares rival histories, a model's last snapshot before a "
+            "deletion, and an earlier release's; --drop deletes those."
+        )
+    show(args, done, text)

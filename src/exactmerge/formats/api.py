@@ -220,6 +220,7 @@ class ModelStatus(Struct, frozen=True):
     metrics: tuple[RoundMetrics, ...] = ()  # of every published round that had any
     rollbacks: dict[int, int] = {}  # by version, the earlier one whose weights it went back to
     awaited: int = 0  # sites with a valid token that can still upload to the round under way
+    locked: bool = False  # after a restore or a recovery: no site's token works until the admin confirms the list
 
 
 class Usage(Struct, frozen=True):

@@ -65,6 +65,7 @@ def leftovers(model: Model) -> list[Write]:
     return [
         Delete(f"history/{model.name}"),
         Delete(f"held/{model.name}"),
+        Delete(f"restored/{model.name}"),
         *(Delete(prefix, prefix=True) for prefix in prefixes),
     ]
 
@@ -147,28 +148,22 @@ def _enrolment(view: View, name: str, site: str) -> Enrolment:
     return enrolment
 
 
-def _set_token(
-    view: View, name: str, site: str, changed: Enrolment, now: float, notes: Sequence[Put] = ()
-) -> Transaction | None:
-    key, old = f"site/{name}/{site}", _enrolment(view, name, site).token_hash
-    if old and old != changed.token_hash:
-        notes = (*notes, tokens.ended(view.model(name).round.model_id, old))
-    facts = (Put(key, encode(changed)), *notes)
+def set_token(view: View, name: str, site: str, token_hash: str | None, now: float) -> Transaction | None:
+    key, old = f"site/{name}/{site}", _enrolment(view, name, site)
+    model_id, deletions = view.generation(view.model(name))
+    facts = [Put(key, encode(replace(old, token_hash=token_hash)))]
+    if old.token_hash and old.token_hash != token_hash:
+        facts.append(tokens.ended(model_id, old.token_hash))
+    if deletions:
+        facts.append(tokens.ended(model_id, tokens.all_before(site, deletions)))
     writes = tuple(fact for fact in facts if fact.key not in view.raw or view.raw[fact.key].value != fact.value)
     transaction = Transaction((view.unchanged(key),), writes) if writes else None
-    return logged(transaction, now, "rotate_token" if changed.token_hash else "revoke_token", f"{name}: {quote(site)}")
+    return logged(transaction, now, "rotate_token" if token_hash else "revoke_token", f"{name}: {quote(site)}")
 
 
-def set_token(view: View, name: str, site: str, token_hash: str | None, now: float) -> Transaction | None:
-    changed = tokens.with_token(_enrolment(view, name, site), token_hash)
-    marks = tokens.giving(view, view.model(name).round.model_id, site, token_hash)
-    return _set_token(view, name, site, changed, now, marks)
-
-
-def end_token_again(view: View, name: str, site: str, now: float, was_used: bool) -> Transaction | None:
-    """For a ledger that has lost the token's end. `was_used` tells of a use of it that is lost too."""
-    changed = tokens.with_token(_enrolment(view, name, site), None)
-    return _set_token(view, name, site, replace(changed, unused=changed.unused and not was_used), now)
+def confirm_sites(view: View, name: str, now: float) -> Transaction | None:
+    unlocking = _set(view, tokens.lock(view.model(name).round.model_id).key, None)
+    return logged(unlocking, now, "confirm_sites", f"{name}: {view.model(name).valid_tokens:,} valid tokens")
 
 
 def join(view: View, name: str, site: str) -> Transaction | None:

@@ -4,7 +4,7 @@ A restore begins by creating the model as unfinished, under its old id. So its b
 no site can use it. The write that ends the restore moves the model to its old round, as a publish would.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import ClassVar, TypeVar
 
 import msgspec
@@ -19,17 +19,16 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.review import RoundMetrics
 from exactmerge.rounds import admin, history, rules, tokens
 from exactmerge.rounds.facts import BlobId, BlobKind, Cluster, Enrolment, Entry, Placed, Round, Version
-from exactmerge.rounds.going_back import Position, at_position
-from exactmerge.rounds.going_back import at_version as at_version
-from exactmerge.rounds.going_back import went_back_to as went_back_to
 from exactmerge.rounds.history import Point
 from exactmerge.rounds.ledger import Is, Put, Transaction
-from exactmerge.rounds.retention import LOG_LINES, rounds_with_uploads
+from exactmerge.rounds.lineage import Lineage, Position, forked
+from exactmerge.rounds.retention import LOG_LINES
 from exactmerge.rounds.view import Model, View
 
 T = TypeVar("T")
 
 AT_ONCE = 40  # facts in one transaction; lines of the log can be long
+PAST_LIVES = 4  # of a model, that the ledger keeps. A snapshot from before those counts as a rival history.
 
 
 class SavedBlob(Struct, frozen=True):
@@ -37,6 +36,13 @@ class SavedBlob(Struct, frozen=True):
     hash: Digest
     kind: BlobKind
     size: int
+
+
+class Life(Struct, frozen=True):
+    """How far a model came from its creation, or from a restore, without being deleted."""
+
+    deletions: int  # of the model, before this life
+    lineage: Lineage
 
 
 class SavedModel(Document, frozen=True):
@@ -53,8 +59,13 @@ class SavedModel(Document, frozen=True):
     blobs: list[SavedBlob]
     lost: list[str]  # sites whose accepted upload had no reachable copy, and will be asked for again
     metrics: tuple[RoundMetrics, ...] = ()
-    life: str = ""  # changes with every restore; releases before 0.6.0 did not note it
-    uploads_from: int = 0  # the cluster had let go of the uploads to earlier rounds
+    lives: tuple[Life, ...] = ()  # those that it was restored from, and last its own
+    ended: frozenset[str] = frozenset()  # see tokens.py
+    locked: bool = False
+
+    @property
+    def id(self) -> str:
+        return self.round.model_id
 
     @property
     def version(self) -> int:
@@ -67,12 +78,6 @@ class SavedModel(Document, frozen=True):
 
     def sets_aside(self, site: str) -> bool:
         return self.round.sets_aside(site, self.round.number)
-
-    @property
-    def position(self) -> Position:
-        uploads = [(site, entry.upload, self.sets_aside(site)) for site, entry in self.uploads.items()]
-        mark = digest(encode([self.versions[self.version].manifest, self.round.restores, uploads]))[:16]
-        return Position(self.version, len(uploads), sum(set_aside for *_, set_aside in uploads), mark, self.life)
 
     def id_of(self, blob: SavedBlob) -> BlobId:
         return BlobId(self.round.model_id, blob.round, blob.hash)
@@ -94,11 +99,41 @@ class Backup(Document, frozen=True):
     models: list[SavedModel]
     log: list[Action]
     deleted: tuple[str, ...] = ()  # ids of the models that were deleted on purpose
-    deleted_models: tuple[SavedModel, ...] = ()  # as earlier backups in the same folder had them
+    deleted_models: tuple[SavedModel, ...] = ()  # which the one snapshot of a release before 0.7.0 carried along
+    lineage: Lineage = msgspec.field(default_factory=Lineage)  # of the ledger, from 0.7.0
+    gaps: tuple[str, ...] = ()  # in words, the versions that could not be read
 
     @property
     def every_model(self) -> list[SavedModel]:
         return [*self.models, *self.deleted_models]
+
+    def model(self, model_id: str) -> SavedModel | None:
+        return next((model for model in self.every_model if model.id == model_id), None)
+
+
+def sizes_of(models: Iterable[SavedModel]) -> dict[BlobId, int]:
+    return {model.id_of(blob): blob.size for model in models for blob in model.blobs}
+
+
+def with_lives(backup: Backup, name: str) -> Backup:
+    """A model that an earlier release has saved gets a history of its own, which only a restore of it descends from."""
+
+    def named(model: SavedModel) -> SavedModel:
+        return replace(model, lives=model.lives or (Life(0, Lineage(Position(name, 1), {name: 1})),))
+
+    return replace(
+        backup, models=list(map(named, backup.models)), deleted_models=tuple(map(named, backup.deleted_models))
+    )
+
+
+def _lineage(view: View) -> Lineage:
+    return Lineage(view.position, dict(view.lineage.ends))
+
+
+def _lives(view: View, model: Model) -> tuple[Life, ...]:
+    fact = view.raw.get(f"restored/{model.name}")
+    past = msgspec.json.decode(fact.value, type=tuple[Life, ...]) if fact and fact.value else ()
+    return (*past, Life(view.generation(model).deletions, _lineage(view)))
 
 
 def _saved(view: View, model: Model) -> SavedModel:
@@ -127,15 +162,16 @@ def _saved(view: View, model: Model) -> SavedModel:
         blobs=blobs,
         lost=lost,
         metrics=tuple(item for _, item in sorted(model.means.items())),
-        life=f"{view.cluster.id if view.cluster else ''}.{view.generation(model).deletions}",
-        uploads_from=min(rounds_with_uploads(view, model), default=model.round.number),
+        lives=_lives(view, model),
+        ended=tokens.all_ended(view, model.round.model_id),
+        locked=model.round.model_id in view.locked,
     )
 
 
 def snapshot(view: View, now: float) -> Backup:
     models = [_saved(view, model) for _, model in sorted(view.models.items()) if model.version >= 0]
     log = [view.log[line] for line in sorted(view.log, key=lambda line: view.revision_of(f"log/{line}"))]
-    return Backup(now, models, log, tuple(sorted(view.gone)))
+    return Backup(now, models, log, tuple(sorted(view.gone)), lineage=_lineage(view))
 
 
 def _placeholder(saved: SavedModel) -> Round:
@@ -195,16 +231,30 @@ def batches(facts: Sequence[T]) -> Iterator[Sequence[T]]:
     return (facts[start : start + AT_ONCE] for start in range(0, len(facts), AT_ONCE))
 
 
+def _token_facts(view: View, saved: SavedModel) -> list[Put]:
+    """The ended tokens of both, and the sites less those. Only a ledger that descends from the snapshot knows all."""
+    ended, life = saved.ended | tokens.all_ended(view, saved.id), saved.lives[-1] if saved.lives else None
+    knows_all = life is not None and view.lineage.includes(life.lineage.position)
+    lives_since = range(life.deletions + 1, view.deletions.get(saved.id, 0)) if life and knows_all else ()
+    facts = [tokens.lock(saved.id)] if saved.locked or not knows_all else []
+    facts += [tokens.ended(saved.id, each) for each in sorted(saved.ended)]
+    for site, enrolment in saved.sites.items():
+        if tokens.any_in(ended, [enrolment.token_hash or "", *(tokens.all_before(site, n) for n in lives_since)]):
+            enrolment = replace(enrolment, token_hash=None)
+        facts.append(Put(f"site/{saved.name}/{site}", encode(enrolment)))
+    return facts
+
+
 def _fact_batches(view: View, saved: SavedModel) -> Iterator[Sequence[Put]]:
     """All but the model's own key. Uploads of the round under way go one by one, as revisions give their order."""
-    name, model_id = saved.name, saved.round.model_id
-    sites = tokens.after_restore(view, name, model_id, saved.sites, None if saved.life else saved.revision)
+    name = saved.name
     entries = {site: Put(f"entry/{name}/{site}", encode(entry)) for site, entry in saved.entries.items()}
     current = [entries.pop(site) for site in saved.uploads]
     yield [Put(f"policy/{name}", encode(saved.policy)), Put(f"history/{name}", encode(saved.history))]
     yield from batches([Put(f"version/{name}/{number}", encode(item)) for number, item in saved.versions.items()])
     yield from batches([Put(f"pin/{name}/{number}", b"1") for number in saved.pins])
-    yield from batches([Put(f"site/{name}/{site}", encode(item)) for site, item in sites.items()])
+    yield [Put(f"restored/{name}", encode(saved.lives[-PAST_LIVES:]))]
+    yield from batches(_token_facts(view, saved))
     yield from batches([Put(f"means/{name}/{item.round}", encode(item)) for item in saved.metrics])
     yield from batches(list(entries.values()))
     yield from ([entry] for entry in current)
@@ -234,14 +284,14 @@ class Finishing:
     def end(self, view: View, now: float) -> Transaction | None:
         saved = self._saved
         # An open round gets its whole time again, or the outage would have used it up.
-        current = replace(saved.round, opened_at=now) if saved.round.open else saved.round
+        current = forked(replace(saved.round, opened_at=now) if saved.round.open else saved.round, now)
         if (transaction := self.add(view, [Put(self._begun.key, encode(current))])) is None:
             return None
         if short := missing(view, saved):
             raise Unavailable(f"{len(short)} blobs of model {saved.name} are short of copies; run the restore again")
         if any(fact.key not in view.raw for facts in self.batches for fact in facts):
             raise Unavailable(f"some facts of model {saved.name} are not written yet; run the restore again")
-        return admin.logged(transaction, now, "restore", at_position(saved.name, saved.position))
+        return admin.logged(transaction, now, "restore", f"{saved.name}: version {saved.version}")
 
 
 def log_batches(view: View, log: Sequence[Action]) -> Iterator[Sequence[Put]]:

@@ -22,7 +22,9 @@ pin/MODEL/NUMBER                empty
 blob/MODELID.ROUND/KIND/HASH    Copies
 history/MODEL                   figures of the last rounds; see history.py
 deleted/MODELID                 how often it was deleted, since a restore can bring it back
-token/MODELID/KIND/DIGEST       which tokens no restore may revive; see tokens.py
+restored/MODEL                  the lives of the model that it was restored from; see backup.py
+token/MODELID/ended/DIGEST      a token that no restore may revive; see tokens.py
+locked/MODELID                  no site's token works until the admin confirms them
 log/ID                          Action
 outcome/MODEL/SUBJECT/REQUEST   Outcome
 """
@@ -163,7 +165,6 @@ class Enrolment(Struct, frozen=True):
     # No use of a token of its is on record. Releases before 0.5.0 kept no record, so their sites count as used.
     unused: bool = False
     first_round: int = 0  # that it could take part in; 0 if a release before 0.5.0 enrolled it
-    ended: tuple[str, ...] = ()  # the hashes of its last tokens that were revoked or rotated, from 0.6.0
 
 
 class Entry(Struct, frozen=True):

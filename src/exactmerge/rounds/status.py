@@ -6,7 +6,7 @@ from typing import Literal
 
 from exactmerge.formats.api import ClusterStatus, ModelStatus, NodeStatus, SiteStatus, Usage, VersionStatus
 from exactmerge.formats.layout import Layout
-from exactmerge.rounds import obstacles, placement, retention, rules
+from exactmerge.rounds import obstacles, placement, retention, rules, tokens
 from exactmerge.rounds.facts import BlobId, Version
 from exactmerge.rounds.obstacles import counted
 from exactmerge.rounds.view import Model, View
@@ -21,6 +21,10 @@ def waiting_for(view: View, model: Model, modules: Sequence[str], lost: list[str
 
 def hindrances(view: View, model: Model) -> list[str]:
     causes, least = [], obstacles.min_sites(model)
+    if model.round.model_id in view.locked and model.version >= 0:
+        causes.append(
+            f"Its sites are locked, since a revocation may have been lost: {tokens.how_to_unlock(model.name)}"
+        )
     if unreachable := placement.unreachable_inputs(view, model):
         causes.append(_missing(view, unreachable))
     if full := sorted(node for node in view.live if view.presence[node].full):
@@ -218,6 +222,7 @@ def model_status(view: View, model: Model, modules: Sequence[str], now: float) -
         metrics=tuple(model.metrics),
         rollbacks=model.rollbacks,
         awaited=model.awaited,
+        locked=model.round.model_id in view.locked,
     )
 
 

@@ -230,6 +230,7 @@ class View:
     models: dict[str, Model] = field(default_factory=dict)
     deletions: dict[str, int] = field(default_factory=dict)  # by model id
     gone: frozenset[str] = frozenset()  # ids of the models that are deleted and not restored
+    locked: set[str] = field(default_factory=set)  # ids of the models whose sites the admin has yet to confirm
     blobs: dict[BlobId, Copies] = field(default_factory=dict)
     log: dict[str, Action] = field(default_factory=dict)
     outcomes: dict[str, Outcome] = field(default_factory=dict)
@@ -337,6 +338,8 @@ class View:
             _update(self.presence, rest, value, Presence)
         elif table == "drain":
             _mark(self.draining, rest, value)
+        elif table == "locked":
+            _mark(self.locked, rest, value)
         elif table == "outcome":
             _update(self.outcomes, rest, value, Outcome)
         elif table == "log":

@@ -296,6 +296,10 @@ class Admin(Client):
         elif left.sites < (left.policy.close_at or 0):
             log.warning("only %d sites can still take part, so lower --close-at (%d)", left.sites, left.policy.close_at)
 
+    def confirm_sites(self, model: str) -> None:
+        """Unlock the sites after a restore. First revoke or rotate each token that was ended after its snapshot."""
+        self._do("DELETE", _model(model, "lock"))
+
     def cap_site(self, model: str, site: str, max_examples: int | None) -> list[str]:
         """Returns the sites whose accepted uploads are now over a cap. The round waits until none is."""
         cap = _request(api.SiteCap, {"max_examples": max_examples})

@@ -1,6 +1,6 @@
 """Who may call what."""
 
-from exactmerge.errors import Refused
+from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.names import SiteName, named_in, token_matches
 from exactmerge.rounds import admin, obstacles
 from exactmerge.rounds.ledger import Transaction
@@ -22,6 +22,12 @@ def check_site_token(view: View, claimed: SiteName, token: str) -> None:
     enrolment = model and model.sites.get(claimed.site)
     if not token_matches(token, (enrolment and enrolment.token_hash) or _NO_TOKEN):
         raise _unknown()
+    if model and model.round.model_id in view.locked:
+        raise Unavailable(
+            f"model {model.name} was restored, and its sites are locked until the admin has checked their tokens and "
+            f"run `exactmerge site confirm {model.name}`",
+            "locked",
+        )
 
 
 async def _note_use(call: Call, claimed: SiteName) -> None:

@@ -12,7 +12,7 @@ from exactmerge.errors import Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import api
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
-from exactmerge.rounds import admin, status, tokens
+from exactmerge.rounds import admin, status
 from exactmerge.rounds.facts import BlobId, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
@@ -62,9 +62,6 @@ async def delete_model(call: Call) -> None:
     `id` is the one in the model's status. So a repeat is safe, even once another model has the name.
     """
     name, model_id = call.path("model"), call.query(DeleteQuery).id
-    note_tokens = partial(tokens.before_deletion, name=name, model_id=model_id)
-    while note_tokens(call.services.view):
-        await call.services.mirror.transact(note_tokens)
     await change(
         call, about(NAMES, name), lambda view: admin.delete_model(view, name, model_id, host.wall()), model_id, "delete"
     )
@@ -149,6 +146,13 @@ async def revoke_token(call: Call) -> None:
     """Shut a site out. An upload that is already accepted still counts."""
     name, site = call.model.name, check_site_name(call.path("site"))
     await change(call, about(SITES, site), lambda view: admin.set_token(view, name, site, None, host.wall()))
+
+
+@routes.add("DELETE", MODEL + "/lock", Access.ADMIN, query=ChangeQuery)
+async def confirm_sites(call: Call) -> None:
+    """Let the sites in again after a restore that could not know of every revocation."""
+    name = call.model.name
+    await change(call, "lock/", lambda view: admin.confirm_sites(view, name, host.wall()))
 
 
 @routes.add("PUT", MODEL + "/sites/{site}/cap", Access.ADMIN, query=ChangeQuery, body=api.SiteCap)

@@ -1,0 +1,245 @@
+"""The objects of a backup, and how runs share them without a lock.
+
+backup.json         the backup's format. Up to 0.6.0 it held the only snapshot
+snapshots/ID.json   the cluster's facts at one moment, with their hash
+blobs/BLOB[~N]      a pack
+damaged/BLOB        a check has found it damaged, so the next run copies it again
+unfinished          the blobs that the latest run is copying, so that a prune does not waste its work
+condemned/RANDOM    the objects that one sweep may delete
+
+A sweep writes its list, then reads the snapshots, and spares what they need. A run writes its snapshot, then reads the
+lists, and is done only if each of its blobs has an object that is on none. So one of the two always sees the other.
+A run copies a condemned blob under another name, and so never waits for a sweep, even one that was killed.
+"""
+
+import contextlib
+import secrets
+import time
+from collections.abc import Iterable, Iterator
+from itertools import chain, count
+from pathlib import Path
+from typing import ClassVar, NamedTuple
+
+import msgspec
+
+from exactmerge.client import files
+from exactmerge.client.admin.backup.store import Folder, Store
+from exactmerge.errors import Damaged, Refused, quote
+from exactmerge.formats import pack
+from exactmerge.formats.documents import Document, decode, encode
+from exactmerge.formats.pack import Buffer
+from exactmerge.rounds.backup import Backup, sizes_of, with_lives
+from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.snapshots import Snapshot
+
+LABEL, UNFINISHED = "backup.json", "unfinished"
+SNAPSHOTS, BLOBS, DAMAGED, CONDEMNED = "snapshots/", "blobs/", "damaged/", "condemned/"
+
+
+class _Label(Document, frozen=True):
+    """Earlier releases would delete the blobs of all snapshots but one. They refuse this, and ask to be upgraded."""
+
+    NEWEST: ClassVar[int] = 2
+    digest: str = ""
+    backup: msgspec.Raw = msgspec.Raw(b"null")
+
+
+class _Sealed(Document, frozen=True):
+    digest: str
+    backup: msgspec.Raw
+
+
+_LABEL = encode(_Label(format=_Label.NEWEST))
+
+
+class Listing(NamedTuple):
+    snapshots: list[Snapshot]  # oldest first
+    unreadable: dict[str, str]  # by id, why
+
+    def only(self, snapshot: str | None = None) -> list[Snapshot]:
+        """That one, or all. Refuses if any of those cannot be read, since it may be the one that matters."""
+        for name, cause in self.unreadable.items():
+            if snapshot in (None, name):
+                raise Refused(f"{cause}. Choose another with --snapshot, or run `snapshot prune --drop {name}`")
+        found = [each for each in self.snapshots if snapshot in (None, each.id)]
+        if snapshot is not None and not found:
+            raise Refused(f"the backup has no snapshot {quote(snapshot)}; `snapshot list` shows them", "not_found")
+        return found
+
+
+def is_whole(data: Buffer, blob: BlobId) -> bool:
+    try:
+        header = pack.Header.parse(data, blob.hash)
+        pack.Checker(header).feed(memoryview(data)[len(header.raw) :])
+    except Damaged:
+        return False
+    return len(data) == header.total_size
+
+
+def _blob_in(name: str) -> BlobId | None:
+    try:
+        return BlobId.parse(name.partition("~")[0])
+    except ValueError:
+        return None
+
+
+def _opened(data: Buffer, what: str) -> Backup:
+    sealed = decode(data, _Sealed, what)
+    if pack.digest(bytes(sealed.backup)) != sealed.digest:
+        raise Refused(f"{what} does not match its hash")
+    return with_lives(decode(bytes(sealed.backup), Backup, what), sealed.digest[:16])
+
+
+def _lines(store: Store, name: str) -> list[str]:
+    return bytes(store.get(name) or b"").decode(errors="replace").split()
+
+
+def _put_lines(store: Store, name: str, lines: Iterable[object]) -> None:
+    store.put(name, "".join(f"{line}\n" for line in lines).encode(errors="replace"))
+
+
+class Blobs:
+    """Those that a backup has, as of one listing."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        # In this order: a sweep whose list is gone has deleted all that it will.
+        self._condemned = {name for sweep in store.list(CONDEMNED) for name in _lines(store, CONDEMNED + sweep)}
+        self._damaged = set(store.list(DAMAGED))
+        self._objects: dict[BlobId | None, dict[str, int]] = {}
+        for name, size in store.list(BLOBS).items():
+            self._objects.setdefault(_blob_in(name), {})[name] = size
+
+    def has(self, blob: BlobId, size: int) -> bool:
+        """As far as that is known without reading it."""
+        return size in self._objects.get(blob, {}).values() and str(blob) not in self._damaged
+
+    def has_all(self, backup: Backup) -> bool:
+        return all(self.has(*item) for item in sizes_of(backup.every_model).items())
+
+    @property
+    def model_ids(self) -> set[str]:
+        return {blob.model_id for blob in self._objects if blob}
+
+    def will_keep(self, blob: BlobId, size: int) -> bool:
+        safe = (found for name, found in self._objects.get(blob, {}).items() if name not in self._condemned)
+        return self.has(blob, size) and size in safe
+
+    def put(self, blob: BlobId, data: Buffer) -> None:
+        names = chain([str(blob)], (f"{blob}~{number}" for number in count(1)))
+        self._store.put(BLOBS + next(name for name in names if name not in self._condemned), data)
+        self._store.delete(f"{DAMAGED}{blob}")
+
+    def get(self, blob: BlobId) -> Buffer | None:
+        """None unless it is whole. What is found is noted for the next run, if the medium can be written."""
+        data = None
+        for name in self._objects.get(blob, ()):
+            with contextlib.suppress(Damaged):
+                if (found := self._store.get(BLOBS + name)) is not None and is_whole(found, blob):
+                    data = found
+                    break
+        with contextlib.suppress(OSError):
+            if data is None and blob in self._objects:
+                self._store.put(f"{DAMAGED}{blob}", b"")
+            elif str(blob) in self._damaged:
+                self._store.delete(f"{DAMAGED}{blob}")
+        return data
+
+
+class Archive:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    def __str__(self) -> str:
+        return str(self._store)
+
+    def blobs(self) -> Blobs:
+        return Blobs(self._store)
+
+    def _earlier(self) -> dict[str, Buffer]:
+        """By its id, the snapshot that an earlier release has left in the label's place."""
+        if (data := self._store.get(LABEL)) is None or data == _LABEL:
+            return {}
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):  # Damage shows once it is read.
+            if stated := msgspec.json.decode(data, type=dict[str, msgspec.Raw]).get("format"):
+                decode(encode({"format": stated}), _Label, f"{self}/{LABEL}")
+        return {f"earlier-{pack.digest(data)[:6]}": data}
+
+    def claim(self) -> None:
+        """Before the first write. It moves an earlier release's snapshot in among the others."""
+        names = {name for name in self._store.list("") if not name.endswith(files.DRAFT)} - {"lost+found"}
+        if names and names.isdisjoint({LABEL, ".lock"}) and not self.read().snapshots:
+            raise Refused(f"{self} holds other files; give a new folder or an earlier backup")
+        earlier = self._earlier()
+        for name, data in earlier.items():
+            self._store.put(f"{SNAPSHOTS}{name}.json", data)
+        if earlier or LABEL not in names:
+            self._store.put(LABEL, _LABEL)
+
+    def read(self) -> Listing:
+        """The models are still to be checked, so that a faulty one does not keep the others from being restored."""
+        earlier, found = {}, Listing([], {})
+        try:
+            earlier = self._earlier()
+        except Damaged as error:
+            found.unreadable["earlier"] = str(error)
+        stored = (name for name in self._store.list(SNAPSHOTS) if name.endswith(".json") and name[0] != ".")
+        for name in sorted({*earlier, *(name.removesuffix(".json") for name in stored)}):
+            try:
+                data = earlier[name] if name in earlier else self._store.get(f"{SNAPSHOTS}{name}.json")
+                if data is None:  # It was just pruned, so a newer one may have come.
+                    return self.read()
+                found.snapshots.append(Snapshot(name, _opened(data, f"snapshot {name} in {self}")))
+            except (Refused, Damaged) as error:
+                found.unreadable[name] = str(error)
+        found.snapshots.sort(key=lambda each: each.backup.time)
+        return found
+
+    def read_some(self) -> Listing:
+        if not any(found := self.read()):
+            raise Refused(f"{self} holds no finished backup", "not_found")
+        return found
+
+    def add(self, backup: Backup, name: str | None = None) -> Snapshot:
+        digest = pack.digest(text := encode(backup))
+        name = name or f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime(backup.time))}-{digest[:6]}"
+        self._store.put(f"{SNAPSHOTS}{name}.json", encode(_Sealed(digest, msgspec.Raw(text))))
+        return Snapshot(name, backup)
+
+    def drop(self, snapshot: str) -> None:
+        self._store.delete(f"{SNAPSHOTS}{snapshot}.json")
+
+    def begin_run(self, blobs: Iterable[BlobId]) -> None:
+        """What a cut run has left is deleted, since it may fill the disk."""
+        was_cut = UNFINISHED in self._store.list("")
+        _put_lines(self._store, UNFINISHED, blobs)
+        if was_cut:
+            with contextlib.suppress(Refused):  # Some snapshot cannot be read, so nothing is known to be left over.
+                self.sweep()
+
+    def end_run(self) -> None:
+        self._store.delete(UNFINISHED)
+
+    def _unneeded(self) -> dict[str, int]:
+        needed = set(map(_blob_in, _lines(self._store, UNFINISHED))) | {None}  # Other files are not ours to delete.
+        needed.update(*(sizes_of(each.backup.every_model) for each in self.read().only()))
+        objects = self._store.list(BLOBS).items()
+        return {name: size for name, size in objects if name.endswith(files.DRAFT) or _blob_in(name) not in needed}
+
+    def sweep(self) -> int:
+        """Delete the blobs that no snapshot needs. Returns their bytes."""
+        if not (condemned := self._unneeded()):
+            return 0
+        _put_lines(self._store, own := CONDEMNED + secrets.token_hex(8), condemned)
+        doomed = sorted(condemned.keys() & self._unneeded())
+        for name in doomed:
+            self._store.delete(BLOBS + name)
+            self._store.delete(DAMAGED + name)
+        self._store.delete(own)
+        return sum(condemned[name] for name in doomed)
+
+
+@contextlib.contextmanager
+def archive_in(folder: Path, job: str) -> Iterator[Archive]:
+    with files.disk_errors(folder, job):
+        yield Archive(Folder(folder))

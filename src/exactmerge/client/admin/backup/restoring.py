@@ -1,0 +1,144 @@
+"""Putting a snapshot's models on a cluster."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from exactmerge.client.admin.admin import Admin
+from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in
+from exactmerge.client.admin.backup.lanes import each_blob
+from exactmerge.client.admin.backup.store import folder_at
+from exactmerge.client.admin.backup.summary import Summary
+from exactmerge.client.admin.backup.taking import facts_of
+from exactmerge.client.admin.backup.verifying import check_blobs
+from exactmerge.client.admin.changing import change
+from exactmerge.client.http.body import Body
+from exactmerge.client.http.download import Progress
+from exactmerge.client.http.transport import Transport, route
+from exactmerge.errors import ExactMergeError, Refused, unless_landed
+from exactmerge.rounds import snapshots
+from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel, sizes_of
+from exactmerge.rounds.obstacles import listed
+from exactmerge.rounds.snapshots import Snapshot
+
+log = logging.getLogger(__name__)
+
+WORK_S = 600.0  # for which a node may be silent while it copies a blob or writes a model's facts
+
+
+async def _send(
+    transport: Transport, blobs: Blobs, model: SavedModel, wanted: list[SavedBlob], progress: Progress | None
+) -> None:
+    async def send(blob: SavedBlob, lane: int) -> None:
+        path = route("restore", "models", model.name, "blobs", model.id_of(blob), kind=blob.kind)
+        if (data := await asyncio.to_thread(blobs.get, model.id_of(blob))) is None:
+            raise ExactMergeError(f"blob {model.id_of(blob)} was pruned or damaged during the restore", "damaged")
+        body = Body([data], name=blob.hash)
+        await transport.call(lambda attempt: body.put(attempt, path), writes=True, hold_s=WORK_S, lane=lane)
+        if progress:
+            progress(blob.size)
+
+    await each_blob({blob: blob.size for blob in wanted}, send)
+
+
+def _is_there(cluster: Backup, saved: SavedModel) -> bool:
+    """Whether the cluster has this very model, and has not gone back on it. Refuses if its name is taken otherwise."""
+    present = next((model for model in cluster.models if model.name == saved.name), None)
+    if present and present.id != saved.id:
+        raise Refused(
+            f"this cluster already has another model {saved.name}; restore on a new one, or choose others with --model",
+            "conflict",
+        )
+    if present and not snapshots.builds_on(present, saved):
+        raise Refused(
+            f"model {saved.name} is here at version {present.version}, and does not descend from the snapshot at "
+            f"version {saved.version}; to put the snapshot in its place, delete the model first. Or choose others "
+            "with --model",
+            "conflict",
+        )
+    return present is not None
+
+
+def _warn_of_restore(admin: Admin, model: SavedModel) -> None:
+    """The cluster may not know what came after the snapshot, so only the admin can judge these."""
+    log.warning(
+        "if sites have already pulled a version %d of %s, making it anew with one site more or less will give away "
+        "that site's update to them; have the same sites push again. Discarding round %d is no cure, since the next "
+        "trains from the same weights",
+        model.round.number,
+        model.name,
+        model.round.number,
+    )
+    valid = {site for site, enrolment in model.sites.items() if enrolment.token_hash}
+    if ended := [site.name for site in admin.sites(model.name) if site.revoked and site.name in valid]:
+        log.warning(
+            "the backup's tokens of %s were revoked or rotated since, and stay dead; `site rotate` lets a site back in",
+            listed(ended, 100),
+        )
+
+
+def _with_ended_tokens(model: SavedModel, every: Sequence[Snapshot]) -> SavedModel:
+    """Those that any snapshot knows of."""
+    others = (other.ended for each in every if (other := each.backup.model(model.id)))
+    return replace(model, ended=model.ended.union(*others))
+
+
+def _put_back(admin: Admin, archive: Archive, models: Sequence[SavedModel], source: Backup) -> int:
+    """Returns the bytes that were sent."""
+    transport, moved_bytes = admin.transport, 0
+
+    def begin(model: SavedModel) -> list[SavedBlob]:
+        return admin.run(change(transport, "POST", route("restore", "models"), list[SavedBlob], model))
+
+    check_blobs(archive, sizes_of(models))
+    begin(models[0])  # Nodes may refuse the models' format, so that comes before anything that would stay.
+    admin.run(transport.ask("POST", route("restore", "log"), object, source.log, WORK_S))
+    restored: list[str] = []
+    with unless_landed(lambda: f"{', '.join(restored)} was restored" if restored else None):
+        for model in models:
+            wanted = begin(model)
+            try:
+                with admin.progress_bar(model.name, sum(blob.size for blob in wanted)) as bar:
+                    admin.run(_send(transport, archive.blobs(), model, wanted, bar))
+            except Refused as refusal:  # A node that was frozen may have ended an earlier attempt meanwhile.
+                if refusal.code != "conflict" or not _is_there(facts_of(admin), model):
+                    raise
+            admin.run(transport.ask("POST", route("restore", "models", "finish"), object, model, WORK_S))
+            moved_bytes += sum(blob.size for blob in wanted)
+            restored.append(model.name)
+            _warn_of_restore(admin, model)
+    return moved_bytes
+
+
+def restore(admin: Admin, source: str | Path, models: Sequence[str] = (), snapshot: str | None = None) -> Summary:
+    """Put those of a snapshot's models on the cluster that it lacks. A restore that was cut goes on where it was.
+
+    Without `snapshot` it takes the newest, and refuses to choose among rival histories.
+    `models` chooses some by name or id, each from the newest snapshot that has it. So a deleted one can come back.
+    """
+    folder = folder_at(source)
+    with archive_in(folder, "the restore") as archive:
+        found = archive.read_some()
+        offered = found.only(snapshot)
+        picks = [snapshots.newest_of(offered, name) for name in models]
+        taken = max((each for each, _ in picks), key=offered.index) if picks else snapshots.newest(offered)
+        picked = list({model.id: model for _, model in picks}.values()) or taken.backup.models
+        chosen = [_with_ended_tokens(model, found.snapshots) for model in picked]
+        for model in chosen:
+            model.check()
+        if len({model.name for model in chosen}) < len(chosen):
+            raise Refused("two of those models have the same name, and a cluster can hold only one of them")
+        cluster = facts_of(admin)
+        lacking = [model for model in chosen if not _is_there(cluster, model)]
+        moved_bytes = _put_back(admin, archive, lacking, taken.backup) if lacking else 0
+    ids = {model.id for model in chosen}
+    return replace(
+        Summary.of(folder, taken, chosen),
+        moved_bytes=moved_bytes,
+        deleted={model_id: name for model_id, name in snapshots.deleted(offered).items() if model_id not in ids},
+        restored=tuple(model.name for model in lacking),
+        locked=tuple(model.name for model in facts_of(admin).models if model.locked and model.id in ids),
+    )

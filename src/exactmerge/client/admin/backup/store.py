@@ -1,0 +1,82 @@
+"""Where a backup's bytes are kept."""
+
+import contextlib
+import errno
+import os
+import re
+from pathlib import Path
+from typing import Protocol
+
+from exactmerge.client import files
+from exactmerge.durable import exists
+from exactmerge.errors import Damaged, Refused, quote
+from exactmerge.formats.pack import Buffer
+
+PUTS = 3  # A prune may take the draft of a running put for a leftover.
+
+
+class Store(Protocol):
+    """Objects with names such as `blobs/NAME`. A call sees the effect of every call that had returned before it."""
+
+    def put(self, name: str, data: Buffer) -> None:
+        """Whole and durable, or not at all. One that is cut may leave an object whose name ends in `files.DRAFT`."""
+
+    def get(self, name: str) -> Buffer | None:
+        """None if there is none. Raises Damaged if the medium cannot read it."""
+
+    def list(self, area: str) -> dict[str, int]:
+        """The names that are directly in an area such as `blobs/`, and their sizes."""
+
+    def delete(self, name: str) -> None:
+        """Durable, and harmless if there is none."""
+
+
+def folder_at(place: str | Path) -> Path:
+    if re.match(r"[A-Za-z][A-Za-z0-9+.-]+:/", str(place)):  # A Path has already made one slash of a URL's two.
+        raise Refused(f"{quote(str(place))} is a URL, and a backup must be a folder; copy the folder there afterwards")
+    folder = Path(place).expanduser().resolve()
+    if folder.is_file():
+        raise Refused(f"{folder} is a file; give the backup's folder")
+    return folder
+
+
+class Folder:
+    def __init__(self, root: Path) -> None:
+        self._root = root
+
+    def __str__(self) -> str:
+        return str(self._root)
+
+    def put(self, name: str, data: Buffer) -> None:
+        path = self._root / name
+        for folder in (self._root, path.parent):
+            if not exists(folder):
+                folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+                files.sync(folder.parent)
+        for _ in range(PUTS - 1):
+            with contextlib.suppress(FileNotFoundError):
+                return files.write_whole(path, [data], mode=0o600)
+        return files.write_whole(path, [data], mode=0o600)
+
+    def get(self, name: str) -> Buffer | None:
+        path = self._root / name
+        try:
+            return files.read_whole(path)
+        except FileNotFoundError:
+            return None
+        except OSError as error:
+            if error.errno in (errno.EIO, errno.EBADMSG):  # A bad sector, or a checksum of the file system's own.
+                raise Damaged(f"{path} cannot be read: {error.strerror}") from error
+            raise OSError(error.errno, error.strerror, str(path)) from error
+
+    def list(self, area: str) -> dict[str, int]:
+        sizes = {}
+        for name in os.listdir(self._root / area) if exists(self._root / area) else ():
+            with contextlib.suppress(FileNotFoundError):
+                sizes[name] = os.stat(self._root / area / name).st_size
+        return sizes
+
+    def delete(self, name: str) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            (self._root / name).unlink()
+            files.sync((self._root / name).parent)

@@ -1,0 +1,40 @@
+"""What a backup, a check or a restore reports."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from exactmerge.rounds.backup import SavedModel, sizes_of
+from exactmerge.rounds.snapshots import Snapshot
+
+
+class Summary(msgspec.Struct, frozen=True):
+    folder: Path
+    snapshot: str  # its id
+    time: float  # at which it was taken
+    versions: dict[str, int]  # the newest of each model
+    manifests: dict[str, str]  # and its hash
+    blobs: int
+    bytes: int
+    lost: dict[str, list[str]]  # by model, the sites whose accepted upload could not be reached and is not in it
+    gaps: tuple[str, ...]  # in words, the versions that could not be read and are not in it
+    moved_bytes: int = 0  # by this run
+    deleted: dict[str, str] = {}  # by id, the names of the deleted models that older snapshots keep
+    restored: tuple[str, ...] = ()  # the models that this run put on a cluster
+    locked: tuple[str, ...] = ()  # those whose sites are locked there until the admin confirms them
+
+    @classmethod
+    def of(cls, folder: Path, snapshot: Snapshot, models: Sequence[SavedModel]) -> "Summary":
+        sizes = sizes_of(models)
+        return cls(
+            folder=folder,
+            snapshot=snapshot.id,
+            time=snapshot.backup.time,
+            versions={model.name: model.version for model in models},
+            manifests={model.name: model.versions[model.version].manifest for model in models},
+            blobs=len(sizes),
+            bytes=sum(sizes.values()),
+            lost={model.name: model.lost for model in models if model.lost},
+            gaps=snapshot.backup.gaps,
+        )

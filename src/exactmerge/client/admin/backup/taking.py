@@ -1,0 +1,143 @@
+"""Adding a snapshot of a running cluster to a backup."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from exactmerge import limits
+from exactmerge.client import files
+from exactmerge.client.admin.admin import Admin
+from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in, is_whole
+from exactmerge.client.admin.backup.lanes import each_blob
+from exactmerge.client.admin.backup.pruning import erase_models
+from exactmerge.client.admin.backup.store import folder_at
+from exactmerge.client.admin.backup.summary import Summary
+from exactmerge.client.http.attempt import Attempt
+from exactmerge.client.http.download import Progress
+from exactmerge.client.http.transport import route
+from exactmerge.errors import Damaged, Refused, Unavailable, quote, unless_landed
+from exactmerge.rounds import salvage, snapshots
+from exactmerge.rounds.backup import Backup, sizes_of
+from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.snapshots import Snapshot
+
+LOOKS = 10  # at the cluster, while blobs expire there or are pruned here
+TRIES = 2  # at a blob that cannot be read, each with all of the patience, before the backup goes on without it
+
+
+class _Unreadable(Unavailable):
+    def __init__(self, blob: BlobId, error: Unavailable) -> None:
+        super().__init__(str(error), error.code)
+        self.blob = blob
+
+
+def facts_of(admin: Admin) -> Backup:
+    return admin.run(admin.transport.get(route("backup"), Backup))
+
+
+class _Run:
+    """Rounds go on and nodes fail meanwhile, so it may look at the cluster several times."""
+
+    def __init__(self, admin: Admin, archive: Archive, check_room: Callable[[int], None]) -> None:
+        self._admin, self._archive, self._check_room = admin, archive, check_room
+        self._failures = Counter[BlobId]()
+        self.moved_bytes = 0
+
+    def take(self) -> Snapshot:
+        looks = 0
+        while looks < LOOKS:
+            try:
+                if snapshot := self._save(facts_of(self._admin)):
+                    return snapshot
+            except _Unreadable as error:  # By the next look, the cluster may know that it is lost.
+                self._failures[error.blob] += 1
+                continue
+            except Refused as refusal:
+                if refusal.code != "not_found":  # Otherwise rounds went on and a blob expired.
+                    raise
+            looks += 1
+        raise Unavailable("versions expire faster than they can be copied; raise keep_versions, and try again")
+
+    def _save(self, backup: Backup) -> Snapshot | None:
+        """None if a prune has come in between."""
+        archive, blobs = self._archive, self._archive.blobs()
+        for model in backup.models:
+            model.check()
+        offered = sizes_of(backup.models)
+        lost = (blob for model in backup.models for blob in salvage.lost_uploads(model).values())
+        found = {blob: len(data) for blob in lost if (data := blobs.get(blob))}
+        backup = replace(backup, models=[salvage.with_uploads(model, found) for model in backup.models])
+        if unreadable := {blob for blob in offered if self._failures[blob] >= TRIES}:
+            whole = [each for each in archive.read().snapshots if blobs.has_all(each.backup)]
+            backup = salvage.all_but(backup, unreadable, whole)
+        sizes = sizes_of(backup.models)
+        archive.begin_run(sizes)
+        wanted = {blob: size for blob, size in sorted(sizes.items()) if not blobs.will_keep(blob, size)}
+        self._check_room(sum(wanted.values()))
+        with self._admin.progress_bar("backup", sum(wanted.values())) as bar:
+            self._admin.run(self._copy(blobs, wanted, bar))
+
+        def is_safe() -> bool:
+            now = archive.blobs()
+            return all(now.will_keep(*item) for item in sizes.items())
+
+        if not is_safe():
+            return None
+        snapshot = archive.add(backup)
+        if not is_safe():
+            archive.drop(snapshot.id)
+            return None
+        archive.end_run()
+        return snapshot
+
+    async def _copy(self, blobs: Blobs, sizes: dict[BlobId, int], progress: Progress | None) -> None:
+        async def copy(blob: BlobId, lane: int) -> None:
+            condemned = await asyncio.to_thread(blobs.get, blob) if blobs.has(blob, sizes[blob]) else None
+            await asyncio.to_thread(blobs.put, blob, condemned or await self._fetch(blob, lane))
+            self.moved_bytes += sizes[blob]
+            if progress:
+                progress(sizes[blob])
+
+        await each_blob(sizes, copy)
+
+    async def _fetch(self, blob: BlobId, lane: int) -> bytearray:
+        async def action(attempt: Attempt) -> bytearray:
+            data = bytearray()
+            async with attempt.request("GET", route("backup", "blobs", blob)) as response:
+                while chunk := await response.content.readany():
+                    attempt.touch()
+                    data += chunk
+            if not await asyncio.to_thread(is_whole, data, blob):
+                raise Damaged(f"blob {blob} does not match its hash")
+            return data
+
+        try:
+            return await self._admin.transport.call(action, hold_s=limits.QUEUE_S, lane=lane)
+        except Unavailable as error:
+            raise _Unreadable(blob, error) from None
+
+
+def back_up(admin: Admin, out: str | Path, forget: Sequence[str] = ()) -> Summary:
+    """Add a snapshot to the folder. `forget` gives the ids of deleted models to erase from all its snapshots."""
+    folder = folder_at(out)
+    with archive_in(folder, "the backup") as archive:
+        gone = {*facts_of(admin).deleted, *snapshots.deleted(archive.read().only())} if forget else set()
+        if unknown := set(forget) - gone:
+            raise Refused(f"no deleted model has the id {quote(min(unknown))}; nothing was changed", "not_found")
+        archive.claim()
+        run = _Run(admin, archive, lambda size: files.need_space(folder, size, "the backup"))
+        snapshot = run.take()
+        if forget:
+            with unless_landed(lambda: f"snapshot {snapshot.id} was taken"):
+                erase_models(archive, forget)
+        if gaps := snapshot.backup.gaps:
+            raise Unavailable(
+                f"no copy of a part of some versions can be read. Snapshot {snapshot.id} in {folder} has all else, "
+                f"but it lacks {'; '.join(gaps)}"
+            )
+        has_others = archive.blobs().model_ids - {model.id for model in snapshot.backup.models}
+        deleted = snapshots.deleted(archive.read().snapshots) if has_others else {}
+    return replace(Summary.of(folder, snapshot, snapshot.backup.models), moved_bytes=run.moved_bytes, deleted=deleted)

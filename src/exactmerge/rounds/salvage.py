@@ -1,0 +1,47 @@
+"""What a snapshot can still hold when the cluster cannot read some blobs."""
+
+from collections.abc import Collection, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
+from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.snapshots import Snapshot, builds_on, tips
+
+
+def lost_uploads(model: SavedModel) -> dict[str, BlobId]:
+    return {site: BlobId(model.id, model.round.number, model.entries[site].upload) for site in model.lost}
+
+
+def with_uploads(model: SavedModel, sizes: Mapping[BlobId, int]) -> SavedModel:
+    """With those of its lost uploads that the backup has already, since that may be their last copy."""
+    found = {site: blob for site, blob in lost_uploads(model).items() if blob in sizes}
+    blobs = (SavedBlob(blob.round, blob.hash, "upload", sizes[blob]) for blob in found.values())
+    return replace(model, blobs=[*model.blobs, *blobs], lost=[site for site in model.lost if site not in found])
+
+
+def _without(model: SavedModel, numbers: Collection[int], unreadable: Collection[BlobId]) -> SavedModel:
+    uploads = {blob.hash for blob in model.blobs if blob.kind == "upload" and model.id_of(blob) in unreadable}
+    return replace(
+        model,
+        versions={number: version for number, version in model.versions.items() if number not in numbers},
+        pins=[number for number in model.pins if number not in numbers],
+        blobs=[blob for blob in model.blobs if blob.round not in numbers and model.id_of(blob) not in unreadable],
+        lost=[site for site, entry in model.uploads.items() if site in model.lost or entry.upload in uploads],
+    )
+
+
+def all_but(backup: Backup, unreadable: Collection[BlobId], earlier: Sequence[Snapshot]) -> Backup:
+    """A model that cannot go on without one of these blobs is as its last snapshot has it."""
+    models, gaps = [], []
+    for model in backup.models:
+        numbers = {blob.round for blob in model.blobs if blob.kind == "version" and model.id_of(blob) in unreadable}
+        gap = f"version {', '.join(map(str, sorted(numbers)))} of model {model.name}"
+        if numbers.isdisjoint({0, model.version, model.round.restores}):
+            models.append(_without(model, numbers, unreadable))
+            gaps += [gap] if numbers else []
+            continue
+        own = [each for each in earlier if (was := each.backup.model(model.id)) and builds_on(model, was)]
+        models += [was for each in tips(own)[-1:] if (was := each.backup.model(model.id))]
+        gaps.append(f"{gap}, and all else that is new in that model")
+    return replace(backup, models=models, gaps=tuple(gaps))

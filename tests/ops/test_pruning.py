@@ -1,0 +1,141 @@
+"""A prune, a backup and a check share a folder, and each may be paused or killed before any of its calls to it."""
+
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count, product
+from types import SimpleNamespace
+
+import pytest
+
+from exactmerge.client import files
+from exactmerge.client.admin.backup import archive, back_up, prune, snapshots, verify
+from tests.client.federation import Federation
+from tests.ops.test_backup import push
+
+
+class Memory:
+    """A store with nothing but the four calls. It stops before call number `at`, until it is told to go on."""
+
+    def __init__(self, objects, at=-1):
+        self.objects, self.calls, self.at = objects, count(), at
+        self.stopped, self.may_go_on = threading.Event(), threading.Event()
+
+    def _step(self):
+        if 0 <= self.at <= next(self.calls):
+            self.stopped.set()
+            self.may_go_on.wait()
+
+    def put(self, name, data):
+        self._step()
+        self.objects[name] = bytes(data)
+
+    def get(self, name):
+        self._step()
+        return self.objects.get(name)
+
+    def list(self, area):
+        self._step()
+        return {
+            name.removeprefix(area): len(data) for name, data in self.objects.copy().items() if name.startswith(area)
+        }
+
+    def delete(self, name):
+        self._step()
+        self.objects.pop(name, None)
+
+
+@pytest.fixture
+def scene(start_cluster, tmp_path, monkeypatch):
+    """The backup has an old snapshot whose upload is merged, a new one, and the blob of a run that was cut."""
+    federation, objects, own = Federation(start_cluster(nodes=1), tmp_path, width=16), {}, threading.local()
+    monkeypatch.setattr(archive, "Folder", lambda _: getattr(own, "store", Memory(objects)))
+    push(federation, "a")
+    back_up(federation.admin, tmp_path)
+    federation.close()
+    back_up(federation.admin, tmp_path)
+    push(federation, "a")
+    del objects[f"snapshots/{back_up(federation.admin, tmp_path).snapshot}.json"]
+    start, stores = dict(objects), []
+
+    def reset():
+        objects.clear(), objects.update(start)
+
+    def run_until(at, job, *args):
+        """Returns whether the job has stopped there, and a call that lets it finish."""
+        stores.append(store := Memory(objects, at))
+
+        def run():
+            own.store = store
+            return job(*args)
+
+        future = threads.submit(run)
+        future.add_done_callback(lambda _: store.stopped.set())
+        store.stopped.wait()
+        return not future.done(), lambda: store.may_go_on.set() or future.result()
+
+    def steps(job, *args):
+        for at in count():
+            reset()
+            has_stopped, finish = run_until(at, job, *args)
+            finish()
+            if not has_stopped:
+                return range(at + 1)
+
+    with ThreadPoolExecutor(2) as threads:
+        yield SimpleNamespace(admin=federation.admin, objects=objects, reset=reset, run_until=run_until, steps=steps)
+        for store in stores:
+            store.may_go_on.set()
+
+
+@pytest.mark.parametrize("first_to_end", [0, 1])
+@pytest.mark.parametrize("first_to_begin", [0, 1])
+def test_a_backup_is_whole_however_it_interleaves_with_a_prune(
+    scene, tmp_path, monkeypatch, first_to_begin, first_to_end
+):
+    monkeypatch.setattr(archive.Archive, "begin_run", lambda *_: None)  # Another backup may erase what this notes.
+    jobs = [(back_up, scene.admin, tmp_path), (prune, tmp_path, 1)]
+    for stops in product(*(scene.steps(*job) for job in jobs)):
+        scene.reset()
+        finish = {n: scene.run_until(stops[n], *jobs[n])[1] for n in (first_to_begin, 1 - first_to_begin)}
+        results = {n: finish[n]() for n in (first_to_end, 1 - first_to_end)}
+        assert verify(tmp_path).snapshot == results[0].snapshot, stops
+
+
+@pytest.mark.parametrize("cut", ["backup", "prune"])
+def test_a_run_that_is_cut_anywhere_harms_nothing_and_holds_up_no_other(scene, tmp_path, cut):
+    job = (back_up, scene.admin, tmp_path) if cut == "backup" else (prune, tmp_path, 1)
+    for at in scene.steps(*job):
+        scene.reset()
+        _, finish = scene.run_until(at, *job)
+        left = dict(scene.objects)
+        finish(), scene.objects.clear(), scene.objects.update(left)
+        verify(tmp_path)
+        last = back_up(scene.admin, tmp_path)
+        assert prune(tmp_path, 1).kept == [verify(tmp_path).snapshot] == [last.snapshot]
+        assert len({name.partition("~")[0] for name in scene.objects if name.startswith("blobs/")}) == last.blobs
+
+
+def test_a_check_beside_a_backup_and_a_prune_finds_no_damage(scene, tmp_path):
+    for at in scene.steps(verify, tmp_path):
+        scene.reset()
+        _, finish = scene.run_until(at, verify, tmp_path)
+        back_up(scene.admin, tmp_path), prune(tmp_path, 1)
+        assert finish().versions
+
+
+def test_what_a_cut_run_left_is_deleted_before_room_is_asked_for(start_cluster, tmp_path, monkeypatch):
+    federation, folder = Federation(start_cluster(nodes=1), tmp_path), tmp_path / "backup"
+    back_up(federation.admin, folder)
+    held = set(folder.glob("blobs/*"))
+    push(federation, "a")
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(archive.Archive, "add", lambda *_: 1 / 0)
+        back_up(federation.admin, folder)
+    (left,) = set(folder.glob("blobs/*")) - held
+    shutil.copy(left, folder / "blobs/0.draft")
+    federation.close()
+    found = []
+    monkeypatch.setattr(files, "need_space", lambda *_: found.append(set(folder.glob("blobs/*"))))
+    back_up(federation.admin, folder)
+    assert found == [held] and len(snapshots(folder)) == 2
