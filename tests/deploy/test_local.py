@@ -118,18 +118,18 @@ def test_a_process_whose_pid_cannot_be_recorded_is_not_left_running(tmp_path):
     eventually(lambda: not [child for child in psutil.Process().children() if child.name() == "sleep"])
 
 
-def test_a_lost_ledger_is_refused_until_it_is_accepted(start_cluster, capsys):
+def test_a_lost_ledger_is_refused_until_it_is_recovered(start_cluster, capsys):
     cluster = start_cluster(nodes=1)
     witness = Path(cluster.nodes[0].dir, "data", "witness.json")
     eventually(witness.exists)
     seen = witness.read_bytes()
     down(cluster.dir)
     shutil.rmtree(Path(cluster.dir, "ledger"))
-    with pytest.raises(Unavailable, match="--accept-ledger"):
+    with pytest.raises(Unavailable, match="exactmerge recover"):
         up(cluster.dir)
     run(["status", "--url", cluster.url, "--token", cluster.admin_token])
-    assert "--accept-ledger" in (said := capsys.readouterr().out) and "No models" not in said
-    up(cluster.dir, accept_ledger=True)
+    assert "exactmerge recover" in (said := capsys.readouterr().out) and "No models" not in said
+    assert run(["recover", "--dir", cluster.dir]) == 0
     eventually(lambda: witness.read_bytes() != seen)
     down(cluster.dir)
     assert up(cluster.dir).url == cluster.url

@@ -30,7 +30,7 @@ main()
 """
 
 
-@pytest.mark.parametrize("command, option, name", [("node", "--accept-ledger", "node")])
+@pytest.mark.parametrize("command, option, name", [("recover", "--list", "node")])
 def test_root_is_told_to_repair_as_the_services_user(tmp_path, command, option, name):
     bundle.init(tmp_path, ["localhost"])
     host = tmp_path / "hosts" / "localhost"

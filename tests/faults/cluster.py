@@ -6,16 +6,21 @@ import sys
 import time
 import urllib.request
 from base64 import b64decode, b64encode
+from collections.abc import Callable
 from pathlib import Path
 
 from exactmerge.deploy.local_plan import member_text, node_text, revise
 from exactmerge.deploy.member.founding import found_first
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.pack import Header
+from exactmerge.rounds.view import Model
+from exactmerge.server.files import Files
 from exactmerge.server.ledger.etcd_wire import ROOT as LEDGER_ROOT
+from exactmerge.server.store.folder import Folder
 from tests.drivers import programs
 from tests.drivers.programs import ROOT, Program, wait_until
 from tests.faults.network import Endpoint
+from tests.recovery.scenes import noted, recover
 
 FIRST_GROUP = 5001
 START_S = 90.0
@@ -69,6 +74,11 @@ class Server(Program):
     @property
     def sprung(self) -> bool:
         return (self.folder / "sprung").exists()
+
+    def has_saved(self, is_true_of: Callable[[Model], bool]) -> bool:
+        """Whether a node's note has such a model, and its witness is as far."""
+        view, seen = noted(self.data), Folder(Files(), self.data).witness().position
+        return bool(view and any(map(is_true_of, view.models.values())) and seen.revision >= view.position.revision)
 
     def blobs(self) -> list[Path]:
         return sorted(path for path in (self.data / "blobs").rglob("*.*.*") if len(path.suffix) == 65)
@@ -142,6 +152,14 @@ class Cluster:
         for node in self.nodes:
             if not wait_until(lambda node=node: fetch(f"{node.url}/ready") is not None, START_S):
                 raise TimeoutError(f"{node.name} is not ready:\n{node.log.read_text()[-3000:]}")
+
+    def recover(self, *arguments: str) -> dict:
+        """Runs `exactmerge recover` once every node and member answers it, and returns its JSON."""
+        settings = ["--config", *(node.folder / "config.toml" for node in self.nodes)]
+        settings += ["--member-config", self.members[0].folder / "config.toml"]
+        assert wait_until(lambda: all(fetch(f"{url}/live") for url in self.urls), START_S)
+        assert wait_until(lambda: not recover(*settings, "--list")["unreachable"], START_S)
+        return recover(*settings, *arguments)
 
     def ledger_revision(self, member: Server) -> int | None:
         """Only a voter that reaches a quorum can answer."""

@@ -108,7 +108,7 @@ def mention_transfers() -> None:
     web.StreamResponse.prepare = mentioning
 
 
-def main(config: Path, patch: str | None, accept_ledger: bool) -> None:
+def main(config: Path, patch: str | None) -> None:
     exec_with_tunables()  # as `exactmerge node` does
     folder = config.parent
     skew_clock(folder / "skew")  # before the node's modules can take their own reference to the clock
@@ -122,12 +122,11 @@ def main(config: Path, patch: str | None, accept_ledger: bool) -> None:
         getattr(patches, patch)()
     ail_disk(folder / "ailment")
     mention_transfers()
-    run(config, accept_ledger)
+    run(config)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("config", type=Path)
     parser.add_argument("--patch", help="the name of a function in patches.py")
-    parser.add_argument("--accept-ledger", action="store_true")
     main(**vars(parser.parse_args()))

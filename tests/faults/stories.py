@@ -206,8 +206,10 @@ class Story(Script):
             (member.folder / "earlier").rename(member.data)
             member.start()
         for node in self.cluster.nodes:
-            node.start("--accept-ledger")
+            node.start()
+        self.cluster.recover()
         self.cluster.wait_until_ready()
+        self.admin.confirm_sites(self.model)
         call, latest = self.load.call("admin", "latest", self.steward.admin.latest, self.model)
         self.load.saw(call, latest.version, latest.manifest)
         self.round(7)

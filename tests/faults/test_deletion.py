@@ -25,7 +25,7 @@ def test_a_node_that_was_down_takes_the_ledger_and_erases_its_share(tmp_path, sc
         run, away = script(cluster), cluster.nodes[0]
         run.round(1)
         run.upload()
-        assert wait_until(lambda: '"accepted":3' in (away.data / "witness.json").read_text(), DEADLINE_S)
+        assert wait_until(lambda: away.has_saved(lambda model: len(model.accepted) == 3), DEADLINE_S)
         away.kill()
         delete(run)
         assert away.blobs()

@@ -77,10 +77,11 @@ def test_every_disk_can_be_replaced_in_turn(cluster, script):
 def test_a_flipped_bit_in_what_a_node_remembers_does_not_lock_it_out(cluster, script):
     run, node = script(cluster), cluster.nodes[0]
     run.round(1)
-    witness, manifest = node.data / "witness.json", run.load.record.versions[1].digest.encode()
-    assert wait_until(lambda: manifest in witness.read_bytes(), DEADLINE_S)
+    assert wait_until(lambda: node.has_saved(lambda model: model.version == 1), DEADLINE_S)
     node.kill()
-    witness.write_bytes(witness.read_bytes().replace(manifest, manifest[:-1] + bytes([manifest[-1] ^ 1])))
+    witness = node.data / "witness.json"
+    stretch = json.loads(witness.read_text().splitlines()[0])["position"][0].encode()
+    witness.write_bytes(witness.read_bytes().replace(stretch, stretch[:-1] + bytes([stretch[-1] ^ 1])))
     node.start()
     assert wait_until(lambda: fetch(f"{node.url}/ready") is not None, DEADLINE_S), node.log.read_text()[-1000:]
 
@@ -175,8 +176,8 @@ def test_a_ledger_restored_from_an_older_copy_is_refused_until_an_operator_accep
     cluster.wait_until_ready()
     run.round(2)
     revision = run.admin.status().ledger_revision
-    witnesses = [node.data / "witness.json" for node in cluster.nodes]
-    assert wait_until(lambda: all('"version":2' in path.read_text() for path in witnesses), DEADLINE_S)
+    for node in cluster.nodes:
+        assert wait_until(lambda node=node: node.has_saved(lambda model: model.version == 2), DEADLINE_S)
     cluster.kill()
     for member in cluster.members:
         shutil.rmtree(member.data)
@@ -190,14 +191,12 @@ def test_a_ledger_restored_from_an_older_copy_is_refused_until_an_operator_accep
 
     assert wait_until(catch_up, DEADLINE_S, 0)
     cluster.revive()
-    assert wait_until(lambda: all("--accept-ledger" in node.log.read_text() for node in cluster.nodes), DEADLINE_S)
+    assert wait_until(lambda: all("is behind what" in node.log.read_text() for node in cluster.nodes), DEADLINE_S)
     assert not any(fetch(f"{url}/ready") is not None for url in cluster.urls)
     with pytest.raises(Unavailable):
         run.load.admin().latest(run.model)
 
-    for node in cluster.nodes:
-        node.kill()
-        node.command.append("--accept-ledger")
-        node.start()
+    (older, *_) = (each["name"] for each in cluster.recover("--list")["candidates"] if not each["is_furthest"])
+    cluster.recover("--from", older)
     cluster.wait_until_ready()
     assert run.load.admin(DEADLINE_S).latest(run.model).manifest == first.manifest

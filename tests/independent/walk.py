@@ -69,6 +69,13 @@ class Operator:
                 raise RuntimeError("blobs stay short of copies")
             time.sleep(1)
 
+    def survey(self, unreachable):
+        def look():
+            return json.loads(self.type("recover --dir cluster/ --list --json"))
+
+        wait_until(lambda: len(look()["unreachable"]) == unreachable, RECOVERY_S)
+        return look()
+
     def verdict(self, text, held):
         self.failed |= not held
         print(f"{'held' if held else 'BROKEN':8}Operator: {text}", flush=True)
@@ -156,7 +163,12 @@ def replace_under_a_new_name(operator, hosts, new, cluster):
         host.install(cluster)
         host.start_all()
         wait_until_ready([host.url], ca)
+    (furthest, *_) = (each["name"] for each in operator.survey(unreachable=2)["candidates"] if each["is_furthest"])
+    said = operator.type(f"recover --dir cluster/ --from {furthest}")
+    operator.verdict("the ledger moves to its new members with no loss", "Nothing was lost" in said)
+    wait_until_ready([a.url, c.url, new.url, URL], ca)
     operator.wait_for_copies()
+    operator.type(f"nodes forget {dead.name}")
     # Its node is ready before its member votes, and until then another dead host would be a second failure.
     operator.verdict("the new host's member gets its vote", wait_until(lambda: not new.is_rejoining(), RECOVERY_S))
     cut_power([a])
@@ -171,10 +183,12 @@ def recover_the_ledger(operator, hosts, ca):
         host.kill()
     for host in hosts[:-1]:
         (host.disk.mount / "ledger").rename(host.disk.mount / "ledger-moved-away")
-    for host in reversed(hosts):
-        host.start("ledger", *["--recover"] * (host is hosts[-1]))
     for host in hosts:
-        host.start("node", "--accept-ledger")
+        host.start_all()
+    operator.survey(unreachable=0)
+    operator.type("recover --dir cluster/")
     wait_until_ready([*(host.url for host in hosts), URL], ca)
     operator.verdict("the ledger is recovered from one member, with the same hashes", operator.hashes() == hashes)
+    operator.type("site confirm notes")
+    operator.type("recover --dir cluster/ --prune")
     operator.round("the recovered cluster runs an exact round")

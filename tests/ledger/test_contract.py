@@ -7,7 +7,7 @@ from contextlib import aclosing
 import pytest
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds.ledger import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Transaction
+from exactmerge.rounds.ledger import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Reached, Transaction
 from exactmerge.server.ledger import etcd
 from exactmerge.server.ledger.sqlite import SqliteLedger
 from tests.ledger.members import Members
@@ -62,9 +62,17 @@ async def test_writes_land_together_at_one_revision(clients):
 async def test_a_failed_guard_writes_nothing(ledger):
     first = await write(ledger, Put("a", b"1"), guards=[Is("a", 0)])
     before = await ledger.snapshot()
-    for guard in (Is("a", 0), Is("a", first + 1), Is("absent", first), NotWritten("", first - 1)):
+    for guard in (
+        Is("a", 0),
+        Is("a", first + 1),
+        Is("absent", first),
+        NotWritten("", first - 1),
+        Reached("a", first + 1),
+        Reached("absent", 1),
+    ):
         assert await write(ledger, Put("b", b"2"), Delete("a"), guards=[Is("a", first), guard]) is None
     assert await ledger.snapshot() == before
+    assert await write(ledger, Put("b", b"2"), guards=[Reached("a", first), Reached("a", first - 1)])
 
 
 async def test_a_prefix_guard_sees_only_its_own_keys(ledger):

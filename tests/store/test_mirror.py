@@ -7,7 +7,8 @@ from contextlib import asynccontextmanager, closing
 import pytest
 
 from exactmerge.errors import Unavailable
-from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.ledger import Change, Put, Snapshot, Transaction
+from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import Witness
 from exactmerge.server.ledger.sqlite import SqliteLedger
 from exactmerge.server.store.mirror import Mirror
@@ -77,6 +78,44 @@ async def test_a_write_that_lands_in_another_history_than_the_views_is_not_confi
         with pytest.raises(Unavailable, match="went back"):
             await mirror.transact(lambda _: put("deleted/m2"))
     await other.close()
+
+
+async def test_no_write_lands_in_a_ledger_that_was_swapped_in_and_has_a_higher_revision(ledger, tmp_path):
+    other = SqliteLedger(tmp_path / "other.db")
+    async with following(ledger) as mirror:
+        await mirror.transact(lambda _: put("deleted/m1"))
+        copy(tmp_path / "ledger.db", tmp_path / "other.db")
+        await mirror.commit(put("deleted/m2"))
+        async with following(other) as unaware:
+            for _ in range(5):
+                await unaware.transact(lambda _: put("deleted/m3"))
+        ledger.commit = other.commit
+        with pytest.raises(Unavailable, match="went back"):
+            await mirror.transact(lambda view: Transaction((view.unchanged("deleted/m4"),), (Put("deleted/m4", b"1"),)))
+    assert "deleted/m4" not in [fact.key for fact in (await other.snapshot()).entries]
+    await other.close()
+
+
+async def test_a_write_whose_outcome_is_unknown_ends_its_stretch(ledger, monkeypatch):
+    async def lose_the_answer(transaction):
+        await SqliteLedger.commit(ledger, transaction)
+        raise Unavailable("no answer")
+
+    async with following(ledger) as mirror:
+        with monkeypatch.context() as patch, pytest.raises(Unavailable):
+            patch.setattr(ledger, "commit", lose_the_answer)
+            await mirror.commit(put("deleted/m1"))
+        await mirror.transact(lambda _: put("deleted/m2"))
+        await mirror.transact(lambda _: put("deleted/m3"))
+        assert len(mirror.view.lineage.ends) == 2
+
+
+async def test_a_node_whose_first_write_a_recovery_overtakes_does_not_refuse_the_new_ledger(ledger):
+    async with following(ledger) as mirror:
+        empty = mirror.view
+        mirror.view = View(empty.revision)  # Its watch is slow.
+        await mirror.commit(put("cluster", b'{"id":"first","copies":1}'))
+        assert mirror.witness.objection(View.of(Snapshot(2, [Change("founding", b'{"id":"new"}', 2)]))) is None
 
 
 async def test_a_damaged_fact_is_never_taken_in_and_only_the_admin_is_told_its_key(ledger, tmp_path):

@@ -14,6 +14,7 @@ from exactmerge.cli.common import exit_code, report
 MODULES: tuple[str, ...] = (
     "demo",
     "cluster",
+    "recover",
     "admin",
     "rounds",
     "roster",

@@ -33,7 +33,7 @@ from exactmerge.deploy.local_plan import (
     write_plan,
 )
 from exactmerge.deploy.member.etcd import require_etcd
-from exactmerge.deploy.ports import is_listening
+from exactmerge.deploy.ports import accepts_connections, is_listening
 from exactmerge.durable import exists
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Problem
@@ -177,8 +177,8 @@ def members_running(dir: Path) -> Iterator[None]:
         try:
             for member in (service for service in services if not service.is_node):
                 _keep_running(member)
-            for *_, port in plan.members.values() if plan else ():
-                while not is_listening(HOST, port) and time.monotonic() < deadline:
+            for url in [plan.url(port) for *_, port in plan.members.values()] if plan else ():
+                while not accepts_connections(url) and time.monotonic() < deadline:
                     time.sleep(0.02)
             yield
         finally:

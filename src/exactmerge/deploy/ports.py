@@ -52,6 +52,16 @@ def require_free(host: str, *urls: str) -> None:
             ) from error
 
 
+def accepts_connections(url: str) -> bool:
+    """As even a paused program does."""
+    address = urlsplit(url)
+    try:
+        socket.create_connection((address.hostname, address.port or 443), timeout=3).close()
+    except OSError:
+        return False
+    return True
+
+
 def is_listening(host: str, port: int) -> bool:
     """Found by trying to listen there, since connections that have just ended must not count."""
     try:

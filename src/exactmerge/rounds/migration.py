@@ -9,9 +9,10 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.review import RoundMetrics
 from exactmerge.rounds import lineage, tokens
 from exactmerge.rounds.backup import SavedModel
-from exactmerge.rounds.facts import Copies, Founding
-from exactmerge.rounds.ledger import Change, Put, Snapshot, Transaction
+from exactmerge.rounds.facts import Founding
+from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.retention import LOG_LINES
+from exactmerge.rounds.saved_view import as_view
 from exactmerge.rounds.view import Model, View
 
 GOING_BACK = ("restore", "accept_ledger")  # in their admin log
@@ -79,23 +80,8 @@ class OldNote(Struct, frozen=True):
             Put("founding", encode(Founding("0.6"))),
             *(Put(key, value) for key, value in self.marks.items()),
             *(tokens.ended(model_id, token_hash) for (model_id, _, token_hash), _ in self.ended),
-            *(fact for saved in models.values() for fact in _facts(saved)),
         ]
-        return View.of(Snapshot(len(facts), [Change(put.key, put.value, n) for n, put in enumerate(facts, 1)]))
-
-
-def _facts(saved: SavedModel) -> Iterator[Put]:
-    """Blobs are listed with no holder. Each node that has one then checks it and says so."""
-    name = saved.name
-    yield Put(f"model/{name}", encode(saved.round))
-    yield Put(f"policy/{name}", encode(saved.policy))
-    yield Put(f"history/{name}", encode(saved.history))
-    yield from (Put(f"version/{name}/{number}", encode(item)) for number, item in saved.versions.items())
-    yield from (Put(f"pin/{name}/{number}", b"1") for number in saved.pins)
-    yield from (Put(f"means/{name}/{item.round}", encode(item)) for item in saved.metrics)
-    yield from (Put(f"site/{name}/{site}", encode(item)) for site, item in saved.sites.items())
-    yield from (Put(f"entry/{name}/{site}", encode(item)) for site, item in saved.entries.items())
-    yield from (Put(saved.id_of(blob).key(blob.kind), encode(Copies(blob.kind, blob.size, ()))) for blob in saved.blobs)
+        return as_view(models.values(), facts)
 
 
 def next_write(view: View) -> Transaction | None:

@@ -68,9 +68,9 @@ class Mirror:
 
     @property
     def witness(self) -> Witness:
-        if self._seen == NOWHERE:
-            return self._witness
         ledger = self.view.founding.id
+        if self._seen == NOWHERE or not self.view.raw:  # A position means nothing without the id of its ledger.
+            return self._witness
         return Witness(ledger=ledger, position=self._seen, is_final=True, retired=self._witness.retired)
 
     @property
@@ -115,7 +115,7 @@ class Mirror:
         if view.revision < self.view.revision:
             raise _Behind("the ledger's revision went back. If that lasts, run `exactmerge recover`")
         self._note_absent(self.view.live - view.live)
-        self.view, self.problem = view, None
+        self.view, self.problem, self._written = view, None, NOWHERE
         self.wake_all()
         async with aclosing(self.ledger.watch(view.revision)) as batches:
             async for changes in batches:

@@ -1,0 +1,99 @@
+"""`exactmerge recover`."""
+
+import argparse
+import shlex
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from exactmerge.cli.common import Commands, add_command, show
+from exactmerge.formats.text import printable
+
+if TYPE_CHECKING:
+    from exactmerge.recovery.command import Founded
+    from exactmerge.recovery.survey import Survey
+
+
+def register(commands: Commands) -> None:
+    parser = add_command(commands, "recover", "found a new ledger, after a loss or to change its members", _recover)
+    where = parser.add_mutually_exclusive_group(required=True)
+    where.add_argument("--dir", type=Path, help="the folder of `up`, or of `cluster init`")
+    where.add_argument("--config", type=Path, nargs="+", metavar="FILE", help="or the node.toml of each node here")
+    parser.add_argument("--member-config", type=Path, metavar="FILE", help="default: the ledger.toml beside --config")
+    what = parser.add_mutually_exclusive_group()
+    what.add_argument("--list", action="store_true", help="only show the candidates, and what each would give up")
+    what.add_argument("--from", dest="source", metavar="CANDIDATE", help="default: the one that gives up nothing")
+    what.add_argument("--prune", action="store_true", help="delete the histories that earlier recoveries have left")
+    parser.add_argument("--backup", type=Path, metavar="FOLDER", help="a backup, whose snapshots are candidates too")
+    parser.add_argument(
+        "--copy", type=Path, action="append", default=[], metavar="FILE", help="a copy of a SQLite ledger, likewise"
+    )
+    parser.add_argument(
+        "--lost", nargs="+", default=[], metavar="NAME", help="unreachable members that are switched off for good"
+    )
+
+
+def _recover(args: argparse.Namespace) -> None:
+    from exactmerge.recovery.command import Request, recover
+    from exactmerge.recovery.settings import Settings
+
+    result: dict[str, Any] = {}
+
+    def show_survey(survey: "Survey") -> None:
+        result.update(_findings(survey))
+        if not (args.json or args.prune):
+            print("\n".join(map(printable, _listing(result))), flush=True)
+
+    settings = Settings.of_folder(args.dir) if args.dir else Settings.of_files(args.config, args.member_config)
+    request = Request(args.source, args.lost, args.copy, args.backup, args.list, args.prune)
+    if founded := recover(settings, request, show_survey):
+        result |= {"founded_from": founded.chosen.name, "is_lossless": bool(founded.view.founding.continues)}
+        show(args, result | {"nodes_behind": founded.behind}, "\n".join(_next_steps(args, founded)))
+    elif args.prune:
+        show(args, result, "The histories that earlier recoveries left are deleted.")
+    else:
+        state = "was founded from that candidate already" if args.source else "works and the nodes accept it"
+        show(args, result, "" if args.list else f"The ledger {state}, so nothing was changed.")
+
+
+def _findings(survey: "Survey") -> dict[str, Any]:
+    candidates = [
+        {
+            "name": candidate.name,
+            "models": {
+                name: {"version": model.version, "uploads": len(model.accepted)}
+                for name, model in sorted(candidate.view.models.items())
+            },
+            "gives_up": survey.given_up(candidate),
+            "is_furthest": survey.descends_from_all(candidate),
+        }
+        for candidate in survey.candidates
+    ]
+    unreachable = [f"node {name}: {cause}" for name, cause in survey.unreachable_nodes.items()]
+    unreachable += [f"member {name}" for name in survey.unreachable_members]
+    return {"candidates": candidates, "unreachable": unreachable, "unreadable": survey.unreadable, "founded_from": None}
+
+
+def _listing(findings: dict[str, Any]) -> Iterator[str]:
+    for candidate in findings["candidates"]:
+        yield candidate["name"] + (" (furthest)" if candidate["is_furthest"] else "")
+        for name, model in candidate["models"].items():
+            yield f"  has {name} at version {model['version']}, with {model['uploads']} uploads to the next"
+        minor = "nothing that is known" if candidate["is_furthest"] else "no version, upload or change by an admin"
+        yield from (f"  gives up {loss}" for loss in candidate["gives_up"] or [minor])
+    yield from (f"Unreachable: {cause}" for cause in findings["unreachable"])
+    yield from (f"Unreadable: {cause}" for cause in findings["unreadable"])
+
+
+def _next_steps(args: argparse.Namespace, founded: "Founded") -> Iterator[str]:
+    chosen, is_lossless = founded.chosen, bool(founded.view.founding.continues)
+    yield f"Founded a new ledger from {chosen.name}." + (" Nothing was lost." if is_lossless else "")
+    if founded.behind:
+        yield f"Not using it yet: {', '.join(founded.behind)}. Give each its current node.toml, and restart it."
+    if chosen.is_snapshot:
+        command = ["exactmerge", "restore", "--from", str(args.backup), "--snapshot", chosen.name.partition(":")[2]]
+        yield f"It has no models yet. Put them back with: {shlex.join(command)}"
+    if not is_lossless and chosen.view.models:
+        yield "A revocation may have been lost, so the sites are locked out. Check each model's sites, and then run:"
+        yield from (f"  exactmerge site confirm {name}" for name in sorted(chosen.view.models))
+    yield "The old history stays on the disks. Once you are sure of this one, run the command again with --prune."

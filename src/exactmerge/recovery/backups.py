@@ -1,0 +1,19 @@
+"""A backup's snapshots as candidates. A ledger that is founded for one has no models until they are restored."""
+
+from pathlib import Path
+
+from exactmerge.client.admin.backup import snapshots
+from exactmerge.formats.documents import encode
+from exactmerge.recovery.survey import Candidate, Survey
+from exactmerge.rounds import tokens
+from exactmerge.rounds.ledger import Put
+from exactmerge.rounds.saved_view import as_view
+from exactmerge.rounds.witness import Witness
+
+
+def add_snapshots(survey: Survey, folder: Path) -> None:
+    for snapshot in snapshots(folder):
+        log = [Put(f"log/{number}", encode(line)) for number, line in enumerate(snapshot.backup.log)]
+        ended = [tokens.ended(model.id, token) for model in snapshot.backup.every_model for token in model.ended]
+        survey.add(Candidate(f"snapshot:{snapshot.id}", as_view(snapshot.backup.models, log + ended)))
+        survey.newest_backup = Witness(position=snapshot.backup.lineage.position)

@@ -1,0 +1,106 @@
+"""Recovering a ledger on etcd, through its members' supervisors."""
+
+import asyncio
+from collections.abc import Collection
+from contextlib import suppress
+
+from exactmerge import failpoints
+from exactmerge.deploy.member.config import MemberConfig
+from exactmerge.deploy.member.founding import Copy, Holdings, Seats
+from exactmerge.deploy.ports import accepts_connections
+from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
+from exactmerge.recovery import founding
+from exactmerge.recovery.survey import Candidate, Survey, name_of
+from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.view import View
+from exactmerge.server.ledger.etcd import EtcdLedger
+
+
+class EtcdHome:
+    needs_stopped_nodes = False
+
+    def __init__(self, config: MemberConfig) -> None:
+        self._config, self._seats, self._found = config, Seats(config), Holdings([], [], [])
+
+    async def survey(self, survey: Survey) -> None:
+        async def read(copy: Copy) -> View | None:
+            try:
+                return View.of(await self._seats.read(copy))
+            except ExactMergeError as error:
+                survey.unreadable.append(f"{copy.folder} of member {copy.name} cannot be read: {error}")
+                return None
+
+        found = self._found = await self._seats.survey()
+        survey.unreachable_members = found.silent
+        for copies in map(found.furthest, found.ledger_ids):
+            views = await asyncio.gather(*map(read, copies))
+            voters = {copy.name for copy, view in zip(copies, views, strict=True) if view and copy.log.votes}
+            is_quorate = len(voters) > len(copies[0].log.voters) // 2
+            is_in_use = any(copy.running and copy.seats == self._config.members for copy in copies)
+            is_in_use = is_in_use and await self._commits()
+            for copy, view in zip(copies, views, strict=True):
+                if view:
+                    survey.add(candidate := Candidate(name_of("ledger", copy.name, view.founding.id), view, is_quorate))
+                    is_newest = survey.in_use is None or survey.in_use.view.revision < view.revision
+                    if is_in_use and is_newest and candidate in survey.candidates:
+                        survey.in_use = candidate
+
+    async def _commits(self) -> bool:
+        ledger = EtcdLedger(self._seats.client_urls, self._seats.tls)
+        try:
+            with suppress(Unavailable):
+                return bool(await ledger.commit(Transaction((), ())))
+            return False
+        finally:
+            await ledger.close()
+
+    def check(self, lost: Collection[str]) -> None:
+        """Before anything is changed: whether the old ledger can be stopped, and the new one started."""
+        found, seats = self._found, self._config.members
+        known = {name: seat for copy in found.copies for name, seat in copy.seats.items()} | seats
+        for name in lost:
+            if name not in found.silent:
+                raise Refused(f"--lost names {quote(name)}, which is not a member that is unreachable")
+            if name in known and any(map(accepts_connections, (known[name].peer_url, known[name].supervisor_url))):
+                raise Refused(f"member {name} still accepts connections, so it is not lost; stop it or wake it")
+        if len(absent := [name for name in seats if name in found.silent]) * 2 >= len(seats):
+            raise Refused(
+                f"a new ledger needs most of its members. Start `ledger-member` on {', '.join(absent)}, with an empty "
+                "disk if need be, or replace those hosts with `exactmerge cluster add --replaces`",
+                "no_quorum",
+            )
+        reached = {copy.seat for copy in found.copies} | {known[name] for name in found.answered if name in known}
+        for old in (copy.seats for copy in found.copies if copy.seats):
+            if sum(seat in reached for seat in old.values()) * 2 <= len(old) and (doubt := self._doubt(lost)):
+                raise Refused(doubt, "no_quorum")
+
+    def _doubt(self, lost: Collection[str]) -> str | None:
+        if set(self._found.silent) <= set(lost) and lost:
+            return None
+        return (
+            "most members of the old ledger are unreachable, so it could go on beside the new one. Bring them back. "
+            f"If they are switched off for good, say so with --lost {' '.join(self._found.silent) or 'NAME'}"
+        )
+
+    async def retire(self, lost: Collection[str]) -> None:
+        found = self._found
+        for ledger_id in found.ledger_ids:
+            could_start = found.silent or any(copy.seats for copy in found.furthest(ledger_id))
+            if not await self._seats.retire(ledger_id) and could_start and (doubt := self._doubt(lost)):
+                raise Unavailable(doubt, "no_quorum")
+
+    async def found(self, view: View) -> None:
+        await self._seats.found()
+        failpoints.reach("after_founding")
+        ledger = EtcdLedger(self._seats.client_urls, self._seats.tls)
+        try:
+            await founding.fill(ledger, view)
+        finally:
+            await ledger.close()
+
+    async def prune(self) -> None:
+        for ledger_id in {copy.ledger_id for copy in self._found.copies if copy.retired}:
+            await self._seats.prune(ledger_id)
+
+    async def aclose(self) -> None:
+        await self._seats.aclose()

@@ -1,0 +1,109 @@
+"""The facts that a new ledger begins with, and how they get into it."""
+
+from collections.abc import Iterator, Sequence
+from itertools import groupby
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from exactmerge import failpoints
+from exactmerge.deploy.member.voters import LEAVING
+from exactmerge.errors import Unavailable
+from exactmerge.formats.documents import encode
+from exactmerge.recovery.survey import Candidate, Survey
+from exactmerge.rounds import admin, ended_tokens, lineage, tokens
+from exactmerge.rounds.facts import Cluster, Founding
+from exactmerge.rounds.ledger import Change, Delete, Is, NotWritten, Put, Snapshot, Transaction, Write
+from exactmerge.rounds.lineage import INHERITED, STRETCH
+from exactmerge.rounds.seals import sealed
+from exactmerge.rounds.view import View
+
+ATTEMPTS = 20
+
+
+class NewLedger(Protocol):
+    async def snapshot(self) -> Snapshot: ...
+
+    async def commit(self, transaction: Transaction) -> int | None: ...
+
+
+def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> View:
+    """`new` has the ledger's id, and stands in for the cluster if the candidate names none."""
+    old, is_lossless = chosen.view, survey.is_lossless(chosen)
+    view = View.of(Snapshot(old.revision, [] if chosen.is_snapshot else list(_inherited(old))))
+
+    def apply(transaction: Transaction | None) -> bool:
+        puts = [write for write in transaction.writes if isinstance(write, Put)] if transaction else []
+        return bool(view.apply([Change(put.key, put.value, view.revision + 1) for put in puts]))
+
+    def put(fact: Put) -> None:
+        apply(Transaction((), (fact,)))
+
+    if view.cluster is None:
+        put(Put("cluster", encode(new)))
+    views = [candidate.view for candidate in survey.candidates]
+    marks = set[str]().union(*map(ended_tokens.marks, views))
+    while apply(ended_tokens.carry_over(view, marks, now)):
+        pass
+    for model in [model for model in view.models.values() if model.version >= 0]:
+        # An open round gets its whole time again, or the outage would have used it up.
+        current = replace(model.round, opened_at=now) if model.round.open else model.round
+        put(Put(f"model/{model.name}", encode(lineage.forked(current, now))))
+    if not is_lossless:  # A revocation may be among the losses.
+        ids = {model.round.model_id for each in views for model in each.models.values()}.union(view.deletions)
+        for model_id in sorted(ids):
+            put(tokens.lock(model_id))
+    apply(admin.logged(Transaction((), ()), now, "recover", f"founded ledger {new.id} from {chosen.name}"))
+    continues = (old.founding.id, *old.founding.continues) if is_lossless else ()
+    put(Put("founding", encode(Founding(new.id, tuple(sorted(survey.ledgers)), continues, chosen.name))))
+    return view
+
+
+def _inherited(view: View) -> Iterator[Change]:
+    """The new ledger numbers its revisions afresh, so the end of each stretch is written out."""
+    for key, fact in view.raw.items():
+        table, _, stretch = key.partition("/")
+        if table == STRETCH:
+            yield Change(f"{INHERITED}/{stretch}", encode(fact.revision), fact.revision)
+        elif lineage.is_fact(key) and key != LEAVING:
+            yield fact
+
+
+async def fill(ledger: NewLedger, view: View) -> None:
+    """Copies the facts into an empty ledger, in the order of their revisions. The last is the one that opens it.
+
+    Each write is guarded by the one before, so none can land late, twice, or in another recovery's ledger.
+    """
+    mark = Put(f"filling/{view.founding.id}", b"1")
+    revision = await _claim(ledger, view, mark)
+    *batches, opening = _by_revision(view)
+    steps: list[tuple[str, tuple[Write, ...]]] = [("filling", (*facts, mark)) for facts in batches]
+    steps.append(("before_opening", (*opening, Delete(mark.key), Put(f"{STRETCH}/{view.founding.id}", b"1"))))
+    for step, writes in steps:
+        failpoints.reach(step)
+        if (landed := await ledger.commit(sealed(Transaction((Is(mark.key, revision),), writes)))) is None:
+            raise Unavailable("another recovery has taken over the new ledger", "conflict")
+        revision = landed
+
+
+def _by_revision(view: View) -> Iterator[Sequence[Put]]:
+    for _, facts in groupby(sorted(view.raw.values(), key=lambda fact: fact.revision), lambda fact: fact.revision):
+        yield [Put(fact.key, fact.value or b"") for fact in facts]
+
+
+async def _claim(ledger: NewLedger, view: View, mark: Put) -> int:
+    """A node with an empty disk may have taken the ledger for a new cluster's. Without its stretch it cannot write."""
+    closed = Put("founding", encode(replace(view.founding, is_open=False)))
+    for _ in range(ATTEMPTS):
+        found = View.of(await ledger.snapshot())
+        if found.log or "founding" in found.raw:
+            break
+        guards = (found.unchanged("cluster"), Is("founding", 0), NotWritten("log/", 0))
+        deletes = (Delete(prefix, prefix=True) for prefix in (f"{STRETCH}/", "node/", *lineage.HEARTBEATS))
+        writes: tuple[Write, ...] = (closed, Put("cluster", encode(view.cluster)), mark, *deletes)
+        if (revision := await ledger.commit(sealed(Transaction(guards, writes)))) is not None:
+            if found.cluster:
+                founding = replace(view.founding, replaces=(*view.founding.replaces, found.cluster.id))
+                view.apply([Change("founding", encode(founding), view.revision + 1)])
+            return revision
+    raise Unavailable("the new ledger is in use already; run `exactmerge recover` again", "conflict")

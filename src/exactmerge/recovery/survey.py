@@ -1,0 +1,173 @@
+"""What a recovery has found, and what follows from that. No I/O."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import Literal
+
+from exactmerge.errors import Refused, quote
+from exactmerge.rounds.obstacles import listed
+from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.witness import Witness
+
+Kind = Literal["ledger", "note", "copy", "snapshot"]
+ID_DIGITS = 6
+MOST_NAMED, MOST_ACTIONS = 5, 20
+
+
+def name_of(kind: Kind, source: str, ledger: str) -> str:
+    """It stays the same while the source moves on, and once a recovery has set it aside."""
+    return f"{kind}:{source}/{ledger[:ID_DIGITS]}"
+
+
+@dataclass(frozen=True, eq=False)
+class Candidate:
+    name: str
+    view: View
+    is_quorate: bool = False  # It is the ledger's own data, of which a majority could be read.
+
+    @property
+    def is_snapshot(self) -> bool:
+        return self.name.startswith("snapshot:")
+
+    @property
+    def is_whole(self) -> bool:
+        """A backup's snapshot, or a note from before 0.7.0, has only models."""
+        return self.view.cluster is not None
+
+
+@dataclass
+class Survey:
+    candidates: list[Candidate] = field(default_factory=list)
+    witnesses: dict[str, Witness] = field(default_factory=dict)  # by node
+    newest_backup: Witness = field(default_factory=Witness)
+    unreachable_nodes: dict[str, str] = field(default_factory=dict)  # each with the cause
+    unreachable_members: list[str] = field(default_factory=list)
+    unreadable: list[str] = field(default_factory=list)  # in words
+    blobs: set[str] = field(default_factory=set)  # on the nodes that answered
+    in_use: Candidate | None = None  # the ledger, if it commits writes on the seats that the settings give
+    has_stuck_node: bool = False
+
+    def add(self, candidate: Candidate) -> None:
+        """Neither an empty ledger nor one that was never filled is a candidate."""
+        view, name = candidate.view, candidate.name
+        if not view.founding.is_open or not (view.cluster or view.models):
+            return
+        for twin in [other for other in self.candidates if other.name == name]:
+            if Witness.of(view).is_in(twin.view) and view.revision <= twin.view.revision:
+                return
+            candidate = Candidate(f"{name}@{view.revision}", view, candidate.is_quorate)
+        self.candidates.append(candidate)
+
+    @property
+    def unreachable(self) -> list[str]:
+        nodes = (f"node {name}" for name in self.unreachable_nodes)
+        return [*nodes, *(f"member {name}" for name in self.unreachable_members)]
+
+    @property
+    def ledgers(self) -> set[str]:
+        """The ids of all that any node or candidate knows of."""
+        foundings = [candidate.view.founding for candidate in self.candidates]
+        ids = {ledger for founding in foundings for ledger in (founding.id, *founding.replaces)}
+        return ids.union(*((seen.ledger, *seen.retired) for seen in self.witnesses.values())) - {""}
+
+    @property
+    def is_accepted(self) -> bool:
+        """Whether there is a working ledger that no node objects to."""
+        return self.in_use is not None and not any(seen.objection(self.in_use.view) for seen in self.witnesses.values())
+
+    def descends_from_all(self, candidate: Candidate) -> bool:
+        """Not counting ledgers in which nobody did anything, as nodes with empty disks make of an empty one."""
+        whole = [other.view for other in self.candidates if other.is_whole]
+        seen = (*self.witnesses.values(), self.newest_backup, *map(Witness.of, whole))
+        unused = [view for view in whole if not (view.log or view.models)]
+        return candidate.is_whole and all(
+            each.is_settled_by(candidate.view) or any(map(each.is_in, unused)) for each in seen
+        )
+
+    def tips(self) -> list[Candidate]:
+        """Those that no other has gone on from."""
+        seen = {each: Witness.of(each.view) for each in self.candidates if each.is_whole}
+        return [
+            each
+            for each in seen
+            if not any(seen[other] != seen[each] and seen[each].is_settled_by(other.view) for other in seen)
+        ]
+
+    def furthest(self) -> Candidate | None:
+        best = filter(self.descends_from_all, self.candidates)
+        return max(best, key=lambda each: (each.is_quorate, each.view.revision), default=None)
+
+    def choose(self, name: str | None) -> Candidate:
+        if not self.candidates:
+            raise Refused("there is nothing to recover from; give a backup with --backup, or a copy with --copy")
+        if name is not None:
+            for candidate in (each for each in self.candidates if each.name == name):
+                return candidate
+            raise Refused(f"there is no candidate {quote(name)}; `exactmerge recover --list` names them", "not_found")
+        if self.unreachable:
+            cause = f"{listed(self.unreachable, MOST_NAMED)} did not answer, and may know of more. Start them, or"
+            raise Refused(f"{cause} choose a candidate with --from", "undecided")
+        if (best := self.furthest()) is None:
+            raise Refused("no candidate has all that the others have, so choose one with --from", "undecided")
+        return best
+
+    def is_lossless(self, candidate: Candidate) -> bool:
+        """Whether no write can have been confirmed that it lacks.
+
+        All the nodes show that, if each knows the last that it saw. So do most members together with most nodes.
+        """
+        seen = [each for each in self.witnesses.values() if each.ledger and each.is_settled_by(candidate.view)]
+        nodes = len(self.witnesses.keys() | self.unreachable_nodes.keys())
+        by_members = any(other.is_quorate and self.descends_from_all(other) for other in self.candidates)
+        is_shown = sum(each.is_final for each in seen) == nodes or (by_members and 2 * len(seen) > nodes)
+        return is_shown and self.descends_from_all(candidate)
+
+    def given_up(self, candidate: Candidate) -> list[str]:
+        """In words."""
+        view, losses = candidate.view, list[str]()
+        for other in self.candidates:
+            seen = Witness.of(other.view)
+            if not other.is_snapshot and other.is_whole and not (candidate.is_whole and seen.is_settled_by(view)):
+                losses += _lacking(view, other.view)
+        for node, seen in self.witnesses.items():
+            if seen.ledger and not any(seen.is_settled_by(other.view) for other in self.candidates):
+                losses.append(f"the last writes that node {node} saw, which no candidate has")
+        if absent := sum(blob not in self.blobs for blob in _needed_blobs(view)) * (not candidate.is_snapshot):
+            losses.append(f"{absent} of its own files, which are on no node that answered")
+        return list(dict.fromkeys(losses))
+
+
+def _needed_blobs(view: View) -> Iterator[str]:
+    for model in view.models.values():
+        yield from (str(model.blob(receipt.upload)) for receipt in model.counted)
+        for blob, copies in view.blobs.items():
+            if blob.model_id == model.round.model_id and copies.kind == "version" and blob.round in model.versions:
+                yield str(blob)
+
+
+def _lacking(view: View, other: View) -> Iterator[str]:
+    for name, theirs in other.models.items():
+        own = view.models.get(name)
+        if own is None or own.round.model_id != theirs.round.model_id:
+            yield f"model {name}"
+        else:
+            yield from _lacking_of_model(own, theirs)
+    known = set(view.log.values())
+    lines = [line for line in other.log.values() if line not in known]
+    yield from (f"the admin's {line.action} ({line.detail[:200]})" for line in lines[:MOST_ACTIONS])
+    if len(lines) > MOST_ACTIONS:
+        yield f"{len(lines) - MOST_ACTIONS:,} later changes by the admin"
+
+
+def _lacking_of_model(own: Model, theirs: Model) -> Iterator[str]:
+    numbers = [
+        number
+        for number, version in sorted(theirs.versions.items())
+        if number > own.version or own.versions.get(number, version).manifest != version.manifest
+    ]
+    if numbers:
+        first = min(numbers[0], own.version + 1)
+        versions = f"version {first}" if first == theirs.version else f"versions {first} to {theirs.version}"
+        yield f"{versions} of {own.name}"
+    if sites := [receipt.site for receipt in theirs.accepted if own.receipt(receipt.site) != receipt]:
+        yield f"the uploads of {listed(sites, MOST_NAMED)} to round {theirs.round.number} of {own.name}"

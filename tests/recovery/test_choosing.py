@@ -1,0 +1,108 @@
+"""Which candidate a recovery takes by itself, and what the new ledger begins with."""
+
+import pytest
+from msgspec.structs import replace
+
+from exactmerge.errors import Refused
+from exactmerge.recovery.founding import fill, first_view
+from exactmerge.recovery.survey import Candidate, Survey
+from exactmerge.rounds import admin, ended_tokens
+from exactmerge.rounds.facts import Cluster, Enrolment
+from exactmerge.rounds.view import View
+from exactmerge.rounds.witness import Witness
+from exactmerge.server.ledger.sqlite import SqliteLedger
+from tests.rounds.toy import Toy
+
+NEW = Cluster("new", 3)
+
+
+def survey_of(*views, **others):
+    """Each is the note of a node that has stopped there."""
+    survey = Survey(witnesses={f"n{n}": Witness.of(view) for n, view in enumerate(views)}, **others)
+    for number, view in enumerate(views):
+        survey.add(Candidate(f"note:n{number}", view))
+    return survey
+
+
+def three_moments():
+    toy, views = Toy(), []
+    for _ in range(3):
+        toy.round()
+        views.append(toy.view())
+    return views
+
+
+@pytest.mark.parametrize("order", ["012", "021", "102", "120", "201", "210"])
+def test_the_furthest_is_chosen_in_whatever_order_the_nodes_answer(order):
+    views = three_moments()
+    survey = survey_of(*(views[int(number)] for number in order))
+    assert survey.choose(None).view is views[2]
+    assert [survey.is_lossless(each) for each in survey.candidates] == [number == "2" for number in order]
+
+
+@pytest.mark.parametrize("doubt", ["node", "member", "rival", "witness", "backup"])
+def test_nothing_is_chosen_while_there_is_a_doubt(doubt):
+    toy = Toy()
+    start = dict(toy.keys)
+    toy.round()
+    survey = survey_of(toy.view())
+    toy.round()
+    if doubt == "node":
+        survey.unreachable_nodes = {"b": "it does not answer"}
+    elif doubt == "member":
+        survey.unreachable_members = ["b"]
+    elif doubt == "witness":
+        survey.witnesses["b"] = Witness.of(toy.view())
+        assert "node b saw" in survey.given_up(survey.candidates[0])[0]
+    elif doubt == "backup":
+        survey.newest_backup = Witness(position=toy.view().position)
+    else:  # It has higher numbers, and is another history.
+        toy.keys = start
+        toy.start("a")
+        toy.round(), toy.round()
+        survey.add(Candidate("ledger:b", toy.view(), is_quorate=True))
+        assert "version 1 of m" in survey.given_up(survey.candidates[1])
+    with pytest.raises(Refused, match="--from"):
+        survey.choose(None)
+    assert survey.is_lossless(survey.choose("note:n0")) == (doubt == "member")
+
+
+def test_notes_of_nodes_that_were_killed_do_not_show_that_nothing_is_lost():
+    survey = survey_of(view := Toy().view())
+    survey.witnesses["n0"] = replace(survey.witnesses["n0"], is_final=False)
+    assert first_view(survey, survey.choose(None), NEW, 0).locked == {"m1"}
+    survey.add(Candidate("ledger:a", view, is_quorate=True))
+    assert not first_view(survey, survey.choose(None), NEW, 0).locked
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_tokens_that_ended_in_any_candidate_stay_ended(is_deleted):
+    toy, names = Toy(sites="x"), [f"site{number}" for number in range(120)]
+    assert toy.commit(admin.add_sites(toy.view(), "m", {name: Enrolment(f"{name}-first") for name in names}, 0))
+    older = toy.view()
+    for name in names:
+        assert toy.commit(admin.set_token(toy.view(), "m", name, f"{name}-second", 0))
+        assert toy.commit(admin.set_token(toy.view(), "m", name, None, 0))
+    if is_deleted:
+        assert toy.commit(admin.delete_model(toy.view(), "m", "m1", 0))
+    survey = survey_of(older, toy.view())
+    view = first_view(survey, survey.choose("note:n0"), NEW, 0)
+    assert view.models["m"].valid_tokens == 1 and ended_tokens.marks(view) >= ended_tokens.marks(toy.view())
+
+
+async def test_the_new_ledger_has_the_same_facts_in_the_same_order_and_the_round_gets_its_time_again(tmp_path):
+    toy = Toy()
+    toy.round()
+    for site in "zxy":
+        assert toy.commit(toy.accepting(site, site))
+    survey, ledger = survey_of(old := toy.view()), SqliteLedger(tmp_path / "ledger.db")
+    await fill(ledger, first_view(survey, survey.choose(None), NEW, now=500))
+    new = View.of(await ledger.snapshot())
+    with pytest.raises(Exception, match="in use already"):
+        await fill(ledger, first_view(survey, survey.choose(None), Cluster("twin", 3), now=600))
+    assert View.of(await ledger.snapshot()) == new
+    await ledger.close()
+    was, model = old.models["m"], new.models["m"]
+    assert (model.inputs, model.versions, model.sites, new.blobs) == (was.inputs, was.versions, was.sites, old.blobs)
+    assert model.round == replace(was.round, opened_at=500, forks=((1, 500),)) and list(new.log)[:-1] == list(old.log)
+    assert Witness.of(old).is_in(new) and not Witness.of(new).is_settled_by(old) and not new.live

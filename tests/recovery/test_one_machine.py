@@ -1,0 +1,276 @@
+"""`exactmerge recover` on the folders of `up`."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from exactmerge import ExactMergeError, Refused, Unavailable
+from exactmerge.client.admin.audit import audit
+from exactmerge.client.admin.backup import back_up, restore
+from exactmerge.deploy.local import down, up
+from tests.drivers import programs
+from tests.ops.tools import logs_of, request, until
+from tests.recovery.scenes import copy_database, noted, recover
+
+
+def test_a_ledger_older_than_the_kept_versions_is_refused_and_recovered_with_no_loss(one_machine):
+    scene = one_machine(nodes=3)
+    revoked = scene.admin.add_site(scene.model, "Lakeside")
+    scene.advance()
+    copy = scene.copy_ledger()
+    scene.advance()
+    scene.admin.pin(scene.model, 2)
+    scene.advance(3)
+    until(lambda: not scene.blobs(1) and not scene.blobs(3), "versions to be erased")
+    scene.admin.revoke_token(scene.model, "Lakeside")
+    scene.admin.set_policy(scene.model, keep_uploads=1)
+    receipt, before = scene.push("a"), scene.state()
+    scene.roll_back(copy)
+    with pytest.raises(Unavailable, match=r"rolled back.*exactmerge recover"):
+        up(scene.cluster.dir)
+    for path in ("/ready", "/v1/me"):
+        answer = request(scene.urls[0], "GET", path, revoked)
+        assert answer.status == 503 and b"Lakeside" not in answer.body and scene.model not in answer.json["message"]
+
+    done = scene.recover()
+    assert done["is_lossless"] and done["founded_from"].startswith("note:")
+    (losses,) = ("\n".join(each["gives_up"]) for each in done["candidates"] if each["name"].startswith("ledger:"))
+    assert all(loss in losses for loss in ("versions 2 to 5", "uploads of 'a'", "revoke_token", "its own files"))
+    assert scene.state() == before and before[1] == [0, 2, 4, 5]
+    assert scene.site("a").latest().receipt == receipt and not scene.works(revoked)
+    scene.advance()
+    assert audit(scene.admin, scene.model).verdict == "passed"
+    assert scene.recover()["founded_from"] is None
+    assert not list(Path(scene.cluster.dir).glob("node*/data/left")) and "Traceback" not in logs_of(scene.cluster)
+
+
+@pytest.mark.parametrize("damage", ["deleted", "overwritten", "one flipped bit"])
+def test_a_lost_file_costs_nothing(one_machine, damage):
+    scene = one_machine()
+    scene.advance()
+    scene.push("a")
+    before = scene.state()
+    down(scene.cluster.dir)
+    copy_database(scene.ledger, whole := scene.folder / "whole.db")
+    shutil.rmtree(scene.ledger.parent)
+    if damage != "deleted":
+        scene.ledger.parent.mkdir()
+        flipped = whole.read_bytes().replace(b'"keep_versions":2', b'"keep_versions":3')
+        scene.ledger.write_bytes(b"x" * 9000 if damage == "overwritten" else flipped)
+    done = scene.recover()
+    assert done["is_lossless"] and done["unreadable"] and scene.state() == before
+
+
+def test_a_file_that_is_rolled_back_under_running_nodes_is_refused_though_another_node_has_moved_it_on(one_machine):
+    scene = one_machine(nodes=3)
+    scene.site("a"), scene.site("b")
+    os.kill(scene.cluster.nodes[2].pid, signal.SIGKILL)
+    copy = scene.copy_ledger()
+    receipt = scene.push("a")
+    revision = scene.admin.status().ledger_revision
+    for node in scene.cluster.nodes[:2]:
+        until(lambda node=node: noted(Path(node.dir, "data")).models[scene.model].accepted, "the upload to be seen")
+        os.kill(node.pid, signal.SIGSTOP)
+    copy_database(copy, scene.ledger)
+    (unaware := scene.node(2)).start()
+    try:
+        scene.wait_for("no storage quorum", scene.urls[2:])
+        for _ in range(revision + 50):  # Each is a write.
+            assert request(scene.urls[2], "GET", "/v1/me", scene.cluster.admin_token).status == 200
+        for node in scene.cluster.nodes[:2]:
+            os.kill(node.pid, signal.SIGCONT)
+        scene.wait_for("rolled back", scene.urls[:2])
+    finally:
+        unaware.kill()
+    assert scene.recover(code=3)["code"] == "undecided"
+    scene.recover("--from", scene.candidate(0, uploads=1))
+    scene.unlock()
+    assert scene.site("a").latest().receipt == receipt
+
+
+def test_a_wrong_choice_can_be_undone_however_far_it_has_gone_until_it_is_pruned(one_machine, caplog):
+    scene = one_machine(nodes=3)
+    leaver, watcher = scene.admin.add_site(scene.model, "leaver"), scene.site("watcher")
+    scene.site("b"), scene.site("other"), scene.push("a")
+    wrong = scene.copy_ledger()
+    scene.admin.set_policy(scene.model, keep_uploads=1)
+    scene.push("b")
+    scene.close()
+    rotated = scene.admin.rotate_token(scene.model, "leaver")
+    receipt, right = scene.push("b"), scene.state()
+    watcher.latest()
+
+    assert not scene.choose_copy(wrong)["is_lossless"]
+    with pytest.raises(ExactMergeError, match="confirm"):
+        scene.site("a", patience_s=1).whoami()
+    scene.unlock()
+    assert not scene.works(leaver) and not scene.works(rotated)
+    scene.close()
+    assert scene.admin.latest(scene.model).manifest != right[0]
+    with pytest.raises(Refused) as refusal:
+        watcher.latest()
+    assert refusal.value.code == "restored"
+    scene.advance(3)
+    scene.admin.revoke_token(scene.model, "a")
+    until(lambda: not scene.blobs(1) and not scene.blobs(2), "the rounds of the first history to be swept")
+    watcher.latest()
+    assert "does not build on the version 1" in caplog.text
+
+    scene.recover("--from", scene.candidate(1, uploads=1))
+    scene.unlock()
+    assert scene.state()[:4] == right[:4] and scene.site("b").latest().receipt == receipt
+    assert scene.works(rotated) and not scene.works(leaver) and not scene.works(scene.tokens["a"])
+    scene.close()
+    assert audit(scene.admin, scene.model).verdict == "passed"
+
+    assert scene.candidate(4)
+    scene.recover("--prune")
+    assert len(scene.candidates()) == 1 and not list(Path(scene.cluster.dir).rglob("*left"))
+    scene.advance()
+
+
+def test_a_choice_that_is_repeated_gives_up_nothing_that_came_after_it(one_machine):
+    scene = one_machine()
+    copy = scene.copy_ledger()
+    scene.advance()
+    scene.choose_copy(copy)
+    scene.unlock()
+    receipt = scene.push("a")
+    assert scene.choose_copy(copy)["founded_from"] is None and scene.site("a").latest().receipt == receipt
+
+
+def test_copies_from_around_a_deletion_and_from_another_cluster_erase_nothing(one_machine):
+    scene, elsewhere = one_machine(), one_machine()
+    admin, backup = scene.admin, scene.folder / "backup"
+    scene.site("other")
+    back_up(admin, backup)
+    restore(elsewhere.admin, backup)
+    copies = [elsewhere.copy_ledger("elsewhere.db")]
+    elsewhere.admin.delete_model(scene.model, admin.model_status(scene.model).id)
+    copies.append(elsewhere.copy_ledger("deleted-elsewhere.db"))
+    scene.advance(3)
+    copies.append(scene.copy_ledger("before.db"))
+    admin.delete_model(scene.model, admin.model_status(scene.model).id)
+    copies.append(scene.copy_ledger("between.db"))
+    until(lambda: not scene.blobs(3), "the model to be erased")
+    restore(admin, backup)
+    scene.recover("--list")
+    scene.unlock()
+    scene.advance()
+    right = scene.state()
+    assert "its own files" in scene.candidates("--copy", copies[2])["copy:before.db"]["gives_up"][-1]
+    for copy in copies:
+        scene.choose_copy(copy)
+    until(lambda: not scene.blobs(0), "the model to be erased again")
+    scene.recover("--from", scene.candidate(1))
+    scene.unlock()
+    assert scene.state() == right
+    scene.advance()
+
+
+def test_a_node_that_was_away_keeps_what_only_it_knows_and_undoes_nothing(one_machine):
+    scene = one_machine(nodes=3)
+    leaver = scene.admin.add_site(scene.model, "leaver")
+    scene.site("other"), scene.site("a")
+    down(scene.cluster.dir)
+    copy = scene.copy_ledger()
+    for number in range(2):
+        shutil.copytree(scene.data(number), scene.folder / f"disk{number}")
+    up(scene.cluster.dir)
+    scene.advance(3)
+    scene.admin.revoke_token(scene.model, "leaver")
+    until(lambda: not scene.admin.status().blobs_short_of_copies and not scene.blobs(1), "the disks to settle")
+    lost = scene.state()
+    until(lambda: not noted(scene.data(2)).models[scene.model].sites["leaver"].token_hash, "the note")
+    scene.roll_back(copy)
+    for number in range(2):
+        shutil.rmtree(scene.data(number))
+        shutil.move(scene.folder / f"disk{number}", scene.data(number))
+
+    two = ["--config", *(Path(node.dir, "node.toml") for node in scene.cluster.nodes[:2])]
+    (only,) = recover(*two, "--list")["candidates"]
+    recover(*two, "--from", only["name"])
+    nodes = list(map(scene.node, range(3)))
+    try:
+        nodes[0].start(), nodes[1].start()
+        scene.wait_for('"ready"', scene.urls[:2])
+        assert "running" in recover(*two, "--copy", copy, "--from", "copy:copy.db", code=3)["message"]
+        receipt, fresh = scene.push("a"), scene.admin.rotate_token(scene.model, "other")
+        nodes[2].start()
+        scene.wait_for('"ready"')
+        assert (scene.site("a").latest().version, scene.site("a").latest().receipt) == (0, receipt)
+        assert scene.works(fresh) and not scene.works(leaver)
+    finally:
+        programs.kill([node for node in nodes if node.running])
+    scene.recover("--from", scene.candidate(3, kind="note:node2"))
+    assert scene.state()[:4] == lost[:4]
+
+
+def test_a_node_that_cannot_make_out_its_notes_still_keeps_the_files_of_a_history_that_is_left(one_machine):
+    scene = one_machine()
+    scene.site("other")
+    wrong = scene.copy_ledger()
+    scene.advance(2)
+    right = scene.state()
+    down(scene.cluster.dir)
+    for name in ("note.json", "witness.json"):
+        (scene.data() / name).write_bytes(b"damaged")
+    scene.choose_copy(wrong)
+    scene.unlock()
+    scene.advance(4)
+    until(lambda: not scene.blobs(2), "the sweep")
+    scene.recover("--from", scene.candidate(2))
+    assert scene.state()[:4] == right[:4]
+
+
+@pytest.mark.parametrize("step", ["after_retiring_nodes", "before_opening", "before_replacing_file", "after_opening"])
+def test_a_recovery_that_is_killed_is_run_again(one_machine, step):
+    scene = one_machine()
+    copy = scene.copy_ledger()
+    scene.advance()
+    before = scene.state()
+    scene.roll_back(copy)
+    scene.recover(killed_at=step)
+    scene.recover()
+    assert scene.state() == before
+    scene.advance()
+
+
+def test_a_snapshot_is_a_candidate_that_is_never_chosen_by_itself(one_machine):
+    scene = one_machine()
+    scene.advance()
+    back_up(scene.admin, backup := scene.folder / "backup")
+    before = scene.state()
+    down(scene.cluster.dir)
+    shutil.rmtree(scene.ledger.parent), shutil.rmtree(scene.data())
+    assert scene.recover("--backup", backup, code=3)["code"] == "undecided"
+    (name,) = scene.candidates("--backup", backup)
+    scene.recover("--backup", backup, "--from", name)
+    restore(scene.admin, backup, snapshot=name.removeprefix("snapshot:"))
+    assert scene.state()[:4] == before[:4]
+
+
+def test_an_etcd_ledger_that_lost_every_disk_comes_back_from_the_notes(one_machine):
+    scene = one_machine(nodes=2, ledger="etcd")
+    scene.advance()
+    scene.push("a")
+    before = scene.state()
+    down(scene.cluster.dir)
+    for member in scene.cluster.ledger:
+        shutil.rmtree(Path(member.dir, "data"))
+    assert scene.recover("--list")["candidates"] and not down(scene.cluster.dir)
+    assert scene.recover()["is_lossless"] and scene.state() == before
+    scene.advance()
+
+
+def test_the_withdrawn_option_and_wrong_arguments_say_what_to_do(one_machine, tmp_path):
+    scene = one_machine()
+    with pytest.raises(Refused, match="exactmerge recover"):
+        up(scene.cluster.dir, accept_ledger=True)
+    assert "no cluster" in recover("--dir", tmp_path, code=3)["message"]
+    assert "--list" in scene.recover("--from", "node0", code=3)["message"]
+    assert "no file" in scene.recover("--copy", tmp_path / "absent", code=3)["message"]
+    scene.advance()

@@ -1,0 +1,146 @@
+"""`exactmerge recover` on the folder of `cluster init`, while the nodes and the members' supervisors run."""
+
+import asyncio
+import shutil
+from contextlib import aclosing
+
+import pytest
+
+from exactmerge.deploy import bundle
+from exactmerge.deploy.member.config import load_member_config
+from exactmerge.deploy.member.founding import Seats
+from tests.drivers import programs
+from tests.ops.tools import until
+from tests.recovery.scenes import recovering
+
+MEMBERS = ("ma", "mb", "mc")
+
+
+def busy(hosts):
+    hosts.advance()
+    hosts.push("a")
+    return hosts.state()
+
+
+def assert_whole(hosts, before, members=3):
+    hosts.wait_for('"ready"')
+    assert hosts.state() == before
+    until(
+        lambda: [member.state for member in hosts.admin.status().ledger_members] == ["voting"] * members, "every member"
+    )
+    hosts.advance()
+
+
+async def copies_of(hosts):
+    async with aclosing(Seats(load_member_config(hosts.home("ma") / "ledger.toml"))) as seats:
+        async with asyncio.timeout(90):
+            while (found := await seats.survey()).silent:
+                await asyncio.sleep(0.1)
+    return found.copies
+
+
+def test_members_that_were_all_rolled_back_are_replaced_from_the_running_nodes(hosts):
+    with programs.paused([hosts.programs[name] for name in MEMBERS]):
+        for name in MEMBERS:
+            programs.run("cp", "-a", "--sparse=always", hosts.home(name) / "data", hosts.folder / name)
+    before = busy(hosts)
+    assert hosts.recover()["founded_from"] is None
+    hosts.lose(*MEMBERS)
+    for name in MEMBERS:
+        programs.run("cp", "-a", "--sparse=always", hosts.folder / name, hosts.home(name) / "data")
+    hosts.start(*MEMBERS)
+    hosts.wait_for("rolled back")
+    assert hosts.recover()["is_lossless"]
+    hosts.wait_for('"ready"')
+
+    # One member is then rolled back to before the recovery, and all restart together.
+    hosts.kill(*MEMBERS)
+    shutil.rmtree(hosts.home("ma") / "data")
+    shutil.move(hosts.folder / "ma", hosts.home("ma") / "data")
+    hosts.start(*MEMBERS)
+    assert_whole(hosts, before)
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        (),
+        ("after_retiring_nodes", "after_retiring_members", "after_seat_founded"),
+        ("after_founding", "before_opening"),
+    ],
+    ids=["whole", "killed early", "killed late"],
+)
+def test_two_hosts_of_three_come_back_with_empty_disks(hosts, steps):
+    before = busy(hosts)
+    until(lambda: not hosts.admin.status().blobs_short_of_copies, "every copy")
+    hosts.lose("b", "c", "mb", "mc")
+    hosts.start("b", "c", "mb", "mc")
+    hosts.wait_until_reachable()
+    for step in steps:
+        hosts.recover(killed_at=step)
+        if step == "after_founding":  # The two empty nodes take the empty ledger for a new cluster's.
+            hosts.wait_for('"ready"', hosts.urls[1:])
+    done = hosts.recover()
+    assert not done["is_lossless"] and not done["nodes_behind"]  # The two may have confirmed a write by themselves.
+    hosts.unlock()
+    assert_whole(hosts, before)
+
+
+def test_two_recoveries_at_once_leave_one_ledger(hosts):
+    before = busy(hosts)
+    hosts.lose("mb", "mc")
+    hosts.start("mb", "mc")
+    hosts.wait_until_reachable()
+    for command in [recovering("--dir", hosts.cluster.dir) for _ in range(2)]:
+        with command:
+            command.communicate()
+    hosts.recover()
+    assert_whole(hosts, before)
+
+
+def test_the_ledger_grows_with_no_loss(hosts):
+    before = busy(hosts)
+    bundle.grow_ledger(hosts.cluster.dir, hosts.seats("md", "me"))
+    hosts.install(*"abc")
+    hosts.kill(*MEMBERS)
+    hosts.start(*MEMBERS, "md", "me")
+    hosts.wait_until_reachable()
+    assert hosts.recover()["is_lossless"]
+    assert_whole(hosts, before, members=5)
+    hosts.kill("ma", "md")
+    hosts.advance()
+
+
+def test_a_dead_host_is_replaced_under_a_new_name_with_no_loss(hosts):
+    before = busy(hosts)
+    hosts.kill(*MEMBERS)
+    bundle.add(hosts.cluster.dir, *hosts.seats("md"), replaces="mc")
+    hosts.install(*"abc")
+    hosts.start("ma", "mb", "md")
+    hosts.wait_until_reachable(but=1)
+    assert "member mc" in hosts.recover(code=3)["message"]
+    assert hosts.recover("--from", hosts.candidate(1, uploads=1))["is_lossless"]
+    assert_whole(hosts, before)
+
+
+def test_a_majority_that_was_given_up_and_comes_back_serves_no_node(hosts):
+    before = busy(hosts)
+    bundle.grow_ledger(hosts.cluster.dir, hosts.seats("md", "me"))
+    hosts.install(*"abc")
+    hosts.kill("ma")
+    hosts.start("ma", "md", "me")
+    given_up = [hosts.programs[name] for name in ("mb", "mc")]
+    programs.stop(given_up)
+    (choice, *_) = (("--from", name) for name, each in hosts.candidates().items() if each["is_furthest"])
+    assert "still accepts connections" in hosts.recover(*choice, "--lost", "mb", "mc", code=3)["message"]
+    programs.kill(given_up)
+    hosts.wait_until_reachable(but=2)
+    assert "--lost mb mc" in hosts.recover(*choice, code=3)["message"]
+    assert "not a member that is unreachable" in hosts.recover(*choice, "--lost", "ma", code=3)["message"]
+    hosts.recover(*choice, "--lost", "mb", "mc")
+    for member in given_up:  # with their old settings and data, which make a majority of the old ledger
+        member.start()
+    until(lambda: not any(copy.seats and len(copy.seats) == 3 for copy in asyncio.run(copies_of(hosts))), "its end")
+    hosts.kill("mb", "mc")
+    hosts.start("mb", "mc")
+    assert_whole(hosts, before, members=5)

@@ -1,0 +1,99 @@
+"""A ledger that lost a fact is refused however far it has moved on since, and one that lost nothing never is."""
+
+import pytest
+from msgspec.structs import replace
+
+from exactmerge.formats.documents import decode
+from exactmerge.rounds import admin, lineage, retention
+from exactmerge.rounds.facts import Founding
+from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.witness import Note, Witness
+from tests.rounds.toy import Toy
+
+
+def go_on(toy, *rounds):
+    for sites in rounds:
+        for site in sites:
+            assert toy.commit(toy.accepting(site, f"{site}{toy.model().round.number}"))
+        assert toy.commit(toy.closing())
+        toy.finish()
+        if collecting := retention.collect(toy.view(), "m"):
+            assert toy.commit(collecting)
+
+
+def roll_back(toy, keys):
+    toy.keys = dict(keys)
+    toy.start("a")
+
+
+CHANGES = {
+    "an upload": lambda toy: toy.commit(toy.accepting("y", "y1")),
+    "a version": lambda toy: go_on(toy, "y"),
+    "a revocation": lambda toy: toy.commit(admin.set_token(toy.view(), "m", "y", None, 0)),
+    "a deletion": lambda toy: toy.commit(admin.delete_model(toy.view(), "m", "m1", 0)) and toy.create("m2"),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize("rounds", [[], ["x"], ["xz"], ["x", "xz"], ["x", *["xz"] * 12]])
+def test_a_lost_change_is_noticed_however_far_the_ledger_has_gone_since(change, rounds):
+    toy = Toy(keep_versions=1, keep_uploads=0)
+    copy = dict(toy.keys)
+    CHANGES[change](toy)
+    witness, whole = Witness.of(toy.view()), toy.keys
+    roll_back(toy, copy)
+    go_on(toy, *rounds)
+    assert "rolled back" in witness.objection(toy.view())
+    assert not toy.commit(lineage.following(witness.position, "own", Transaction((), ())))
+
+    roll_back(toy, whole)
+    go_on(toy, *rounds)
+    assert witness.objection(toy.view()) is None
+    assert toy.commit(lineage.following(witness.position, "own", Transaction((), ())))
+
+
+def test_a_ledger_that_lost_only_heartbeats_is_taken():
+    toy = Toy()
+    older = toy.view()
+    toy.put("beat/a", 1)
+    assert Witness.of(toy.view()).objection(older) is None
+
+
+def test_a_node_that_was_forgotten_takes_up_the_ledger_again():
+    toy = Toy(nodes="abcd")
+    witness = Witness.of(toy.view())
+    toy.stop("d")
+    assert toy.commit(admin.forget_node(toy.view(), "d", 0))
+    assert witness.objection(toy.view()) is None
+
+
+def test_a_node_moves_only_forward_from_ledger_to_ledger():
+    toy = Toy()
+    first = toy.view()
+    toy.put("founding", Founding("second", ("id",), is_open=False))
+    assert "has begun" in Witness().objection(toy.view())
+    toy.put("founding", Founding("second", ("id",)))
+    second = toy.view()
+    toy.put("founding", Founding("rival", ("id",)))
+    assert Witness.of(first).objection(second) is None
+    assert "another ledger" in Witness.of(second).objection(first)
+    assert "another ledger" in Witness.of(second).objection(toy.view())
+    assert "has begun" in replace(Witness.of(first), retired=("id",)).objection(first)
+
+
+def test_the_ledger_keeps_only_so_many_stretches_and_still_takes_a_node_that_was_long_away(monkeypatch):
+    for module in (lineage, retention):
+        monkeypatch.setattr(module, "STRETCHES", 5)
+    toy = Toy()
+    away = Witness.of(toy.view())
+    for _ in range(8):
+        toy.start("a")
+    assert toy.commit(retention.trim_lineage(toy.view())) and not retention.trim_lineage(trimmed := toy.view())
+    assert len(trimmed.lineage.ends) == 5 and away.objection(trimmed) is None
+    toy.start("a")
+    assert "rolled back" in Witness.of(toy.view()).objection(trimmed)
+
+
+def test_a_note_has_the_whole_ledger():
+    toy = Toy(sites=[f"site{number}" for number in range(2500)])
+    assert decode(Note.of(toy.view()).encoded(), Note, "it").view() == toy.view()
