@@ -78,3 +78,4 @@ But a node of this release cannot serve an older format, so one dead member woul
 | `backup_saves_nothing_when_holders_just_died` | `test_all_else_is_saved_if_an_upload_is_lost_...` (a check now finds the folder's damage first), `test_all_else_is_saved_if_the_holders_of_an_upload_have_just_died` |
 | `check_fails_beside_a_backup`, `test_a_backup_waits_for_whoever_reads_the_folder` | `test_a_check_beside_a_backup_and_a_prune_finds_no_damage` |
 | `cut_backup_fills_its_disk_for_good` | `test_what_a_cut_run_left_is_deleted_before_room_is_asked_for` |
+| `waiting_site_misses_restore`, `train_waits_for_ever_after_restore`, `lost_upload_gets_receipt_after_upgrade` | They restore on empty disks, and pass once `site confirm` follows the restore. A running `train` sat out a lock of 45 s |

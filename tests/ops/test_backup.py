@@ -79,6 +79,7 @@ def test_sites_are_locked_after_a_restore_on_empty_disks_until_the_admin_confirm
     model, folder, cluster = federation.model, federation.folder / "backup", start_cluster(nodes=1)
     for name in ("known", "unknown", "kept"):
         federation.site(name)
+    trained = federation.train(federation.site("kept").pull(rank=4))
     first = back_up(federation.admin, folder).snapshot
     federation.admin.revoke_token(model, "known")
     back_up(federation.admin, folder)
@@ -93,9 +94,14 @@ def test_sites_are_locked_after_a_restore_on_empty_disks_until_the_admin_confirm
     assert way_out in command(cluster, "status")
     assert way_out in pull("unknown", 4) and way_out in pull("kept", 4)
     command(cluster, "site", "confirm", model, "--patience", "0.1s", "--token", federation.tokens["kept"], code=4)
+    kept = Site(cluster.url, federation.tokens["kept"], federation.folder / "kept", patience_s=1)
+    with pytest.raises(Unavailable, match=way_out):
+        kept.push(trained, examples=1)
+    assert not admin_of(cluster).model_status(model).accepted
     command(cluster, "site", "revoke", model, "unknown")
     assert command(cluster, "site", "confirm", model, "--json")["sites"] == 1
     assert way_out not in command(cluster, "status")
+    assert kept.push(trained, examples=1).round == 1
     pull("known", 3), pull("unknown", 3), pull("kept", 0)
 
 
