@@ -17,7 +17,7 @@ from tests.ledger.members import Scene, eventually
 
 WITH_RULE = """
 from exactmerge.cli.main import main
-from exactmerge.deploy import member_rules as rules
+from exactmerge.deploy.member import rules
 rules.{} = lambda *_: rules.Decision(rules.Start.{}, "as this variant always does")
 main()
 """
@@ -33,7 +33,7 @@ def running():
         contextlib.redirect_stdout(io.StringIO()),
         Scene(Path(folder)) as scene,
     ):
-        scene.start(0, 1, 2)
+        scene.found()
         scene.wait(0, 1, 2)
         scene.write()
         yield scene

@@ -114,7 +114,7 @@ class Cluster:
     def __enter__(self) -> "Cluster":
         try:
             self.revive()
-            found_first(self.members[0].folder / "config.toml")
+            self.found()
             self.wait_until_ready()
         except BaseException:
             self.kill()
@@ -123,6 +123,9 @@ class Cluster:
 
     def __exit__(self, *_: object) -> None:
         self.kill()
+
+    def found(self) -> None:
+        found_first(self.members[0].folder / "config.toml")
 
     def kill(self) -> None:
         programs.kill(self.servers)

@@ -53,6 +53,7 @@ class Story(Script):
         for server in self.cluster.servers:
             shutil.rmtree(server.data)
         self.cluster.revive()
+        self.cluster.found()
         self.cluster.wait_until_ready()
         for model in restore(admin := self.load.admin(DEADLINE_S), backup).locked:
             admin.confirm_sites(model)

@@ -134,6 +134,7 @@ def outbox(folder):
     hosts, cluster = build(folder, "abc")
     for host in hosts:
         host.boot()
+    hosts[0].found()
     urls, ca = [host.url for host in hosts], str(cluster / "ca.pem")
     wait_until_ready(urls, ca)
     clinic = Clinic(folder, urls, (cluster / "admin-token").read_text().strip(), ca)

@@ -68,3 +68,19 @@ def test_a_second_of_five_keeps_its_vote_and_can_still_be_replaced(scene):
     scene.check_whole(0, 1, 2, 3)
     scene.start(4)
     scene.check_whole()
+
+
+def test_a_member_that_was_only_paused_rejoins_when_it_wakes(tmp_path):
+    with Scene(tmp_path, settings="remove_after_s = 3\n") as scene:
+        scene.found()
+        paused = scene.leader()
+        other, programs = (paused + 1) % 3, [scene.supervisor(paused), scene.etcd(paused)]
+        for program in programs:
+            program.suspend()
+        eventually(lambda: len(scene.voters(other)) == 2)
+        scene.write(other)
+        for program in programs:
+            program.resume()
+        scene.check_whole()
+        scene.outrun_the_log()
+        assert all(len(read_log(scene.data(i) / "etcd").removed) == 1 for i in range(3))

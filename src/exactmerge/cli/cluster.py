@@ -94,7 +94,7 @@ def _init(args: argparse.Namespace) -> None:
     ]
     if written.copies < 3:
         lines.append("This cluster keeps one copy of its data on each node, and three once it has three nodes.")
-    show(args, written, "\n".join([*lines, *_ledger_advice(written)]))
+    show(args, written, "\n".join([*lines, *_ledger_advice(args.dir, written)]))
 
 
 def _found(args: argparse.Namespace) -> None:
@@ -104,9 +104,10 @@ def _found(args: argparse.Namespace) -> None:
     show(args, {"founded": founded}, "The ledger is founded." if founded else "There is a ledger already.")
 
 
-def _ledger_advice(written: "Written") -> Iterator[str]:
+def _ledger_advice(dir: Path, written: "Written") -> Iterator[str]:
     if written.new_seats:
-        yield "The ledger stays on its old seats until you run `exactmerge recover`, so keep those members running."
+        yield "The ledger stays on its old seats, so keep those members running, until you then move it with:"
+        yield f"    exactmerge recover --dir {shlex.quote(str(dir))}"
     if written.warning:
         yield f"Warning: {written.warning}"
 
@@ -119,7 +120,7 @@ def _add(args: argparse.Namespace) -> None:
     lines = ["Copy each folder to its host, and run these in it:", *_steps(written)]
     if len(written.folders) > 1:
         lines.append("Start the new host first. Then restart the others with their new files, one at a time.")
-    lines += _ledger_advice(written) if written.new_seats else []
+    lines += _ledger_advice(args.dir, written) if written.new_seats else []
     if args.replaces:
         keeps_name = parse_host(args.host, NODE_PORT, None).name == args.replaces
         lines.append(_old_node_advice(args.replaces, keeps_name, written.copies))
@@ -148,7 +149,10 @@ def _grow_ledger(args: argparse.Namespace) -> None:
     from exactmerge.deploy.bundle import grow_ledger
 
     written = grow_ledger(args.dir, args.hosts)
-    order = ["Start the new members, and restart the others and the nodes, one at a time.", *_ledger_advice(written)]
+    order = [
+        "Start the new members, and restart the others and the nodes, one at a time.",
+        *_ledger_advice(args.dir, written),
+    ]
     show(args, written, "\n".join(["Copy each folder to its host, and run these in it:", *_steps(written), *order]))
 
 

@@ -20,6 +20,7 @@ from exactmerge.deploy.member.config import Charter, Seat
 from exactmerge.deploy.member.log import Log
 
 RECOVER = "run `exactmerge recover`"
+RETIRED = f"its ledger is retired; if no other is being founded, {RECOVER}"
 
 
 class Standing(Struct, frozen=True):
@@ -34,6 +35,8 @@ class Standing(Struct, frozen=True):
     damaged: bool = False  # etcd has been found unable to run from its data.
     hindered: bool = False  # etcd last failed because its disk was full, or could not be read.
     supervisor: str = ""  # drawn by each process, to tell two machines that claim one seat apart
+    listed: dict[str, Seat] = {}  # by its settings
+    retired: frozenset[str] = frozenset()  # the ids of the ledgers that it has retired
 
 
 class Enrolled(Struct, frozen=True):
@@ -100,6 +103,11 @@ def without_quorum(own: Standing, heard: Mapping[Seat, Standing]) -> Decision:
         return Decision(Start.STAND_BACK, "another member must start in its place")
     if own.vouched and own.log.member_id in own.log.voters | own.log.next_voters and not own.damaged:
         return Decision(Start.RESUME, "this machine has not restarted, and its log is as it was left")
+    if any(own.charter.id in each.retired for each in heard.values()):
+        return Decision(Start.WAIT, RETIRED)
+    if awaited := ", ".join(name for name, seat in ledger.next_seats.items() if seat not in heard):
+        advice = "start those members, and copy the current ledger.toml to every host"
+        return Decision(Start.WAIT, f"no word from {awaited}, to which the ledger may have moved; {advice}")
     if ledger.is_complete and own in ledger.wanted() and ledger.admits(own, ledger.may_run):
         return Decision(Start.RESUME, "its log is among the newest")
     if silent:
@@ -131,6 +139,10 @@ class _Ledger:
         members = [each for each in answers if each.charter and each.charter.id == charter.id]
         self._minority, self._silent = len(charter.seats) // 2, len(charter.seats) - len(answers)
         self._ids = {each.log.member_id for each in members}
+        # The disks that a larger ledger may lose are enough to undo the retirement of a smaller one.
+        moves = [each.listed for each in members if len(each.listed) > len(charter.seats) or not self._minority]
+        seats = charter.seats.values()
+        self.next_seats = {name: seat for listed in moves for name, seat in listed.items() if seat not in seats}
         self.may_run = [each for each in members if each.vouched or each.claims]
         self._voting = [each for each in members if each.log.votes]
         # A damaged log counts as none, if a majority answers that has all that it knew as committed.

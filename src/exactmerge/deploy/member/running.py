@@ -33,7 +33,6 @@ STOP_S = 3.0
 STEADY_S = 60.0  # After running this long, earlier failures are forgotten.
 STOPS_OF_DAMAGE = 2  # etcd stops at once on a log that is corrupt, or shorter than the leader knows it was.
 MOST_FAILURES = 8
-OUTGROWN = "the ledger has more members than its ledger.toml lists; copy the current file here"
 
 log = logging.getLogger(__name__)
 
@@ -71,9 +70,11 @@ class Member:
         found, vouched = await asyncio.to_thread(self._memory.look)
         charter, runs = await asyncio.to_thread(self._data.charter, found), bool(self._etcd)
         if not runs:
-            self.charter = charter if charter and charter.id not in self.retired else None
-        unable = (self._stops >= STOPS_OF_DAMAGE, bool(self._hindrance))
-        return Standing(self._config.seat, self.charter, found, vouched or runs, self._claims, runs, *unable, self._id)
+            is_current = charter and charter.id not in self.retired and not self._is_outgrown(charter)
+            self.charter = charter if is_current else None
+        state = (vouched or runs, self._claims, runs, self._stops >= STOPS_OF_DAMAGE, bool(self._hindrance))
+        known = (self._config.members, frozenset(self.retired))
+        return Standing(self._config.seat, self.charter, found, *state, self._id, *known)
 
     def found(self, charter: Charter, found: Log) -> None:
         self._data.begin(charter, found)
@@ -128,12 +129,12 @@ class Member:
             except CallFailed as failure:
                 self._wait = f"it cannot join yet: {failure}"
             except OSError as error:
-                advice = (
-                    "it may have writes that no other has; if that lasts beside a quorum, move its data folder away"
-                )
-                self._say(Decision(Start.WAIT, f"its data cannot be read or written ({error}); {advice}"))
                 self._claims = True
                 unjudged = await self._calls.quorum(self.others) or unjudged
+                advice = (
+                    "if that lasts, move its data folder away" if unjudged else "it may have writes that no other has"
+                )
+                self._say(_wait(f"its data cannot be read or written ({error}); {advice}"))
             self._claims = bool(unjudged)
             await asyncio.sleep(min(SLOWEST_POLL_S, POLL_S + (time.monotonic() - began_s) / 100))
 
@@ -151,15 +152,19 @@ class Member:
         replaced = self.retired.union(*(each.charter.replaces for each in heard.values() if each.charter))
         known, charters = charters, {key: charter for key, charter in charters.items() if charter.id not in replaced}
         if (known and not charters) or (own.charter and own.charter.id in replaced):
-            return own, _wait(f"its ledger is retired; if no other is being founded, {rules.RECOVER}"), None, None
-        if self._is_outgrown():
-            return own, _wait(OUTGROWN), None, None
-        if own.charter and not others and not own.vouched and (doubt := self._doubt_of_being_alone(heard)):
-            return own, _wait(doubt), None, None
+            return own, _wait(rules.RETIRED), None, None
+        # Its settings may have been rolled back with its data. Hearing nobody proves nothing, but no more can be done.
+        if own.charter and not self.others and not own.vouched and time.monotonic() < self._listens_until_s:
+            return own, _wait("it knows of no other member, and listens whether one knows of it"), None, None
+
+        def counts(quorum: Quorum) -> bool:
+            charter = charters.get(quorum.cluster_id)
+            return bool(charter and rules.may_leave(quorum.members, (), len(charter.seats)))
+
         # An etcd that has yet to join an election leaves calls hanging, so none is asked unless a majority may run.
         asked = [each for each in others if each not in heard or heard[each].running]
-        fewest = min((len(charter.seats) // 2 + 1 for charter in charters.values()), default=len(others) + 1)
-        quorum = await self._calls.quorum(asked * (len(asked) >= fewest), lambda quorum: quorum.cluster_id in charters)
+        could_commit = any(len(asked) > len(charter.seats) // 2 for charter in charters.values())
+        quorum = await self._calls.quorum(asked, counts) if could_commit else None
         if not quorum:
             return own, rules.without_quorum(own, heard), own.charter, None
         decision = rules.beside_quorum(own, quorum)
@@ -167,18 +172,9 @@ class Member:
             decision = _wait(f"it cannot reach itself at {seat.supervisor_url}; was it replaced?")
         return own, decision, charters[quorum.cluster_id], quorum
 
-    def _doubt_of_being_alone(self, heard: Mapping[Seat, Standing]) -> str:
-        """A ledger's only member may have been rolled back to before the ledger moved to other seats."""
-        if silent := [name for name, seat in self._config.members.items() if seat in self.others - heard.keys()]:
-            return f"no word from {', '.join(silent)}, to which the ledger may have moved; start those members"
-        # So may its settings. Hearing nobody proves nothing, but no more can be done.
-        is_listening = time.monotonic() < self._listens_until_s
-        return "it knows of no other member, and listens whether one knows of it" if is_listening else ""
-
-    def _is_outgrown(self) -> bool:
+    def _is_outgrown(self, own: Charter) -> bool:
         """Before 0.7.0 a ledger grew under one id, so a member can be rolled back to when it had fewer seats."""
-        own, other = self.charter, self._invited
-        return bool(own and other and own.id == other.id and len(own.seats) < len(other.seats))
+        return bool(self._invited and own.id == self._invited.id and len(own.seats) < len(self._invited.seats))
 
     async def _enrol(self, own: Standing, charter: Charter, quorum: Quorum) -> dict[str, str]:
         """Each step leaves a state from which the next start decides on a rejoin again."""
@@ -210,9 +206,7 @@ class Member:
         finally:
             for task in tasks:
                 task.cancel()
-            await _stop(etcd)
-            await asyncio.to_thread(self._memory.follow)
-            self._etcd = None
+            await self._stop(etcd)
         for task in done:
             task.result()
         if time.monotonic() > started_s + STEADY_S:
@@ -231,6 +225,18 @@ class Member:
             log.error("etcd stopped by itself, with status %d", status)
             self._stops, self._hindrance = self._stops + 1, ""
 
+    async def _stop(self, etcd: asyncio.subprocess.Process) -> None:
+        try:
+            _signal(etcd, signal.SIGTERM)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(STOP_S):
+                    await etcd.wait()
+        finally:
+            _signal(etcd, signal.SIGKILL)
+            await etcd.wait()
+            self._etcd = None
+        await asyncio.to_thread(self._memory.follow)
+
     def _note_hindrance(self, cause: str) -> None:
         self._hindrance = f"{cause}; it stays a member, and goes on once that is mended in {self._config.dir}"
         log.error("%s", self._hindrance)
@@ -242,7 +248,7 @@ class Member:
 
     async def _until_useless(self, charter: Charter) -> str:
         """Returns, with the reason, if etcd is no use as it runs. The next start decides what follows."""
-        while not self._is_outgrown():
+        while not self._is_outgrown(charter):
             await asyncio.sleep(SLOWEST_POLL_S)
             with suppress(CallFailed):
                 if (await self._calls.status(self._config.seat.client_url)).leader:
@@ -259,7 +265,7 @@ class Member:
             advice = f"bring back what is down or cut off, or if most members are lost, {rules.RECOVER}"
             is_outnumbered = len(silent) > len(charter.seats) // 2
             self._wait = f"there is no quorum without {', '.join(silent)}; {advice}" if is_outnumbered else ""
-        return OUTGROWN
+        return "its data is from before the ledger grew"
 
     def _say(self, decision: Decision) -> None:
         self._wait = decision.reason if decision.start is Start.WAIT else ""
@@ -276,13 +282,3 @@ def _signal(etcd: asyncio.subprocess.Process | None, number: int) -> None:
     with suppress(ProcessLookupError):
         if etcd:
             etcd.send_signal(number)
-
-
-async def _stop(etcd: asyncio.subprocess.Process) -> None:
-    try:
-        _signal(etcd, signal.SIGTERM)
-        with suppress(TimeoutError):
-            await asyncio.wait_for(etcd.wait(), STOP_S)
-    finally:
-        _signal(etcd, signal.SIGKILL)
-    await etcd.wait()
