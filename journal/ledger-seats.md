@@ -57,7 +57,17 @@ a new id, so no disk can be rolled back to a state that founds.
 The time is five minutes. A shorter one would cost a rejoin after each slow reboot. There is also a price: with c removed, the loss of b's disk
 needs an operator even if c returns, where a and c could have elected. Nothing is lost then, since a has every write.
 
-STORM
+With one of three removed and TLS, writes stopped for 2.9 to 3.7 s when another rebooted (six tries), and for 1.8 to 4.0 s when both did (three).
+0.6.0 waited for an operator. A reboot here is a kill that also clears the note in memory, on a machine with a load of about 30 on 32 cores.
+
+`code/ledger_storm.py` lets members lag, lose their vote, reboot, and be emptied or rolled back under writes, often with more kills during the restart.
+After every episode each member had every acknowledged write, with no operator.
+
+| Members | etcd | Episodes | Removals by the leader | Slowest healing |
+|---|---|---|---|---|
+| 3 | 3.4.23 | 66 | 8 | 5.5 s |
+| 3 | 3.5.16 | 72 | 9 | 8.7 s |
+| 5 | 3.4.23 | 59 | 13 | 9.8 s |
 
 ## What is left
 

@@ -1,5 +1,7 @@
 # Starting a ledger member with no timeout
 
+Growth in place and `--without` have since given way to [fixed seats](ledger-seats.md).
+
 Up to 0.5.0 the [start rules](ledger-rejoin.md) had two timeouts: 10 s for a silent member, and 30 s for an election. They also
 counted seats in `ledger.toml`, which is rolled back with the disk. Model-run tests lost published versions through each of the three.
 
