@@ -1,6 +1,7 @@
 """Backs up and audits a cluster while it is being broken, and afterwards restores those backups on another."""
 
 import json
+import os
 import shutil
 import subprocess
 
@@ -31,12 +32,14 @@ def _command(load, event, *words):
 
 
 def keep_backups(load):
-    """One folder gets snapshot after snapshot."""
+    """One folder gets snapshot after snapshot, and is pruned. Each of its states is kept."""
     while not load.stopped.is_set():
         with load.call("backup", "admin") as event:
             saved = _command(load, event, "backup", "--out", load.folder / "backup")
             if event["status"] == 0:
-                event.update(version=saved["versions"][load.model], snapshot=saved["snapshot"])
+                event.update(version=saved["versions"][load.model], copy=f"backups/{next(load.serial)}")
+                shutil.copytree(load.folder / "backup", load.folder / event["copy"], copy_function=os.link)
+                run(*EXACTMERGE, "snapshot", "prune", "--from", load.folder / "backup", "--keep", 2)
         with load.call("audit", "admin") as event:
             audit = _command(load, event, "audit", load.model)
             # Status 5 says that the uploads have expired meanwhile.
@@ -47,14 +50,14 @@ def keep_backups(load):
 
 
 def restore_backups(load):
-    backups = [e for e in load.events if e["kind"] == "backup" and "snapshot" in e]
+    backups = [e for e in load.events if e["kind"] == "backup" and "copy" in e]
     folder = load.folder / "elsewhere"
     cluster = json.loads(run(*EXACTMERGE, "up", "--dir", folder, "--nodes", 1, "--json"))
     url, token = cluster["nodes"][0]["url"], cluster["admin_token"]
     try:
         with Admin(url, token, progress=False) as admin:
             for backup in backups[:: max(1, -(-len(backups) // MOST_RESTORES))]:
-                source = ["--from", load.folder / "backup", "--snapshot", backup["snapshot"], "--model", load.model]
+                source = ["--from", load.folder / backup["copy"], "--model", load.model]
                 facts = {"version": backup["version"], "saved": (backup["began"], backup["ended"])}
                 with load.call("restore", "admin", **facts) as event:
                     run(*EXACTMERGE, "restore", *source, "--url", url, "--token", token)
@@ -62,7 +65,7 @@ def restore_backups(load):
                     admin.delete_model(load.model, admin.model_status(load.model).id)
     finally:
         run(*EXACTMERGE, "down", "--dir", folder)
-    shutil.rmtree(load.folder / "backup", ignore_errors=True)
+    shutil.rmtree(load.folder / "backups", ignore_errors=True)
 
 
 def _go_on(load, admin, line, event):
