@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from tests.ledger.members import Scene, eventually
+from tests.upgrade.test_upgrade import built
 
 JOINS_ANY_QUORUM = """
 from exactmerge.cli.main import main
@@ -23,20 +24,56 @@ def make_older(scene, *which):
         scene.log(i).write_text("")
 
 
-@pytest.mark.parametrize("count", [1, 3])
-def test_it_is_taken_up_in_place_also_after_replacements(tmp_path, count):
-    with Scene(tmp_path, count=count + 2) as scene:
-        retired = [scene.config(i).seat.peer_url for i in (-1, -2)]
-        scene.give_settings(seats := range(count), *seats, settings=f"retired = {retired}\n")
-        scene.found(count)
+@pytest.fixture(params=["2ad6f79", "1e64b1e"], ids=["0.5.0", "0.6.0"])
+def earlier(request):
+    """The program of an earlier release."""
+    source = built(request.param)["PYTHONPATH"]
+    return "-c", f"import sys; sys.path.insert(0, {source!r}); from exactmerge.cli.main import main; main()"
+
+
+def check_upgrade(scene, *steps):
+    """Each step reboots these members into this release. None may rejoin, and their data must get its charter."""
+    seats = [i for step in steps for i in step]
+    voters = scene.voters(seats[0])
+    for step in steps:
+        scene.cut_power(*step)
+        scene.start(*step)
+        scene.write(*step)
+    scene.check_whole(*seats)
+    assert scene.voters(seats[0]) == voters
+    eventually(lambda: all((scene.data(i) / "etcd/charter.json").exists() for i in seats))
+    scene.recover(*seats)
+    scene.check_whole(*seats)
+
+
+@pytest.mark.parametrize("steps", [[[0, 1, 3]], [[0], [1], [3]]], ids=["all at once", "host by host"])
+def test_a_ledger_that_was_grown_and_had_a_member_replaced_goes_on(tmp_path, earlier, steps):
+    with Scene(tmp_path, count=4) as scene:
+        scene.give_settings([0], 0)
+        scene.start(0, program=earlier)
         scene.write(0)
-        voters = scene.voters(0)
-        make_older(scene, *seats)
-        scene.start(*seats)
-        scene.check_whole(*seats)
-        assert scene.voters(0) == voters
-        eventually(lambda: all((scene.data(i) / "etcd/charter.json").exists() for i in seats))
-        assert len(scene.ask(0, "survey").ledger_ids) == 1
+        scene.give_settings([0, 1, 2], 0, 1, 2)
+        scene.start(1, 2, program=earlier)
+        scene.check_whole(0, 1, 2)
+        scene.kill(2)
+        scene.give_settings([0, 1, 3], 0, 1, 3, settings=f'retired = ["{scene.config(2).seat.peer_url}"]\n')
+        scene.start(3, program=earlier)
+        scene.check_whole(0, 1, 3)
+        scene.write(3)
+        check_upgrade(scene, *steps)
+
+
+def test_so_does_a_sole_member_that_was_moved_twice(tmp_path, earlier):
+    with Scene(tmp_path) as scene:
+        urls = [scene.config(i).seat.peer_url for i in range(3)]
+        for i in range(3):
+            scene.give_settings([i], i, settings=f"retired = {urls[:i]}\n")
+            if i:
+                scene.kill(i - 1)
+                scene.data(i - 1).rename(scene.data(i))
+            scene.start(i, program=earlier, options=["--recover"] * bool(i))
+            scene.write(i)
+        check_upgrade(scene, [2])
 
 
 @pytest.mark.parametrize(
