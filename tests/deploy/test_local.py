@@ -118,18 +118,18 @@ def test_a_process_whose_pid_cannot_be_recorded_is_not_left_running(tmp_path):
     eventually(lambda: not [child for child in psutil.Process().children() if child.name() == "sleep"])
 
 
-def test_a_lost_ledger_is_refused_until_it_is_accepted(start_cluster, capsys):
+def test_a_lost_ledger_is_refused_until_it_is_recovered(start_cluster, capsys):
     cluster = start_cluster(nodes=1)
     witness = Path(cluster.nodes[0].dir, "data", "witness.json")
     eventually(witness.exists)
     seen = witness.read_bytes()
     down(cluster.dir)
     shutil.rmtree(Path(cluster.dir, "ledger"))
-    with pytest.raises(Unavailable, match="--accept-ledger"):
+    with pytest.raises(Unavailable, match="exactmerge recover"):
         up(cluster.dir)
     run(["status", "--url", cluster.url, "--token", cluster.admin_token])
-    assert "--accept-ledger" in (said := capsys.readouterr().out) and "No models" not in said
-    up(cluster.dir, accept_ledger=True)
+    assert "exactmerge recover" in (said := capsys.readouterr().out) and "No models" not in said
+    assert run(["recover", "--dir", cluster.dir]) == 0
     eventually(lambda: witness.read_bytes() != seen)
     down(cluster.dir)
     assert up(cluster.dir).url == cluster.url
@@ -188,7 +188,9 @@ def test_ports_taken_at_the_same_time_differ_though_nothing_listens_on_them():
 
 
 @pytest.mark.parametrize("ledger", ["sqlite", "etcd"])
-def test_a_copy_of_a_running_clusters_folder_neither_stops_it_nor_passes_for_it(start_cluster, tmp_path, ledger):
+def test_a_copy_of_a_running_clusters_folder_neither_stops_it_nor_passes_for_it(
+    start_cluster, tmp_path, monkeypatch, ledger
+):
     original = start_cluster(nodes=1, ledger=ledger)
     for copy in ("for-down", "for-up"):
         shutil.copytree(original.dir, tmp_path / copy, ignore=shutil.ignore_patterns("data"))
@@ -198,6 +200,11 @@ def test_a_copy_of_a_running_clusters_folder_neither_stops_it_nor_passes_for_it(
     assert up(original.dir) == original
     assert down(Path(original.dir).rename(tmp_path / "moved"))
     assert not listens(original.url)
+    if ledger == "etcd":  # The copy has no data, and `up` founds a cluster's ledger only once.
+        with monkeypatch.context() as patch, pytest.raises(Unavailable, match="no member that answers has a ledger"):
+            patch.setattr("exactmerge.deploy.local.LOST_LEDGER_S", 0)
+            up(tmp_path / "for-up")
+        assert run(["cluster", "found", "--config", str(tmp_path / "for-up/ledger0/ledger.toml")]) == 0
     assert start_cluster(dir=tmp_path / "for-up").url == original.url
 
 

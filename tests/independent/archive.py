@@ -32,13 +32,14 @@ def _command(load, event, *words):
 
 
 def keep_backups(load):
-    """One folder is brought up to date again and again, and each of its states is kept."""
+    """One folder gets snapshot after snapshot, and is pruned. Each of its states is kept."""
     while not load.stopped.is_set():
         with load.call("backup", "admin") as event:
             saved = _command(load, event, "backup", "--out", load.folder / "backup")
             if event["status"] == 0:
                 event.update(version=saved["versions"][load.model], copy=f"backups/{next(load.serial)}")
                 shutil.copytree(load.folder / "backup", load.folder / event["copy"], copy_function=os.link)
+                run(*EXACTMERGE, "snapshot", "prune", "--from", load.folder / "backup", "--keep", 2)
         with load.call("audit", "admin") as event:
             audit = _command(load, event, "audit", load.model)
             # Status 5 says that the uploads have expired meanwhile.

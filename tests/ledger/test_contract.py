@@ -7,7 +7,7 @@ from contextlib import aclosing
 import pytest
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds.ledger import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Transaction
+from exactmerge.rounds.ledger import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Reached, Transaction
 from exactmerge.server.ledger import etcd
 from exactmerge.server.ledger.sqlite import SqliteLedger
 from tests.ledger.members import Members
@@ -16,8 +16,7 @@ from tests.ledger.members import Members
 @pytest.fixture(scope="module")
 def members(tmp_path_factory):
     with Members(tmp_path_factory.mktemp("etcd"), tls=True) as members:
-        members.start(0, 1, 2)
-        members.wait(0, 1, 2)
+        members.found()
         yield members
 
 
@@ -63,9 +62,17 @@ async def test_writes_land_together_at_one_revision(clients):
 async def test_a_failed_guard_writes_nothing(ledger):
     first = await write(ledger, Put("a", b"1"), guards=[Is("a", 0)])
     before = await ledger.snapshot()
-    for guard in (Is("a", 0), Is("a", first + 1), Is("absent", first), NotWritten("", first - 1)):
+    for guard in (
+        Is("a", 0),
+        Is("a", first + 1),
+        Is("absent", first),
+        NotWritten("", first - 1),
+        Reached("a", first + 1),
+        Reached("absent", 1),
+    ):
         assert await write(ledger, Put("b", b"2"), Delete("a"), guards=[Is("a", first), guard]) is None
     assert await ledger.snapshot() == before
+    assert await write(ledger, Put("b", b"2"), guards=[Reached("a", first), Reached("a", first - 1)])
 
 
 async def test_a_prefix_guard_sees_only_its_own_keys(ledger):
@@ -156,16 +163,21 @@ async def test_a_watch_never_splits_a_revision_however_large(ledger):
     assert sorted(revisions) == list(range(start + 1, last + 1))
 
 
-async def test_compaction_ends_only_the_watches_that_need_what_it_forgot(ledger):
+async def test_compaction_ends_only_the_watches_that_need_what_it_forgot(ledger, request):
     put = await write(ledger, Put("a", b""), Put("b", b""))
     deleted = await write(ledger, Delete("a"))
     for revision in (deleted, deleted, put, 0):
         await ledger.compact(revision)
+    if isinstance(ledger, etcd.EtcdLedger):  # A node leaves it to etcd, which may have other users.
+        assert await watch_until(ledger, put - 1, deleted)
+        members = request.getfixturevalue("members")
+        assert members.etcdctl(0, "compaction", "--physical", str(put))
+    else:
+        with pytest.raises(Unavailable):
+            await ledger.compact(deleted + 100)
     assert await watch_until(ledger, put, deleted) == [[Change("a", None, deleted)]]
     with pytest.raises(Unavailable, match="compacted"):
         await watch_until(ledger, put - 1, deleted)
-    with pytest.raises(Unavailable):
-        await ledger.compact(deleted + 100)
     assert (await ledger.snapshot()).entries == [Change("b", b"", put)]
 
 

@@ -14,17 +14,18 @@ import pytest
 from exactmerge import Admin, Refused, Site
 from exactmerge.client import files
 from exactmerge.client.admin.audit import audit
-from exactmerge.client.admin.backup import back_up, restore, verify
+from exactmerge.client.admin.backup import back_up, prune, restore, snapshots, verify
 from exactmerge.deploy.local import down
 from exactmerge.formats.upload import COUNTED
 from tests.client.federation import Federation, contents, distance, make_base, weights, with_adapter
-from tests.upgrade.earlier import EXAMPLES, EXCLUDED, RANKS, TOLERANCE, sent_by, train
+from tests.upgrade.earlier import EXAMPLES, EXCLUDED, LEDGERS, RANKS, TOLERANCE, sent_by, train
 
 ROOT = Path(__file__).parents[2]
 ROUNDING = "41410cf"  # 0.4.0, with ledger and backup 3, and the first that could round an upload
-LAST = "2ad6f79"  # 0.5.0, with ledger and backup 4
+LAST = "1e64b1e"  # 0.6.0, with ledger and backup 5
+SINCE_ROUNDING = (ROUNDING, "2ad6f79", LAST)
 # The first has all formats at 1, and the second is 0.3.0, with ledger and backup 2.
-STORED = [(commit, ledger) for commit in ("9e8d54a", "b617721", ROUNDING, LAST) for ledger in ("sqlite", "etcd")]
+STORED = [(commit, ledger) for commit in ("9e8d54a", "b617721", *SINCE_ROUNDING) for ledger in LEDGERS]
 NEW_POLICY = "unknown field `allow_unverified`"  # The admin's client is upgraded with the nodes.
 
 pytestmark = pytest.mark.skipif(not (ROOT / ".git").exists(), reason="a source archive lacks the earlier releases")
@@ -115,7 +116,7 @@ def run_as(release, url, token, *command):
 
 @pytest.mark.parametrize(("commit", "ledger"), STORED)
 def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, tmp_path, commit, ledger):
-    earlier, models = built(commit), ["open", "merged", *["rounded"] * (commit in (ROUNDING, LAST))]
+    earlier, models = built(commit), ["open", "merged", *["rounded"] * (commit in SINCE_ROUNDING)]
     script = [sys.executable, "-m", "tests.upgrade.earlier", tmp_path, ledger, *models]
     subprocess.run(script, env=earlier, cwd=ROOT, check=True, timeout=300)
     for model in models:
@@ -123,22 +124,33 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
     assert verify(tmp_path / "backup").versions == dict.fromkeys(models, 3)
 
     upgraded, restored = start_cluster(dir=tmp_path / "cluster"), start_cluster()
-    restore(Admin(restored.url, restored.admin_token), tmp_path / "backup")
+    admin, folder = Admin(restored.url, restored.admin_token), tmp_path / "backup"
+    assert sorted(restore(admin, folder).locked) == sorted(models)
     for model in models:
+        admin.confirm_sites(model)
         go_on(upgraded, model, tmp_path / model)
         go_on(restored, model, tmp_path / "copy" / model)
-    assert back_up(Admin(upgraded.url, upgraded.admin_token), tmp_path / "backup").versions == dict.fromkeys(models, 7)
 
-    if commit in (ROUNDING, LAST):
+    ((first, _),) = snapshots(folder)
+    for cluster, out in ((restored, shutil.copytree(folder, tmp_path / "second")), (upgraded, folder)):
+        added = back_up(admin := Admin(cluster.url, cluster.admin_token), out)
+        assert added.versions == dict.fromkeys(models, 7) and added.moved_bytes < added.bytes
+        assert restore(admin, out).snapshot == added.snapshot
+        assert verify(out, first).versions == dict.fromkeys(models, 3)
+        assert (first in prune(out, keep=1).kept) == (cluster is upgraded)  # Only the restore has recorded its descent.
+
+    if commit in SINCE_ROUNDING:
         refused = run_as(earlier, upgraded.url, upgraded.admin_token, "backup", "--out", tmp_path / "x")
         assert refused.returncode and NEW_POLICY in refused.stderr
     else:
         token = json.loads((tmp_path / "open" / "tokens.json").read_text())["a"]
         refused = run_as(earlier, upgraded.url, token, "pull", "--out", tmp_path / "x")
         assert refused.returncode and "upgrade exactmerge" in refused.stderr
+    refused = run_as(earlier, upgraded.url, upgraded.admin_token, "restore", "--from", folder, "--check")
+    assert refused.returncode and "upgrade exactmerge" in refused.stderr
 
 
-@pytest.mark.parametrize("commit", [ROUNDING, LAST])
+@pytest.mark.parametrize("commit", SINCE_ROUNDING)
 def test_sites_of_an_earlier_release_go_on_beside_new_ones(cluster, tmp_path, commit):
     last, federation = built(commit), Federation(cluster, tmp_path)
     new, token = federation.site("new"), federation.admin.add_site(federation.model, "old")

@@ -239,6 +239,7 @@ class ModelStatus(Struct, frozen=True):
     rollbacks: dict[int, int] = {}  # by version, the earlier one whose weights it went back to
     awaited: int = 0  # sites with a valid token that can still upload to the round under way
     unverified_ends: bool = False  # `allow_unverified` is on only until the round under way is published
+    locked: bool = False  # after a restore or a recovery: no site's token works until the admin confirms the list
 
 
 class Usage(Struct, frozen=True):
@@ -269,6 +270,19 @@ class NodeStatus(Struct, frozen=True):
     problem: str | None = None  # that its state does not tell, such as a failed disk
 
 
+MemberState = Literal["voting", "joining", "waiting", "unreachable"]
+
+
+class LedgerMember(Struct, frozen=True):
+    """One seat of an etcd ledger, as the answering node finds it."""
+
+    name: str
+    url: str
+    zone: str
+    state: MemberState
+    problem: str | None = None  # what it waits for, and what ends the wait
+
+
 class ClusterStatus(Struct, frozen=True):
     answered_by: str
     problem: str | None  # why the answering node cannot vouch for this being current
@@ -281,6 +295,8 @@ class ClusterStatus(Struct, frozen=True):
     ledger_revision: int
     ledger_keys: int
     ledger_bytes: int  # of keys and values
+    ledger_members: list[LedgerMember] = []  # none with SQLite
+    ledger_warning: str | None = None
 
 
 class CopyCheck(Struct, frozen=True):

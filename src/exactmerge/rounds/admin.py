@@ -10,8 +10,8 @@ from exactmerge.formats.api import Action, Policy, how_set_aside
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipts
-from exactmerge.rounds import last_copies, obstacles, placement, room, rules, stretches, tokens
-from exactmerge.rounds.facts import MOST_TAGS, Cluster, Enrolment, Placed, Recorded, Round, blob_prefix, tag
+from exactmerge.rounds import last_copies, obstacles, placement, room, rules, tokens
+from exactmerge.rounds.facts import MOST_TAGS, Cluster, Enrolment, Member, Placed, Recorded, Round, blob_prefix, tag
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
 
@@ -65,6 +65,7 @@ def leftovers(model: Model) -> list[Write]:
     return [
         Delete(f"history/{model.name}"),
         Delete(f"held/{model.name}"),
+        Delete(f"restored/{model.name}"),
         *(Delete(prefix, prefix=True) for prefix in prefixes),
     ]
 
@@ -148,28 +149,22 @@ def _enrolment(view: View, name: str, site: str) -> Enrolment:
     return enrolment
 
 
-def _set_token(
-    view: View, name: str, site: str, changed: Enrolment, now: float, notes: Sequence[Put] = ()
-) -> Transaction | None:
-    key, old = f"site/{name}/{site}", _enrolment(view, name, site).token_hash
-    if old and old != changed.token_hash:
-        notes = (*notes, tokens.ended(view.model(name).round.model_id, old))
-    facts = (Put(key, encode(changed)), *notes)
+def set_token(view: View, name: str, site: str, token_hash: str | None, now: float) -> Transaction | None:
+    key, old = f"site/{name}/{site}", _enrolment(view, name, site)
+    model_id, deletions = view.generation(view.model(name))
+    facts = [Put(key, encode(replace(old, token_hash=token_hash)))]
+    if old.token_hash and old.token_hash != token_hash:
+        facts.append(tokens.ended(model_id, old.token_hash))
+    if deletions:
+        facts.append(tokens.ended(model_id, tokens.all_before(site, deletions)))
     writes = tuple(fact for fact in facts if fact.key not in view.raw or view.raw[fact.key].value != fact.value)
     transaction = Transaction((view.unchanged(key),), writes) if writes else None
-    return logged(transaction, now, "rotate_token" if changed.token_hash else "revoke_token", f"{name}: {quote(site)}")
+    return logged(transaction, now, "rotate_token" if token_hash else "revoke_token", f"{name}: {quote(site)}")
 
 
-def set_token(view: View, name: str, site: str, token_hash: str | None, now: float) -> Transaction | None:
-    changed = tokens.with_token(_enrolment(view, name, site), token_hash)
-    marks = tokens.giving(view, view.model(name).round.model_id, site, token_hash)
-    return _set_token(view, name, site, changed, now, marks)
-
-
-def end_token_again(view: View, name: str, site: str, now: float, was_used: bool) -> Transaction | None:
-    """For a ledger that has lost the token's end. `was_used` tells of a use of it that is lost too."""
-    changed = tokens.with_token(_enrolment(view, name, site), None)
-    return _set_token(view, name, site, replace(changed, unused=changed.unused and not was_used), now)
+def confirm_sites(view: View, name: str, now: float) -> Transaction | None:
+    unlocking = _set(view, tokens.lock(view.model(name).round.model_id).key, None)
+    return logged(unlocking, now, "confirm_sites", f"{name}: {view.model(name).valid_tokens:,} valid tokens")
 
 
 def join(view: View, name: str, site: str) -> Transaction | None:
@@ -196,7 +191,7 @@ def set_pin(view: View, name: str, number: int, pinned: bool, now: float) -> Tra
 
 def _redirect(view: View, model: Model, changed: Round, *relied_on: Guard) -> Transaction:
     """Change what the round under way is made from. Results made so far no longer apply, nor does a held version."""
-    name, changed = model.name, stretches.with_change(view, model, changed)
+    name = model.name
     results = (f"result/{name}/", blob_prefix(changed.model_id, changed.number, "version"))
     deletes = (Delete(f"held/{name}"), *(Delete(prefix, prefix=True) for prefix in results))
     return Transaction((view.unchanged(f"model/{name}"), *relied_on), (Put(f"model/{name}", encode(changed)), *deletes))
@@ -371,6 +366,19 @@ def forget_node(view: View, node: str, now: float, disk_lost: bool = False) -> T
     return logged(Transaction(guards, writes), now, "forget_node", detail)
 
 
-def take_up(view: View, new: Cluster) -> Transaction | None:
-    """Found the cluster as `new`, or raise the format of its ledger, so that older releases refuse it from then on."""
-    return _set(view, "cluster", encode(replace(view.cluster or new, format=Cluster.NEWEST)))
+def start_node(view: View, node: str, member: Member) -> Transaction:
+    """Gives the node a new incarnation."""
+    return Transaction((view.unchanged(f"node/{node}"),), (Put(f"node/{node}", encode(member)),))
+
+
+def older_nodes(view: View, own: str) -> list[str]:
+    """Those that run a release with an older format. No node of this release joins a ledger that has one."""
+    return sorted(view.live - {own}) if view.cluster and view.cluster.format < Cluster.NEWEST else []
+
+
+def take_up(view: View, new: Cluster, own: str) -> Transaction | None:
+    """Found the cluster as `new`, or raise the format of its ledger. That would stop any older node, so it waits."""
+    raising = _set(view, "cluster", encode(replace(view.cluster or new, format=Cluster.NEWEST)))
+    if raising is None or older_nodes(view, own):
+        return None
+    return Transaction((*raising.guards, NotWritten("alive/", view.revision)), raising.writes)

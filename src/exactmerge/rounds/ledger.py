@@ -8,12 +8,22 @@ from collections.abc import AsyncGenerator
 from dataclasses import dataclass
 from typing import Protocol
 
+from exactmerge.formats.api import LedgerMember
+
 MOST_OPERATIONS = 128  # etcd's limit on the guards, and on the writes, of one transaction
 
 
 @dataclass(frozen=True, slots=True)
 class Is:
     """The key was last written at exactly this revision. Revision 0 means that the key is absent."""
+
+    key: str
+    revision: int
+
+
+@dataclass(frozen=True, slots=True)
+class Reached:
+    """The key exists, and was last written at this revision or a later one."""
 
     key: str
     revision: int
@@ -40,7 +50,7 @@ class Delete:
     prefix: bool = False
 
 
-Guard = Is | NotWritten
+Guard = Is | Reached | NotWritten
 Write = Put | Delete
 
 
@@ -89,10 +99,10 @@ class Ledger(Protocol):
         """The ledger's revision, or None if the lease has expired."""
 
     async def compact(self, revision: int) -> None:
-        """Forget the history before a revision. Repeating it is harmless."""
+        """Forget the history before a revision. Repeating it is harmless. etcd does this by itself instead."""
 
-    async def troubles(self) -> list[str]:
-        """For an operator: what each member that does not run is waiting for, and what ends that."""
+    async def members(self) -> list[LedgerMember]:
+        """For an operator: how each member is, with or without a quorum."""
 
     def suspect(self) -> None:
         """The member that gave the last snapshot seems stale, damaged or stuck, so later calls try another."""

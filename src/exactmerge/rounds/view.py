@@ -21,6 +21,7 @@ from exactmerge.rounds.facts import (
     Copies,
     Enrolment,
     Entry,
+    Founding,
     Generation,
     Member,
     Outcome,
@@ -32,6 +33,7 @@ from exactmerge.rounds.facts import (
     Version,
 )
 from exactmerge.rounds.ledger import Change, Is, Snapshot
+from exactmerge.rounds.lineage import INHERITED, STRETCH, Lineage, Position
 from exactmerge.rounds.seals import DamagedFact, opened
 
 K = TypeVar("K")
@@ -68,7 +70,6 @@ class Model:
     held: Version | None = None
     refusals: dict[str, Refusals] = field(default_factory=dict)
     means: dict[int, RoundMetrics] = field(default_factory=dict)
-    log: dict[str, Action] = field(default_factory=dict, repr=False)  # the view's own, of all models
     joined: set[str] = field(default_factory=set)  # sites that may have pulled, whether or not they are revoked
     obstacles: list[Obstacle] | None = None  # kept by obstacles.of, until something changes
     exposed: dict[str, str] | None = None  # likewise, by exposure.under_way
@@ -228,6 +229,7 @@ class Model:
 class View:
     revision: int = 0
     cluster: Cluster | None = None
+    lineage: Lineage = field(default_factory=Lineage)
     members: dict[str, Member] = field(default_factory=dict)
     presence: dict[str, Presence] = field(default_factory=dict)
     draining: set[str] = field(default_factory=set)
@@ -239,10 +241,12 @@ class View:
     models: dict[str, Model] = field(default_factory=dict)
     deletions: dict[str, int] = field(default_factory=dict)  # by model id
     gone: frozenset[str] = frozenset()  # ids of the models that are deleted and not restored
+    locked: set[str] = field(default_factory=set)  # ids of the models whose sites the admin has yet to confirm
     blobs: dict[BlobId, Copies] = field(default_factory=dict)
     log: dict[str, Action] = field(default_factory=dict)
     outcomes: dict[str, Outcome] = field(default_factory=dict)
     raw: dict[str, Change] = field(default_factory=dict)
+    _founding: Founding | None = None
 
     @classmethod
     def of(cls, snapshot: Snapshot) -> "View":
@@ -251,6 +255,14 @@ class View:
         view.apply(sorted(snapshot.entries, key=lambda change: (change.key != "cluster", change.revision)))
         view.revision = snapshot.revision
         return view
+
+    @property
+    def founding(self) -> Founding:
+        return self._founding or Founding(self.cluster.id if self.cluster else "")
+
+    @property
+    def position(self) -> Position:
+        return self.lineage.position
 
     def copies_with(self, nodes: int) -> int:
         """How many copies of each blob the cluster keeps if it has so many nodes."""
@@ -304,7 +316,10 @@ class View:
             table, _, rest = change.key.partition("/")
             tables.add(table)
             try:
-                self._apply(table, rest, change.value)
+                if table in (STRETCH, INHERITED):
+                    self.lineage.apply(change)
+                else:
+                    self._apply(table, rest, change.value)
             except ValueError as error:
                 raise DamagedFact(change.key) from error
             if change.value is None:
@@ -334,12 +349,16 @@ class View:
             _update(self.presence, rest, value, Presence)
         elif table == "drain":
             _mark(self.draining, rest, value)
+        elif table == "locked":
+            _mark(self.locked, rest, value)
         elif table == "outcome":
             _update(self.outcomes, rest, value, Outcome)
         elif table == "log":
             _update(self.log, rest, value, Action)
         elif table == "cluster":
             self.cluster = None if value is None else decode(value, Cluster, "the ledger")
+        elif table == "founding":
+            self._founding = None if value is None else msgspec.json.decode(value, type=Founding)
         elif table == "deleted":
             _update(self.deletions, rest, value, int)
         elif table == "model" and value is None:
@@ -347,6 +366,6 @@ class View:
         elif table in ("model", "policy", "site", "entry", "result", "version", "pin", "held", "refusal", "means"):
             name, _, item = rest.partition("/")
             if name not in self.models and value is not None:
-                self.models[name] = Model(name, log=self.log)
+                self.models[name] = Model(name)
             if name in self.models:
                 self.models[name].apply(table, item, value)

@@ -4,7 +4,7 @@ from typing import Any
 
 from msgspec import Struct, field
 
-from exactmerge.rounds.ledger import Change, Delete, Guard, Is, Put, Transaction, Write
+from exactmerge.rounds.ledger import Change, Delete, Guard, Is, Put, Reached, Transaction, Write
 from exactmerge.server.ledger.bounds import prefix_end
 
 ROOT = b"/exactmerge/"
@@ -41,6 +41,15 @@ class Entry(Struct):
 class Page(Reply):
     kvs: list[Entry] = field(default_factory=list)
     more: bool = False
+
+
+class Status(Reply):
+    db_bytes: int = field(default=0, name="dbSize")
+    is_learner: bool = field(default=False, name="isLearner")
+    errors: list[str] = field(default_factory=list)
+    leader: int = 0
+    term: int = field(default=0, name="raftTerm")
+    index: int = field(default=0, name="raftIndex")
 
 
 class Outcome(Reply):
@@ -99,6 +108,8 @@ def _keys(key: str, prefix: bool = False) -> Request:
 def _compare(guard: Guard) -> Request:
     if isinstance(guard, Is):
         return _keys(guard.key) | {"target": "MOD", "result": "EQUAL", "mod_revision": str(guard.revision)}
+    if isinstance(guard, Reached):
+        return _keys(guard.key) | {"target": "MOD", "result": "GREATER", "mod_revision": str(guard.revision - 1)}
     return _keys(guard.prefix, prefix=True) | {"target": "MOD", "result": "LESS", "mod_revision": str(guard.after + 1)}
 
 

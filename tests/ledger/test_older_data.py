@@ -1,0 +1,121 @@
+"""Data from before 0.7.0 has no charter. It starts by itself only where the settings fit it."""
+
+import json
+
+import msgspec
+import pytest
+
+from tests.ledger.members import Scene, eventually
+from tests.upgrade.test_upgrade import built
+
+JOINS_ANY_QUORUM = """
+from exactmerge.cli.main import main
+from exactmerge.deploy.member import rules
+rules.may_leave = lambda *_: True
+rules.Standing.running = property(lambda _: True)
+main()
+"""
+
+
+def make_older(scene, *which):
+    scene.cut_power(*which)
+    for i in which:
+        (scene.data(i) / "etcd/charter.json").unlink()
+        scene.log(i).write_text("")
+
+
+@pytest.fixture(params=["2ad6f79", "1e64b1e"], ids=["0.5.0", "0.6.0"])
+def earlier(request):
+    """The program of an earlier release."""
+    source = built(request.param)["PYTHONPATH"]
+    return "-c", f"import sys; sys.path.insert(0, {source!r}); from exactmerge.cli.main import main; main()"
+
+
+def check_upgrade(scene, *steps):
+    """Each step reboots these members into this release. None may rejoin, and their data must get its charter."""
+    seats = [i for step in steps for i in step]
+    voters = scene.voters(seats[0])
+    for step in steps:
+        scene.cut_power(*step)
+        scene.start(*step)
+        scene.write(*step)
+    scene.check_whole(*seats)
+    assert scene.voters(seats[0]) == voters
+    eventually(lambda: all((scene.data(i) / "etcd/charter.json").exists() for i in seats))
+    scene.recover(*seats)
+    scene.check_whole(*seats)
+
+
+@pytest.mark.parametrize("steps", [[[0, 1, 3]], [[0], [1], [3]]], ids=["all at once", "host by host"])
+def test_a_ledger_that_was_grown_and_had_a_member_replaced_goes_on(tmp_path, earlier, steps):
+    with Scene(tmp_path, count=4) as scene:
+        scene.give_settings([0], 0)
+        scene.start(0, program=earlier)
+        scene.write(0)
+        scene.give_settings([0, 1, 2], 0, 1, 2)
+        scene.start(1, 2, program=earlier)
+        scene.check_whole(0, 1, 2)
+        scene.kill(2)
+        scene.give_settings([0, 1, 3], 0, 1, 3, settings=f'retired = ["{scene.config(2).seat.peer_url}"]\n')
+        scene.start(3, program=earlier)
+        scene.check_whole(0, 1, 3)
+        scene.write(3)
+        check_upgrade(scene, *steps)
+
+
+def test_so_does_a_sole_member_that_was_moved_twice(tmp_path, earlier):
+    with Scene(tmp_path) as scene:
+        urls = [scene.config(i).seat.peer_url for i in range(3)]
+        for i in range(3):
+            scene.give_settings([i], i, settings=f"retired = {urls[:i]}\n")
+            if i:
+                scene.kill(i - 1)
+                scene.data(i - 1).rename(scene.data(i))
+            scene.start(i, program=earlier, options=["--recover"] * bool(i))
+            scene.write(i)
+        check_upgrade(scene, [2])
+
+
+@pytest.mark.parametrize(
+    "seats, settings", [(3, ""), (1, "reseated = true\n"), (1, "edition = 3\n")], ids=["grown", "moved", "returned"]
+)
+def test_a_sole_members_data_waits_if_the_ledger_has_left_it(tmp_path, seats, settings):
+    with Scene(tmp_path, count=seats) as scene:
+        scene.give_settings([0], 0)
+        scene.found(1)
+        scene.write(0)
+        make_older(scene, 0)
+        (scene.data(0) / "etcd/replacements").write_text("0")
+        scene.give_settings(range(seats), 0, settings=settings)
+        scene.start(*range(seats))
+        eventually(lambda: scene.said(0, "there is no ledger on the seats") or scene.etcd(0))
+        assert scene.etcd(0) is None
+        scene.recover(*range(seats))
+        scene.check_whole()
+
+
+def test_a_founder_that_ran_its_ledger_from_before_a_growth_gives_way_to_the_others(tmp_path):
+    with Scene(tmp_path) as scene:
+        scene.give_settings([0], 0)
+        scene.found(1)
+        scene.write(0)
+        make_older(scene, 0)
+        scene.start(0)
+        eventually((label := scene.data(0) / "etcd/charter.json").exists)
+        scene.copy_disk(0)
+        # The others join under the same id, as they did before 0.7.0.
+        grown = json.loads(label.read_text())
+        grown["charter"]["seats"] = msgspec.to_builtins(scene.config(1).members)
+        scene.kill(0)
+        label.write_text(json.dumps(grown))
+        scene.start(0, 1, 2, program=("-c", JOINS_ANY_QUORUM))
+        scene.check_whole()
+        scene.write()
+        scene.cut_power(0, 1, 2)
+
+        scene.roll_back(0)
+        scene.start(0)
+        scene.wait(0)  # Nothing on its machine knows of the growth.
+        scene.start(1, 2)
+        eventually(lambda: scene.said(0, "its data is from before the ledger grew"))
+        scene.check_whole()
