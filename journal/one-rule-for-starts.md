@@ -31,6 +31,7 @@ The rejected options were reasoned about, and not built.
 - **An unverified push has less protection than in 0.6.0.** What stays is the stamp, the rank, the scale, no movement, repeats, the bounds, and three statistical
   tests that need no history: the signs, a lost start and a repeated tail. Three old tests showed what now passes under the policy. They were a fresh adapter of a
   closed round, one of the folder's former model, and a checkpoint of 16 rows in all that two rounds had turned too far for its signs to show.
+  So does an adapter from PEFT or MLX that names the original base as the one that it was trained on.
   So the policy should be on for as short a time as the upgrade allows.
 - An earlier release's admin client cannot read a status, because `Policy` refuses unknown fields in answers too. It is upgraded with the nodes. Sites never read a `Policy`.
 
@@ -49,8 +50,8 @@ The scripts under `code/` that import the guesses run at commit 1e64b1e.
 |---|---|---|
 | `client/test_loaded_base.py` | An earlier base is kept or loaded, whatever was read | trials: "earlier base, ...", "model kept over rounds, ...", "original base under load_adapter", "as in Flower, ..." |
 | The same | A right push from a mount that notes no reads | trials: "no log can be written, ..." |
-| `client/test_named_bases.py`, `checkpoints/test_{model_card,quantized,packed}.py`, the hub's names in `client/test_careless.py` | A stale or quantized copy of the base, and a true copy | trials: "rank 0: a trainer that never opens work/base", "4-bit copy of a base within 1%", "original base in 8 bits", "GGUF copy ...", "QLoRA, a fresh saved copy". MLX is refused as unverified in `test_careless.py`. Copies in GPTQ, AWQ and compressed-tensors have no trial of their own. |
-| `arithmetic/test_draws.py`, the fresh matrix in `test_signs.py`, script `one_fresh_matrix` | Factors drawn anew, in all matrices or in some | trials: "one seed ...", "rank 1: a layer drawn anew for want of keys", "rank 0: a pulled adapter's checkpoint, ..." |
+| `client/test_named_bases.py`, `checkpoints/test_{model_card,quantized,packed}.py`, the hub's names in `client/test_careless.py`, scripts `hub_base_in_another_cache` and `mlx_wrong_start` | A stale or quantized copy of the base, and a true copy | trials: "rank 0: a trainer that never opens work/base", "4-bit copy of a base within 1%", "original base in 8 bits", "GGUF copy ...", "QLoRA, a fresh saved copy". MLX is refused as unverified in `test_careless.py`. Copies in GPTQ, AWQ and compressed-tensors have no trial of their own. |
+| `arithmetic/test_draws.py`, the fresh matrix in `test_signs.py`, scripts `one_fresh_matrix` and `only_first_shard_loaded` | Factors drawn anew, in all matrices or in some | trials: "one seed ...", "only the first shard loaded", "rank 1: a layer drawn anew for want of keys", "rank 0: a pulled adapter's checkpoint, ..." |
 | The sketch's tests in `test_signs.py` and `client/test_{careless,wrong_starts,vouched_repeats}.py`, script `resumed_at_rank_0` | A resumed checkpoint at rank 0, and the same seed again | trials: "rank 0: old checkpoint, 2 more steps", "rank 0: Trainer resumes an earlier round", "rank 0: longer run from the same seed"; proof: `..._resumed_without_the_verifier_...` |
 | The older heads in `arithmetic/test_{ancestry,signs}.py`, rank 1 in `test_careless.py`, last round's checkpoint in `client/test_push.py` | An old checkpoint with few rows, and right training that retraces an undone round | trials: "Trainer resumes an earlier round", "checkpoint whose start is no longer kept, ...", "same training after a rollback past 2 uploads"; proof: the same test, at ranks 1 and 4 |
 | Four tests of alpha in `test_wrong_starts.py` | A checkpoint under another scale | trials: "checkpoint resumed under another --alpha", "another --alpha is pulled, ..."; proof: the same test, with alpha |

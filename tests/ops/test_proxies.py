@@ -92,6 +92,22 @@ def test_a_model_is_created_and_trained_behind_a_limit_on_bodies(cluster, tmp_pa
     assert audit(federation.admin, f"limited{status}").verdict == "passed"
 
 
+def test_a_push_in_pieces_needs_proof_under_the_policy_that_holds_as_it_ends(cluster, tmp_path):
+    federation = Federation(cluster, tmp_path, width=256, allow_unverified=True)
+
+    def objection(request):
+        if "/staged/" in request.path:
+            federation.admin.set_policy(federation.model, allow_unverified=False)
+        return len(request.body) > 40_000 and 413
+
+    trained = federation.train(federation.site("a").pull(rank=64))
+    with balancer(cluster, objection) as url:
+        with pytest.raises(ExactMergeError, match="no proof"):
+            federation.site("a", url).push(trained, examples=5)
+        assert [refusal.code for refusal in federation.admin.refusals(federation.model)] == ["unverified"]
+        assert federation.site("a", url).push(trained, examples=5, assume_start=True).unverified
+
+
 def test_a_push_in_pieces_goes_on_where_it_stopped_and_leaves_no_pieces(cluster, tmp_path):
     federation, pieces, allowed = Federation(cluster, tmp_path, width=256), [], 6
 
