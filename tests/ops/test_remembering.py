@@ -56,6 +56,7 @@ def test_what_a_node_has_seen_is_saved_with_no_write_to_the_ledger(start_cluster
     uploads = [
         (federation.admin.add_site(federation.model, site), *packed_upload(federation, site, records)) for site in "abc"
     ]
+    until(lambda: (view := noted(folder.path)) and federation.model in view.models, "the first note")
     before = heartbeats()
     for count, (token, path, body) in enumerate(uploads, 1):
         assert request(cluster.url, "PUT", path, token, body).status == 200

@@ -67,6 +67,12 @@ def test_nothing_is_chosen_while_there_is_a_doubt(doubt):
     assert survey.is_lossless(survey.choose("note:n0")) == (doubt == "member")
 
 
+def test_a_member_that_fell_behind_after_it_was_chosen_as_the_furthest_costs_nothing():
+    views = three_moments()
+    assert survey_of(*views).choose("note:n1", was_furthest=True).view is views[2]
+    assert survey_of(*views).choose("note:n1").view is views[1]
+
+
 def test_notes_of_nodes_that_were_killed_do_not_show_that_nothing_is_lost():
     survey = survey_of(view := Toy().view())
     survey.witnesses["n0"] = replace(survey.witnesses["n0"], is_final=False)

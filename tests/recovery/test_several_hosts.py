@@ -2,10 +2,13 @@
 
 import asyncio
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing
 
 import pytest
 
+from exactmerge.client.admin.audit import audit
 from exactmerge.deploy import bundle
 from exactmerge.deploy.member.config import load_member_config
 from exactmerge.deploy.member.founding import Seats
@@ -109,6 +112,30 @@ def test_the_ledger_grows_with_no_loss(hosts):
     assert_whole(hosts, before, members=5)
     hosts.kill("ma", "md")
     hosts.advance()
+
+
+def test_every_upload_that_is_confirmed_around_a_recovery_counts_once(hosts):
+    def upload(prefix):
+        receipts, after = [], 2
+        while after:
+            after -= is_over.is_set()
+            site = hosts.site(f"{prefix}{len(receipts)}", patience_s=90)
+            receipts.append(site.push(hosts.train(site.pull(rank=4)), examples=1))
+        return receipts
+
+    hosts.admin.set_policy(hosts.model, keep_uploads=1)
+    hosts.tokens |= hosts.admin.add_sites(hosts.model, [f"{prefix}{n}" for prefix in "xyz" for n in range(1000)])
+    is_over = threading.Event()
+    with ThreadPoolExecutor() as pool:
+        uploading = [pool.submit(upload, prefix) for prefix in "xyz"]
+        try:
+            assert hosts.recover("--from", next(iter(hosts.candidates())))["is_lossless"]
+        finally:
+            is_over.set()
+    receipts = [receipt for each in uploading for receipt in each.result()]
+    assert hosts.admin.model_status(hosts.model).accepted == len(receipts) > 9
+    hosts.close()
+    assert audit(hosts.admin, hosts.model).verdict == "passed"
 
 
 def test_a_dead_host_is_replaced_under_a_new_name_with_no_loss(hosts):

@@ -3,6 +3,7 @@
 import argparse
 import shlex
 from collections.abc import Iterator
+from itertools import groupby
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -75,8 +76,8 @@ def _findings(survey: "Survey") -> dict[str, Any]:
 
 
 def _listing(findings: dict[str, Any]) -> Iterator[str]:
-    for candidate in findings["candidates"]:
-        yield candidate["name"] + (" (furthest)" if candidate["is_furthest"] else "")
+    for candidate, alike in groupby(findings["candidates"], lambda each: each | {"name": None}):
+        yield ", ".join(each["name"] for each in alike) + (" (furthest)" if candidate["is_furthest"] else "")
         for name, model in candidate["models"].items():
             yield f"  has {name} at version {model['version']}, with {model['uploads']} uploads to the next"
         minor = "nothing that is known" if candidate["is_furthest"] else "no version, upload or change by an admin"

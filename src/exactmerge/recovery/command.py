@@ -79,7 +79,7 @@ class _Recovery:
             await self._prune(survey)
         if request.prune or request.only_list or self._is_needless(survey):
             return None
-        survey.choose(request.source)
+        was_furthest = survey.descends_from_all(survey.choose(request.source))
         self.home.check(request.lost)
         self._stop_nodes()
         with unless_landed(lambda: "the old ledger is retired, so the cluster waits for `exactmerge recover`"):
@@ -87,7 +87,7 @@ class _Recovery:
             retired, survey = survey.ledgers, await self._survey()  # It may have taken writes until it was retired.
             if survey.ledgers - retired:
                 raise Unavailable("another recovery has founded a ledger meanwhile; run this again", "conflict")
-            chosen = survey.choose(request.source)
+            chosen = survey.choose(request.source, was_furthest)
             new = Cluster(secrets.token_hex(8), self.settings.nodes[0].copies, format=Cluster.NEWEST)
             view = founding.first_view(survey, chosen, new, time.time())
             await self.home.found(view)

@@ -33,20 +33,18 @@ class EtcdHome:
         found = self._found = await self._seats.survey()
         survey.unreachable_members = found.silent
         for copies in map(found.furthest, found.ledger_ids):
-            views = await asyncio.gather(*map(read, copies))
-            voters = {copy.name for copy, view in zip(copies, views, strict=True) if view and copy.log.votes}
-            is_quorate = len(voters) > len(copies[0].log.voters) // 2
-            is_in_use = any(copy.running and copy.seats == self._config.members for copy in copies)
-            is_in_use = is_in_use and await self._commits()
-            for copy, view in zip(copies, views, strict=True):
-                if view:
-                    survey.add(candidate := Candidate(name_of("ledger", copy.name, view.founding.id), view, is_quorate))
-                    is_newest = survey.in_use is None or survey.in_use.view.revision < view.revision
-                    if is_in_use and is_newest and candidate in survey.candidates:
-                        survey.in_use = candidate
+            is_working = any(copy.running for copy in copies) and await self._commits(copies)
+            # One that works is read once, since it moves on between any two reads.
+            views = [await read(copies[0])] * len(copies) if is_working else await asyncio.gather(*map(read, copies))
+            readable = [(copy, view) for copy, view in zip(copies, views, strict=True) if view]
+            is_quorate = 2 * len({copy.name for copy, _ in readable if copy.log.votes}) > len(copies[0].log.voters)
+            for copy, view in readable:
+                survey.add(candidate := Candidate(name_of("ledger", copy.name, view.founding.id), view, is_quorate))
+                if is_working and copy.seats == self._config.members and candidate in survey.candidates:
+                    survey.in_use = candidate
 
-    async def _commits(self) -> bool:
-        ledger = EtcdLedger(self._seats.client_urls, self._seats.tls)
+    async def _commits(self, copies: list[Copy]) -> bool:
+        ledger = EtcdLedger([copy.seat.client_url for copy in copies if copy.running], self._seats.tls)
         try:
             with suppress(Unavailable):
                 return bool(await ledger.commit(Transaction((), ())))

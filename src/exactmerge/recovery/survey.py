@@ -1,7 +1,7 @@
 """What a recovery has found, and what follows from that. No I/O."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Literal
 
 from exactmerge.errors import Refused, quote
@@ -97,12 +97,14 @@ class Survey:
         best = filter(self.descends_from_all, self.candidates)
         return max(best, key=lambda each: (each.is_quorate, each.view.revision), default=None)
 
-    def choose(self, name: str | None) -> Candidate:
+    def choose(self, name: str | None, was_furthest: bool = False) -> Candidate:
+        """One that gave up nothing when it was chosen also gets the writes that the old ledger has taken since."""
         if not self.candidates:
             raise Refused("there is nothing to recover from; give a backup with --backup, or a copy with --copy")
         if name is not None:
             for candidate in (each for each in self.candidates if each.name == name):
-                return candidate
+                best = self.furthest() if was_furthest else None
+                return replace(best, name=name) if best else candidate
             raise Refused(f"there is no candidate {quote(name)}; `exactmerge recover --list` names them", "not_found")
         if self.unreachable:
             cause = f"{listed(self.unreachable, MOST_NAMED)} did not answer, and may know of more. Start them, or"
