@@ -220,7 +220,14 @@ def test_a_node_that_cannot_make_out_its_notes_still_keeps_the_files_of_a_histor
         (scene.data() / name).write_bytes(b"damaged")
     scene.choose_copy(wrong)
     scene.unlock()
-    scene.advance(4)
+    scene.advance()
+    down(scene.cluster.dir)
+    (left,) = (scene.data() / "left").iterdir()
+    (left / "note.json").unlink()
+    (left / "note.json").mkdir()  # Every read of it fails.
+    up(scene.cluster.dir)
+    scene.advance(3)
+    (left / "note.json").rmdir()
     until(lambda: not scene.blobs(2), "the sweep")
     scene.recover("--from", scene.candidate(2))
     assert scene.state()[:4] == right[:4]

@@ -138,15 +138,18 @@ def test_every_upload_that_is_confirmed_around_a_recovery_counts_once(hosts):
     assert audit(hosts.admin, hosts.model).verdict == "passed"
 
 
-def test_a_dead_host_is_replaced_under_a_new_name_with_no_loss(hosts):
+@pytest.mark.parametrize("dead", ["mc", "mb"])
+def test_a_host_is_replaced_under_a_new_name_with_no_loss_while_it_or_another_is_dead(hosts, dead):
     before = busy(hosts)
-    hosts.kill(*MEMBERS)
+    hosts.kill(*{"ma", "mb", dead})
     bundle.add(hosts.cluster.dir, *hosts.seats("md"), replaces="mc")
     hosts.install(*"abc")
-    hosts.start("ma", "mb", "md")
+    hosts.start(*{"ma", "mb", "md"} - {dead})
     hosts.wait_until_reachable(but=1)
-    assert "member mc" in hosts.recover(code=3)["message"]
+    assert f"member {dead}" in hosts.recover(code=3)["message"]
     assert hosts.recover("--from", hosts.candidate(1, uploads=1))["is_lossless"]
+    hosts.wait_for('"ready"')
+    hosts.start(*{"mb"} & {dead})
     assert_whole(hosts, before)
 
 

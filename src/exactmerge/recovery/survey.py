@@ -103,7 +103,7 @@ class Survey:
             raise Refused("there is nothing to recover from; give a backup with --backup, or a copy with --copy")
         if name is not None:
             for candidate in (each for each in self.candidates if each.name == name):
-                best = self.furthest() if was_furthest else None
+                best = self.furthest() if was_furthest and not self.descends_from_all(candidate) else None
                 return replace(best, name=name) if best else candidate
             raise Refused(f"there is no candidate {quote(name)}; `exactmerge recover --list` names them", "not_found")
         if self.unreachable:

@@ -15,7 +15,7 @@ from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import Note, Witness
 from exactmerge.server import host
 from exactmerge.server.store.disk import Disk
-from exactmerge.server.store.folder import CURRENT, NOTE, OLD_NOTE, WITNESS, Folder, Report
+from exactmerge.server.store.folder import CURRENT, LEFT, NOTE, OLD_NOTE, WITNESS, Folder, Report
 from exactmerge.server.store.holdings import Holdings
 from exactmerge.server.store.mirror import Mirror
 
@@ -57,10 +57,10 @@ class Memory:
             if (blobs or before.ledger) and not (before.ledger in founding.continues and before.is_in(view)):
                 await disk.wait_for(partial(self.folder.leave, founding.id, blobs))
             await disk.wait_for(partial(self.folder.bring_back, set(map(str, view.blobs))))
-        for which in await disk.wait_for(self.folder.left):
-            log.warning("keeping a history that a recovery has left, until `exactmerge recover --prune`: %s", which)
-            if note := await disk.wait_for(partial(self.folder.note, which)):
+            for _, note in await disk.wait_for(lambda: list(self.folder.notes())):
                 await self._end_tokens(note.view())
+        if await disk.wait_for(self.folder.left):
+            log.warning("%s holds a history that was left, until `exactmerge recover --prune`", disk.folder / LEFT)
         if old := await disk.wait_for(partial(self.folder.load, OLD_NOTE, OldNote)):
             await self._end_tokens(old.view())
             await disk.wait_for(partial(self.folder.retire_old_note, old, blobs))
