@@ -73,7 +73,7 @@ class World:
             "name": self.upload,
         }
         values |= {"file": "page.js" if "static" in path else "head", "node": "node0", "number": 0, "blob": self.blob}
-        values |= {"key": "none", "ticket": "00"}
+        values |= {"key": "none", "ticket": "00", "which": "current", "ledgers": "none"}
         path += f"?id={self.model_id}" if name == f"DELETE {MODEL}" else ""
         body = None if method == "GET" else b"{}"
         return request(self.cluster.url, method, path.format(**values | changes), self.tokens[caller], body)

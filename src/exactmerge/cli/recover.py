@@ -4,6 +4,7 @@ import argparse
 import shlex
 from collections.abc import Iterator
 from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -76,7 +77,8 @@ def _findings(survey: "Survey") -> dict[str, Any]:
 
 
 def _listing(findings: dict[str, Any]) -> Iterator[str]:
-    for candidate, alike in groupby(findings["candidates"], lambda each: each | {"name": None}):
+    for _, group in groupby(findings["candidates"], itemgetter("models", "gives_up", "is_furthest")):
+        candidate, *_ = alike = list(group)
         yield ", ".join(each["name"] for each in alike) + (" (furthest)" if candidate["is_furthest"] else "")
         for name, model in candidate["models"].items():
             yield f"  has {name} at version {model['version']}, with {model['uploads']} uploads to the next"
