@@ -53,6 +53,7 @@ def test_their_open_round_counts_and_later_ones_need_the_policy(start_cluster, t
     subprocess.run(script, env=earlier, cwd=ROOT, check=True, timeout=300)
     shutil.copytree(tmp_path / "open", tmp_path / "copy", symlinks=True)
     upgraded, restored = start_cluster(dir=tmp_path / "cluster"), start_cluster(nodes=1)
-    restore(Admin(restored.url, restored.admin_token), tmp_path / "backup")
+    restore(admin := Admin(restored.url, restored.admin_token), tmp_path / "backup")
+    admin.confirm_sites("open")
     go_on(upgraded, earlier, tmp_path / "open")
     go_on(restored, earlier, tmp_path / "copy")
