@@ -29,7 +29,7 @@ export OPENBLAS_THREAD_TIMEOUT := 4
 export OMP_WAIT_POLICY := passive
 
 .PHONY: demo test test-real test-simulated test-setup lint dist test-wheel test-wheel-on-newest test-wheels-on-oldest \
-	test-free-threaded test-sanitized clean test-programs
+	test-free-threaded test-newer-etcd test-sanitized clean test-programs
 
 demo: $(VENV)/.installed
 	$(BIN)/exactmerge demo
@@ -45,6 +45,11 @@ test-real: test-setup
 # The simulator has its own clock, so no delay changes its results. It gets the cores that the real clusters leave idle.
 test-simulated: test-setup
 	chrt --idle 0 $(PYTEST) -n $(call workers,3) tests/simulation
+
+# Debian 12 has etcd 3.4, and its successor 3.5.
+test-newer-etcd: test-setup
+	tests/fetch_etcd.sh trixie build/etcd
+	PATH=$(abspath build/etcd/usr/bin):$$PATH $(PYTEST) -n $(call workers,1) tests/ledger
 
 lint: $(VENV)/.installed-for-tests
 	$(BIN)/ruff check .
