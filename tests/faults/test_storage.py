@@ -3,7 +3,9 @@
 import http.client
 import json
 import random
+import selectors
 import shutil
+import time
 from base64 import b64encode
 from contextlib import ExitStack, closing
 
@@ -152,9 +154,19 @@ def test_a_site_that_floods_a_node_is_told_to_retry_and_holds_up_nobody(cluster,
 
     with ExitStack() as stack:
         stalled = [stack.enter_context(closing(begin_upload(number))) for number in range(50)]
-        answer = stalled[-1].getresponse()
-        assert (answer.status, json.load(answer)["code"]) == (503, "busy")
-        assert answer.headers["Retry-After"]
+        unanswered, until = stack.enter_context(selectors.DefaultSelector()), time.monotonic() + QUEUE_S / 2
+        for connection in stalled:
+            unanswered.register(connection.sock, selectors.EVENT_READ, connection)
+        # The node holds four. They can be any, since it need not read the requests in the order of their sending.
+        while len(unanswered.get_map()) > 4:
+            ready = unanswered.select(until - time.monotonic())
+            assert ready
+            for key, _ in ready:
+                unanswered.unregister(key.fileobj)
+                answer = key.data.getresponse()
+                assert (answer.status, json.load(answer)["code"]) == (503, "busy")
+                assert answer.headers["Retry-After"]
+        assert len(unanswered.get_map()) == 4
         for site in run.sites:
             site.client = site.connect(cluster.urls[:1])
         run.upload(run.sites[1:])
