@@ -4,9 +4,9 @@ A close checks this, and so does the publish, since an upload, a cap or an exclu
 obstacle has a way out that its message names, and a round can always be discarded.
 """
 
-import statistics
 from collections.abc import Iterator, Sequence
-from itertools import islice
+from functools import partial
+from itertools import chain, islice
 
 import numpy as np
 
@@ -15,6 +15,7 @@ from exactmerge.formats.charges import TIMES_MEDIAN, check_not_dominant
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.review import Obstacle
 from exactmerge.rounds.facts import Claims, Precedent
+from exactmerge.rounds.totals import Tally
 from exactmerge.rounds.view import Model
 
 MIN_SITES = 3  # With two, each can work out the other's update. Three can still give one away: see exposure.py.
@@ -67,27 +68,32 @@ def claims_of(uploads: Sequence[Receipt]) -> Claims:
     return Claims(sum(ordered), ordered[min(len(ordered) - 1, (len(ordered) + 1) // 2)])
 
 
-def _dominates(claim: int, others: Sequence[int]) -> bool:
-    return bool(others) and claim > _most_beside(others)
+def _tally(model: Model) -> Tally:
+    model.tally.catch_up(model.counted, model.entries, partial(cap_of, model))
+    return model.tally
 
 
-def _most_beside(others: Sequence[int]) -> int:
-    total = sum(others)
-    return max(total, TIMES_MEDIAN * statistics.median_low([*others, total]))
+def _most_beside(ordered: Sequence[int], count: int, total: int) -> int:
+    """The largest claim that would not dominate the first `count` of these, which add up to `total`."""
+    return max(total, TIMES_MEDIAN * ordered[count // 2])
+
+
+def _is_dominant(model: Model, site: str, ordered: Sequence[int], total: int) -> bool:
+    """Whether the last of these claims, which is this site's, dominates the others."""
+    others = len(ordered) - 1
+    return bool(others) and not cap_of(model, site) and ordered[-1] > _most_beside(ordered, others, total - ordered[-1])
 
 
 def precedent_after_discard(model: Model) -> Precedent | None:
     """If a claim held the round up, the others' are what it is judged by from now on, as after its exclusion."""
     last, others = model.round.precedent, sorted(model.accepted, key=lambda receipt: receipt.examples)
-    while others and _is_dominant(model, others[-1], others[:-1]):
+    claims = [receipt.examples for receipt in others]
+    while others and _is_dominant(model, others[-1].site, claims, sum(claims)):
         others.pop()
+        claims.pop()
     if len(others) == len(model.accepted):
         return last
     return Precedent(model.round.number, claims_of(others), last.norms if last else ())
-
-
-def _is_dominant(model: Model, top: Receipt, others: Sequence[Receipt]) -> bool:
-    return not cap_of(model, top.site) and _dominates(top.examples, [receipt.examples for receipt in others])
 
 
 def most_uncapped(model: Model, site: str) -> int | None:
@@ -98,8 +104,9 @@ def most_uncapped(model: Model, site: str) -> int | None:
     own = entry.examples if entry and entry.round == last.round and not model.is_set_aside(site) else 0
     if last.claims.total <= own:
         return None
-    so_far = [receipt.examples for receipt in model.counted]
-    return max(TIMES_MEDIAN * last.claims.median, last.claims.total - own, _most_beside(so_far) if so_far else 0)
+    tally = _tally(model)
+    so_far = _most_beside(tally.claims, len(tally.claims), tally.total) if tally.claims else 0
+    return max(TIMES_MEDIAN * last.claims.median, last.claims.total - own, so_far)
 
 
 def check_claim(model: Model, site: str, examples: int) -> None:
@@ -122,15 +129,12 @@ def _too_few(model: Model, least: int) -> Obstacle:
 
 def _exposed(model: Model, least: int) -> Iterator[Obstacle]:
     """A matrix that only a few sites change gives their updates away, however many sites the round has."""
-    masks = {receipt.site: model.entries[receipt.site].measures.changes for receipt in model.counted}
-    known = {site: mask for site, mask in masks.items() if mask is not None}
-    if len(set(masks.values())) <= 1:
-        return
-    bits = np.unpackbits(np.frombuffer(b"".join(known.values()), np.uint8).reshape(len(known), -1), axis=1)
-    changers = bits.sum(axis=0)
-    thin = np.flatnonzero((changers > 0) & (changers + (len(masks) - len(known)) < least))
-    if len(thin):
-        sites = sorted(site for site, exposed in zip(known, bits[:, thin], strict=True) if exposed.any())
+    tally = _tally(model)
+    is_thin = (tally.changers > 0) & (tally.changers + len(tally.by_changes.get(None, ())) < least)
+    if len(thin := np.flatnonzero(is_thin)):
+        wanted = int.from_bytes(np.packbits(is_thin).tobytes())
+        groups = (group for mask, group in tally.by_changes.items() if mask and int.from_bytes(mask) & wanted)
+        sites = sorted(chain.from_iterable(groups))
         way = "wait for more sites that train them, " if model.round.open else ""
         yield Obstacle(
             "exposed_update",
@@ -142,16 +146,15 @@ def _exposed(model: Model, least: int) -> Iterator[Obstacle]:
 
 
 def _overweight(model: Model) -> Iterator[Obstacle]:
-    uploads = model.counted
-    if over := sorted(item.site for item in uploads if item.examples > (cap_of(model, item.site) or item.examples)):
+    tally = _tally(model)
+    if over := sorted(tally.over_cap):
         yield Obstacle(
             "over_cap",
             f"the accepted uploads of {listed(over)} claim more examples than a cap now allows; "
             "exclude them, or raise the cap until the round is published",
             tuple(over),
         )
-    top = max(uploads, key=lambda receipt: receipt.examples)
-    if _is_dominant(model, top, [receipt for receipt in uploads if receipt is not top]):
+    if (top := tally.top) and _is_dominant(model, top.site, tally.claims, tally.total):
         yield Obstacle(
             "dominant_site",
             f"{quote(top.site)} claims {top.examples:,} examples, which is over half of the round's weight and over "
@@ -168,8 +171,7 @@ def _find(model: Model) -> Iterator[Obstacle]:
         yield _too_few(model, least)
     else:
         yield from _exposed(model, least)
-    if model.counted:
-        yield from _overweight(model)
+    yield from _overweight(model)
 
 
 def of(model: Model) -> list[Obstacle]:

@@ -9,6 +9,7 @@ from exactmerge.flow.memory import head_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.rounds import placement
 from exactmerge.rounds.facts import BlobId, BlobKind, Copies
+from exactmerge.rounds.totals import Sizes
 from exactmerge.rounds.view import Model, View
 
 UNEVENNESS = 1.5  # of a node's share of a version, over the mean
@@ -55,9 +56,11 @@ def need_of(view: View, blob: BlobId, kind: BlobKind) -> Need:
 
 
 def _uploads_to_come(view: View, model: Model) -> int:
-    earlier = (entry for entry in model.entries.values() if entry.round < model.round.number)
-    size = sum(view.upload_copies(model.blob(entry.upload, entry.round)).size for entry in earlier)
-    return max(size, int(LEAST_UPLOADS_SHARE * model.round.version_bytes))
+    if model.earlier_uploads is None:
+        earlier = (entry for entry in model.entries.values() if entry.round < model.round.number)
+        blobs = (model.blob(entry.upload, entry.round) for entry in earlier)
+        model.earlier_uploads = Sizes({blob: view.upload_copies(blob).size for blob in blobs})
+    return max(model.earlier_uploads.total_bytes, int(LEAST_UPLOADS_SHARE * model.round.version_bytes))
 
 
 def reserve(view: View, node: str, need: Need, model_id: str | None = None) -> Reserve:

@@ -33,6 +33,7 @@ from exactmerge.rounds.facts import (
 )
 from exactmerge.rounds.ledger import Change, Is, Snapshot
 from exactmerge.rounds.seals import DamagedFact, opened
+from exactmerge.rounds.totals import Sizes, Split, Tally
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -76,6 +77,9 @@ class Model:
     # Each site's latest receipt, in the order of the entries' revisions, whether they were watched or read at once.
     _by_round: defaultdict[int, list[Receipt]] = field(default_factory=lambda: defaultdict(list))
     _inputs: tuple[Round, str] | None = None
+    _split: Split = field(default_factory=Split, compare=False)
+    tally: Tally = field(default_factory=Tally, compare=False)  # brought up to date by obstacles.py
+    earlier_uploads: Sizes | None = field(default=None, compare=False)  # those that entries name; made by room.py
 
     @property
     def version(self) -> int:
@@ -91,12 +95,14 @@ class Model:
     def counted(self) -> list[Receipt]:
         if not self.round.dropped and self.round.restores is None:
             return self.accepted
-        return [receipt for receipt in self.accepted if not self.round.sets_aside(receipt.site, receipt.round)]
+        self._split.catch_up(self.round, self.accepted)
+        return self._split.counted
 
     @property
     def excluded(self) -> list[Receipt]:
         """Those of the accepted that an admin has set aside."""
-        return [receipt for receipt in self.accepted if self.round.sets_aside(receipt.site, receipt.round)]
+        self._split.catch_up(self.round, self.accepted)
+        return self._split.excluded
 
     @property
     def receipts(self) -> Receipts:
@@ -189,16 +195,32 @@ class Model:
         """A result from before 0.6.0 does not name its weights."""
         return recorded.inputs in (self.inputs, self.inputs.partition(" ")[0])
 
+    def _drop_totals(self) -> None:
+        self._split, self.tally, self.earlier_uploads = Split(), Tally(), None
+
+    def _apply_entry(self, site: str, value: bytes | None) -> None:
+        earlier = self.receipt(site)
+        if earlier and earlier in self._by_round.get(earlier.round, ()):
+            self._by_round[earlier.round].remove(earlier)
+            self._drop_totals()
+        if earlier and self.earlier_uploads:
+            self.earlier_uploads.drop(self.blob(earlier.upload, earlier.round))
+        self._inputs = None
+        _update(self.entries, site, value, Entry)
+        if receipt := self.receipt(site):
+            self._by_round[receipt.round].append(receipt)
+            if receipt.round < self.round.number:
+                self.earlier_uploads = None
+
     def apply(self, table: str, item: str, value: bytes | None) -> None:
         if table in ("entry", "site", "policy", "model", "version"):
             self.obstacles = self.exposed = None
+        if table == "model":
+            self._drop_totals()
+        elif table in ("site", "policy"):  # Either may hold a cap.
+            self.tally = Tally()
         if table == "entry":
-            if (earlier := self.receipt(item)) and earlier in self._by_round.get(earlier.round, ()):
-                self._by_round[earlier.round].remove(earlier)
-            self._inputs = None
-            _update(self.entries, item, value, Entry)
-            if receipt := self.receipt(item):
-                self._by_round[receipt.round].append(receipt)
+            self._apply_entry(item, value)
         elif table == "site":
             _update(self.sites, item, value, Enrolment)
             _mark(self.joined, item, None if value is None or self.sites[item].unused else value)
@@ -327,7 +349,10 @@ class View:
     def _apply(self, table: str, rest: str, value: bytes | None) -> None:
         if table == "blob":
             owner, _, name = rest.split("/")
-            _update(self.blobs, BlobId.parse(f"{owner}.{name}"), value, Copies)
+            _update(self.blobs, blob := BlobId.parse(f"{owner}.{name}"), value, Copies)
+            for model in self.models.values():
+                if model.earlier_uploads:
+                    model.earlier_uploads.resize(blob, self.upload_copies(blob).size)
         elif table == "node":
             _update(self.members, rest, value, Member)
         elif table == "alive":
