@@ -2,7 +2,9 @@
 
 import asyncio
 import time
+from collections import Counter
 
+import aiohttp
 import msgspec
 import pytest
 from aiohttp import web
@@ -10,23 +12,45 @@ from aiohttp import web
 from exactmerge.client.http import transport as transporting
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.versions import POLL_S, wait_for_version
-from exactmerge.flow.constants import LONGEST_RETURN_S, RETURNS_PER_S
+from exactmerge.errors import Unavailable
+from exactmerge.flow.constants import LONGEST_RETURN_S, RETURNS_PER_S, SITES_A_TURN
 from exactmerge.flow.files import FilePlan
 from exactmerge.flow.retrying import Returns
 from exactmerge.formats.api import Latest
-from exactmerge.server.gateway.crowding import TOLD_A_TURN, Crowd
+from exactmerge.server import host
+from exactmerge.server.gateway.crowding import Crowd
+from exactmerge.server.store.waiting import Signal
 from tests.client.test_core import problem, serve  # noqa: F401
 
 
 def test_the_pause_grows_with_the_crowd_and_goes_with_it():
-    returns = Returns()
-    pauses = [returns.pause_s(0.0, site) for site in range(200 * RETURNS_PER_S)]
+    returns = Returns(RETURNS_PER_S)
+    pauses = [returns.pause_s(0.0, site) for site in range(2 * LONGEST_RETURN_S * RETURNS_PER_S)]
     assert (pauses[0], pauses[10 * RETURNS_PER_S], pauses[-1]) == (1, 11, LONGEST_RETURN_S)
-    assert returns.pause_s(LONGEST_RETURN_S + 1, "late") == 1
+    assert set(Counter(pauses).values()) == {2 * RETURNS_PER_S}  # Those for whom there is no room come evenly too.
+    assert returns.pause_s(LONGEST_RETURN_S + 2, "late") == returns.away == 1
+
+
+@pytest.mark.parametrize(("served_per_s", "refused_per_s"), [(100, 2500), (0, 5000)])
+def test_sites_come_back_faster_to_a_quicker_node(served_per_s, refused_per_s):
+    """Either way it has the time for 200 uploads a second."""
+    returns, due = Returns(RETURNS_PER_S), Counter()
+    for step in range(500):
+        now = step / 100
+        for _ in range(served_per_s // 100):
+            returns.note_served(now, "other")
+        due.update(int(now) + returns.pause_s(now, (step, site)) for site in range(refused_per_s // 100))
+    assert all(due[second] == pytest.approx(400, rel=0.05) for second in range(2, max(due)))
+
+
+def test_a_site_that_asks_again_long_before_its_time_keeps_its_place():
+    returns = Returns(RETURNS_PER_S)
+    pauses = [returns.pause_s(site / (5 * RETURNS_PER_S), site) for site in range(25 * RETURNS_PER_S)]
+    assert returns.pause_s(5.0, 10 * RETURNS_PER_S) == pauses[10 * RETURNS_PER_S] - 3 < pauses[-1] / 2
 
 
 def test_one_site_cannot_lengthen_the_pause_of_others():
-    returns = Returns()
+    returns = Returns(RETURNS_PER_S)
     assert {returns.pause_s(0.0, site) for site in ["noisy"] * 10_000 + ["quiet"]} == {1}
 
 
@@ -52,6 +76,24 @@ async def test_a_site_stays_away_for_longer_than_its_patience_if_asked(serve, mo
     assert asked_at[1] - asked_at[0] > 1
 
 
+async def test_a_site_whose_connection_is_slow_to_be_made_opens_no_second(serve, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(transporting, "QUIET_S", 2.0)
+    connections, slow_handshakes = [], aiohttp.TraceConfig()
+
+    async def shake_hands(*_):
+        connections.append(None)
+        await asyncio.sleep(1.1 * transporting.QUIET_S)
+
+    async def handler(request):
+        return web.Response(text="1")
+
+    slow_handshakes.on_connection_create_end.append(shake_hands)
+    async with Transport(await serve(handler), "token") as transport:
+        transport.traces.append(slow_handshakes)
+        assert await transport.get("/v1/x", int) == 1
+    assert len(connections) == 1
+
+
 async def test_a_site_polls_for_as_long_as_a_crowded_node_would_like_and_a_proxy_must_allow(serve):  # noqa: F811
     waits, answers = [], [Latest(0, "", True, None, [], poll_s=poll_s) for poll_s in (15, 50, 0)]
 
@@ -65,12 +107,41 @@ async def test_a_site_polls_for_as_long_as_a_crowded_node_would_like_and_a_proxy
 
 
 async def test_a_crowd_is_told_over_many_turns_of_the_loop_and_nobody_after_their_poll_ends():
-    crowd = Crowd(FilePlan(1024), int)
-    waiting = [asyncio.create_task(crowd.turn_to_be_told(60)) for _ in range(100 * TOLD_A_TURN)]
+    crowd, news = Crowd(FilePlan(1024), int), Signal()
+    waiting = [asyncio.create_task(crowd.lobby.wait(news, 60, bool, 60)) for _ in range(100 * SITES_A_TURN)]
+    await asyncio.sleep(0)
+    news.fire()
     await waiting[0]
-    await crowd.turn_to_be_told(0)
-    assert 0 < sum(task.done() for task in waiting) < 10 * TOLD_A_TURN
+    await crowd.lobby.wait(news, 0, bool, 60)
+    await crowd.enter()
+    assert 0 < sum(task.done() for task in waiting) < 10 * SITES_A_TURN
     await asyncio.gather(*waiting)
+
+
+async def test_sites_begin_in_order_and_a_few_in_each_turn_of_the_loop():
+    crowd = Crowd(FilePlan(1024), int)
+    calls = [asyncio.create_task(crowd.enter()) for _ in range(20 * SITES_A_TURN)]
+    await asyncio.sleep(0)
+    calls.pop(5 * SITES_A_TURN).cancel()
+    begun = sum(call.done() for call in calls)
+    assert begun == SITES_A_TURN
+    for _ in range(21):
+        await asyncio.sleep(0)
+        before, begun = begun, sum(call.done() for call in calls)
+        assert begun - before <= SITES_A_TURN and all(call.done() for call in calls[:begun])
+    assert begun == len(calls)
+
+
+async def test_a_site_is_turned_away_rather_than_kept_until_it_would_probe(monkeypatch):
+    crowd = Crowd(FilePlan(1024), int)
+    calls = [asyncio.create_task(crowd.enter()) for _ in range(20 * SITES_A_TURN)]
+    await asyncio.sleep(0)
+    monkeypatch.setattr(host, "now", lambda: time.monotonic() + transporting.QUIET_S / 2)
+    with pytest.raises(Unavailable) as caught:
+        await crowd.enter()
+    assert caught.value.code == "busy"
+    await asyncio.gather(*calls)
+    await crowd.enter()
 
 
 @pytest.mark.parametrize("total", [256, 1024, 8192, 20_000, 1 << 20])

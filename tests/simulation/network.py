@@ -6,6 +6,7 @@ from collections import Counter, deque
 from collections.abc import Callable
 
 import aiohttp
+from aiohttp import web
 
 from exactmerge.wire.pumps import REPLY_S
 from tests.simulation.weights import Weigher
@@ -19,6 +20,7 @@ SEND_BUFFER_S, SEND_BUFFER_BYTES = 0.2, 2 << 20
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.2, 3.2
 HANDSHAKE_TRIPS = 2  # TCP and TLS 1.3
 HANDSHAKE_S = 0.001  # of a core at each end, off the loop
+DOOR_SHARE = 0.2  # of a new connection and its request is paid before the HTTP server has it; see journal/overload.md
 
 METHODS = (b"GET /", b"PUT /", b"POST /", b"HEAD /", b"PATCH /", b"DELETE ")
 END, RESET = "end", "reset"
@@ -35,6 +37,7 @@ class Network:
         self.world, self.random = world, world.random_for("network")
         self.machines: dict[str, Machine] = {}  # those that have an address
         self.listeners: dict[Machine, tuple[Process, Callable[[], asyncio.Protocol]]] = {}
+        self.backlogs: dict = {}  # by machine; see backlog.py. Without one, a connection is accepted at once.
         self.cuts: Counter[tuple[Machine, Machine]] = Counter()  # every packet from the first to the second is lost
         # Each is asked about every segment, given the sending end, and says whether its connection breaks there.
         self.breakers: list[Callable[[Socket], bool]] = []
@@ -60,7 +63,8 @@ class Network:
         here, there, retry_s = process.machine, self.machines[host], 1.0
         here.connections += 1
         _charge(process, here.hardware.connection_s)
-        while not self.joins(here, there):
+        backlog = self.backlogs.get(there)
+        while not self.joins(here, there) or (backlog and backlog.is_full):
             await asyncio.sleep(retry_s)
             retry_s *= 2
         await asyncio.sleep(2 * HANDSHAKE_TRIPS * self.delay_s(here, there))
@@ -70,10 +74,20 @@ class Network:
         ours, theirs = Socket(self, process, is_caller=True), Socket(self, server, is_caller=False)
         ours.peer, theirs.peer = theirs, ours
         ours.attach(protocol)
-        _charge(server, there.hardware.connection_s)
         for machine in (here, there):
             machine.handshakes_s += HANDSHAKE_S
-        server.tell(lambda: theirs.attach(factory()))
+        if backlog:
+            theirs.enter_backlog()
+            backlog.add(theirs)
+            try:
+                while backlog.uses_tls and theirs._is_in_backlog:  # The handshake needs the node.
+                    await asyncio.sleep(0.05)
+            except asyncio.CancelledError:
+                ours.close()
+                raise
+        else:
+            _charge(server, there.hardware.connection_s)
+            server.tell(lambda: theirs.attach(factory()))
 
     def close_all(self, process: Process, is_silent: bool) -> None:
         """As the kernel does for a process that is killed. After a power cut, peers learn of it when they send."""
@@ -110,13 +124,34 @@ class Socket(asyncio.Transport):
         self._unread: deque[tuple[bytes | str, int]] = deque()  # with the modelled size
         self._unsent_bytes = self._window_used = 0
         self._is_sending = self._is_held = self._is_paused = self._is_closed = self._is_ending = False
-        self._last_arrival = self._sent_at = 0.0
-        self._is_timed = False
+        self._last_arrival = self._sent_at = self._server_s = 0.0
+        self._is_timed = self._is_in_backlog = False
         network.sockets.setdefault(process, {})[self] = None
 
     def attach(self, protocol: asyncio.Protocol) -> None:
         self._protocol = protocol
         protocol.connection_made(self)
+
+    def set_protocol(self, protocol: asyncio.Protocol) -> None:
+        self._protocol = protocol
+        if isinstance(protocol, web.RequestHandler):
+            _charge(self.process, self._server_s)
+
+    def enter_backlog(self) -> None:
+        self._protocol, self._is_paused, self._is_in_backlog = asyncio.Protocol(), True, True
+
+    def leave_backlog(self, protocol: asyncio.Protocol) -> None:
+        hardware, self._is_in_backlog = self.machine.hardware, False
+        cost_s = hardware.connection_s + (hardware.request_s if self.peer._sent_at else 0)
+        _charge(self.process, DOOR_SHARE * cost_s)
+        self._server_s = (1 - DOOR_SHARE) * cost_s
+        self.set_protocol(protocol)
+        self.attach(protocol)
+        self.resume_reading()
+
+    @property
+    def is_given_up(self) -> bool:
+        return any(data in (END, RESET) for data, _ in self._unread)
 
     def is_closing(self) -> bool:
         return self._is_closed
@@ -132,7 +167,7 @@ class Socket(asyncio.Transport):
             return
         if self.is_caller and bytes(data[:7]).startswith(METHODS):
             self.machine.requests += 1
-            for socket in (self, self.peer):
+            for socket in (self,) if self.peer._is_in_backlog else (self, self.peer):
                 _charge(socket.process, socket.machine.hardware.request_s)
         if not self._unsent:
             self._sent_at = self.world.now

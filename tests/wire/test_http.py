@@ -14,8 +14,8 @@ from aiohttp import web
 
 from exactmerge.errors import Refused
 from exactmerge.wire.connector import Loop, connector
-from exactmerge.wire.listener import Listener
-from exactmerge.wire.pumps import Pumps
+from exactmerge.wire.listener import MOST_A_TURN, Listener
+from exactmerge.wire.pumps import HANDSHAKES_EACH, Pumps
 from tests.wire.ends import PATIENCE_S, read_all, their_context
 
 BODY = random.Random(0).randbytes(3 << 20)
@@ -121,6 +121,49 @@ def test_a_frozen_peer_does_not_keep_a_node_from_stopping(tls):
                     await waiting
 
     run(main())
+
+
+async def test_a_backlog_is_taken_a_few_in_each_turn_and_silent_callers_hold_up_none(start_pumps, cleanup, tls):
+    pumps = start_pumps(tls)
+    listener = Listener("127.0.0.1", 0, pumps, asyncio.Protocol)
+    cleanup.callback(listener.close)
+    for _ in range(10 * MOST_A_TURN):
+        cleanup.enter_context(socket.create_connection(listener._socket.getsockname()))
+    async with asyncio.timeout(PATIENCE_S):
+        while (before := pumps.accepted()) < 10 * MOST_A_TURN:
+            await asyncio.sleep(0)
+            assert pumps.accepted() <= before + MOST_A_TURN
+
+
+async def test_a_long_line_for_handshakes_is_served_mostly_from_its_newest_end(start_pumps, cleanup, files):
+    served = []
+
+    class Noting(asyncio.Protocol):
+        def connection_made(self, transport):
+            served.append(ports.index(transport.get_extra_info("socket").getpeername()))
+
+    listener = Listener("127.0.0.1", 0, start_pumps(files), Noting)
+    cleanup.callback(listener.close)
+    callers = [cleanup.enter_context(socket.create_connection(listener._socket.getsockname())) for _ in range(100)]
+    ports = [caller.getsockname() for caller in callers]
+    callers[1].close()
+    listener._take_turn()
+    assert served[:8] == [0, 99, 98, 97, 2, 96, 95, 94]
+
+
+async def test_connections_stay_in_line_while_the_pumps_are_behind(start_pumps, cleanup, files, monkeypatch):
+    owed = []
+    monkeypatch.setattr("exactmerge.wire.transport.Transport.after_sending", lambda _, then: owed.append(then))
+    pumps = start_pumps(files)
+    listener, most = Listener("127.0.0.1", 0, pumps, asyncio.Protocol), HANDSHAKES_EACH * len(pumps._pumps)
+    cleanup.callback(listener.close)
+    for _ in range(2 * most):
+        cleanup.enter_context(socket.create_connection(listener._socket.getsockname()))
+        listener._take_turn()
+    assert pumps.accepted() == most
+    owed.pop()()
+    listener._take_turn()
+    assert pumps.accepted() == most + 1
 
 
 async def test_a_port_in_use_is_named(start_pumps):

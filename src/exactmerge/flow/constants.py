@@ -45,9 +45,19 @@ BACK_OFF = 0.75  # The window shrinks to this after a try that gained nothing. I
 RETRY_TICKS = 4  # between tries at a saturated node, in case it only seemed so
 REDIRECTS_PER_S = 10  # at most, from a saturated node's queue to other nodes, since each costs a handshake
 MOST_QUEUED = 256  # uploads. Each probes the node while it waits, and thousands would leave it time for nothing else.
-RETURNS_PER_S = 100  # of sites that were turned away. That keeps the queue full, for about a tenth of the loop.
-LONGEST_RETURN_S = 120  # that such a site is asked to stay away
-POLLS_PER_S = 100  # of sites that wait for a version. A node asks a larger crowd for longer polls.
+
+# Crowds. See journal/overload.md.
+SITES_A_TURN = 32  # requests that begin, or polls that wake, in one turn of the loop. They take about 15 ms.
+LONGEST_TURN_WAIT_S = 1.0  # after which further requests are turned away. At 2.5 s their sites would begin to probe.
+RETURNS_PER_S = 100  # at least, of sites that were turned away. Refusing them all takes a few hundredths of the loop.
+RETURNS_TIMES = 2  # of the rate at which the node can serve them, if that is more. Some go to other nodes instead.
+REFUSAL_SHARE = 1 / 25  # of a small upload's time goes into a refusal. In a rush that is all that shows a node's speed.
+ANSWERS_PER_S = 500  # to sites that have no place to wait, or that a fault has sent away: about a quarter of the loop
+LONGEST_RETURN_S = 120  # that a site is asked to stay away
+EARLY_RETURN_S = 2  # by which a client cuts its pause short at random. One that comes earlier still keeps its place.
+POLLS_PER_S = 100  # of sites that wait for a version. If they would make more, the node holds their polls,
+HELD_POLL_S = 120.0  # for so long. The answer's words on what the round waits for grow no older.
+SHORTEST_HELD_S = 5.0  # A poll that asks for less is not held, since its caller must be in a hurry.
 
 # Hedging
 STEP_BYTES = 4 * MIB  # Transfers are timed in such steps. Small slices share a request up to this size too.

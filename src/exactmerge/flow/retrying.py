@@ -1,11 +1,21 @@
 """How soon, and how often, failed work is tried again. See journal/retry-storm.md."""
 
-from collections import OrderedDict
+import math
+from collections import defaultdict
 from collections.abc import Hashable
 from dataclasses import dataclass
 from random import Random
 
-from exactmerge.flow.constants import FIRST_PAUSE_S, LONGEST_PAUSE_S, LONGEST_RETURN_S, RETURNS_PER_S
+from exactmerge.flow.constants import (
+    EARLY_RETURN_S,
+    FIRST_PAUSE_S,
+    LONGEST_PAUSE_S,
+    LONGEST_RETURN_S,
+    REFUSAL_SHARE,
+    RETURNS_TIMES,
+    TICK_S,
+)
+from exactmerge.flow.rates import Rate
 
 
 @dataclass
@@ -47,18 +57,50 @@ class Backoff:
 
 
 class Returns:
-    """When the sites that a busy node turns away should come back.
+    """When the sites that a node turns away should come back: just fast enough to keep its queue full.
 
     With one pause for all, their requests would grow as the square of their number, and leave no time to serve any.
     """
 
-    def __init__(self) -> None:
-        self._due: OrderedDict[Hashable, float] = OrderedDict()  # A site counts once, however often it asks.
+    def __init__(self, least_per_s: float) -> None:
+        self._due: dict[Hashable, int] = {}  # in whole seconds. A site counts once, however often it asks.
+        self._by_second = defaultdict[int, set[Hashable]](set)
+        self._least_per_s, self._rate = least_per_s, Rate()
+        self._work, self._observed_at = 0.0, -math.inf  # in requests that it served, or could have in the same time
 
-    def pause_s(self, now: float, site: Hashable) -> int:
-        self._due.pop(site, None)
-        while self._due and next(iter(self._due.values())) < now:
-            self._due.popitem(last=False)
-        pause_s = min(LONGEST_RETURN_S, 1 + len(self._due) // RETURNS_PER_S)
-        self._due[site] = now + pause_s
-        return pause_s
+    @property
+    def away(self) -> int:
+        return len(self._due)
+
+    def note_served(self, now: float, site: Hashable) -> None:
+        self._note_work(now, 1)
+        self._forget(site)
+
+    def pause_s(self, now: float, site: Hashable, least_s: float = 0.0) -> int:
+        """Books the site for the first second that has room, or else for the emptiest."""
+        self._note_work(now, REFUSAL_SHARE)
+        second = int(now)
+        # In a rush many never hear their answer. If they lost their places, nobody would come at the early times.
+        if (left_s := self._due.get(site, second) - second) > EARLY_RETURN_S:
+            return left_s
+        self._forget(site)
+        room = max(self._least_per_s, RETURNS_TIMES * self._rate.per_s)
+        seconds = range(second + min(1 + int(least_s), LONGEST_RETURN_S), second + LONGEST_RETURN_S + 1)
+        booked = self._by_second
+        due = next((at for at in seconds if len(booked[at]) < room), 0) or min(seconds, key=lambda at: len(booked[at]))
+        self._due[site] = due
+        booked[due].add(site)
+        return due - second
+
+    def _forget(self, site: Hashable) -> None:
+        if site in self._due:
+            self._by_second[self._due.pop(site)].remove(site)
+
+    def _note_work(self, now: float, work: float) -> None:
+        if now >= self._observed_at + TICK_S:
+            self._observed_at = now
+            self._rate.observe(now, self._work)
+            for second in [second for second in self._by_second if second < now - 1]:
+                for site in self._by_second.pop(second):
+                    del self._due[site]
+        self._work += work

@@ -146,6 +146,11 @@ class Model:
         restored = {number: item.restores for table in (self.means, self.versions) for number, item in table.items()}
         return {number: to for number, to in sorted(restored.items()) if to is not None and to < number - 1}
 
+    def has_upload_of(self, site: str) -> bool:
+        """In the round under way."""
+        entry = self.entries.get(site)
+        return entry is not None and entry.round == self.round.number
+
     def is_set_aside(self, site: str) -> bool:
         """Of the site's latest upload."""
         entry = self.entries.get(site)

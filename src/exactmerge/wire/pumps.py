@@ -14,6 +14,7 @@ from exactmerge.wire import _pump
 from exactmerge.wire.transport import Transport
 
 MOST_THREADS = 4
+HANDSHAKES_EACH = 24  # that may wait for one thread. Each holds up all its other connections for some milliseconds.
 TCP_NOTSENT_LOWAT = 25  # Linux's number for it. Pythons that are built against old headers lack the name.
 # In the kernel, for each socket. With its default of megabytes, a thousand downloads use up all that TCP may have.
 UNSENT_BYTES = 256 << 10
@@ -38,6 +39,7 @@ class Pumps:
         self._open: set[Transport] = set()
         self._accepted: set[Transport] = set()
         self._none_open = asyncio.Event()
+        self._unattended = 0  # accepted connections whose handshakes no thread has come to yet
         count = max(1, min(MOST_THREADS, len(os.sched_getaffinity(0)) // 2))
         self._pumps = dict(_pump.create() for _ in range(count))
         self._turns = cycle(self._pumps)
@@ -51,6 +53,10 @@ class Pumps:
     @property
     def uses_tls(self) -> bool:
         return self._context is not None
+
+    @property
+    def has_enough_handshakes(self) -> bool:
+        return self._unattended >= HANDSHAKES_EACH * len(self._pumps)
 
     def accepted(self) -> int:
         """How many of the open connections were accepted."""
@@ -74,7 +80,13 @@ class Pumps:
         if host is None:
             self._accepted.add(transport)
         transport.start()
+        if host is None and self.uses_tls:
+            self._unattended += 1
+            transport.after_sending(self._note_attended)  # A pump reads first, and this waits for no caller.
         return transport
+
+    def _note_attended(self) -> None:
+        self._unattended -= 1
 
     def _forget(self, transport: Transport) -> None:
         self._open.remove(transport)

@@ -6,7 +6,7 @@ import asyncio
 import socket
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import Any, cast
 
 from exactmerge.formats.pack import Buffer
 from exactmerge.wire import _pump
@@ -14,7 +14,8 @@ from exactmerge.wire import _pump
 # Of bytes not yet sent. One large write may wait behind another, so that the socket never runs dry.
 PAUSE_BYTES, RESUME_BYTES = 768 << 10, 512 << 10
 REQUEST_S = 1.0  # for what a client wrote before its close. It wants no answer, so it hardly waits.
-LINGER_S, LINGER_STEP_S, LINGER_READ_BYTES = 5.0, 0.02, 1 << 20
+LINGER_S, LINGER_READ_BYTES = 5.0, 1 << 20
+LINGER_STEP_S, LONGEST_LINGER_STEP_S = 0.02, 0.5  # It doubles while nothing comes, since thousands can linger at once.
 
 
 class Transport(asyncio.Transport):
@@ -49,6 +50,9 @@ class Transport(asyncio.Transport):
             self._fail(error)
             raise
         self._read()
+
+    def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
+        self._protocol = cast(asyncio.Protocol, protocol)
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         return self._socket if name == "socket" else default
@@ -141,30 +145,30 @@ class Transport(asyncio.Transport):
         self.abort()
 
     def _closed(self, _: int) -> None:
-        if self._is_accepted and self._discard():
+        if self._is_accepted and self._discard() is not None:
             # A closed socket answers further bytes with a reset, which would destroy the reply on its way.
             with suppress(OSError):
                 self._socket.shutdown(socket.SHUT_WR)
             self._give_up_after(LINGER_S)
-            self._loop.call_later(LINGER_STEP_S, self._linger)
+            self._loop.call_later(LINGER_STEP_S, self._linger, LINGER_STEP_S)
         else:
             self._release()
         protocol, self._protocol = self._protocol, asyncio.Protocol()  # They refer to each other.
         protocol.connection_lost(self._error)
 
-    def _linger(self) -> None:
+    def _linger(self, step_s: float) -> None:
         """By the clock, since uvloop drops a reader without calling it when its socket is reset."""
-        if self._discard():
-            self._loop.call_later(LINGER_STEP_S, self._linger)
-        else:
-            self._release()
+        if (size := self._discard()) is None:
+            return self._release()
+        step_s = LINGER_STEP_S if size else min(2 * step_s, LONGEST_LINGER_STEP_S)
+        self._loop.call_later(step_s, self._linger, step_s)
 
-    def _discard(self) -> bool:
-        """Whether the other side may send more."""
+    def _discard(self) -> int | None:
+        """The number of bytes that had come, or None if the other side will send no more."""
         try:
-            return bool(self._socket.recv(LINGER_READ_BYTES))
+            return len(self._socket.recv(LINGER_READ_BYTES)) or None
         except OSError as error:
-            return isinstance(error, BlockingIOError)
+            return 0 if isinstance(error, BlockingIOError) else None
 
     def _release(self) -> None:
         if self._giving_up:

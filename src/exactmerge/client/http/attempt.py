@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import copy
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from types import SimpleNamespace
 from typing import Any, Self, TypeVar
 
 import aiohttp
@@ -58,6 +59,8 @@ class Attempt:
     After `quiet_s` of it the node is asked on a second connection whether it lives, and has as long again to answer.
     One that lives may be silent for `hold_s` plus the idle limit. Without `probes`, the limit is `hold_s + quiet_s`.
     With `is_called_down` it is asked while bytes leave too, since socket buffers take them for seconds after a failure.
+
+    A connection that is being made is its own probe. A second handshake could only slow a crowded node further.
     """
 
     def __init__(
@@ -75,7 +78,8 @@ class Attempt:
         self._longest_s = hold_s + (limits.IDLE_S if probes else quiet_s)
         self._loop = asyncio.get_running_loop()
         self._heard_at = self._loop.time()
-        self._is_uninvited = False
+        self._is_uninvited = self._is_connecting = False
+        self._connecting_s = 0.0  # that its last connection took, and so a probe's may
         self._timeout: asyncio.Timeout | None = None
         self._watcher: asyncio.TimerHandle | asyncio.Task[None] | None = None
 
@@ -96,6 +100,13 @@ class Attempt:
         self._is_uninvited = False
         self.touch(advanced)
 
+    def note_connecting(self) -> None:
+        self._is_connecting = True
+
+    def note_connected(self) -> None:
+        self._is_connecting, self._connecting_s = False, self._loop.time() - self._heard_at
+        self.touch()
+
     def may_expect(self) -> bool:
         return self._links.invites(self.url, self._loop.time())
 
@@ -115,13 +126,13 @@ class Attempt:
         self.touch()
         # A task for each request would cost more than most requests do, so a timer comes first.
         self._watcher = self._loop.call_later(self._quiet_s if self._probes else self._longest_s, self._start_watch)
-        self._is_uninvited = options.get("expect100", False)
+        self._is_uninvited, self._is_connecting = options.get("expect100", False), False
         url = URL(self.url + path, encoded=True)
         options.update(headers={**self.headers, **(headers or {})}, allow_redirects=False, **self.link.options)
         try:
             async with (
                 asyncio.timeout(None) as self._timeout,
-                self._session.request(method, url, **options) as response,
+                self._session.request(method, url, trace_request_ctx=self, **options) as response,
             ):
                 self.sending(advanced=False)
                 if response.status >= 300:
@@ -175,12 +186,15 @@ class Attempt:
 
     async def _lives(self) -> bool:
         """An uninvited body may be queued, or behind a proxy that invites none. So the probe waits for one too."""
+        if self._is_connecting:
+            await asyncio.sleep(self._quiet_s)
+            return not self._is_connecting
         expects = self._is_uninvited
         options: dict[str, Any] = {"data": b".", "expect100": True} if expects else {}
         doubting = self._loop.create_task(self._doubt())
         try:
             async with (
-                asyncio.timeout(self._quiet_s),
+                asyncio.timeout(self._quiet_s + self._connecting_s),
                 self._session.request(
                     "PUT" if expects else "GET",
                     f"{self.url}/live",
@@ -200,12 +214,29 @@ class Attempt:
 
     async def _doubt(self) -> None:
         """While a probe waits. The cluster often knows that a node has failed before the probe's time is up."""
-        pause_s = DOUBT_S
+        pause_s = max(DOUBT_S, 2 * self._connecting_s)
         while self.is_called_down and not self._is_uninvited:  # An upload in a queue has no link to leave idle.
             await asyncio.sleep(pause_s)
             if await self.is_called_down():
                 return self.abandon()
             pause_s *= 2
+
+
+def connection_trace() -> aiohttp.TraceConfig:
+    """For the session of attempts, which it tells when a request of theirs waits for a new connection."""
+
+    async def begin(_: object, context: SimpleNamespace, __: object) -> None:
+        if context.trace_request_ctx:
+            context.trace_request_ctx.note_connecting()
+
+    async def end(_: object, context: SimpleNamespace, __: object) -> None:
+        if context.trace_request_ctx:
+            context.trace_request_ctx.note_connected()
+
+    trace = aiohttp.TraceConfig()
+    trace.on_connection_create_start.append(begin)
+    trace.on_connection_create_end.append(end)
+    return trace
 
 
 def _not_from_a_node(response: aiohttp.ClientResponse) -> ExactMergeError:

@@ -15,7 +15,7 @@ import aiohttp
 
 from exactmerge import limits
 from exactmerge.client.http.addresses import Urls, parse_urls
-from exactmerge.client.http.attempt import DOUBT_S, UNCONNECTED, Attempt, Postponed, Unusable
+from exactmerge.client.http.attempt import DOUBT_S, UNCONNECTED, Attempt, Postponed, Unusable, connection_trace
 from exactmerge.client.http.attempt import parse as parse
 from exactmerge.client.http.body import LOCAL_CODES, Body
 from exactmerge.client.http.links import Connector, Links, tls_context
@@ -112,7 +112,7 @@ class Transport:
                 headers={"Accept-Encoding": "identity"},  # Not the token: a web proxy is sent these too, in the clear.
                 timeout=aiohttp.ClientTimeout(total=None),
                 cookie_jar=aiohttp.DummyCookieJar(),
-                trace_configs=self.traces,
+                trace_configs=[*self.traces, connection_trace()],
                 read_bufsize=1 << 18,
             )
         return self._session

@@ -1,7 +1,7 @@
 """Who may call what."""
 
 from exactmerge.errors import Refused
-from exactmerge.formats.names import SiteName, named_in, token_matches
+from exactmerge.formats.names import SiteName, token_matches
 from exactmerge.rounds import admin, obstacles
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
@@ -17,10 +17,14 @@ def _unknown() -> Refused:
     )
 
 
-def check_site_token(view: View, claimed: SiteName, token: str) -> None:
+def is_site_token(view: View, claimed: SiteName, token: str) -> bool:
     model = view.models.get(claimed.model)
     enrolment = model and model.sites.get(claimed.site)
-    if not token_matches(token, (enrolment and enrolment.token_hash) or _NO_TOKEN):
+    return token_matches(token, (enrolment and enrolment.token_hash) or _NO_TOKEN)
+
+
+def check_site_token(view: View, claimed: SiteName, token: str) -> None:
+    if not is_site_token(view, claimed, token):
         raise _unknown()
 
 
@@ -52,7 +56,7 @@ async def admit(call: Call, route: Route) -> None:
             services.check_serving()
             await services.mirror.sync()
         return
-    claimed = named_in(call.token)
+    claimed = call.caller
     if claimed is None:
         raise _unknown()
     services.check_serving()

@@ -31,6 +31,11 @@ class Admission:
         self._began = Signal()
         health.evict, health.hang_up = self._evict, self._hang_up
 
+    @property
+    def has_enough_waiting(self) -> bool:
+        """To keep the node busy. The rest of the queue is for those that are on their way to it."""
+        return 2 * self._budget.waiting >= MOST_QUEUED
+
     @asynccontextmanager
     async def slot(
         self, size: int, buffer_bytes: int, sender: asyncio.BaseTransport | None = None

@@ -132,9 +132,12 @@ def _patience_s(call: Call, route: Route) -> float | None:
 
 
 async def _answer(call: Call, route: Route) -> web.StreamResponse:
-    async with call.request.app[CROWD].requests.claim(1, 0) if call.site else nullcontext():
+    crowd = call.request.app[CROWD]
+    async with crowd.requests.claim(1, 0) if call.site else nullcontext():
         with _one_of_a_few(call, route), _using_up_staged(call, route):
             value = await route.handler(call)
+    if call.site:
+        crowd.note_served(call.caller, route.name)
     if isinstance(value, web.StreamResponse):
         return value
     if isinstance(value, Receipt):
@@ -174,10 +177,14 @@ def _failure(call: Call, route: Route, error: Exception) -> web.StreamResponse:
         if call.request.transport:
             call.request.transport.abort()
         return call.response
-    if call.site and error.code == "busy":
-        pause_s = call.request.app[CROWD].returns[route.path].pause_s(host.now(), (call.generation, call.site))
-        return _problem(error, call.services.down(), pause_s)
-    return _problem(error)
+    if not isinstance(error, Unavailable) or error.code == "resume":
+        return _problem(error)
+    # By the view as it is, since a node that has lost the ledger must space its sites too. Strangers take no place.
+    if not (call.caller and access.is_site_token(call.services.view, call.caller, call.token)):
+        return _problem(error)
+    is_busy, is_poll = error.code == "busy", route.handler is downloads.latest
+    pause_s = call.request.app[CROWD].pause_s(call.caller, route.name, is_busy, is_poll)
+    return _problem(error, call.services.down() if is_busy else (), pause_s)
 
 
 async def _earlier_answers(transport: asyncio.Transport | None) -> None:
@@ -197,8 +204,10 @@ def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitabl
 
     async def handle(request: web.Request) -> web.StreamResponse:
         await _earlier_answers(request.transport)
-        call, began = Call(request, services), host.now()
+        call, began, crowd = Call(request, services), host.now(), request.app[CROWD]
         try:
+            if call.caller and route.access is not Access.ANYONE:
+                await crowd.enter()
             await access.admit(call, route)
             call.revision = services.view.revision
             wait_s = _patience_s(call, route)
@@ -208,7 +217,7 @@ def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitabl
         services.timings.answered(route.method, route.path, response.status, host.now() - began)
         if not request.content.is_eof() and not response.prepared:
             response.force_close()  # The rest of the body may never come, so no further request can follow it.
-        if route.access is not Access.PEER and not request.app[CROWD].keeps_idle_connections():
+        if route.access is not Access.PEER and not crowd.keeps_idle_connections():
             response.force_close()
         return response
 

@@ -57,6 +57,7 @@ class Call:
     def __init__(self, request: web.Request, services: Services) -> None:
         self.request, self.services = request, services
         self.token = request.headers.get("Authorization", "").partition(" ")[2].strip()
+        self.caller = named_in(self.token)  # the site that the token names, which proves nothing
         self.began = host.wall()
         self.site: str | None = None  # once its token is checked; None for the admin
         self.generation: Generation | None = None  # of the model that the token is for, or that the call first saw
@@ -78,7 +79,7 @@ class Call:
     @property
     def site_model(self) -> Model | None:
         """Of a site's token, on a route that names no model."""
-        named = named_in(self.token) if self.site else None
+        named = self.caller if self.site else None
         return named and self.services.view.model(named.model)
 
     def path(self, name: str) -> str:
@@ -134,6 +135,8 @@ class Call:
         named = {name.replace("_", "-"): value for name, value in headers.items()}
         response = web.StreamResponse(status=status, headers={"Content-Type": "application/octet-stream", **named})
         response.content_length = size
+        if size is None and self.request.version < (1, 1):  # It has no chunks, so only a close can end the body.
+            response.force_close()
         self.response = response
         await response.prepare(self.request)
         if self.request.method == "HEAD":
@@ -192,6 +195,10 @@ class Route:
     body: Any = None  # a type for JSON, or a media type
     answer: Any = None  # likewise
     current: bool = True  # whether the node first makes sure that its view of the ledger is current
+
+    @property
+    def name(self) -> str:
+        return f"{self.method} {self.path}"
 
 
 class Routes(list[Route]):

@@ -1,19 +1,19 @@
 """Keeps sites to their share of a node's open files, and of its loop."""
 
-import asyncio
 from collections import defaultdict
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Hashable
 
 from aiohttp import web
 
 from exactmerge import limits
-from exactmerge.flow.constants import POLLS_PER_S
+from exactmerge.errors import Unavailable
+from exactmerge.flow.constants import ANSWERS_PER_S, LONGEST_TURN_WAIT_S, POLLS_PER_S, RETURNS_PER_S, SHORTEST_HELD_S
 from exactmerge.flow.files import FilePlan
 from exactmerge.flow.retrying import Returns
+from exactmerge.server import host
+from exactmerge.server.gateway.lobby import Lobby
+from exactmerge.server.gateway.turns import Turns
 from exactmerge.server.store.waiting import Budget
-
-TOLD_A_TURN = 32  # of the loop
 
 
 class Crowd:
@@ -23,19 +23,48 @@ class Crowd:
         self._files, self._accepted = files, accepted
         self.requests = Budget(files.sites, "requests")
         self.waits = Budget(files.waits, "sites that wait")
-        self.returns = defaultdict[str, Returns](Returns)  # by route, so that no upload waits behind polls
-        self._telling = asyncio.Semaphore(TOLD_A_TURN)
+        self.turns = Turns()
+        self.lobby = Lobby(self.turns)
+        # A line for each route, so that no upload waits behind other requests.
+        self._by_route = defaultdict[str, Returns](lambda: Returns(RETURNS_PER_S))
+        self._for_a_place, self._after_a_fault = Returns(ANSWERS_PER_S), Returns(ANSWERS_PER_S)
+        self._gone: set[Hashable] = set()  # sites that hung up on a held poll
+
+    async def enter(self) -> None:
+        """Before any work for a site's request. One that would wait so long that its site probed is turned away."""
+        if self.turns.delay_s > LONGEST_TURN_WAIT_S:
+            raise Unavailable("the node has more requests than it can answer just now", "busy")
+        await self.turns.take()
+
+    def note_served(self, site: Hashable, route: str) -> None:
+        self._by_route[route].note_served(host.now(), site)
+
+    def has_sent_away(self, route: str) -> bool:
+        return self._by_route[route].away > 0
+
+    def pause_s(self, site: Hashable, route: str, is_busy: bool, is_poll: bool) -> int:
+        """For which a site that is turned away should stay away. News would reach a poll only after those that wait."""
+        if not is_busy:
+            return self._after_a_fault.pause_s(host.now(), site)
+        if is_poll:
+            return self._for_a_place.pause_s(
+                host.now(), site, (self.waits.lent + self._for_a_place.away) / ANSWERS_PER_S
+            )
+        return self._by_route[route].pause_s(host.now(), site)
 
     @property
     def poll_s(self) -> float:
-        """No longer than needed, since a site cannot tell a paused node from a quiet one until its poll ends."""
+        """No longer than needed, since a site cannot tell a paused node from a quiet one in less."""
         return min(limits.LONGEST_WAIT_S, self.waits.lent // POLLS_PER_S)
 
-    async def turn_to_be_told(self, timeout_s: float) -> None:
-        """Thousands that heard of a version at once would then all wait so long for its files that they probed."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s), self._telling:
-                await asyncio.sleep(0)
+    def holds(self, site: Hashable, wait_s: float) -> bool:
+        """Whether to keep this poll past its time. A site that hung up on its last may have a proxy that buffers."""
+        was_gone = site in self._gone
+        self._gone.discard(site)
+        return not was_gone and SHORTEST_HELD_S <= wait_s < self.waits.lent / POLLS_PER_S
+
+    def note_gone(self, site: Hashable) -> None:
+        self._gone.add(site)
 
     def keeps_idle_connections(self) -> bool:
         return self._accepted() <= self._files.sites

@@ -3,7 +3,6 @@
 import re
 from bisect import bisect_left, bisect_right
 from collections.abc import Awaitable, Callable
-from contextlib import nullcontext
 
 from aiohttp import web
 from msgspec import Struct
@@ -11,6 +10,7 @@ from msgspec import Struct
 from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.api import Latest
+from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.pack import Buffer
@@ -20,6 +20,7 @@ from exactmerge.server import host
 from exactmerge.server.gateway.access import check_site_token
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, BadRange, Call, Number, Routes, Wait
 from exactmerge.server.gateway.crowding import CROWD
+from exactmerge.server.gateway.polling import Poll
 from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, PieceFile, version_blob
 from exactmerge.wire.transport import PAUSE_BYTES
 
@@ -44,7 +45,7 @@ class FileQuery(Struct):
 
 
 @routes.add("GET", MODEL + "/latest", Access.MODEL, query=LatestQuery, answer=Latest, current=False)
-async def latest(call: Call) -> Latest:
+async def latest(call: Call) -> Latest | web.StreamResponse:
     """The newest version. With `after` and `wait`, the answer comes as soon as there is a newer one."""
     asked, services, mirror = call.query(LatestQuery), call.services, call.services.mirror
     # The answer needs a view that is current as of the request. Sites that wait can share one write for that.
@@ -63,19 +64,7 @@ async def latest(call: Call) -> Latest:
     def has_news() -> bool:
         return asked.after is None or call.model.version > asked.after or resend() or services.stopping
 
-    until, crowd = host.now() + min(asked.wait, limits.LONGEST_WAIT_S), call.request.app[CROWD]
-    takes_a_place = call.site and asked.wait and not has_news()
-    async with crowd.waits.claim(1, 0) if takes_a_place else nullcontext():
-        while not has_news() and host.now() < until and call.request.transport:
-            if mirror.problem or host.now() - mirror.confirmed_at > 5:
-                await mirror.sync()  # A node that is cut off must send its waiters elsewhere.
-            elif not call.model.round.open:
-                await mirror.sync_since(syncs_begun)  # Now, so that the news of the publish waits for no write.
-            if not has_news():
-                look_s = min(max(3.0, crowd.poll_s / 2), until - host.now())
-                await mirror.signals(call.model.name).milestone.wait(look_s)
-        if takes_a_place and has_news():
-            await crowd.turn_to_be_told(until - host.now())
+    await Poll(call, asked.wait, has_news).wait(syncs_begun)
     await mirror.sync_since(syncs_begun)
     if call.site:
         check_site_token(services.view, SiteName(call.path("model"), call.site), call.token)
@@ -90,7 +79,7 @@ async def latest(call: Call) -> Latest:
     if placement.lack_of_quorum(services.view, placement.serving(services.view)):
         waiting_for = f"the cluster's own nodes, of which fewer than {services.view.quorum} are up and can take uploads"
         stalled = True
-    return Latest(
+    answer = Latest(
         version=model.version,
         manifest=model.versions[model.version].manifest,
         open=model.round.open,
@@ -109,11 +98,15 @@ async def latest(call: Call) -> Latest:
         upload_tolerance=model.policy.upload_tolerance,
         max_update=model.policy.max_update,
         allow_unverified=model.allows_unverified,
-        poll_s=crowd.poll_s,
+        poll_s=call.request.app[CROWD].poll_s,
         metrics=model.entries[call.site].measures.metrics if call.site in model.entries else {},
         exposed=exposure.told_to(model, call.site or ""),
         forks=model.round.forks,
     )
+    if call.response is None:
+        return answer
+    await call.response.write_eof(encode(answer))
+    return call.response
 
 
 def byte_range(header: str | None, size: int) -> tuple[int, int] | None:

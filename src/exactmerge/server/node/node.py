@@ -20,6 +20,7 @@ from exactmerge.server.gateway.admission import Admission
 from exactmerge.server.gateway.app import build_app
 from exactmerge.server.gateway.crowding import Crowd
 from exactmerge.server.gateway.dashboard import keep_history
+from exactmerge.server.gateway.door import Door
 from exactmerge.server.gateway.heads import Heads
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.gateway.warming import warm, warm_early
@@ -100,8 +101,9 @@ class Node:
             summed=self._tools.summed,
             workers=host.workers,
         )
+        self._crowd = Crowd(files, host.accepted)
         self._runner = web.AppRunner(
-            build_app(self.services, Crowd(files, host.accepted)),
+            build_app(self.services, self._crowd),
             access_log=None,
             auto_decompress=False,
             keepalive_timeout=limits.IDLE_S,
@@ -111,10 +113,10 @@ class Node:
             max_headers=limits.HTTP_HEADERS,
         )
 
-    async def start(self) -> web.Server:
+    async def start(self) -> Callable[[], asyncio.Protocol]:
         """Returns the factory of a protocol for each connection."""
         await self._runner.setup()
-        return cast(web.Server, self._runner.server)
+        return Door(cast(web.Server, self._runner.server), self.services, self._crowd)
 
     def _each_core_s(self) -> float:
         return (self._host.cpu_s() + self._host.workers.cpu_s()) / self._tools.threads.count

@@ -23,10 +23,17 @@ class Signal:
 
     def __init__(self) -> None:
         self._event = asyncio.Event()
+        self._callbacks: list[Callable[[], object]] = []
 
     def fire(self) -> None:
         self._event.set()
         self._event.clear()
+        while self._callbacks:
+            self._callbacks.pop()()
+
+    def once(self, callback: Callable[[], object]) -> None:
+        """Has the next firing call this."""
+        self._callbacks.append(callback)
 
     async def wait(self, timeout_s: float | None) -> None:
         with suppress(TimeoutError):

@@ -1,0 +1,75 @@
+# A node under a crowd
+
+## The problem
+
+With 20,000 sites at one node, uploads slowed to nothing at 15,000 to 17,000, in two runs of two. Calls to the ledger timed out, and the loop was full.
+
+Unless a table says otherwise, figures are single runs on a shared machine of 32 cores, at loads of 30 to 220. Trust counts and CPU time more than seconds.
+
+## The cause
+
+We read the node's counters every 10 s. That run did not stop for good, but it took 511 s, at 18.9 ms of the loop for each upload where 3.6 are needed.
+
+| Uploads so far | Uploads a second | Polls a second | Refusals a second |
+|---|---|---|---|
+| 6,800 | 102 | 333 | 0 |
+| 11,400 | 77 | 551 | 12 |
+| 13,200 | 4 | 648 | 489 |
+
+When all 20,000 came at once, 1,300 were accepted in 150 s, and the node ended up 87% idle. There were five causes.
+
+1. **Polls grew with the crowd.** A client asks for 20 s at most, whatever the node would like. So 12,500 waiting sites made 625 polls a second.
+2. **A turn of the loop had no bound.** A refusal takes one turn, and an upload or a ledger call takes many. The longer the turns, the larger the refusals' share.
+3. **A refusal cost 0.62 ms**, a sixth of a tiny upload.
+4. **The times of return were wrong.** Their fixed rate capped the first row at 100 a second. A site that never heard its answer went to the back, and left its place empty.
+   Any 503 but `busy` asked for 1 s, so a fault brought the whole crowd back at once.
+5. **With TLS the backlog stood at 5 s**, which is a client's patience. Each handshake was made for a client about to leave, and each waiting client added a second for its probe.
+
+## What each change gains
+
+`tests/simulation/test_crowds.py` has one node with a loop 16 times slower, and a sixteenth of 20,000 sites. They arrive at three times its capacity, which alone would take them in 59 s.
+
+| One seed each, for 240 s | All accepted, s | 99% ready, s | Longest without a ledger write, s |
+|---|---|---|---|
+| All changes | 75 | 125 | 1.3 |
+| Without held polls | 191 | Not reached | 1.3 |
+| Without turns for requests | 69 | 125 | 8.8 |
+| Nor for connections | 120 | Not reached | 43.7, and it lost its lease |
+| Without the door | 75 | 125 | 1.3 |
+| All changes, with TLS | 77 | 127 | 1.1 |
+| That, with handshakes in order | 96 | 147 | 1.1 |
+
+There the crowd waits mostly in the backlog, so few are refused and the door shows nothing. The simulator does not make handshakes wait for a core.
+
+| On real processes | Before | After |
+|---|---|---|
+| The loop's time for a refusal, with the door | 0.62 ms | 0.12 to 0.14 ms |
+| Uploads a second while 20,000 sites arrive at three times the capacity of 150, with only the door added | 25 to 48 | 84 to 97 |
+| 5,000 uploads of 15 s each to three TLS nodes, with only the newest-first order added | 2 to 8 a second on a node, and no sign of recovery in 72 s | All in 157 s, after a bad first 45 s |
+
+In that last load, neither the bound on waiting handshakes nor the client's leaving out its probe helped by itself. We kept both, since one bounds a pump's turn and the other saves
+a handshake, but measured no gain from either alone. The same holds for the slower looks at lingering sockets, and for reading up to 8 MiB of the ledger's watch in a turn.
+That one followed a run in which the deletion of 20,000 uploads put the watch out of step.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Fewer polls | Longer ones; a 1xx answer now and then; spaces before the JSON | Spaces. Proxies allow 20 s of silence, and 0.6.0's client counts only a body's bytes as life. They take 5% of the lock at 12,500 sites. An error can then only cut the connection. |
+| Ledger calls first | A loop of their own; short turns | Short turns. The view lives on the node's loop, and uploads need short turns as much. |
+| When a refused site returns | After the number away over a rate; in the first second that has room | The second. With the first, a lump of returns made another, and a node took 24 uploads a second in between with 9,000 sites away. |
+| At what rate | The best ever served; the present one | The present one, with refusals counted as work. By the best, a node that had slowed made 3.7 refusals for each upload. |
+
+## Wrong guesses
+
+- We expected short turns and paced returns to do, and left the door out. At three times the capacity the refusals alone then filled the backlog.
+- Newest-first is worse without TLS: 107 s against 75 s in the simulator. The newest connections are probes, which keep the requests before them waiting.
+- A node books a site even if it then goes to another. Tripling the rate for that changed nothing on four simulated nodes, so it is left out.
+- Part of the collapse is the load's own. A process that plays thousands of sites misses their timeouts, and one pair of addresses ran out of ports.
+
+## Running totals
+
+A third copy, an upload after an exclusion, and an upload past the deadline each walked the whole round. `rounds/totals.py` now follows the uploads one by one, and starts afresh
+after an admin's change. A test counts the lines of Python that one more upload runs at 10 and at 1,000 sites. Exposure was never on that path: it is worked out once the round is closed.
+
+Still walking every site on the loop are `/metrics`, `status`, the round's report, the publish, and each merger twice a second while a node is down.
