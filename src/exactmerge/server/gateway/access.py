@@ -26,7 +26,8 @@ def is_site_token(view: View, claimed: SiteName, token: str) -> bool:
 def check_site_token(view: View, claimed: SiteName, token: str) -> None:
     if not is_site_token(view, claimed, token):
         raise _unknown()
-    if view.models[claimed.model].round.model_id in view.locked:
+    model = view.models[claimed.model]
+    if model.round.model_id in view.locked:
         raise Unavailable(
             f"model {model.name} was restored, and its sites are locked until the admin has checked their tokens and "
             f"run `exactmerge site confirm {model.name}`",
