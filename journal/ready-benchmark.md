@@ -1,0 +1,103 @@
+# A benchmark that stops at ready
+
+## The problem
+
+The first target had square matrices of 4096, and its clock stopped when synthetic sites held the bytes. Its model kept no uploads.
+That hid three costs that users pay: finishing a wide matrix on one core, a site's decoding, and the third copies of uploads.
+The new target is a 27B model at 6,229 sites on 96 nodes. It can only be run in slices.
+
+## How old and new are timed in turns
+
+| Option | For | Against |
+|---|---|---|
+| Today's benchmark against an old cluster, by `--url` | One load generator | The client would have to speak old formats for good, and the old site's costs would be missing |
+| A switch in the benchmark for each release | One checkout | Code that is kept only for old programs |
+| **A commit that is 0.6.0 plus the benchmark** | Each side has its own client, site and cluster | A change to the workload must be picked onto it |
+
+That commit is `e0455fe`. Its parent is `1e64b1e`. With etcd on the path and 60 GB of disk:
+
+```sh
+git worktree add ../old e0455fe
+for side in ../old .; do (cd $side && python -m venv v && v/bin/pip install .); done
+for turn in 1 2 3; do for side in ../old .; do
+    (cd $side && v/bin/python -m benchmarks.goals national --late-uploads && v/bin/python -m benchmarks.goals pilot wide 70b)
+done; done
+```
+
+`python -m benchmarks.goals` lists the other goals. `benchmarks/side_costs.py` has a small model behind a large one, a bystander and a third copy.
+
+## The baseline of 0.6.0
+
+A quiet VM of 32 AMD EPYC cores, with AVX2 and no VNNI. Every merge passed its probes, at 3e-7 or less. In no round with a figure was the load a limit.
+
+| Goal | Ready p99 | Turnaround p99 | Floor | Uploads, merge, downloads, decoding | Nodes' CPU s |
+|---|---|---|---|---|---|
+| `national --late-uploads`, one run | **396.6 s** | 393.8 | 144.3 | 110.0, 210.4, 73.4, 2.8 | 3,483 |
+| `national`, one run | Stopped after 10 minutes, in the uploads | | | | |
+| `pilot --rounds 3`, round 2 | 51.0 | 47.5 | 1.7 | 0.8, **46.3**, 0.4, 3.4 | **220** |
+| Its round 3 | 50.3 | 46.3 | 1.7 | 1.0, **44.7**, 0.6, 4.0 | **221** |
+| `wide --full-checks 0`, one run | 100.3 | **97.0** | 7.3 | 18.8, 74.8, 3.3, 3.3 | 1,166 |
+| `70b`, three runs side by side on 8 cores each | | 182.0 to 184.7 | 2.8 | The merge: **181.5, 183.4, 184.3** | 196 to 198 |
+
+- `head` is refused: it needs a node of 23.3 GB.
+- `small-model`, beside the runs of `70b`: 0.13 to **27.0 s** from close to publish, in 20 rounds.
+- `bystander`: **1.07 ms** an upload. `third-copy --sites 1000`, beside it: **8.2 ms**, which is net of deleting the upload.
+
+In the national round:
+
+- The links set the floor: 83 s up and 61 s down. The computed floor was 74 + 67 s, with nodes that send 480 MB/s; loopback gave 2.4 GB/s a node.
+  Uploads take 3.5 bits a value, and a version is 23.6 MB, or 730 MB for the whole model.
+- The last upload was accepted at 110 s, the last sum ended at 265 s, and the last result came at 320 s. So on AVX2 the sums are the largest loss, at 155 s,
+  and finishing adds 55 s. The products alone need 170 s at the float32 rate of the nodes' 12 cores.
+- Each node kept 3.6, 3.2 and 1.2 of its 4 cores busy in the three phases, and the largest took 6.4 GB.
+- A real site needed 7.4 to 8.7 CPU s, or 230 to 270 for the whole model. At 100 Mbit/s all but 2.8 s of its work overlapped the download.
+
+## A slice that keeps all the sites is not the target
+
+The plan was to keep all 5,000 sites and scale their links by the share of the layers, so that a node's bytes, arithmetic and seconds stay the same.
+The wrong guess was that nothing else matters. With two layers a node has 1,667 slow uploads open at once, where the target has 52.
+A node of 16 GiB has buffers for at most 455, and queues 256 more. Each upload, open or queued, also probes its node.
+
+0.6.0 did not end the uploads of that round in 10 minutes. The machine had about 21,000 connections throughout, and the nodes logged that their peers had
+stopped answering. That looks like the collapse at 20,000 sites on one node, but the run was not profiled, and the load's part in it is unknown.
+
+| Way to send a slice | Open uploads a node | Verdict |
+|---|---|---|
+| At a scaled rate | 32 times the target's | The default, since it is the plainest and its intake is smooth. Ten layers have 6 times |
+| At the whole rate, at a random point of the site's time | The target's | Not built. Uploads would be accepted early, and give the sums a start that they do not have |
+| At the whole rate, at the end of the site's time: `--late-uploads` | The target's on average, in bursts | Built. No last byte comes sooner than its link allows, so it does not flatter |
+
+Either way, a node of this slice pays the fixed cost of 32 times its sites. With three matrices of 1024 x 1024 and late uploads, on a busy machine,
+the uploads took 35 ms of CPU each, or 0.8 cores of each node, and the round 1.05 times its floor.
+
+## Other choices
+
+**Coding ahead.** Two layers' factors are 18.3 G values, or 73 GB, and coding them takes 16 ns a value, or 290 CPU s. Real sites do that side by side.
+So they are coded before the clock starts, into 7 GB, and each site waits for its own coding time over its cores. That assumes that coding uses all of them.
+The old presets still code on the clock, as their figures did.
+
+**Charging the decoding.** Adding a real site's whole CPU time would count twice what overlaps the download. So a synthetic site is charged what real ones on
+its kind of link needed after their last byte, and is never ready before the first of them.
+
+**A quarter of a core.** A site of 8 cores has 0.26 in two layers. A control group needs root, so a helper process stops and continues the site every 40 ms.
+This flatters a site that cannot use eight cores, and 0.6.0 uses one thread at these shapes. The goal `learner` therefore has whole cores and a whole link.
+
+**Ageing.** A hundred real rounds would take hours. Residuals add like a random walk, so 20 sites play one round with ten times the noise.
+`journal/code/ageing.py 1` compares the two, on one matrix of 2048 x 1024 with 60 sites:
+
+| | Residual's RMS | Patch, bytes | Head's patch | Whole grid |
+|---|---|---|---|---|
+| Round 2 of a new model | 2.0e-5 | 30,579 | 76,354 | 63,153 |
+| Round 101 | 1.16e-4 | 38,053 | 77,630 | 558,497 |
+| Aged, first timed round | 1.07e-4 | 47,544 | 76,299 | 262,937 |
+| Aged, second timed round | 1.08e-4 | 42,379 | 75,766 | 298,869 |
+
+The aged patch is 11 to 25% too large, and the whole grid, which sites do not fetch, is half the size. The likely cause of both is that its cells have no history.
+Nor has the model old versions to delete, or the real sites a dozen traces to apply again.
+
+**The slowest links.** The 31 sites at 25 Mbit/s are outside the 99th percentile, but would keep each run going for 2.5 minutes more.
+Once the others of their load process are done, their downloads go unpaced, and count with their links' time.
+
+**Checks.** An entry-by-entry check of one national matrix is 1.8e13 float64 operations, so that preset has only the probes, of every matrix.
+
+**Shapes.** A config does not say whether its layers are fused or gated. So transformers builds the model on the meta device, and the presets have their shapes written out.
