@@ -33,7 +33,7 @@ from exactmerge.client.admin.creating import create_model
 from exactmerge.client.http.versions import get_version
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.workspace import Workspace
-from exactmerge.formats.api import Policy
+from exactmerge.formats.api import NewPolicy
 
 RANKS = (4, 16, 64)
 DOWN_MBIT, UP_MBIT, SLOW_MBIT = 100, 20, 10
@@ -62,7 +62,7 @@ class Clinic:
         self.net, self.folder, self.layout = net, folder, layout
         self.url = os.environ["EXACTMERGE_URL"]
         self.admin = Admin(self.url, os.environ["EXACTMERGE_TOKEN"], progress=False)
-        policy = Policy(keep_versions=1, keep_uploads=0, allow_unverified=True)
+        policy = NewPolicy(keep_versions=1, keep_uploads=0, allow_unverified=True)
         self.admin.run(create_model(self.admin.transport, "m", Values(layout), layout, policy, None))
         self.tokens = list(self.admin.add_sites("m", map(site_name, range(sites))).values())
 

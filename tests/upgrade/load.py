@@ -3,9 +3,11 @@
     python -m tests.upgrade.load FOLDER URLS TOKEN
 
 FOLDER/checked gets one line for each version that was found to be the exact mean of that round's uploads.
+While FOLDER/training exists, the sites take their time over the next round, as real ones do.
 """
 
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 from pathlib import Path
@@ -31,6 +33,8 @@ def main(folder, urls, token):
 
     before = weights(base)
     for version in count(1):
+        while (folder / "training").exists():
+            time.sleep(0.05)
         with ThreadPoolExecutor(len(sites)) as threads:
             updates = list(threads.map(take_part, sites))
         admin.close_round("notes", round=version, wait=True, timeout=120)

@@ -6,9 +6,15 @@ import subprocess
 import sys
 from types import SimpleNamespace
 
-from exactmerge import Admin
+import msgspec
+import pytest
+
+from exactmerge import Admin, Refused
 from exactmerge.cli.status import model_text
 from exactmerge.client.admin.backup import restore
+from exactmerge.formats import api
+from exactmerge.formats.documents import decode
+from exactmerge.rounds.backup import Backup
 from tests.client.federation import contents
 from tests.upgrade import test_upgrade
 from tests.upgrade.earlier import train
@@ -45,6 +51,19 @@ def go_on(cluster, earlier, folder):
     assert COMMAND in model_text(admin.model_status("open"))
     admin.set_policy("open", allow_unverified=True)
     push().check_returncode()
+    for command in ("status", "audit open", "site list open", "model policy open", "model policy open --hold"):
+        done = run_as(earlier, cluster.url, cluster.admin_token, *command.split())
+        assert done.returncode == 0, done.stderr
+    assert admin.model_status("open").policy.allow_unverified
+
+
+def test_a_later_releases_policy_is_passed_over_in_an_answer_and_refused_in_a_request():
+    later = b'{"hold": true, "later": 1}'
+    assert decode(later, api.Policy, "the answer").hold
+    with pytest.raises(Refused, match="unknown field `later`"):
+        decode(b'{"policy": %s}' % later, api.NewModel, "the request")
+    schemas = msgspec.json.schema_components([api.ClusterStatus, api.Latest, api.Draft, Backup])[1]
+    assert not [name for name, schema in schemas.items() if schema.get("additionalProperties") is False]
 
 
 def test_their_open_round_counts_and_later_ones_need_the_policy(start_cluster, tmp_path, real_default):

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from exactmerge import Admin
 from exactmerge.deploy import processes
 from exactmerge.deploy.local import down
 from tests.ops.tools import ROOT, request, until
@@ -27,6 +28,7 @@ class Hosts:
         (self.work / "checked").touch()
         urls = ",".join(node["url"] for node in self.nodes)
         command = [sys.executable, "-m", "tests.upgrade.load", self.work, urls, started["admin_token"]]
+        self.admin = Admin(urls.split(","), started["admin_token"])
         self.load = subprocess.Popen(command, env=release, cwd=ROOT)
 
     def upgrade(self, host):
@@ -87,9 +89,12 @@ def test_a_new_node_waits_for_the_older_ones_which_go_on_serving(tmp_path, ledge
         hosts.upgrade(1)
         for host in (0, 1):
             hosts.until_it_says(host, "upgrade 'node2' too")
+        (hosts.work / "training").touch()  # The round under way goes on, and needs no policy.
         hosts.upgrade(2)
         for host in range(3):
             hosts.until_it_says(host, '"ready"')
+        hosts.admin.set_policy("notes", allow_unverified=True)
+        (hosts.work / "training").unlink()
         hosts.go_on()
 
 

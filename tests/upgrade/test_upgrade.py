@@ -26,7 +26,6 @@ LAST = "1e64b1e"  # 0.6.0, with ledger and backup 5
 SINCE_ROUNDING = (ROUNDING, "2ad6f79", LAST)
 # The first has all formats at 1, and the second is 0.3.0, with ledger and backup 2.
 STORED = [(commit, ledger) for commit in ("9e8d54a", "b617721", *SINCE_ROUNDING) for ledger in LEDGERS]
-NEW_POLICY = "unknown field `allow_unverified`"  # The admin's client is upgraded with the nodes.
 
 pytestmark = pytest.mark.skipif(not (ROOT / ".git").exists(), reason="a source archive lacks the earlier releases")
 
@@ -141,11 +140,10 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
 
     if commit in SINCE_ROUNDING:
         refused = run_as(earlier, upgraded.url, upgraded.admin_token, "backup", "--out", tmp_path / "x")
-        assert refused.returncode and NEW_POLICY in refused.stderr
     else:
         token = json.loads((tmp_path / "open" / "tokens.json").read_text())["a"]
         refused = run_as(earlier, upgraded.url, token, "pull", "--out", tmp_path / "x")
-        assert refused.returncode and "upgrade exactmerge" in refused.stderr
+    assert refused.returncode and "upgrade exactmerge" in refused.stderr
     refused = run_as(earlier, upgraded.url, upgraded.admin_token, "restore", "--from", folder, "--check")
     assert refused.returncode and "upgrade exactmerge" in refused.stderr
 
@@ -156,7 +154,7 @@ def test_sites_of_an_earlier_release_go_on_beside_new_ones(cluster, tmp_path, co
     new, token = federation.site("new"), federation.admin.add_site(federation.model, "old")
     work = tmp_path / "old"
 
-    def as_old(*command):
+    def as_old(*command, token=token):
         done = run_as(last, cluster.url, token, *command)
         assert done.returncode == 0, done.stderr
 
@@ -170,10 +168,13 @@ def test_sites_of_an_earlier_release_go_on_beside_new_ones(cluster, tmp_path, co
         as_old("push", trained, "--from", work, "--examples", "20")
         federation.close()
         assert audit(federation.admin, federation.model).verdict == "passed"
+        if not tolerance:
+            as_old("audit", federation.model, token=cluster.admin_token)
     as_old("pull", "--rank", "8", "--out", work)
     assert contents(new.pull(rank=8).base) == contents(work / "base")
-    refused = run_as(last, cluster.url, cluster.admin_token, "audit", federation.model)
-    assert refused.returncode and NEW_POLICY in refused.stderr
+    if commit == ROUNDING:
+        refused = run_as(last, cluster.url, cluster.admin_token, "audit", federation.model)
+        assert refused.returncode and "upgrade exactmerge" in refused.stderr
 
 
 def test_a_site_that_is_upgraded_before_its_cluster_can_push_without_rounding(tmp_path):
@@ -182,8 +183,7 @@ def test_a_site_that_is_upgraded_before_its_cluster_can_push_without_rounding(tm
     try:
         started = json.loads(subprocess.check_output(command, env=last, timeout=120))
         url, admin = started["url"], Admin(started["url"], started["admin_token"])
-        create = ("model", "create", "notes", "--base", make_base(tmp_path / "base"))
-        run_as(last, url, started["admin_token"], *create).check_returncode()
+        admin.create_model("notes", make_base(tmp_path / "base"))
         site = Site(url, admin.add_site("notes", "a"), tmp_path / "a")
         site.push(train(site.pull(rank=8), tmp_path / "trained", 0), examples=10)
         admin.close_round("notes", wait=True, timeout=120)

@@ -5,6 +5,8 @@ import secrets
 import time
 from contextlib import suppress
 
+from msgspec.structs import asdict
+
 from exactmerge import limits
 from exactmerge.bench.plan import Access, Moment, Plan
 from exactmerge.bench.records import Reading, VersionId
@@ -61,9 +63,8 @@ class Model:
     async def draft(self, plan: Plan, workload: Workload) -> str | None:
         """Begin to create the model and return its draft, or None if it is there to be continued."""
         if not any(model.name == self.name and model.version is not None for model in (await self.cluster()).models):
-            request = api.NewModel(
-                name=self.name, layout=workload.layout, policy=plan.policy(workload), id=secrets.token_hex(8)
-            )
+            policy = api.NewPolicy(**asdict(plan.policy(workload)))
+            request = api.NewModel(name=self.name, layout=workload.layout, policy=policy, id=secrets.token_hex(8))
             return (await change(self._admin, "POST", route("models"), api.Draft, request)).id
         latest = await self.latest()
         version = await get_version(self._admin, self.name, latest.number, latest.manifest)

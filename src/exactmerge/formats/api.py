@@ -38,9 +38,12 @@ class Identity(Struct, frozen=True):
     site: str | None
     time: float
     revision: int = 0  # of the ledger; an admin's change names it, and so cannot take effect after a later one
+    asks_for_proof: bool = False  # of a push's start, unless a policy says otherwise; no cluster before 0.7.0 does
 
 
-class Policy(Request, frozen=True):
+class Policy(Struct, frozen=True):
+    """As it is stored and answered. A client passes over the fields of later releases, which go last."""
+
     min_sites: Positive | None = None  # behind each matrix that a round changes; by default 3, or all if fewer
     close_at: Positive | None = None  # close once this many sites have uploaded
     round_every_s: Annotated[float, Meta(gt=0, le=1e9)] | None = None  # close this long after the round opened
@@ -66,10 +69,14 @@ class Policy(Request, frozen=True):
     allow_unverified: bool | None = None
 
 
+class NewPolicy(Policy, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """In a request. Defaults are not sent, so an older cluster refuses only what it cannot do."""
+
+
 class NewModel(Request, frozen=True):
     name: str
     layout: Layout
-    policy: Policy = Policy()
+    policy: NewPolicy = NewPolicy()
     # Chosen by the caller. A repeat with the same id is the same request. Another id starts an unfinished model over.
     id: ModelId | None = None
 

@@ -69,7 +69,7 @@ def _policy_fields(fields: Mapping[str, Any]) -> dict[str, Any]:
     if "round_every" in changes:
         every = changes.pop("round_every")
         changes["round_every_s"] = None if every is None else seconds(every)
-    policy = _request(api.Policy, changes)
+    policy = _request(api.NewPolicy, changes)
     for remark in remarks(policy.settings):
         log.warning("%s", remark)
     return {name: getattr(policy, name) for name in changes}
@@ -196,7 +196,7 @@ class Admin(Client):
         check_name(name, "model")
         if policy.get("allow_unverified") is None:
             policy["allow_unverified"] = os.environ.get(ALLOW_UNVERIFIED) == "1"
-        rules = api.Policy(**_policy_fields(policy))
+        rules = api.NewPolicy(**_policy_fields(policy))
         max_rank = whole_number(max_rank, "max_rank", 1, limits.RANK)
         checkpoint = Checkpoint(base_folder(base), task, target_list(labels) if isinstance(labels, str) else labels)
         layout = checkpoint.layout(target_list(targets), max_rank, extras or ())

@@ -19,7 +19,7 @@ from exactmerge.client.http.download import Progress, together
 from exactmerge.client.http.transport import Transport, route
 from exactmerge.client.http.uploading import Body
 from exactmerge.errors import ExactMergeError, Refused, quote
-from exactmerge.formats.api import Draft, ModelStatus, NewModel, Policy
+from exactmerge.formats.api import Draft, Identity, ModelStatus, NewModel, NewPolicy
 from exactmerge.formats.layout import Chunk, Layout
 from exactmerge.formats.pack import digest
 from exactmerge.limits import MIB
@@ -100,12 +100,19 @@ def batches(chunks: Sequence[Chunk], most: int) -> Iterator[range]:
 
 
 async def create_model(
-    transport: Transport, name: str, checkpoint: Checkpoint, layout: Layout, policy: Policy, progress: Progress | None
+    transport: Transport,
+    name: str,
+    checkpoint: Checkpoint,
+    layout: Layout,
+    policy: NewPolicy,
+    progress: Progress | None,
 ) -> ModelStatus:
     for sentence in checkpoint.remarks():
         log.warning("%s", sentence)
     if untrained := checkpoint.untrained(layout):
         log.warning("%s", untrained)
+    if not (await transport.get(route("me"), Identity)).asks_for_proof:
+        policy = replace(policy, allow_unverified=None)
     request = NewModel(name=name, layout=layout, policy=policy, id=secrets.token_hex(8))
     draft = await change(transport, "POST", route("models"), Draft, request)
     if draft.chunks != layout.chunks():

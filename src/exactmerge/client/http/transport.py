@@ -109,7 +109,8 @@ class Transport:
         if self._session is None:
             self._session = aiohttp.ClientSession(
                 connector=Connector(self.links, self._ca),
-                headers={"Accept-Encoding": "identity"},  # Not the token: a web proxy is sent these too, in the clear.
+                # Not the token: a web proxy is sent these too, in the clear.
+                headers={"Accept-Encoding": "identity", "User-Agent": "exactmerge"},
                 timeout=aiohttp.ClientTimeout(total=None),
                 cookie_jar=aiohttp.DummyCookieJar(),
                 trace_configs=[*self.traces, connection_trace()],

@@ -28,6 +28,7 @@ from exactmerge.server.gateway import (
     metrics,
     models,
     multipart,
+    older_clients,
     openapi,
     proxied,
     recovering,
@@ -143,6 +144,7 @@ async def _answer(call: Call, route: Route) -> web.StreamResponse:
         return value
     if isinstance(value, Receipt):
         call.services.timings.note(value.model, value.round, "upload", value.site, call.began)
+    value = older_clients.as_read_by(call.request.headers.get("User-Agent", ""), value)
     response = web.Response(status=204) if value is None else _json(value)
     if NODES_HEADER in call.request.headers and route.access is not Access.ANYONE:
         view = call.services.view

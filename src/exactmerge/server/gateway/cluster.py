@@ -43,8 +43,9 @@ async def ready(call: Call) -> str:
 @routes.add("GET", "/v1/me", Access.ANY_TOKEN, answer=Identity)
 async def me(call: Call) -> Identity:
     """Whom the token stands for."""
-    name = named_in(call.token) if call.site else None
-    return Identity("site", *name, host.wall()) if name else Identity("admin", None, None, host.wall(), call.revision)
+    if call.site and (name := named_in(call.token)):
+        return Identity("site", *name, host.wall(), asks_for_proof=True)
+    return Identity("admin", None, None, host.wall(), call.revision, asks_for_proof=True)
 
 
 @routes.add("GET", "/v1/status", Access.ADMIN, answer=ClusterStatus, current=False)

@@ -67,12 +67,12 @@ async def delete_model(call: Call) -> None:
     )
 
 
-@routes.add("PATCH", MODEL + "/policy", Access.ADMIN, query=ChangeQuery, body=api.Policy, answer=api.Policy)
+@routes.add("PATCH", MODEL + "/policy", Access.ADMIN, query=ChangeQuery, body=api.NewPolicy, answer=api.Policy)
 async def set_policy(call: Call) -> api.Policy:
     """Change the fields that are given. They apply to the round under way."""
     given = await call.json(dict[str, Any])
     try:
-        checked = msgspec.convert(given, api.Policy)
+        checked = msgspec.convert(given, api.NewPolicy)
     except msgspec.ValidationError as error:
         raise Refused(f"the policy is not valid: {str(error)[:300]}") from error
     changes = {field: getattr(checked, field) for field in given}
