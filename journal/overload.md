@@ -48,8 +48,7 @@ There the crowd waits mostly in the backlog, so few are refused and the door sho
 | 5,000 uploads of 15 s each to three TLS nodes, with only the newest-first order added | 2 to 8 a second on a node, and no sign of recovery in 72 s | All in 157 s, after a bad first 45 s |
 
 In that last load, neither the bound on waiting handshakes nor the client's leaving out its probe helped by itself. We kept both, since one bounds a pump's turn and the other saves
-a handshake, but measured no gain from either alone. The same holds for the slower looks at lingering sockets, and for reading up to 8 MiB of the ledger's watch in a turn.
-That one followed a run in which the deletion of 20,000 uploads put the watch out of step.
+a handshake, but measured no gain from either alone. The same holds for the slower looks at lingering sockets.
 
 ## Choices
 
@@ -65,6 +64,7 @@ That one followed a run in which the deletion of 20,000 uploads put the watch ou
 - We expected short turns and paced returns to do, and left the door out. At three times the capacity the refusals alone then filled the backlog.
 - Newest-first is worse without TLS: 107 s against 75 s in the simulator. The newest connections are probes, which keep the requests before them waiting.
 - A node books a site even if it then goes to another. Tripling the rate for that changed nothing on four simulated nodes, so it is left out.
+- Reading up to 8 MiB of the ledger's watch in a turn did not keep it in step while 20,000 uploads were deleted.
 - Part of the collapse is the load's own. A process that plays thousands of sites misses their timeouts, and one pair of addresses ran out of ports.
 
 ## Running totals
@@ -72,4 +72,38 @@ That one followed a run in which the deletion of 20,000 uploads put the watch ou
 A third copy, an upload after an exclusion, and an upload past the deadline each walked the whole round. `rounds/totals.py` now follows the uploads one by one, and starts afresh
 after an admin's change. A test counts the lines of Python that one more upload runs at 10 and at 1,000 sites. Exposure was never on that path: it is worked out once the round is closed.
 
+| ms of the three nodes' loops, one run each | 0.6.0 at 1,000; 10,000 sites, on a busier day | With the totals |
+|---|---|---|
+| A plain upload | 12.0; 7.3 | 7.1; 9.5 |
+| A third copy | 13.9; 66.9 | 4.1; 3.9 |
+| An upload after an exclusion | 15.3; 52.0 | 6.9; 16.5 |
+| An upload past the deadline | 13.3; 28.7 | 6.0; 17.6 |
+
+The last two rows are of 150 uploads, and include what the admin's change costs once.
+
 Still walking every site on the loop are `/metrics`, `status`, the round's report, the publish, and each merger twice a second while a node is down.
+
+## Where it stands
+
+The first three rows ran side by side, while the machine's load rose from 12 to 150. The last ran earlier, at 40 to 60. Shares are of the rate without a crowd.
+
+| One node | 2,000 sites | 20,000 sites | Times |
+|---|---|---|---|
+| `exactmerge bench`, turnaround p99, with the default retention and the merge checked | 18.3 s | 200.6 s | 11.0 |
+| `benchmarks/crowd.py --offered 3` with 0.6.0's client: goodput; ready p99 | 87 and 84%; 16.3 and 17.9 s | 79%; 187.8 s | 11.5 and 10.5 |
+| The same with TLS and the new client | 80%; 20.3 s | About 69%; over 300 s | |
+| The same with TLS and 0.6.0's client | 71%; 26.5 s | 39%; over 480 s | |
+
+With `keep_uploads` 0 and three load processes that also coded the uploads, the first row was 20.8 and 18.1 s against 257.7 s.
+
+An earlier form, without the changes for TLS, ran in turns with 0.6.0 on a quiet VM of 32 AMD EPYC vCPUs, four loads at once. 2,000 sites took 22.5 to 24.3 s against 26.5 to 29.6 s.
+Middling crowds gained nothing in single runs: at three times the capacity, 3,000 sites got 64% against 77%, and 6,000 with TLS got 59% against 60%. At ten times those got 49% against 62%.
+
+Small federations and large uploads pay nothing that we can measure. Side by side with the code before, 20 sites took 9.0 CPU s a round in both, and 100 sites on two TLS nodes took 9.2 against 9.3.
+On that VM such rounds took 7 and 9% longer, in a run whose floors were also 30% slower.
+
+Left open:
+
+- With TLS, 20,000 sites' downloads are slow, and meanwhile a new connection can wait over 15 s. Downloads were being turned away, and each such refusal costs another handshake.
+  The load's own handshakes were short of cores too, and we did not tell the two apart.
+- A round's uploads leave the ledger in one write. For 20,000 that put the watch out of step in two runs of two, and the node was without the ledger for some seconds.

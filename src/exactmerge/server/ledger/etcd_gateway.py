@@ -12,7 +12,6 @@ from exactmerge.errors import Unavailable, clock_advice
 from exactmerge.server.ledger.etcd_wire import Failure, Request
 
 CONNECT_S = 1.5
-READ_BYTES = 8 << 20  # in one turn of the loop. In small steps, the deletion of a round's uploads would take seconds.
 
 # With this header a member that has no leader fails a call at once, and ends its watches.
 REQUIRE_LEADER = {"Grpc-Metadata-hasleader": "true"}
@@ -36,7 +35,6 @@ class Gateway:
             connector=aiohttp.TCPConnector(ssl=tls or True, limit=0),
             timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_S),
             skip_auto_headers=("Accept-Encoding", "User-Agent"),
-            read_bufsize=READ_BYTES,
         )
 
     async def close(self) -> None:
