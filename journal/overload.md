@@ -89,9 +89,9 @@ The first three rows ran side by side, while the machine's load rose from 12 to 
 
 | One node | 2,000 sites | 20,000 sites | Times |
 |---|---|---|---|
-| `exactmerge bench`, turnaround p99, with the default retention and the merge checked | 18.3 s | 200.6 s | 11.0 |
+| `exactmerge bench`, turnaround p99, with the default retention and the merge checked | 18.3 and 23.0 s | 200.6 s | 11.0 and 8.7 |
 | `benchmarks/crowd.py --offered 3` with 0.6.0's client: goodput; ready p99 | 87 and 84%; 16.3 and 17.9 s | 79%; 187.8 s | 11.5 and 10.5 |
-| The same with TLS and the new client | 80%; 20.3 s | About 69%; over 300 s | |
+| The same with TLS and the new client | 80%; 20.3 s | 68%; over 300 s, with 8 warnings | |
 | The same with TLS and 0.6.0's client | 71%; 26.5 s | 39%; over 480 s | |
 
 With `keep_uploads` 0 and three load processes that also coded the uploads, the first row was 20.8 and 18.1 s against 257.7 s.
