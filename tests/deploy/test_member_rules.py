@@ -1,6 +1,9 @@
 """The rules for a ledger member's start: in every state of a model, and in the cases that the model leaves out."""
 
+from itertools import combinations_with_replacement, permutations
+
 import pytest
+from msgspec.structs import replace
 
 from exactmerge.deploy.member import rules
 from exactmerge.deploy.member.copies import Copy, Verdict, judge
@@ -41,6 +44,21 @@ def member(i, index, term=2, committed=0, **state):
 def starts(*members):
     heard = {each.seat: each for each in members}
     return [rules.without_quorum(each, heard).start.value for each in members]
+
+
+@pytest.mark.parametrize("count", [3, 5])
+def test_logs_of_different_terms_start_a_majority_in_any_order_and_none_that_lacks_the_newest(count):
+    """The model has no terms. A deposed leader's log is the longest here, and not the newest."""
+    voters, charter = frozenset(range(1, count + 1)), charter_of(count)
+    for ends in combinations_with_replacement([(2, 5), (2, 9), (3, 6), (3, 7)], count):
+        logs = [Log(i + 1, 1, end, end[0], 5, voters, voters) for i, end in enumerate(ends)]
+        for order in permutations(range(count)):
+            heard = {SEATS[i]: Standing(SEATS[i], charter, log) for i, log in enumerate(logs)}
+            for seat in (SEATS[i] for i in order):
+                if rules.without_quorum(heard[seat], heard).start is Start.RESUME:
+                    heard[seat] = replace(heard[seat], vouched=True, running=True)
+            started = [each.log.position for each in heard.values() if each.running]
+            assert len(started) > count // 2 >= sum(end < max(ends) for end in started)
 
 
 def test_of_two_that_are_behind_one_starts_even_if_the_other_was_about_to():

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
@@ -49,18 +50,40 @@ def test_emptied_disks_found_nothing_until_they_are_told_to(scene):
     assert not any(scene.data(i).exists() for i in range(3))
 
 
-def test_a_first_founding_that_is_cut_short_is_repeated(tmp_path, monkeypatch):
+def test_a_first_founding_that_is_cut_short_is_repeated(tmp_path):
     with Scene(tmp_path) as scene:
-        scene.start(0, 1)
+        scene.start(0, 1, program=(crashing := ("-c", CRASHING, "after_seat_founded")))
         with pytest.raises(Unavailable, match=r"no word from .*ledger2"):
             found_first(scene.config_path(0), wait_s=0)
-        scene.start(2)
-        with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
-            patch.setattr(failpoints, "hooks", [lambda _: 1 / 0])
+        scene.start(2, program=crashing)
+        with pytest.raises(Unavailable):
             found_first(scene.config_path(0))
+        scene.start(*eventually(lambda: [i for i in range(3) if not scene.supervisor(i)]))
         assert found_first(scene.config_path(0))
         scene.write()
         scene.check_whole()
+
+
+def test_a_first_founding_that_is_run_on_every_host_at_once_founds_one_ledger(tmp_path):
+    def found(turn):
+        time.sleep(turn / 100)
+        return found_first(scene.config_path(turn % 3))
+
+    with Scene(tmp_path) as scene, ThreadPoolExecutor(9) as pool:
+        scene.start(0, 1, 2)
+        scene.await_answers(0, 1, 2)
+        assert sum(pool.map(found, range(9))) == 1
+        assert len(scene.ask(0, "survey").ledger_ids) == 1
+        scene.write()
+        scene.check_whole()
+
+
+def test_a_founding_is_so_slow_that_the_last_seat_has_joined_before_it_is_told(scene, monkeypatch):
+    last = max(range(3), key=lambda i: scene.config(i).seat.peer_url)
+    pauses = iter([(), (last,), ()])
+    monkeypatch.setattr(failpoints, "hooks", [lambda _: scene.wait(*next(pauses))])
+    scene.recover(0, 1, 2)
+    scene.check_whole()
 
 
 def test_the_last_member_with_data_waits_for_an_operator(scene):
@@ -260,7 +283,7 @@ def test_one_seat_becomes_three_and_then_five_that_outlive_the_founder(tmp_path)
         scene.give_settings([0], 0)
         scene.found(1)
         for count in (3, 5):
-            scene.give_settings(range(count), *range(count), settings="reseated = true\n")
+            scene.give_settings(range(count), *range(count), settings="reseated = 1\n")
             scene.kill(0)
             scene.start(0, count - 2, count - 1)
             scene.write(0)
@@ -300,7 +323,7 @@ def test_a_founder_that_is_rolled_back_to_before_a_growth_never_runs_its_old_led
 def test_a_sole_member_that_has_moved_stays_retired_when_its_old_disk_returns(tmp_path):
     with Scene(tmp_path, count=2) as scene:
         scene.give_settings([0], 0)
-        scene.give_settings([1], 1, settings=f'reseated = true\nretired = ["{scene.config(0).seat.peer_url}"]\n')
+        scene.give_settings([1], 1, settings=f'reseated = 1\nretired = ["{scene.config(0).seat.peer_url}"]\n')
         scene.found(1)
         scene.write(0)
         scene.copy_disk(0)

@@ -1,10 +1,9 @@
 """Data from before 0.7.0 has no charter. It starts by itself only where the settings fit it."""
 
-import json
-
-import msgspec
 import pytest
 
+from exactmerge.deploy.member.config import Charter
+from exactmerge.deploy.member.data import Data
 from tests.ledger.members import Scene, eventually
 from tests.upgrade.test_upgrade import built
 
@@ -77,7 +76,7 @@ def test_so_does_a_sole_member_that_was_moved_twice(tmp_path, earlier):
 
 
 @pytest.mark.parametrize(
-    "seats, settings", [(3, ""), (1, "reseated = true\n"), (1, "edition = 3\n")], ids=["grown", "moved", "returned"]
+    "seats, settings", [(3, ""), (1, "reseated = 1\n"), (1, "edition = 3\n")], ids=["grown", "moved", "returned"]
 )
 def test_a_sole_members_data_waits_if_the_ledger_has_left_it(tmp_path, seats, settings):
     with Scene(tmp_path, count=seats) as scene:
@@ -104,10 +103,10 @@ def test_a_founder_that_ran_its_ledger_from_before_a_growth_gives_way_to_the_oth
         eventually((label := scene.data(0) / "etcd/charter.json").exists)
         scene.copy_disk(0)
         # The others join under the same id, as they did before 0.7.0.
-        grown = json.loads(label.read_text())
-        grown["charter"]["seats"] = msgspec.to_builtins(scene.config(1).members)
+        grown = Charter(*scene.ask(0, "survey").ledger_ids, scene.config(1).members)
         scene.kill(0)
-        label.write_text(json.dumps(grown))
+        label.unlink()
+        Data(scene.config(0)).label(grown)
         scene.start(0, 1, 2, program=("-c", JOINS_ANY_QUORUM))
         scene.check_whole()
         scene.write()

@@ -84,3 +84,8 @@ def test_a_member_that_was_only_paused_rejoins_when_it_wakes(tmp_path):
         scene.check_whole()
         scene.outrun_the_log()
         assert all(len(read_log(scene.data(i) / "etcd").removed) == 1 for i in range(3))
+        scene.wipe(other)  # The voters are now read from a snapshot, and the changes after it.
+        scene.start(other)
+        scene.check_whole()
+        voters = set(scene.voters(other).values())
+        eventually(lambda: all(read_log(scene.data(i) / "etcd").voters == voters for i in range(3)))

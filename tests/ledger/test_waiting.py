@@ -43,6 +43,36 @@ def test_a_rebooted_member_waits_for_a_silent_one_however_long_it_takes(scene):
     scene.check_whole()
 
 
+@pytest.mark.parametrize("stop", [Scene.kill, Scene.cut_power])
+def test_a_rolled_back_member_does_not_choose_between_two_that_answer_it_but_not_each_other(scene, stop):
+    """The leader's etcd is paused, so the lagging member would win any race for its vote."""
+    scene.check_whole()
+    leader = scene.leader()
+    lagging, third = {0, 1, 2} - {leader}
+    scene.copy_disk(third)
+    scene.kill(lagging)
+    scene.write(leader, third)
+    scene.etcd(leader).suspend()
+    stop(scene, third)
+    scene.roll_back(third)
+    scene.start(lagging, third)
+    eventually(lambda: scene.said(third, f"it may lack what {scene.names[leader]} holds") or scene.etcd(third))
+    time.sleep(2.5)  # Longer than an election takes
+    assert scene.etcd(lagging) and not scene.etcd(third)
+    scene.etcd(leader).resume()
+    scene.check_whole()
+
+
+def test_a_member_whose_charter_has_a_flipped_bit_gets_the_true_one(scene):
+    [true] = scene.ask(0, "survey").ledger_ids
+    scene.cut_power(0)
+    label = scene.data(0) / "etcd/charter.json"
+    label.write_text(label.read_text().replace(true, f"{int(true, 16) ^ 1:016x}"))
+    scene.start(0)
+    scene.check_whole()
+    assert [copy.ledger_id for copy in scene.ask(0, "survey").copies if copy.running] == [true] * 3
+
+
 # Runs the command, whose log gives read errors for as long as the file that its first argument names exists.
 UNREADABLE = """
 import errno, os, pathlib, sys
@@ -164,12 +194,19 @@ def test_nor_is_a_log_with_a_blank_sector_in_its_middle(scene):
     assert_unreadable(scene, 2)
 
 
-def assert_unreadable(scene, i):
+def test_a_member_that_cannot_be_read_for_lack_of_etcdctl_says_so(scene, monkeypatch):
+    (scene.folder / "etcd").symlink_to(shutil.which("etcd"))
+    monkeypatch.setenv("PATH", str(scene.folder))
+    scene.kill(0, 1)
+    assert_unreadable(scene, 2, "apt install etcd-client")
+
+
+def assert_unreadable(scene, i, cause="which is unchanged: its database does not follow its log"):
     scene.cut_power(i)
     before = files_in(scene.data(i))
     scene.start(i)
     scene.await_answers(i)
-    with pytest.raises(Unavailable, match="which is unchanged: its database does not follow its log"):
+    with pytest.raises(Unavailable, match=cause):
         scene.read(i, *scene.ask(i, "survey").copies)
     assert files_in(scene.data(i)) == before
 

@@ -37,7 +37,7 @@ class Record(Struct, frozen=True, kw_only=True):
     nodes: list[Host]
     members: list[Host]
     retired: list[Host]  # members whose machines were replaced
-    reseated: bool = False  # as in ledger.toml
+    reseated: int = 0  # as in ledger.toml
 
 
 class Folder(Struct, frozen=True):
@@ -111,7 +111,7 @@ def add(dir: Path, host: str, replaces: str | None = None) -> Written:
     hosts.check_apart(nodes, members)
     left = [old for old in lost if _seat(old) not in map(_seat, members)]
     record = replace(
-        before, nodes=nodes, members=members, retired=before.retired + left, reseated=before.reseated or bool(left)
+        before, nodes=nodes, members=members, retired=before.retired + left, reseated=before.reseated + len(left)
     )
     return _write(dir, authority, before, record, replaced=replaces)
 
@@ -133,7 +133,7 @@ def grow_ledger(dir: Path, members: Sequence[str] = ()) -> Written:
     if len(grown) < len(before.members) + 2:
         raise Refused("fewer than two nodes are without a ledger member; add nodes first, or name two other hosts")
     hosts.check_apart(before.nodes, grown)
-    return _write(dir, authority, before, replace(before, members=grown, reseated=True))
+    return _write(dir, authority, before, replace(before, members=grown, reseated=before.reseated + 1))
 
 
 def renew(dir: Path) -> Written:

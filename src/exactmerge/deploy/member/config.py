@@ -30,6 +30,11 @@ class Charter(Struct, frozen=True):
     id: LedgerId
     seats: dict[str, Seat]
     replaces: frozenset[LedgerId] = frozenset()  # A member that hears of this retires those ledgers.
+    reseated: int = 0  # as in the settings that it was founded from
+
+    def succeeds(self, other: "Charter") -> bool:
+        """Its founders may never have learned the other's id, if all who had it were unreachable or emptied."""
+        return other.id in self.replaces or (self.reseated > other.reseated and self.id not in other.replaces)
 
 
 class MemberConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -38,7 +43,7 @@ class MemberConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     members: dict[str, Seat]  # the seats of the next ledger to be founded, and usually of the present one
     zones: dict[str, str] = {}  # by name
     retired: tuple[str, ...] = ()  # the peer URLs of members whose machines were replaced
-    reseated: bool = False  # whether `members` was changed by 0.7.0 or later, so that older data cannot belong to them
+    reseated: int = 0  # how often 0.7.0 or later has changed the seats in `members`
     edition: int = 0  # By this 0.6.0 counted replacements, once an address had been used twice.
     host: str = "127.0.0.1"  # to listen on
     dir: Path

@@ -11,6 +11,7 @@ import os
 import shutil
 import stat
 import tempfile
+import zlib
 from contextlib import suppress
 from pathlib import Path
 
@@ -31,6 +32,10 @@ log = logging.getLogger(__name__)
 class _Label(Struct):
     charter: Charter
     seat: Seat  # whose data it is
+
+
+def _checksum(text: bytes) -> bytes:
+    return b"%d" % zlib.crc32(text)
 
 
 class Data:
@@ -55,7 +60,8 @@ class Data:
 
     def _read_label(self) -> _Label | None:
         with suppress(FileNotFoundError, msgspec.DecodeError):
-            return msgspec.json.decode(self._label.read_bytes(), type=_Label)
+            text, _, checksum = self._label.read_bytes().partition(b"\n")
+            return msgspec.json.decode(text, type=_Label) if checksum == _checksum(text) else None
         return None
 
     def _fits_settings(self, found: Log) -> bool:
@@ -70,7 +76,8 @@ class Data:
 
     def label(self, charter: Charter) -> None:
         if not exists(self._label):
-            write_private(self._label, msgspec.json.encode(_Label(charter, self._config.seat)))
+            text = msgspec.json.encode(_Label(charter, self._config.seat))
+            write_private(self._label, text + b"\n" + _checksum(text))
 
     def hindrance(self) -> str | None:
         """What keeps etcd from running, though its data may be sound."""
@@ -116,8 +123,12 @@ class Data:
 
     def retired(self) -> dict[str, dict[str, Seat]]:
         """With the seats of each ledger, where they were known."""
-        marks = files_in(self._config.dir / "retired", ".json")
-        return {path.stem: msgspec.json.decode(path.read_bytes(), type=dict[str, Seat]) for path in marks}
+        marks: dict[str, dict[str, Seat]] = {}
+        for path in files_in(self._config.dir / "retired", ".json"):
+            marks[path.stem] = {}
+            with suppress(ValueError):  # The name of a damaged mark still says what matters.
+                marks[path.stem] = msgspec.json.decode(path.read_bytes(), type=dict[str, Seat])
+        return marks
 
     def retire(self, ledger_id: str, seats: dict[str, Seat]) -> None:
         self._config.dir.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -36,6 +36,7 @@ class Copy(Struct, frozen=True):
     log: Log
     retired: bool = False
     running: bool = False
+    vouched: bool = False  # Otherwise it may have been rolled back.
 
     @property
     def position(self) -> tuple[int, int]:
@@ -82,10 +83,13 @@ class Seats:
     async def survey(self) -> Holdings:
         """Asks the seats in the settings, the replaced machines, and the seats of each ledger that could start."""
         holdings = await self._holdings()
-        answered, silent = (
-            [n for seat, n in self._names.items() if (seat in holdings) == did] for did in (True, False)
-        )
-        return Holdings(answered, silent, [copy for holding in holdings.values() for copy in holding.copies])
+        copies = [copy for holding in holdings.values() for copy in holding.copies]
+        silent = [name for seat, name in self._names.items() if seat not in holdings]
+        replaced = [name for name, seat in self._config.retired_seats.items() if seat not in holdings]
+        is_accounted_for = any(copy.seats for copy in copies) or any(each.retired for each in holdings.values())
+        if not is_accounted_for and len(replaced) > len(self._config.members) // 2:  # They may still have the ledger.
+            silent += replaced
+        return Holdings([name for seat, name in self._names.items() if seat in holdings], silent, copies)
 
     async def _holdings(self) -> dict[Seat, Holding]:
         holdings: dict[Seat, Holding] = {}
@@ -134,7 +138,7 @@ class Seats:
         for copy in (copy for holding in holdings.values() for copy in holding.copies if copy.charter):
             raise Refused(f"{copy.name} has the ledger {copy.ledger_id}, which is not retired", "conflict")
         replaces = frozenset(old for holding in holdings.values() for old in holding.retired)
-        charter = Charter(secrets.token_hex(8), seats, replaces)
+        charter = Charter(secrets.token_hex(8), seats, replaces, self._config.reseated)
         for seat in sorted(founders, key=lambda seat: seat.peer_url):  # Of two commands, the first seat refuses one.
             await self._calls.ask(seat, "found", bool, SLOW_CALL_S, charter=charter)
             failpoints.reach("after_seat_founded")
@@ -144,6 +148,13 @@ class Seats:
                 raise Unavailable("the new ledger has no quorum yet; its members' logs say why", "no_quorum")
             await asyncio.sleep(0.05)
         return charter.id
+
+    async def found_first(self) -> bool:
+        if is_new := _is_new(found := await self.survey()):
+            for cut_short in found.ledger_ids:
+                await self.retire(cut_short)
+            await self.found()
+        return is_new
 
     async def prune(self, ledger_id: str) -> None:
         reached = await self._holdings()
@@ -158,17 +169,27 @@ def found_first(config_path: Path, wait_s: float = SLOW_CALL_S) -> bool:
 
 
 async def _found_first(config: MemberConfig, deadline_s: float) -> bool:
-    async with aclosing(Seats(config)) as seats:
-        while (found := await seats.survey()).silent:
-            if time.monotonic() > deadline_s:
-                raise Unavailable(f"no word from {', '.join(found.silent)}; start `ledger-member` there first")
+    async with aclosing(Seats(config)) as seats, aclosing(Calls(config)) as calls:
+        while (found := await seats.survey()).silent and not _is_founded(found) and time.monotonic() < deadline_s:
             await asyncio.sleep(0.05)
-        if sum(bool(copy.charter and copy.log.votes) for copy in found.copies) > len(config.members) // 2:
-            return False
-        # Founders write the list of members in term 1, before any election.
-        for copy in (copy for copy in found.copies if copy.position[0] > 1):
-            raise Refused(f"{copy.name} has data of a ledger; run `exactmerge recover` instead", "conflict")
-        for cut_short in found.ledger_ids:
-            await seats.retire(cut_short)
-        await seats.found()
-        return True
+        # One supervisor does it for all, or a second command would take the first one's work for a cut, and retire it.
+        first = min(config.members.values(), key=lambda seat: seat.peer_url)
+        return _is_new(found) and await calls.ask(first, "begin", bool, 2 * SLOW_CALL_S)
+
+
+def _is_founded(found: Holdings) -> bool:
+    voters = [copy for copy in found.copies if copy.charter and copy.log.votes]
+    return any(sum(other.charter == copy.charter for other in voters) > len(copy.seats) // 2 for copy in voters)
+
+
+def _is_new(found: Holdings) -> bool:
+    """Whether the cluster has yet to get its first ledger. Raises if it may have had one."""
+    if _is_founded(found):
+        return False
+    if found.silent:
+        advice = "start `ledger-member` there first, or if the cluster has had a ledger, run `exactmerge recover`"
+        raise Unavailable(f"no word from {', '.join(found.silent)}; {advice}")
+    # Founders write the list of members in term 1, before any election.
+    for copy in (copy for copy in found.copies if copy.position[0] > 1):
+        raise Refused(f"{copy.name} has data of a ledger; run `exactmerge recover` instead", "conflict")
+    return True

@@ -149,7 +149,8 @@ class Member:
             for each in (*heard.values(), own)
             if each.charter and seat in each.charter.seats.values()
         }
-        replaced = self.retired.union(*(each.charter.replaces for each in heard.values() if each.charter))
+        rivals = [each.charter for each in heard.values() if each.charter]
+        replaced = self.retired | {old.id for old in charters.values() if any(new.succeeds(old) for new in rivals)}
         known, charters = charters, {key: charter for key, charter in charters.items() if charter.id not in replaced}
         if (known and not charters) or (own.charter and own.charter.id in replaced):
             return own, _wait(rules.RETIRED), None, None

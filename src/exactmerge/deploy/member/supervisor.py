@@ -15,7 +15,7 @@ from exactmerge.deploy.member.calls import Calls, Question, answering, answers_o
 from exactmerge.deploy.member.config import Charter, MemberConfig, load_member_config
 from exactmerge.deploy.member.data import Data
 from exactmerge.deploy.member.etcd import require_etcd
-from exactmerge.deploy.member.founding import Copy, Holding
+from exactmerge.deploy.member.founding import Copy, Holding, Seats
 from exactmerge.deploy.member.log import LogReader
 from exactmerge.deploy.member.running import GREET_S, STOP_S, Member
 from exactmerge.deploy.owners import require_access
@@ -55,10 +55,12 @@ class _Supervisor:
         reading.clear(self._scratch)
         self._member = Member(config, calls, self._data)
         self._busy = asyncio.Lock()  # while the data is moved or read
+        self._beginning = asyncio.Lock()
+        self._unmarked: set[str] = set()  # retired ledgers, of which the disk does not say so yet
         self._going: asyncio.Task[None] | None = None
 
     async def serve(self) -> None:
-        answers = (self.survey, self.hello, self.holding, self.read, self.retire, self.found, self.prune)
+        answers = (self.survey, self.hello, self.holding, self.read, self.retire, self.found, self.begin, self.prune)
         async with answering(self._config, {answer.__name__: answer for answer in answers}, self._health):
             greeting = asyncio.create_task(self._keep_greeting())
             try:
@@ -88,12 +90,18 @@ class _Supervisor:
             answers = await answers_of(seats, lambda seat: self._calls.ask(seat, "hello", list[Charter], charter=own))  # noqa: B023
             for charter in (charter for charters in answers.values() for charter in charters):
                 with suppress(OSError):
-                    await self._retire(charter.replaces)
+                    await self._give_way_to(charter)
             await asyncio.sleep(GREET_S)
+
+    async def _give_way_to(self, charter: Charter) -> None:
+        own = self._member.charter
+        ended = charter.replaces | self._unmarked | ({own.id} if own and charter.succeeds(own) else set())
+        if self._unmarked or ended - self._member.retired:
+            await self._retire(ended)
 
     async def hello(self, question: Question) -> list[Charter]:
         if question.charter:
-            await self._retire(question.charter.replaces)
+            await self._give_way_to(question.charter)
             self._member.hear_of(question.charter)
         return [self._member.charter] if self._member.charter else []
 
@@ -104,7 +112,8 @@ class _Supervisor:
         config, own, retired = self._config, await self._member.standing(), self._data.retired()
         copies = []
         if held := self._data.ledger_id(own.log):
-            copies.append(Copy(config.name, own.seat, "etcd", held, own.charter, own.log, held in retired, own.running))
+            state = (held in retired, own.running, own.vouched)
+            copies.append(Copy(config.name, own.seat, "etcd", held, own.charter, own.log, *state))
         for path in self._data.kept():
             found = await asyncio.to_thread(LogReader(path).read)
             copies.append(
@@ -120,36 +129,43 @@ class _Supervisor:
                 return await reading.read_facts(self._config, folder, self._scratch)
 
     async def retire(self, question: Question) -> bool:
-        await self._retire({question.ledger_id} if question.ledger_id else set(), again=True)
+        await self._retire({question.ledger_id} if question.ledger_id else set())
         return True
 
-    async def _retire(self, ledger_ids: Set[str], again: bool = False) -> None:
-        if ledger_ids <= self._member.retired and not again:
-            return
+    async def _retire(self, ledger_ids: Set[str]) -> None:
         async with self._busy:
+            self._member.retired |= ledger_ids  # first, so that a full disk does not keep a ledger alive
+            self._unmarked |= ledger_ids
             own = await self._member.standing()
-            held = self._data.ledger_id(own.log)
+            held, charter = self._data.ledger_id(own.log), self._data.charter(own.log)
             if held in ledger_ids or not own.running:  # One that does not run may be about to join it.
                 await self._stop()
             for old in ledger_ids - self._data.retired().keys():
-                self._data.retire(old, own.charter.seats if own.charter and old == held else {})
+                self._data.retire(old, charter.seats if charter and old == held else {})
                 log.warning("the ledger %s is retired", old)
-            self._member.retired |= ledger_ids
             failpoints.reach("after_ledger_retired")
             if (held := self._data.ledger_id((await self._member.standing()).log)) in ledger_ids:
                 self._data.keep(held)
+            self._unmarked -= ledger_ids
 
     async def found(self, question: Question) -> bool:
         if not (charter := question.charter) or self._config.seat not in charter.seats.values():
             raise Refused("that ledger has no seat for it")
-        await self._retire(charter.replaces)
+        if charter.replaces - self._member.retired:
+            await self._retire(charter.replaces)
         async with self._busy:
             if not (await self._member.standing()).charter:
                 await self._stop()
-            if (own := await self._member.standing()).charter or charter.id in self._member.retired:
+            own = await self._member.standing()
+            if own.charter not in (None, charter) or charter.id in self._member.retired:
                 raise Refused("another command has founded a ledger meanwhile", "conflict")
-            self._member.found(charter, own.log)
+            if not own.charter:  # Otherwise it has joined those that were told before it.
+                self._member.found(charter, own.log)
         return True
+
+    async def begin(self, _: Question) -> bool:
+        async with self._beginning, aclosing(Seats(self._config)) as seats:
+            return await seats.found_first()
 
     async def prune(self, question: Question) -> bool:
         async with self._busy:
