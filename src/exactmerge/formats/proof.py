@@ -1,5 +1,6 @@
 """What a trainer measured of an adapter's start, and what follows from it for a push. See docs/starts.md."""
 
+import secrets
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Annotated, Literal
@@ -18,6 +19,8 @@ PROOF_BYTES = limits.MIB
 State = Literal["verified", "unverified", "wrong"]
 Casts = Annotated[tuple[Literal["F32", "F16", "BF16"], ...], Meta(max_length=8)]
 Marks = Annotated[tuple[Annotated[str, Meta(max_length=32)], ...], Meta(max_length=3)]  # as held, and in 16 bits
+# Drawn as a run leaves the pulled start, and kept by each run that goes on from it. It counts for one site only.
+TrainingId = Annotated[str, Meta(pattern=r"^([0-9a-f]{16})?\Z")]
 Trained = Mapping[int, Factors | Array]  # by matrix: its factors, or an extra's values
 
 
@@ -38,6 +41,7 @@ class Proof(Document, frozen=True):
     extras: Annotated[tuple[Extra, ...], Meta(max_length=limits.MATRICES)] = ()
     borrowed: Marks = ()  # of the first factors, if they were taken out of the base, as PiSSA's are
     base: Annotated[str, Meta(max_length=32)] = ""  # then, of a sample of what was left of it
+    training: TrainingId = ""
 
 
 @dataclass(frozen=True)
@@ -45,6 +49,7 @@ class Verdict:
     state: State
     reason: str = ""  # unless it is verified
     casts: Mapping[int, Casts] = field(default_factory=dict)
+    training: TrainingId = ""
 
     @np.errstate(all="ignore")
     def start_of(self, matrix: int, pulled: Array) -> Array:
@@ -52,6 +57,10 @@ class Verdict:
         for dtype in self.casts.get(matrix, ()):
             pulled = pulled.astype(np.float32).astype(FLOATS[dtype])
         return pulled
+
+
+def new_training() -> TrainingId:
+    return secrets.token_hex(8)
 
 
 def worst(verdicts: Iterable[Verdict]) -> Verdict:
@@ -84,7 +93,7 @@ def match(trained: Trained, proofs: Iterable[Proof]) -> list[tuple[Proof, Verdic
             found.append((proof, Verdict("wrong", NOT_CONVERTED)))
         elif whole in proof.marks or (ends in proof.marks and starts in proof.borrowed):
             casts = {extra.matrix: extra.casts for extra in proof.extras}
-            found.append((proof, Verdict(proof.state, proof.reason, casts)))
+            found.append((proof, Verdict(proof.state, proof.reason, casts, proof.training)))
     return found
 
 

@@ -24,7 +24,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer, Header, digest
-from exactmerge.formats.proof import Verdict
+from exactmerge.formats.proof import TrainingId, Verdict
 
 RECORD = struct.Struct("<HH4sd")
 ALIGNMENT = 16
@@ -76,6 +76,11 @@ class Cover(Document, frozen=True):
     rounding_norm: Annotated[float, Meta(ge=0, le=1e40)] = 0.0  # of the sent update less the exact one
     rounding_error: Annotated[float, Meta(ge=0, le=1)] = 0.0  # the same, relative to the exact one
     verified: bool = False  # its maker has matched the exact factors with a proof of their start
+    training: TrainingId = ""  # of that proof
+
+    def with_verdict(self, verdict: Verdict) -> "Cover":
+        verified = verdict.state == "verified"
+        return replace(self, verified=verified, training=verdict.training if verified else "")
 
 
 def check_format(cover: Cover) -> None:

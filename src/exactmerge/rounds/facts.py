@@ -177,6 +177,7 @@ class Entry(Struct, frozen=True):
     accepted_at: float
     recent: tuple[str, ...]  # digests of its last few adapters, to spot one that comes again
     measures: Measures = Measures()
+    training: str = ""  # as in its cover
 
 
 class Refusals(Struct, frozen=True):

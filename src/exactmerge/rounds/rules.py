@@ -160,9 +160,22 @@ def check_offer(model: Model, offer: Offer) -> None:
                 f"seed made it again, change the seed{way_out}",
                 "wrong_start",
             )
+    _check_own_training(model, cover)
     adapter = adapter_name(offer.factors, cover.examples)
     named = refusals.Named(model.round.number, offer.name, adapter, cover.vouched, cover.verified)
     refusals.check_not_refused(model, cover.site, named, offer.again, offer.from_form)
+
+
+def _check_own_training(model: Model, cover: Cover) -> None:
+    """No guard holds this until the commit, since that would take a key in the ledger for each upload."""
+    for other in sorted(model.trainings.get(cover.training, ())):
+        if model.has_upload_of(other) and not (cover.vouched or model.is_set_aside(other)):
+            raise Refused(
+                f"this adapter holds training that site {quote(other)} has pushed in this round, which would count "
+                "twice. Begin each site's training at the pull, with an output_dir of its own. Only if both are meant "
+                "to send that training, push with --assume-start (assume_start=True)",
+                "wrong_start",
+            )
 
 
 def check_proof(model: Model, offer: Offer) -> None:

@@ -72,6 +72,7 @@ class Model:
     refusals: dict[str, Refusals] = field(default_factory=dict)
     means: dict[int, RoundMetrics] = field(default_factory=dict)
     joined: set[str] = field(default_factory=set)  # sites that may have pulled, whether or not they are revoked
+    trainings: dict[str, set[str]] = field(default_factory=dict)  # the sites whose entries name each
     obstacles: list[Obstacle] | None = None  # kept by obstacles.of, until something changes
     exposed: dict[str, str] | None = None  # likewise, by exposure.under_way
     usual_norms: tuple[Round, int, tuple[UsualNorm, ...]] | None = None  # of so many of its uploads, kept by outliers
@@ -212,7 +213,13 @@ class Model:
         if earlier and self.earlier_uploads:
             self.earlier_uploads.drop(self.blob(earlier.upload, earlier.round))
         self._inputs = None
+        if site in self.entries and (training := self.entries[site].training):
+            self.trainings[training].remove(site)
+            if not self.trainings[training]:
+                del self.trainings[training]
         _update(self.entries, site, value, Entry)
+        if site in self.entries and (training := self.entries[site].training):
+            self.trainings.setdefault(training, set()).add(site)
         if receipt := self.receipt(site):
             self._by_round[receipt.round].append(receipt)
             if receipt.round < self.round.number:

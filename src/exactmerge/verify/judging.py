@@ -51,7 +51,7 @@ def declare(records: Sequence[Factors | None], stamp: Stamp, verdict: Verdict, w
     processes learn of it too.
     """
     proof = Proof(stamp=stamp.text(), marks=(mark(_by_matrix(records)),), state=verdict.state, reason=verdict.reason)
-    proofs.add(proof, stamp, work)
+    proofs.add(replace(proof, training=verdict.training), stamp, work)
 
 
 def read_trained(folder: Path, layout: Layout) -> Trained:

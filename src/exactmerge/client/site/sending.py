@@ -145,7 +145,7 @@ class Sender:
         saved_as: str | None = None,
     ) -> Receipt:
         """`saved_as` is the digest of the adapter's files, if it came from a folder."""
-        cover = replace(cover, verified=verdict.state == "verified")
+        cover = cover.with_verdict(verdict)
         with self._pushing(stamp), in_runs(useful_threads(start.layout)) as spread:
             draft = Draft(cover, records, start.layout, spread)
             offer = _Offer(draft, start, stamp, metrics, saved_as, verdict)

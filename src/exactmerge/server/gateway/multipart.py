@@ -169,7 +169,7 @@ async def push_adapter(call: Call) -> Receipt:
             judge=partial(_judge, spool.folder, layout, start),
         )
         claims = (start.version, start.manifest, asked.examples, adapter.stamped, vouched)
-        cover = upload.Cover(call.site or "", *claims, verified=adapter.verdict.state == "verified")
+        cover = upload.Cover(call.site or "", *claims).with_verdict(adapter.verdict)
         # Never coded: that would save nothing on the site's link, and the whole code would have to be in memory.
         upload.check_shapes(adapter.records, layout)
         header, buffers = upload.upload_buffers(cover, adapter.records)

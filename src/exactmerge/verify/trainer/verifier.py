@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.errors import ExactMergeError, Refused
-from exactmerge.formats.proof import Extra, Proof, Verdict
+from exactmerge.formats.proof import Extra, Proof, Verdict, new_training
 from exactmerge.verify import judging, proofs, switch
 from exactmerge.verify.pulls import pull_file
 from exactmerge.verify.starts import Start
@@ -132,7 +132,9 @@ class Verifier:
             if run := self.run:
                 proof = _reached(run, run.held)
                 proof = proof or judging.resumed(run.held.trained(), run.stamp, proofs.known(run.stamp, run.work))
-                return Verdict(proof.state, proof.reason) if proof else Verdict("unverified", DISTURBED)
+                if not proof:
+                    return Verdict("unverified", DISTURBED)
+                return Verdict(proof.state, proof.reason, training=proof.training)
         if self._stopped_for:
             return Verdict("wrong", self._stopped_for)
         return Verdict("unverified", self._said or judging.UNSEEN)
@@ -244,6 +246,7 @@ class Verifier:
 
 
 def _run_from(start: Start, held: Held, origin: Proof) -> Run:
+    origin = replace(origin, training=origin.training or new_training())
     return Run(start.stamp, start.work, held, origin, None if origin.state == "unverified" else Chain(held))
 
 
