@@ -129,9 +129,9 @@ def _check_spelling(text: bytes, what: str) -> None:
 class TensorFile:
     """A file mapped into memory. The mapping lasts as long as any view of it."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, header_limit: int = limits.SAFETENSORS_HEADER_BYTES) -> None:
         with open_file(path) as file:
-            self.entries = read_header(file, path.name)
+            self.entries = read_header(file, path.name, header_limit)
             self._memory = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
 
     def raw(self, key: str) -> Array:

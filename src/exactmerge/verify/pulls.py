@@ -1,11 +1,13 @@
 """What a pull leaves for the verifier, in a workspace or in the folder that pull.tar was unpacked into."""
 
-import os
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
+from exactmerge.arithmetic.types import Array, raw_bytes
 from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.starting import factor_key
+from exactmerge.checkpoints.tensorfile import LONGEST_HEADER_BYTES, TensorFile
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.formats.layout import Layout
@@ -14,13 +16,13 @@ from exactmerge.verify import proofs, switch
 
 PULL_FILE = "exactmerge-pull.json"  # beside `base` and `adapter`
 CURRENT = Path(".exactmerge", "current")
-SAMPLED_PAGES, PAGE_BYTES = 64, 4096
+SPANS, SPAN_BYTES, SAMPLE_DIGITS = 4, 1024, 16
 
 
 class Description(Document, frozen=True):
     stamp: str
     layout: Layout
-    samples: dict[str, str]  # of each file of weights, by its path
+    samples: dict[str, str]  # of each tensor that depends on the version, by its key
 
 
 @dataclass(frozen=True)
@@ -31,11 +33,10 @@ class Pull:
     layout: Layout
     samples: Mapping[str, str]
 
-    def unchanged(self, name: str) -> Path:
-        """A file of weights. What a user has saved over one would otherwise pass for the start."""
-        if name in self.samples and self.samples[name] != _sample(self.folder / name):
-            raise Refused(f"{self.work / name} has been overwritten since the pull; pull again")
-        return self.folder / name
+    def check_unchanged(self, name: str, key: str, values: Array) -> None:
+        """Whatever a user has put in a pulled file's place would otherwise pass for the start."""
+        if key in self.samples and self.samples[key] != sample(values):
+            raise Refused(f"{self.work / name} is another pull's, or has been overwritten since the pull; pull again")
 
 
 def describe(layout: Layout, stamp: Stamp, samples: Mapping[str, str] | None = None) -> bytes:
@@ -45,7 +46,11 @@ def describe(layout: Layout, stamp: Stamp, samples: Mapping[str, str] | None = N
 
 def leave(work: Path, folder: Path, layout: Layout, stamp: Stamp) -> None:
     """Describe the pull that is being written into `folder`, and verify what this process trains from `work`."""
-    samples = {path.relative_to(folder).as_posix(): _sample(path) for path in folder.glob("*/*.safetensors")}
+    keys, samples = {spec.key for spec in layout.matrices}, {}
+    keys |= {factor_key(layout.matrices[matrix], side) for matrix in stamp.matrices for side in "BA"}
+    for path in folder.glob("*/*.safetensors"):
+        file = TensorFile(path, LONGEST_HEADER_BYTES)
+        samples |= {key: sample(file.raw(key)) for key in file.entries if key in keys}
     (folder / PULL_FILE).write_bytes(describe(layout, stamp, samples))
     proofs.drop_other_logs(work, stamp)
     switch.switch_on(work)
@@ -65,8 +70,6 @@ def pull_in(work: Path) -> Pull | None:
     return Pull(work, path.parent, stamp, described.layout, described.samples)
 
 
-def _sample(path: Path) -> str:
-    with path.open("rb") as file:
-        size = os.fstat(file.fileno()).st_size
-        offsets = range(0, size, max(PAGE_BYTES, size // SAMPLED_PAGES))
-        return digest(*(os.pread(file.fileno(), PAGE_BYTES, offset) for offset in offsets))
+def sample(values: Array) -> str:
+    data = raw_bytes(values)
+    return digest(*(data[len(data) * span // SPANS :][:SPAN_BYTES] for span in range(SPANS)))[:SAMPLE_DIGITS]

@@ -30,7 +30,11 @@ def start_of(pull: Pull) -> Start:
 
     @functools.cache
     def opened(name: str) -> TensorFile:
-        return TensorFile(pull.unchanged(name))
+        return TensorFile(pull.folder / name)
+
+    def read(name: str, key: str) -> Array:
+        pull.check_unchanged(name, key, values := opened(name).floats(key))
+        return values
 
     @functools.cache
     def scale() -> float:
@@ -43,10 +47,7 @@ def start_of(pull: Pull) -> Start:
     def factors(matrix: int) -> Factors | None:
         if not pull.stamp.trains(matrix):
             return None
-        file, spec = opened(f"adapter/{ADAPTER_WEIGHTS}"), pull.layout.matrices[matrix]
-        b, a = factor_key(spec, "B"), factor_key(spec, "A")
-        if file.entries[a].offset < file.entries[b].offset:  # PEFT's order. pull.tar has no samples to show that.
-            raise Refused(f"{pull.work / 'adapter'} has been saved over since the pull; pull again")
-        return Factors(file.floats(b), file.floats(a), scale(), 0)
+        b, a = (read(f"adapter/{ADAPTER_WEIGHTS}", factor_key(pull.layout.matrices[matrix], side)) for side in "BA")
+        return Factors(b, a, scale(), 0)
 
-    return Start(pull.stamp, pull.layout, pull.work, factors, lambda key: opened(f"base/{files[key]}").floats(key))
+    return Start(pull.stamp, pull.layout, pull.work, factors, lambda key: read(f"base/{files[key]}", key))

@@ -24,7 +24,7 @@ from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.downloads import kept_version
 from exactmerge.server.gateway.multipart import stamp_for, starting_matrix
 from exactmerge.server.store.catalog import Address
-from exactmerge.verify.pulls import PULL_FILE, describe
+from exactmerge.verify.pulls import PULL_FILE, SAMPLE_DIGITS, describe, sample
 
 routes = Routes()
 
@@ -52,13 +52,15 @@ def _member(name: str, content: list[Buffer]) -> list[Buffer]:
     return [_entry(name, size), *content, _padding(size)]
 
 
-async def _adapter(call: Call, layout: Layout, stamp: Stamp, asked: PullQuery) -> list[Buffer]:
+async def _adapter(call: Call, layout: Layout, stamp: Stamp, asked: PullQuery, samples: dict[str, str]) -> list[Buffer]:
     alpha = starting.default_alpha(stamp.rank, asked.rslora) if asked.alpha is None else asked.alpha
     config = json.dumps(starting.adapter_config(layout, stamp, alpha, asked.rslora, "base"), indent=2).encode()
     scale, factors = starting.scale(stamp.rank, alpha, asked.rslora), {}
     for matrix in stamp.matrices:
         head = await call.services.catalog.head(call.model, stamp.version, matrix)
         factors[matrix] = await call.services.threads.run(starting_factors, head, stamp.rank, scale, matrix)
+        for side, values in zip("BA", factors[matrix], strict=True):
+            samples[starting.factor_key(layout.matrices[matrix], side)] = sample(values)
     whole = {matrix: await starting_matrix(call, stamp, matrix) for matrix in starting.saved_whole(layout)}
     return [
         *_member(f"adapter/{starting.ADAPTER_CONFIG}", [config]),
@@ -94,7 +96,7 @@ async def _check_range(call: Call, layout: Layout, stamp: Stamp) -> None:
             await starting_matrix(call, stamp, matrix)
 
 
-async def _send_base(call: Call, layout: Layout, stamp: Stamp, plan: writer.Plan) -> None:
+async def _send_base(call: Call, layout: Layout, stamp: Stamp, plan: writer.Plan, samples: dict[str, str]) -> None:
     services = call.services
     matrices = {spec.key: matrix for matrix, spec in enumerate(layout.matrices)}
     stored = {tensor.key: tensor.dtype for tensor in layout.tensors}
@@ -121,8 +123,14 @@ async def _send_base(call: Call, layout: Layout, stamp: Stamp, plan: writer.Plan
                 values = await starting_matrix(call, stamp, matrix)
                 if layout.matrices[matrix].transposed:
                     values = await services.threads.run(transpose, values)
+                samples[tensor.key] = sample(values)
                 await call.write(raw_bytes(values))
         await call.write(_padding(file.size))
+
+
+def _end(layout: Layout, stamp: Stamp, samples: dict[str, str]) -> bytes:
+    """It comes last, so that an archive which was cut never names this version beside a part of the last base."""
+    return b"".join([*_member(PULL_FILE, [describe(layout, stamp, samples)]), bytes(2 * tarfile.BLOCKSIZE)])
 
 
 @routes.add("GET", MODEL + "/versions/{version}/pull.tar", Access.MODEL, query=PullQuery, answer="application/x-tar")
@@ -140,15 +148,15 @@ async def pull_archive(call: Call) -> web.StreamResponse:
     folding_bytes = max(start_bytes(layout, matrix) for matrix in range(len(layout.matrices)))
     async with call.services.archives.claim(adapter_bytes + folding_bytes, limits.QUEUE_S):
         await _check_range(call, layout, stamp)
-        adapter = await _adapter(call, layout, stamp, asked) if stamp.rank else []
-        # It comes last, so that an archive which was cut never names this version beside a part of the last base.
-        end = b"".join([*_member(PULL_FILE, [describe(layout, stamp)]), bytes(2 * tarfile.BLOCKSIZE)])
+        samples = {spec.key: "0" * SAMPLE_DIGITS for spec in layout.matrices}  # Each is taken as its matrix is sent.
+        adapter = await _adapter(call, layout, stamp, asked, samples) if stamp.rank else []
         base_bytes = sum(
             len(_entry(f"base/{file.name}", file.size) + _padding(file.size)) + file.size for file in plan.files
         )
-        response = await call.start(sum(map(len, adapter)) + base_bytes + len(end), Content_Type="application/x-tar")
+        size = sum(map(len, adapter)) + base_bytes + len(_end(layout, stamp, samples))
+        response = await call.start(size, Content_Type="application/x-tar")
         for buffer in adapter:
             await call.write(buffer)
-        await _send_base(call, layout, stamp, plan)
-        await call.write(end)
+        await _send_base(call, layout, stamp, plan, samples)
+        await call.write(_end(layout, stamp, samples))
     return response
