@@ -7,6 +7,7 @@ import sys
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from safetensors.numpy import load_file, save_file
 
 from exactmerge import Refused
@@ -34,14 +35,14 @@ def federation(cluster, tmp_path, real_default):
     proofs.recent.clear()  # Other tests train the same values, for other models.
 
 
-def proven(folder, work, state="verified", reason="", casts=()):
+def proven(folder, work, state="verified", reason="", casts=(), training=""):
     """Gives the folder the proof that a trainer on this workspace's pull would have saved."""
     pull = pull_in(work)
     trained = read_trained(folder, pull.layout)
     factors = {at: item for at, item in trained.items() if isinstance(item, Factors)}
     extras = tuple(Extra(at, (mark({at: trained[at]}),), casts, True) for at in trained.keys() - factors)
     proof = Proof(stamp=pull.stamp.text(), marks=(mark(factors),), state=state, reason=reason, extras=extras)
-    (folder / PROOF_FILE).write_bytes(encode(proof))
+    (folder / PROOF_FILE).write_bytes(encode(replace(proof, training=training)))
     return folder
 
 
@@ -102,6 +103,22 @@ def test_a_push_that_was_refused_counts_as_verified_once_it_brings_its_proof(fed
     assert push(federation, site, proven(trained, site.workspace.folder)) is False
     federation.close()
     assert federation.admin.round_report(federation.model, 1).sites[0].unverified is False
+
+
+@every_route
+@pytest.mark.parametrize("way_on", ["vouch", "exclude"])
+def test_one_training_counts_for_one_site(federation, push, way_on):
+    first, second = federation.site(), federation.site()
+    folders = [
+        proven(federation.train(site.pull(rank=4)), site.workspace.folder, training="7" * 16)
+        for site in (first, second)
+    ]
+    push(federation, first, folders[0])
+    assert f"site '{first.name}' has pushed" in str(refusal(push, federation, second, folders[1]))
+    if way_on == "exclude":
+        federation.admin.exclude(federation.model, [first.name])
+        (second := federation.site()).pull(rank=4)
+    assert push(federation, second, folders[1], assume_start=way_on == "vouch") is False
 
 
 @pytest.mark.parametrize("push", [by_folder, by_factors])

@@ -14,7 +14,8 @@ import transformers
 from safetensors.torch import load_file, save_file
 from transformers.pytorch_utils import Conv1D
 
-from exactmerge import Factors
+from exactmerge import Factors, Site
+from exactmerge.train import Learner
 from tests.verify import training
 from tests.verify.training import QUIET, TOKENS, base, fit, fresh, loop, pulled, redrawn, resumed, trainable, wrapped
 from tests.verify.trial import forked
@@ -238,6 +239,27 @@ case(
     "a base made from the config",
     lambda: loop(pulled(transformers.LlamaForCausalLM(base().config))),
 )
+
+
+def without_a_layer():
+    (model := base()).model.layers[1].mlp = torch.nn.Identity()
+    loop(pulled(model))
+
+
+def merged_and_unmerged(model):
+    """As a trainer does that generates with vLLM."""
+    model.merge_adapter()
+    model.unmerge_adapter()
+    loop(model)
+
+
+OTHER_CONFIG = "unverified: the config's"
+case(OTHER_CONFIG, "rank 0: fewer layers", lambda: loop(fresh(base(num_hidden_layers=1))), **AT_RANK_0)
+case(OTHER_CONFIG, "another activation", lambda: loop(pulled(hidden_act="relu")))
+case("unverified: the model lacks .*1.mlp", "a class that lacks a pulled layer", without_a_layer)
+for each in ("llama", "bf16", "gpt2"):
+    case(MERGED, f"merged and unmerged first, {each}", lambda: merged_and_unmerged(pulled()), base=each)
+case(OTHER_BASE, "earlier base, merged and unmerged", lambda: merged_and_unmerged(pulled(stale())), base="bf16")
 
 
 @case(OTHER_BASE, "this round's checkpoint resumed on an earlier base")
@@ -482,6 +504,93 @@ def _(trial):
     return MERGED
 
 
+@program("wrong: .*weight is not the pulled one", "an edit does not turn a wrong start into a doubtful one")
+def _(trial):
+    trial.round(lambda: loop(pulled()))
+    trial.site().pull(0)
+    edit_one_entry(model := loop(fresh(base("stale")), out=None))
+    at_the_end(edit_one_entry, lambda: model)
+
+
+@program(MERGED, "the verifier is switched off after the pull, for a model of the site's own")
+def _(trial):
+    trial.round(lambda: loop(pulled()))
+    trial.site().pull(8)
+    os.environ["EXACTMERGE_VERIFY"] = "0"
+    loop(fresh(pulled().merge_and_unload()), out="own")
+    del os.environ["EXACTMERGE_VERIFY"]
+    loop(pulled())
+
+
+@program(MERGED, "another rank is pulled into the workspace during the run")
+def _(trial):
+    start = trial.site().pull(8)
+    halfway(lambda model: trial.pull(4))
+    return trial.site().push("trained", 1, start).unverified or MERGED
+
+
+# Two sites on one machine
+
+COUNTS_TWICE = "verified: .*site 'site'.* would count twice"
+
+
+def simulated(trial, reset):
+    trial.site().pull(8)
+    loop(model := pulled())
+    trial.next_site(8)
+    loop(reset(model))
+
+
+program(COUNTS_TWICE, "the next site trains the same model on")(lambda trial: simulated(trial, lambda model: model))
+program(MERGED, "the next site resets that model, and trains the same bytes")(
+    lambda trial: simulated(trial, lambda model: resumed(model, "work/adapter"))
+)
+
+
+@case(COUNTS_TWICE, "the next site resumes from the same output_dir")
+def _(trial):
+    trial.begin()
+    trial.train(lambda: fit(pulled()))
+    trial.next_site(8)
+    trial.train(lambda: fit(pulled(), 8, True))
+
+
+@program("(?s).*Refused: .*site 'site'.* would count twice", "the next site's Learner resumes from the same output_dir")
+def _(trial):
+    for token, steps in ((trial.token, 4), (trial.admin("add_site", "next"), 8)):
+        for round in Learner(Site(trial.url, token, f"work{steps}"), rank=8).rounds():
+            fit(round.model, steps, os.path.exists("out"))
+            round.push(1)
+            break
+    return MERGED
+
+
+# From pull.tar
+
+
+def unpacked(expected, title, *options, change=lambda: None, **begin):
+    @case(expected, f"pull.tar: {title}")
+    def _(trial):
+        trial.begin(**begin)
+        shutil.rmtree("work")
+        trial.unpack(0)
+        trial.unpack(1, *options)
+        trial.train(lambda: (change(), loop(pulled())))
+        trial.new_workspace(4)
+
+
+unpacked(MERGED, "over the last one")
+unpacked(MERGED, "of GPT-2, with extras and in another dtype", base="gpt2", extras=["ln_f"], site_dtype="bfloat16")
+unpacked(
+    OVERWRITTEN, "new factors are saved over the adapter", change=lambda: redrawn().save_pretrained("work/adapter")
+)
+unpacked(OVERWRITTEN, "the last base is kept", "--exclude=base/*")
+unpacked(
+    OVERWRITTEN,
+    "the merged model is saved over the base",
+    change=lambda: pulled().merge_and_unload().save_pretrained("work/base"),
+)
+
 # Right runs that look wrong from their files
 
 
@@ -721,6 +830,13 @@ case(
     "a base that transformers has dequantized",
     lambda: loop(pulled(base(bits=4).dequantize())),
 )
+
+
+@case(UNSEEN, "this round's checkpoint from a run without the verifier, resumed")
+def _(trial):
+    trial.begin()
+    trial.train(lambda: fit(pulled()), verified=())
+    trial.train(lambda: fit(pulled(), 8, True))
 
 
 @case(LOSSY, "GGUF copy of the pulled base (emulated), and resumed")

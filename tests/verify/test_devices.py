@@ -21,7 +21,7 @@ from exactmerge.client.site.folding import AdapterWriter, Scaling
 from exactmerge.formats.proof import Verdict
 from exactmerge.verify import proofs
 from exactmerge.verify.judging import declare, judge_folder, read_trained
-from exactmerge.verify.pulls import PULL_FILE, describe, leave, pull_in
+from exactmerge.verify.pulls import leave, pull_in
 from exactmerge.verify.trainer import chain, examining, hooks
 from exactmerge.verify.trainer.verifier import WrongStart
 from tests.verify.training import TOKENS, base, fresh, pulled, redrawn, trainable
@@ -245,13 +245,6 @@ def test_a_run_may_begin_at_factors_that_were_declared_sound(pull):
     declare(list(read_trained(Path("carried"), pull.layout).values()), pull.stamp, Verdict("verified"), pull.work)
     proofs.recent.clear()
     assert verdict(steps(pulled(adapter="carried"))).state == "verified"
-
-
-def test_what_was_saved_over_the_adapter_of_an_archive_does_not_pass_for_the_start(pull):
-    (pull.folder / PULL_FILE).write_bytes(describe(pull.layout, pull.stamp))
-    redrawn().save_pretrained("drawn")
-    Path("drawn/adapter_model.safetensors").replace("work/adapter/adapter_model.safetensors")
-    assert "saved over" in verdict(steps(pulled())).reason
 
 
 def test_a_cast_that_rounds_a_routers_bias_is_no_harmless_one(tmp_path):

@@ -8,6 +8,7 @@ import os
 import secrets
 import shutil
 import socket
+import subprocess
 import traceback
 from pathlib import Path
 
@@ -79,6 +80,18 @@ class Trial:
     def new_workspace(self, rank):
         shutil.rmtree("work")
         self.pull(rank)
+
+    def next_site(self, rank):
+        """This site pushes, and leaves its folders to another, which has a workspace of its own."""
+        forked(lambda: self.site().push("trained", 1))
+        self.token = self.admin("add_site", "next")
+        self.new_workspace(rank)
+
+    def unpack(self, version, *options):
+        """Into `work`, as with curl and tar."""
+        url = f"{self.url}/v1/models/{self.model}/versions/{version}/pull.tar?rank=4"
+        archive = subprocess.check_output(["curl", "-fsS", "-H", f"Authorization: Bearer {self.token}", url])
+        subprocess.run(["tar", "-x", "--one-top-level=work", *options], input=archive, check=True)
 
     def train(self, script, processes=1, verified=(0, 1)):
         """As under `exactmerge run`, in the processes that are `verified`."""

@@ -49,7 +49,7 @@ class Verdict:
     state: State
     reason: str = ""  # unless it is verified
     casts: Mapping[int, Casts] = field(default_factory=dict)
-    training: TrainingId = ""
+    training: TrainingId = field(default="", compare=False)
 
     @np.errstate(all="ignore")
     def start_of(self, matrix: int, pulled: Array) -> Array:

@@ -199,7 +199,9 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
     guards, copies = register(view, placed, "upload")
     previous = model.entries.get(site)
     recent = (offer.factors, *(previous.recent if previous else ()))[:RECENT_ADAPTERS]
-    entry = Entry(model.round.number, offer.name, offer.cover.examples, now, recent, offer.measures)
+    entry = Entry(
+        model.round.number, offer.name, offer.cover.examples, now, recent, offer.measures, offer.cover.training
+    )
     entry_key = f"entry/{model.name}/{site}"
     relied_on = (f"model/{model.name}", f"policy/{model.name}", f"site/{model.name}/{site}", entry_key)
     guards = (view.unchanged(refusals.key(model, site)), *guards)

@@ -1,6 +1,7 @@
 """Whether what a site pushes was trained from its pull."""
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -79,6 +80,15 @@ def resumed(held: Trained, stamp: Stamp, known: Sequence[Proof]) -> Proof | None
         # Unconverted, it goes on over what was left of the base. Converted, it is an adapter like any other.
         return proof if verdict.reason == NOT_CONVERTED else replace(proof, borrowed=(), base="")
     return replace(proof, stamp=stamp.text(), state=verdict.state, reason=verdict.reason, borrowed=(), base="")
+
+
+def unproven(layout: Layout, stamp: Stamp) -> Iterator[Proof]:
+    """Of the loaded checkpoints that name this pull. They may be right, so a run that resumes one is not stopped."""
+    for folder in list(proofs.unproven):
+        with contextlib.suppress(Refused):
+            if Stamp.parse(read_options(folder).revision) == stamp:
+                factors = {at: each for at, each in read_trained(folder, layout).items() if isinstance(each, Factors)}
+                yield Proof(stamp=stamp.text(), marks=(mark(factors),), state="unverified", reason=UNSEEN)
 
 
 def deciding(trained: Trained, stamp: Stamp, known: Sequence[Proof]) -> tuple[Proof, Verdict] | None:

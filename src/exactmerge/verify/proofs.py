@@ -14,6 +14,7 @@ from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Proof
 LOGS = Path(".exactmerge", "proofs")
 
 recent: deque[Proof] = deque(maxlen=1024)
+unproven: deque[Path] = deque(maxlen=4)  # a Trainer's checkpoints that this process has loaded, and that had no proof
 provers: list[Callable[[], None]] = []  # Each adds the proofs of the models that this process holds now.
 
 
@@ -43,6 +44,12 @@ def beside(adapter: Path) -> list[Proof]:
     if not Stamp.parse(proof.stamp):
         raise Refused(f"{PROOF_FILE} is not valid: it names no pull")
     return [proof]
+
+
+def note_loaded(adapter: Path) -> None:
+    recent.extend(own := beside(adapter))
+    if not own and (adapter / "trainer_state.json").exists():
+        unproven.append(adapter.absolute())
 
 
 def is_of(proof: Proof, stamp: Stamp) -> bool:

@@ -39,14 +39,15 @@ class Pull:
             raise Refused(f"{self.work / name} is another pull's, or has been overwritten since the pull; pull again")
 
 
-def describe(layout: Layout, stamp: Stamp, samples: Mapping[str, str] | None = None) -> bytes:
+def describe(layout: Layout, stamp: Stamp, samples: Mapping[str, str]) -> bytes:
     """The content of PULL_FILE."""
-    return encode(Description(stamp=stamp.text(), layout=layout, samples=dict(samples or {})))
+    return encode(Description(stamp=stamp.text(), layout=layout, samples=dict(samples)))
 
 
 def leave(work: Path, folder: Path, layout: Layout, stamp: Stamp) -> None:
     """Describe the pull that is being written into `folder`, and verify what this process trains from `work`."""
-    keys, samples = {spec.key for spec in layout.matrices}, {}
+    samples: dict[str, str] = {}
+    keys = {spec.key for spec in layout.matrices}
     keys |= {factor_key(layout.matrices[matrix], side) for matrix in stamp.matrices for side in "BA"}
     for path in folder.glob("*/*.safetensors"):
         file = TensorFile(path, LONGEST_HEADER_BYTES)

@@ -22,6 +22,7 @@ class Start:
     work: Path | None  # that keeps the proofs
     factors: Callable[[int], Factors | None]  # by matrix
     stored: Callable[[str], Array | None]  # by the checkpoint's key; None for a tensor that the caller watches
+    base: Path | None = None  # that has the config; None if the caller watches that
 
 
 def start_of(pull: Pull) -> Start:
@@ -50,4 +51,7 @@ def start_of(pull: Pull) -> Start:
         b, a = (read(f"adapter/{ADAPTER_WEIGHTS}", factor_key(pull.layout.matrices[matrix], side)) for side in "BA")
         return Factors(b, a, scale(), 0)
 
-    return Start(pull.stamp, pull.layout, pull.work, factors, lambda key: read(f"base/{files[key]}", key))
+    def stored(key: str) -> Array:
+        return read(f"base/{files[key]}", key)
+
+    return Start(pull.stamp, pull.layout, pull.work, factors, stored, pull.folder / "base")

@@ -29,7 +29,7 @@ def switch_on(work: Path | None = None) -> None:
     if work:
         workspaces.pop(work, None)
         workspaces[work], pulls = None, pulls + 1
-    if is_on() or os.environ.get(SWITCH_VARIABLE) == "0":
+    if is_on() or is_unwanted():
         return
     sys.meta_path.insert(0, _FINDER)
     for name in AFTER_IMPORT:
@@ -39,6 +39,10 @@ def switch_on(work: Path | None = None) -> None:
 
 def is_on() -> bool:
     return _FINDER in sys.meta_path
+
+
+def is_unwanted() -> bool:
+    return os.environ.get(SWITCH_VARIABLE) == "0"
 
 
 def warn_unverified(reason: str) -> None:

@@ -6,8 +6,6 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors

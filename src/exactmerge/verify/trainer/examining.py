@@ -1,12 +1,16 @@
 """Compares a model in memory with the start that it should have."""
 
 import math
+import tempfile
 from collections.abc import Collection, Iterator
+from pathlib import Path
 
 import torch
 from msgspec.structs import replace
 from torch import Tensor
 
+from exactmerge.checkpoints.saved_config import check_saved_config
+from exactmerge.errors import Refused
 from exactmerge.formats.pack import digest
 from exactmerge.formats.proof import Casts, Extra, Proof, Verdict, worst
 from exactmerge.verify import judging, proofs
@@ -55,7 +59,7 @@ class Examination:
             origin = replace(origin, extras=tuple(extras))
         objections += [Verdict(origin.state, origin.reason), *self._of_training()]
         if all(each.state != "wrong" for each in objections):
-            objections += [*self._of_base(origin, strange), *self._of_casts()]
+            objections += [*self._of_base(origin, strange), *self._of_casts(), *self._of_architecture()]
         if len(held.active) > 1 or any(layer.merged or layer.disable_adapters for layer, _, _ in held.adapted.values()):
             objections = [Verdict("unverified", "the model does not have exactly one adapter, active and unmerged")]
         verdict = worst(objections)
@@ -71,7 +75,8 @@ class Examination:
         """The proof of an earlier run that reached this state, as when a checkpoint is resumed."""
         held, start = self._held, self._start
         known = proofs.known(start.stamp, start.work)
-        return judging.resumed(held.trained() if with_extras else held.factors(), start.stamp, known)
+        found = judging.resumed(held.trained() if with_extras else held.factors(), start.stamp, known)
+        return found or judging.resumed(held.factors(), start.stamp, list(judging.unproven(start.layout, start.stamp)))
 
     def _of_factors(self) -> Iterator[Verdict]:
         held, start = self._held, self._start
@@ -174,6 +179,27 @@ class Examination:
                     "from_pretrained, and do not cast the model afterwards",
                 )
 
+    def _of_architecture(self) -> Iterator[Verdict]:
+        """The right weights may be in another model: one with other settings, or with fewer layers."""
+        held, start = self._held, self._start
+        if start.base and held.config:
+            with tempfile.TemporaryDirectory() as folder:
+                held.config.to_json_file(Path(folder, "config.json"))
+                try:
+                    check_saved_config(Path(folder), start.base)
+                except Refused as refusal:
+                    yield Verdict("unverified", str(refusal))
+        specs = dict(enumerate(held.layout.matrices))
+        needed = {at: spec for at, spec in specs.items() if spec.alias} or specs  # A text model may be loaded alone.
+        for matrix, spec in needed.items():
+            if matrix not in held.matrices and not spec.whole and _pulled_pair(start, matrix):
+                yield Verdict(
+                    "unverified",
+                    f"the model lacks {spec.module}, which earlier rounds trained, or names it otherwise. Load the "
+                    "base's own class, or pull with --targets for the layers that you train",
+                )
+                return
+
     def _of_weight(self, name: str, matrix: int | None) -> Verdict | None:
         weight, stored = self._held.base[name], self._stored(self._held.keys[name])
         if stored is not None and (obstacle := _obstacle(weight, stored)):
@@ -192,6 +218,8 @@ class Examination:
                 return Verdict("wrong", f"{name} is another model's, or was drawn anew. {RELOAD}")
             return Verdict("unverified", f"{name} is not the pulled one, as in a quantized copy or a related model")
         if not now:
+            if self._was_unmerged(weight, stored, matrix):
+                return None
             return Verdict(
                 "wrong",
                 f"{name} is not the pulled one. The model is the original, or an earlier version's, or a copy of one, "
@@ -202,6 +230,15 @@ class Examination:
             if products.was_taken_from(*(sides if self._kind(matrix) == "linear" else (sides[0].T, sides[1].T)), now):
                 return None
         return Verdict("unverified", f"{name} is not the pulled one, and its factors are not shown to make up for it")
+
+    def _was_unmerged(self, weight: Weight, stored: Tensor, matrix: int) -> bool:
+        """Whether it differs only by the rounding that `merge_adapter` and `unmerge_adapter` leave."""
+        pair = _pulled_pair(self._start, matrix) if self._held.is_sharded else self._held.pair(matrix)
+        if not pair or products.is_zero(pair) or quantized_bits(weight):
+            return False
+        product = pair.scale * pair.b.cpu().float() @ pair.a.cpu().float()
+        product = product if self._kind(matrix) == "linear" else product.T
+        return products.is_rounded_beside(weight.cut(stored), weight.values(), weight.cut(product))
 
     def _is_loaded(self, name: str, stored: Tensor, is_fixed: bool) -> bool:
         weight, stamp = self._held.base[name], self._start.stamp

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
+from transformers import PreTrainedModel
 
 from exactmerge.arithmetic.types import Array, Factors
 from exactmerge.checkpoints.names import Names
@@ -38,6 +39,7 @@ class Held:
             WRAPPER.sub("", f"{path}.")[:-1]: each for path, each in model.named_modules() if "lora_A" in each._modules
         }
         self.layout = layout
+        self.config = model.config if isinstance(model, PreTrainedModel) else None
         self.active = sorted({name for each in layers.values() for name in each.active_adapters if name in each.r})
         self.adapted: dict[int, Adapted] = {}
         self.extras: dict[int, Weight] = {}

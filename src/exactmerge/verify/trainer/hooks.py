@@ -43,7 +43,7 @@ def install() -> None:
     _after(HfQuantizer, "remove_quantization_config", lambda _, model: dequantized.add(model))
     for kind in (PeftModel, PreTrainedModel):
         _after(kind, "save_pretrained", _seal)
-        _after(kind, "load_adapter", lambda _, folder: proofs.recent.extend(proofs.beside(Path(folder))))
+        _after(kind, "load_adapter", lambda _, folder: proofs.note_loaded(Path(folder)))
     LoraLayer.weight = noting_reads(LoraLayer.weight)  # type: ignore[assignment, method-assign]
     uncompiled: Any = torch.compiler.disable
     register_optimizer_step_pre_hook(uncompiled(_before_step))
@@ -85,6 +85,9 @@ def _after(kind: type, name: str, follow: Callable[[Any, Any], object]) -> None:
 def _before_step(stepper: Any, *_: Any) -> None:
     """`stepper` is an optimizer, or DeepSpeed's engine."""
     try:
+        if switch.is_unwanted():  # A program may set that at any time, as for a model of its own.
+            _steppers.pop(stepper, None)
+            return None
         known = _steppers.get(stepper)
         stepped, own = known or _find_models(stepper)
     except Exception as error:

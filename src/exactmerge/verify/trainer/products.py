@@ -31,6 +31,13 @@ def has_product_of(now: Pair, pulled: Pair | None) -> bool:
     return bool(squares.sum() <= error**2 * squares.trace())
 
 
+def is_rounded_beside(stored: Tensor, held: Tensor, product: Tensor) -> bool:
+    """Whether each entry is as near as adding the product and taking it away leave it, even if that is done twice."""
+    rounding, floor = 2 * torch.finfo(held.dtype).eps, torch.finfo(held.dtype).tiny
+    before = stored.to(held.dtype).float()
+    return bool(((held.cpu() - before).abs() <= rounding * (before.abs() + product.abs() + floor)).all())
+
+
 def was_taken_from(stored: Tensor, left: Tensor, now: Pair) -> bool:
     """Whether the product and what is `left` add up to the stored weight, each entry within its own rounding."""
     rounding, error = precision_of(left), max(FLOAT32_ERROR, 2 * precision_of(now.b))

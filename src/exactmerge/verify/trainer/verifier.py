@@ -132,8 +132,7 @@ class Verifier:
             if run := self.run:
                 proof = _reached(run, run.held)
                 proof = proof or judging.resumed(run.held.trained(), run.stamp, proofs.known(run.stamp, run.work))
-                if not proof:
-                    return Verdict("unverified", DISTURBED)
+                proof = proof or _disturbed(run.origin)
                 return Verdict(proof.state, proof.reason, training=proof.training)
         if self._stopped_for:
             return Verdict("wrong", self._stopped_for)
@@ -147,7 +146,7 @@ class Verifier:
             if not (state := _reached(run, run.held)):
                 if self._stepped_from != run.stamp:
                     return  # The first step will judge it.
-                state = _moved_on(replace(run.origin, state="unverified", reason=DISTURBED), run.held)
+                state = _moved_on(_disturbed(run.origin), run.held)
             if (proof := replace(state, marks=run.held.factor_marks())) != run.proven:
                 run.proven = proof
                 proofs.add(proof, run.stamp, run.work)
@@ -173,7 +172,9 @@ class Verifier:
                     break
         if not found:
             self._pulls = self._pulls_now()
-            if switch.was_asked:
+            if last and last.chain and last.chain.is_as_left(last.held):
+                self.run = last  # Its pull's files are gone, and it no longer needs them.
+            elif switch.was_asked:
                 folders = ", ".join(map(str, switch.workspaces))
                 self.warn(
                     f"{folders} has no pull that this model can be compared with. Pull first, name the folder with "
@@ -187,6 +188,8 @@ class Verifier:
                 f"this run does not start from version {start.stamp.version} as it was pulled into {start.work}: "
                 f"{origin.reason}. To train without this check, set {switch.SWITCH_VARIABLE}=0"
             )
+        if last and (last.stamp, last.origin.state, origin.state) == (start.stamp, "wrong", "unverified"):
+            origin = replace(origin, state="wrong", reason=last.origin.reason)  # Or --assume-start would send it.
         self.run = _run_from(start, held, origin)
         self._pulls = self._pulls_now()
         if not last or (last.stamp, last.origin.state) != (start.stamp, origin.state):
@@ -248,6 +251,10 @@ class Verifier:
 def _run_from(start: Start, held: Held, origin: Proof) -> Run:
     origin = replace(origin, training=origin.training or new_training())
     return Run(start.stamp, start.work, held, origin, None if origin.state == "unverified" else Chain(held))
+
+
+def _disturbed(origin: Proof) -> Proof:
+    return origin if origin.state == "wrong" else replace(origin, state="unverified", reason=DISTURBED)
 
 
 def _reached(run: Run, held: Held) -> Proof | None:
