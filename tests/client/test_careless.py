@@ -13,11 +13,11 @@ from exactmerge.formats.proof import PROOF_FILE
 from tests.client.federation import CONFIG, WEIGHTS
 
 
-def curl(federation, folder, query=""):
+def curl(federation, folder, query="", site="a"):
     url = f"{federation.urls[0]}/v1/models/{federation.model}/adapters?examples=1{query}"
     form = ["-F", f"config=@{folder / CONFIG}", "-F", f"weights=@{folder / WEIGHTS}"]
     form += ["-F", f"proof=@{folder / PROOF_FILE}"] * (folder / PROOF_FILE).exists()
-    command = ["curl", "-sS", "-H", f"Authorization: Bearer {federation.tokens['a']}", *form, url]
+    command = ["curl", "-sS", "-H", f"Authorization: Bearer {federation.tokens[site]}", *form, url]
     return json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
 
 

@@ -60,9 +60,8 @@ def by_factors(federation, site, folder, assume_start=False):
 
 def by_form(federation, site, folder, assume_start=False):
     stamp = site.workspace.stamp()
-    answer = curl(
-        federation, folder, f"&version={stamp.version}&rank={stamp.rank}" + "&assume_start=true" * assume_start
-    )
+    query = f"&version={stamp.version}&rank={stamp.rank}" + "&assume_start=true" * assume_start
+    answer = curl(federation, folder, query, site.name)
     if answer.get("outcome") == "refused":
         raise Refused(answer["message"], answer["code"])
     return answer["unverified"]
@@ -108,7 +107,7 @@ def test_a_push_that_was_refused_counts_as_verified_once_it_brings_its_proof(fed
 @every_route
 @pytest.mark.parametrize("way_on", ["vouch", "exclude"])
 def test_one_training_counts_for_one_site(federation, push, way_on):
-    first, second = federation.site(), federation.site()
+    first, second = federation.site("a"), federation.site("b")
     folders = [
         proven(federation.train(site.pull(rank=4)), site.workspace.folder, training="7" * 16)
         for site in (first, second)
@@ -117,7 +116,7 @@ def test_one_training_counts_for_one_site(federation, push, way_on):
     assert f"site '{first.name}' has pushed" in str(refusal(push, federation, second, folders[1]))
     if way_on == "exclude":
         federation.admin.exclude(federation.model, [first.name])
-        (second := federation.site()).pull(rank=4)
+        (second := federation.site("c")).pull(rank=4)
     assert push(federation, second, folders[1], assume_start=way_on == "vouch") is False
 
 

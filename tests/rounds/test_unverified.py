@@ -48,3 +48,10 @@ def test_the_admin_can_keep_that_on_or_end_it_at_once():
 def test_a_new_model_whose_policy_does_not_say_takes_none():
     with pytest.raises(Refused, match="no proof"):
         Toy(allow_unverified=None).accepting("x", "first")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no guard holds it; see journal/careless-starts.md")
+def test_of_two_sites_that_push_one_training_at_once_only_one_is_accepted():
+    toy = Toy()
+    first, second = (toy.accepting(site, f"upload-{site}", training="7" * 16) for site in "xy")
+    assert [toy.commit(first), toy.commit(second)] == [True, False]

@@ -79,9 +79,11 @@ class Toy:
     def placed(self, name, nodes="ab"):
         return Placed(self.model().blob(name), 1, self.holders(nodes))
 
-    def accepting(self, site, name, nodes="ab", factors=None, stamped=True, examples=1, again=0, **measures):
+    def accepting(
+        self, site, name, nodes="ab", factors=None, stamped=True, examples=1, again=0, training="", **measures
+    ):
         model = self.model()
-        cover = Cover(site, model.version, model.versions[model.version].manifest, examples, stamped)
+        cover = Cover(site, model.version, model.versions[model.version].manifest, examples, stamped, training=training)
         offer = rules.Offer(
             "m", name, cover, factors or name, "hash", model.policy.max_update, again, Measures(**measures)
         )

@@ -253,7 +253,13 @@ def merged_and_unmerged(model):
     loop(model)
 
 
+def with_notes():
+    (model := pulled()).config.update({"use_cache": False, "data": Path("records")})
+    loop(model)
+
+
 OTHER_CONFIG = "unverified: the config's"
+case(MERGED, "a script's own notes on the config", with_notes)
 case(OTHER_CONFIG, "rank 0: fewer layers", lambda: loop(fresh(base(num_hidden_layers=1))), **AT_RANK_0)
 case(OTHER_CONFIG, "another activation", lambda: loop(pulled(hidden_act="relu")))
 case("unverified: the model lacks .*1.mlp", "a class that lacks a pulled layer", without_a_layer)

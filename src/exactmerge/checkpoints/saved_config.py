@@ -1,5 +1,8 @@
 """Holds a config that a trainer has saved beside its adapter against the model's own."""
 
+import inspect
+import json
+import tempfile
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +27,17 @@ def check_saved_config(folder: Path, base: Path) -> None:
     # Releases spell only these settings alike.
     own, published = ({name: each.get(name) for name in ANSWERS} for each in (own, published))
     check_config(own, published, reads_padding=False)
+
+
+def check_held_config(config: Any, base: Path) -> None:
+    """The same for a config in memory, on which a script may have left notes that its class never reads."""
+    if not (path := base / "config.json").exists():
+        return
+    known = {*read_json(path, dict[str, Any], limits.JSON_BYTES), *inspect.signature(type(config)).parameters}
+    settings = {name: value for name, value in config.to_dict().items() if name in known}
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder, path.name).write_text(json.dumps(settings, default=str))
+        check_saved_config(Path(folder), base)
 
 
 def _check_loaded(folder: Path, base: Path) -> bool:

@@ -1,15 +1,13 @@
 """Compares a model in memory with the start that it should have."""
 
 import math
-import tempfile
 from collections.abc import Collection, Iterator
-from pathlib import Path
 
 import torch
 from msgspec.structs import replace
 from torch import Tensor
 
-from exactmerge.checkpoints.saved_config import check_saved_config
+from exactmerge.checkpoints.saved_config import check_held_config
 from exactmerge.errors import Refused
 from exactmerge.formats.pack import digest
 from exactmerge.formats.proof import Casts, Extra, Proof, Verdict, worst
@@ -183,12 +181,10 @@ class Examination:
         """The right weights may be in another model: one with other settings, or with fewer layers."""
         held, start = self._held, self._start
         if start.base and held.config:
-            with tempfile.TemporaryDirectory() as folder:
-                held.config.to_json_file(Path(folder, "config.json"))
-                try:
-                    check_saved_config(Path(folder), start.base)
-                except Refused as refusal:
-                    yield Verdict("unverified", str(refusal))
+            try:
+                check_held_config(held.config, start.base)
+            except Refused as refusal:
+                yield Verdict("unverified", str(refusal))
         specs = dict(enumerate(held.layout.matrices))
         needed = {at: spec for at, spec in specs.items() if spec.alias} or specs  # A text model may be loaded alone.
         for matrix, spec in needed.items():
