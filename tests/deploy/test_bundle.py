@@ -334,3 +334,14 @@ def test_a_renewal_keeps_trust_and_a_rotation_shuts_out_all_that_a_host_had(tmp_
         assert lets_in(load_config(folder / "hosts/a/node.toml")) == (True, True)
         with pytest.raises(ssl.SSLCertVerificationError):
             request(url, "GET", "/live", ca=old / "ca.pem")
+
+
+def test_each_change_of_seats_is_counted_in_the_settings_of_a_present_member(tmp_path):
+    def present():
+        return (config := load_member_config(bundle.member_file(tmp_path))).reseated, sorted(config.members)
+
+    bundle.init(tmp_path, ["n"], ["a"])
+    bundle.add(tmp_path, "d", replaces="a")
+    assert present() == (1, ["d"]) and (tmp_path / "hosts/a/ledger.toml").exists()
+    bundle.grow_ledger(tmp_path, ["e", "f"])
+    assert present() == (2, ["d", "e", "f"])

@@ -127,29 +127,47 @@ def test_a_disk_from_an_earlier_founding_does_not_pass_for_a_member(scene):
     scene.check_whole()
 
 
+async def write_fact(scene):
+    ledger = scene.ledger(0)
+    await ledger.commit(sealed(Transaction((), (Put("fact", b'{"examples":100}'),))))
+    await ledger.close()
+
+
+def fact_at(scene, i):
+    return eventually(lambda: scene.etcdctl(i, "get", "/exactmerge/fact", "--print-value-only")).strip()
+
+
+def flip_fact(scene, i, digit="9"):
+    with (scene.data(i) / "etcd/member/snap/db").open("r+b") as database:
+        for found in re.finditer(b'"examples":.00', database.read()):
+            database.seek(found.end() - 3)
+            database.write(digit.encode())
+    return fact_at(scene, i) == f'{{"examples":{digit}00}}'
+
+
 def test_a_newcomer_does_not_vote_with_the_damaged_copy_that_the_leader_sent_it(scene):
-    async def write_fact():
-        ledger = scene.ledger(0)
-        await ledger.commit(sealed(Transaction((), (Put("fact", b'{"examples":100}'),))))
-        await ledger.close()
-
-    def fact_at(i):
-        return eventually(lambda: scene.etcdctl(i, "get", "/exactmerge/fact", "--print-value-only")).strip()
-
-    asyncio.run(write_fact())
+    asyncio.run(write_fact(scene))
     scene.outrun_the_log()
     scene.check_whole()
     time.sleep(1)  # for each member's first comparison
     leader = scene.leader()
     sound, replaced = {0, 1, 2} - {leader}
-    with (scene.data(leader) / "etcd/member/snap/db").open("r+b") as database:
-        for found in re.finditer(b'"examples":100', database.read()):
-            database.seek(found.end() - 3)
-            database.write(b"9")
-    assert fact_at(leader) == '{"examples":900}'
+    assert flip_fact(scene, leader)
     scene.wipe(replaced)
     scene.start(replaced)
-    assert fact_at(replaced) == fact_at(sound) == '{"examples":100}'
+    assert fact_at(scene, replaced) == fact_at(scene, sound) == '{"examples":100}'
+
+
+def test_a_working_ledger_is_read_whole_whichever_member_is_damaged(scene):
+    asyncio.run(write_fact(scene))
+    scene.check_whole()
+    time.sleep(1)  # for each member's first comparison
+    for i in range(3):
+        assert flip_fact(scene, i)
+        for copy in scene.ask(0, "survey").copies:
+            [fact] = [entry for entry in scene.ask(0, "read", copy).entries if entry.key == "fact"]
+            assert fact.value.strip() == b'{"examples":100}'
+        assert flip_fact(scene, i, "1")
 
 
 def flip_applied_index(scene, i):

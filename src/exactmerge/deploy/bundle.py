@@ -165,6 +165,12 @@ def rotate(dir: Path) -> Written:
     return written
 
 
+def member_file(dir: Path) -> Path:
+    """The settings of a present member. A replaced host's folder may still be there, with the old seats."""
+    with _reading(dir):
+        return dir / "hosts" / _record(dir).members[0].name / "ledger.toml"
+
+
 def _record(dir: Path) -> Record:
     """Also reads all that a command will need, so that a mistake in it is found before anything is changed."""
     record = msgspec.json.decode((dir / RECORD_FILE).read_bytes(), type=Record)

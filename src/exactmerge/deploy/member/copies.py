@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from exactmerge.deploy.member.calls import SLOW_CALL_S, Calls
+from exactmerge.rounds.ledger import Change
 from exactmerge.rounds.seals import DamagedFact, opened
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger.etcd import PAGE_KEYS
@@ -42,6 +43,14 @@ def judge(mine: Copy, others: Mapping[int, Copy], voters: int, votes: bool) -> V
     return Verdict.SOUND if list(others.values()).count(mine) + votes > witnesses // 2 else Verdict.UNKNOWN
 
 
+def is_whole(fact: Change) -> bool:
+    try:
+        opened(fact)
+    except DamagedFact:
+        return False
+    return True
+
+
 async def read_copy(calls: Calls, url: str, revision: int, learner: bool = False) -> Copy:
     """Reads the keys themselves, since the gateway of older releases cannot reach etcd's hash of them."""
     digest, whole, start = hashlib.sha256(), True, wire.ROOT
@@ -50,10 +59,7 @@ async def read_copy(calls: Calls, url: str, revision: int, learner: bool = False
         page = await calls.call(url, "kv/range", request, wire.Page, SLOW_CALL_S / 6)
         for entry in page.kvs:
             digest.update(msgspec.msgpack.encode(entry))
-            try:
-                opened(entry.change())
-            except DamagedFact:
-                whole = False
+            whole = whole and is_whole(entry.change())
         if not page.more:
             return Copy(digest.digest(), whole)
         start = page.kvs[-1].key + b"\0"

@@ -6,7 +6,7 @@ Each call can be repeated after a cut.
 import asyncio
 import secrets
 import time
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -16,6 +16,7 @@ from msgspec import Struct
 from exactmerge import failpoints
 from exactmerge.deploy.member.calls import SLOW_CALL_S, Calls, answers_of
 from exactmerge.deploy.member.config import Charter, MemberConfig, Seat, load_member_config
+from exactmerge.deploy.member.copies import is_whole
 from exactmerge.deploy.member.log import Log
 from exactmerge.deploy.member.reading import snapshot_at
 from exactmerge.errors import Refused, Unavailable
@@ -36,7 +37,6 @@ class Copy(Struct, frozen=True):
     log: Log
     retired: bool = False
     running: bool = False
-    vouched: bool = False  # Otherwise it may have been rolled back.
 
     @property
     def position(self) -> tuple[int, int]:
@@ -111,7 +111,11 @@ class Seats:
         quorum = await self._calls.quorum(seats, lambda quorum: quorum.cluster_id == copy.log.cluster_id)
         if not quorum:
             return await self._calls.ask(copy.seat, "read", Snapshot, READ_S, folder=copy.folder)
-        return await snapshot_at(self._config, quorum.url)
+        for url in dict.fromkeys([quorum.url, *(url for voter in quorum.voters for url in voter.client_urls)]):
+            with suppress(Unavailable):
+                if all(map(is_whole, (snapshot := await snapshot_at(self._config, url)).entries)):
+                    return snapshot
+        raise Unavailable("no member that answers has an undamaged copy of the ledger")
 
     async def retire(self, ledger_id: str) -> bool:
         """Stop it for good at every seat that answers. Returns whether it can no longer commit a write."""

@@ -112,8 +112,7 @@ class _Supervisor:
         config, own, retired = self._config, await self._member.standing(), self._data.retired()
         copies = []
         if held := self._data.ledger_id(own.log):
-            state = (held in retired, own.running, own.vouched)
-            copies.append(Copy(config.name, own.seat, "etcd", held, own.charter, own.log, *state))
+            copies.append(Copy(config.name, own.seat, "etcd", held, own.charter, own.log, held in retired, own.running))
         for path in self._data.kept():
             found = await asyncio.to_thread(LogReader(path).read)
             copies.append(
