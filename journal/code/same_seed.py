@@ -12,10 +12,10 @@ from pathlib import Path
 import numpy as np
 import torch
 import transformers
-from exactmerge.arithmetic.borrowing import borrowed_from
 from peft import LoraConfig, get_peft_model
 
 from exactmerge.arithmetic.ancestry import repeats_the_tail
+from exactmerge.arithmetic.borrowing import borrowed_from
 from exactmerge.arithmetic.types import Factors, Head
 
 warnings.filterwarnings("ignore")
