@@ -39,9 +39,11 @@ A quiet VM of 32 AMD EPYC cores, with AVX2 and no VNNI. Every merge passed its p
 | `wide --full-checks 0`, one run | 100.3 | **97.0** | 7.3 | 18.8, 74.8, 3.3, 3.3 | 1,166 |
 | `70b`, three runs side by side on 8 cores each | | 182.0 to 184.7 | 2.8 | The merge: **181.5, 183.4, 184.3** | 196 to 198 |
 
+- `learner --node-cores 2`, on half of the machine: ready **6.2 s** after its last byte, with 7.6 CPU s on one thread. That is for two layers, and grows with them.
 - `head` is refused: it needs a node of 23.3 GB.
 - `small-model`, beside the runs of `70b`: 0.13 to **27.0 s** from close to publish, in 20 rounds.
 - `bystander`: **1.07 ms** an upload. `third-copy --sites 1000`, beside it: **8.2 ms**, which is net of deleting the upload.
+- Not run: `national-loss`, `70b-on-three`, `70b-loss`, `stand-in`, and the goals for many sites and nodes.
 
 In the national round:
 
@@ -60,6 +62,8 @@ A node of 16 GiB has buffers for at most 455, and queues 256 more. Each upload, 
 
 0.6.0 did not end the uploads of that round in 10 minutes. The machine had about 21,000 connections throughout, and the nodes logged that their peers had
 stopped answering. That looks like the collapse at 20,000 sites on one node, but the run was not profiled, and the load's part in it is unknown.
+With that collapse mended, at `a8a9d40`, the round ends: ready p99 was 438.8 s over a floor of 144.8, with 264.8 s of uploads, 100.7 s of merge and 71.2 s
+of downloads. That is one run, in which the VM waited 328 CPU s for its host.
 
 | Way to send a slice | Open uploads a node | Verdict |
 |---|---|---|
