@@ -54,6 +54,7 @@ The scripts under `code/` that import the guesses run at commit 1e64b1e.
 | `arithmetic/test_draws.py`, the fresh matrix in `test_signs.py`, scripts `one_fresh_matrix` and `only_first_shard_loaded` | Factors drawn anew, in all matrices or in some | trials: "one seed ...", "only the first shard loaded", "rank 1: a layer drawn anew for want of keys", "rank 0: a pulled adapter's checkpoint, ..." |
 | The sketch's tests in `test_signs.py` and `client/test_{careless,wrong_starts,vouched_repeats}.py`, script `resumed_at_rank_0` | A resumed checkpoint at rank 0, and the same seed again | trials: "rank 0: old checkpoint, 2 more steps", "rank 0: Trainer resumes an earlier round", "rank 0: longer run from the same seed"; proof: `..._resumed_without_the_verifier_...` |
 | The older heads in `arithmetic/test_{ancestry,signs}.py`, rank 1 in `test_careless.py`, last round's checkpoint in `client/test_push.py` | An old checkpoint with few rows, and right training that retraces an undone round | trials: "Trainer resumes an earlier round", "checkpoint whose start is no longer kept, ...", "same training after a rollback past 2 uploads"; proof: the same test, at ranks 1 and 4 |
+| `store/test_older_heads.py` | A checkpoint hides behind untrained matrices; a busy or cut-off node skips the comparison with older heads | `test_signs.py`: `test_a_checkpoint_does_not_hide_behind_...`. No check reads an older head now, so none can be skipped |
 | Four tests of alpha in `test_wrong_starts.py` | A checkpoint under another scale | trials: "checkpoint resumed under another --alpha", "another --alpha is pulled, ..."; proof: the same test, with alpha |
 | Saved before the pull in `test_wrong_starts.py`, the straggler at rank 0 and the former model in `test_push.py`, script `stale_adapter_in_new_folder` | A fresh adapter of another version, rank or model | proof: `test_a_fresh_adapter_of_an_earlier_version_...`, `test_so_is_one_of_the_model_...`, `test_a_proof_holds_only_...` |
 | `checkpoints/test_rounded_extras.py`, the norm of ones in `test_wrong_starts.py` | An extra's rounding counts as training | It is now mended, and not refused: `checkpoints/test_cast_extras.py`; proof: `test_an_extra_that_was_loaded_in_16_bits_...`; trials: "extra ..." |

@@ -11,6 +11,6 @@ version.
 **Fix.** The gateway, `check` and the workspace take their sample from matrices that have learnt something. The signs
 ([signed-starts.md](../signed-starts.md)) are read from every matrix, trained or not.
 
-**Test.** `tests/store/test_older_heads.py`, `test_a_resumed_checkpoint_does_not_hide_behind_matrices_that_were_never_trained`.
+**Test.** `tests/arithmetic/test_signs.py`, `test_a_checkpoint_does_not_hide_behind_matrices_that_were_never_trained`.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ reader.
 **Fix.** It uses the cache if the piece is there or fits at once, and otherwise reads around it, as bases and grids always did. Never using
 the cache would have had a small node fetch the same head from its peers for every upload.
 
-**Test.** `tests/store/test_older_heads.py`, `test_a_head_is_read_while_downloads_hold_the_whole_cache`.
+**Test.** `tests/store/test_catalog.py`, `test_a_head_is_read_while_downloads_hold_the_whole_cache`.
 
 **Cost.** A head that is read around the cache is outside its bound until it is decoded. It is smaller than the decoded head, which is
 counted.

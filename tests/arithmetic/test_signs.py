@@ -59,6 +59,12 @@ def test_a_checkpoint_of_only_some_matrices_shows_too():
     assert "descend from version 4," in refusal([trained(at, 4 if at < 4 else 5) for at in range(MATRICES)], 5)
 
 
+def test_a_checkpoint_does_not_hide_behind_matrices_that_were_never_trained():
+    idle = [trained(at, 5, step=0) for at in range(MATRICES - 4)]
+    assert refusal(idle + [trained(at, 5) for at in range(len(idle), MATRICES)], 5) == ""
+    assert "descend from version 4," in refusal(idle + [trained(at, 4) for at in range(len(idle), MATRICES)], 5)
+
+
 def test_few_rows_may_be_vouched_for():
     resumed = [trained(at, 4, rank=1) for at in range(MATRICES)]
     assert "So few rows can mislead" in refusal(resumed, 5)

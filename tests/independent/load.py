@@ -20,7 +20,7 @@ from tests.independent.line import Denied, Line, NoAnswer
 from tests.independent.spilling import Spill
 
 PATIENCE_S = 8
-RECEIPT = ("model", "site", "round", "upload", "examples", "rounding_error")
+RECEIPT = ("model", "site", "round", "upload", "examples", "rounding_error", "unverified")
 ROW = ("site", "examples", "share", "update_norm", "metrics", "excluded")
 PULLS = [
     {"rank": 0},

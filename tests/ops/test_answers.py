@@ -156,13 +156,14 @@ def test_the_room_that_is_kept_for_a_version_holds_its_heads_too(start_cluster, 
     federation = Federation(cluster, tmp_path, width=16)
     federation.advance(4)
     federation.advance(2, step=1e-7)  # Tiny updates leave a residual that packs poorly.
-    usage = federation.admin.status().nodes[0].usage
+    # Both from one answer, since an expired upload is deleted about now.
     metrics = request(cluster.url, "GET", "/metrics", cluster.admin_token).body.decode()
+    used = float(re.search(r"^exactmerge_disk_used_bytes (\S+)", metrics, re.MULTILINE)[1])
     for_uploads = float(re.search(r"^exactmerge_disk_free_bytes (\S+)", metrics, re.MULTILINE)[1])
     upload = federation.site("other").latest().receipt.upload
     files = Path(cluster.nodes[0].dir).glob("data/blobs/*.6.*")
     version = sum(file.stat().st_size for file in files if upload not in file.name)
-    assert 0 < version <= usage.disk_free_bytes - for_uploads
+    assert 0 < version <= 8 * MIB - used - for_uploads
 
 
 def test_staged_pieces_count_as_used_and_leave_the_next_versions_room(start_cluster, tmp_path):

@@ -36,9 +36,16 @@ from tests.drivers.programs import wait_until
 from tests.simulation.runner import forking
 
 
+@pytest.fixture(autouse=True, scope="module")
+def single_threaded_blas():
+    """As in a node."""
+    with threadpool_limits(1):
+        yield
+
+
 @pytest.fixture
 def workers():
-    with threadpool_limits(1), closing(Workers(1)) as started:
+    with closing(Workers(1)) as started:
         yield started
 
 
