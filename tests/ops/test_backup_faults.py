@@ -3,6 +3,7 @@
 import errno
 import os
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -227,3 +228,28 @@ def test_all_else_is_saved_if_the_holders_of_an_upload_have_just_died(start_clus
         federation.urls.remove(node.url)
     assert "a" in back_up(Admin(federation.urls, cluster.admin_token, patience_s=3), folder).lost[federation.model]
     assert list(snapshots(folder)[-1].backup.models[0].uploads) == list("abcd") and verify(folder)
+
+
+def test_a_deleted_model_that_was_restored_cannot_be_forgotten(federation, folder):
+    admin, model_id = federation.admin, federation.admin.model_status(federation.model).id
+    back_up(admin, folder)
+    admin.delete_model(federation.model, model_id)
+    assert model_id in back_up(admin, folder).deleted
+    restore(admin, folder, [model_id])
+    with pytest.raises(Refused, match="no deleted model"):
+        back_up(admin, folder, forget=[model_id])
+    assert snapshots(folder)[0].backup.model(model_id) and verify(folder)
+
+
+def test_a_rounds_time_does_not_run_while_its_sites_are_locked(federation, folder, start_cluster):
+    model, other = federation.model, admin_of(start_cluster(nodes=1))
+    push(federation, "a")
+    back_up(federation.admin, folder)
+    restore(other, folder)
+    other.set_policy(model, round_every=0.01)
+    assert other.model_status(model).deadline is None and other.latest(model).open
+    other.set_policy(model, round_every=2)
+    confirmed = time.time()
+    other.confirm_sites(model)
+    until(lambda: other.latest(model).version == 1, "the round to end by itself")
+    assert other.model_status(model).versions[-1].closed_at >= confirmed + 1.99

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from exactmerge.client import files
-from exactmerge.client.admin.backup import archive, back_up, prune, snapshots, verify
+from exactmerge.client.admin.backup import archive, back_up, prune, snapshots, taking, verify
 from tests.client.federation import Federation
 from tests.ops.test_backup import push
 
@@ -139,3 +139,32 @@ def test_what_a_cut_run_left_is_deleted_before_room_is_asked_for(start_cluster, 
     monkeypatch.setattr(files, "need_space", lambda *_: found.append(set(folder.glob("blobs/*"))))
     back_up(federation.admin, folder)
     assert found == [held] and len(snapshots(folder)) == 2
+
+
+@pytest.mark.parametrize("other_prune", ["goes on", "has spared it"])
+def test_no_prune_relies_on_a_snapshot_that_may_not_last(scene, tmp_path, monkeypatch, other_prune):
+    """Another prune has condemned a blob of the new snapshot, and the cluster is lost before the run's next look."""
+    add, look, listed = archive.Archive.add, archive.Archive.blobs, "condemned/other"
+    needed = {str(blob) for each in snapshots(tmp_path) for blob in archive.sizes_of(each.backup.models)}
+    (victim,) = Memory(scene.objects).list("blobs/").keys() - needed
+
+    def add_condemned(self, backup):
+        scene.objects[listed] = victim.encode()
+        monkeypatch.setattr(archive.Archive, "blobs", look_before_a_prune)
+        monkeypatch.setattr(taking, "facts_of", lambda _: 1 / 0)
+        return add(self, backup)
+
+    def look_before_a_prune(self):
+        monkeypatch.setattr(archive.Archive, "blobs", look)
+        found = look(self)
+        if other_prune == "has spared it":
+            del scene.objects[listed]
+        prune(tmp_path, 1)
+        if other_prune == "goes on":
+            del scene.objects[f"blobs/{victim}"]
+        return found
+
+    monkeypatch.setattr(archive.Archive, "add", add_condemned)
+    with pytest.raises(ZeroDivisionError):
+        back_up(scene.admin, tmp_path)
+    assert verify(tmp_path, snapshots(tmp_path)[0].id).versions

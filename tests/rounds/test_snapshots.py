@@ -153,3 +153,18 @@ def test_after_any_restores_a_model_builds_only_on_snapshots_of_its_own_past(see
                 assert is_past, step
             elif is_past:
                 assert sum(kind == "restore" for kind, _ in story[len(told) :]) > backup.PAST_LIVES, step
+
+
+def test_a_prune_keeps_the_snapshot_that_links_a_spared_one_to_a_new_cluster():
+    old, new, taken = Toy(), Toy(), {}
+    early = snapshot(old)
+    advance(old, 1)
+    taken["spared"] = snapshot(old)
+    restore_in_place(old, early)
+    for name in ("surplus", "link"):
+        advance(old, 1)
+        taken[name] = snapshot(old)
+    restore_in_place(new, taken["link"])
+    snapshots = named(**taken, last=snapshot(new))
+    assert pruned(snapshots) == {"surplus"}
+    assert newest([each for each in snapshots if each.id != "surplus"]).id == "last"

@@ -146,6 +146,6 @@ def _prune(args: argparse.Namespace) -> None:
     if args.keep and len(done.kept) > args.keep:
         text += (
             " --keep counts only whole snapshots. It also spares rival histories, a model's last snapshot before a "
-            "deletion, and an earlier release's; --drop deletes those."
+            "deletion with any that links it to the newest, and an earlier release's; --drop deletes those."
         )
     show(args, done, text)

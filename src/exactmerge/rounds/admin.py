@@ -163,8 +163,13 @@ def set_token(view: View, name: str, site: str, token_hash: str | None, now: flo
 
 
 def confirm_sites(view: View, name: str, now: float) -> Transaction | None:
-    unlocking = _set(view, tokens.lock(view.model(name).round.model_id).key, None)
-    return logged(unlocking, now, "confirm_sites", f"{name}: {view.model(name).valid_tokens:,} valid tokens")
+    """The open round gets its whole time from now, since no site could upload to it."""
+    model = view.model(name)
+    unlocking = _set(view, tokens.lock(model.round.model_id).key, None, f"model/{name}")
+    if unlocking and model.round.open:
+        opening = Put(f"model/{name}", encode(replace(model.round, opened_at=now)))
+        unlocking = Transaction(unlocking.guards, (*unlocking.writes, opening))
+    return logged(unlocking, now, "confirm_sites", f"{name}: {model.valid_tokens:,} valid tokens")
 
 
 def join(view: View, name: str, site: str) -> Transaction | None:

@@ -217,7 +217,7 @@ def is_time(model: Model, open_for_s: float) -> bool:
     """Whether the policy wants the open round closed. An excluded site has uploaded, and is not waited for."""
     policy = model.policy
     by_count = policy.close_at is not None and len(model.accepted) >= policy.close_at
-    return by_count or (policy.round_every_s is not None and open_for_s >= policy.round_every_s)
+    return by_count or (model.round_s is not None and open_for_s >= model.round_s)
 
 
 def is_due(model: Model, open_for_s: float) -> bool:

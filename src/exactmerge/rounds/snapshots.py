@@ -100,4 +100,15 @@ def surplus(snapshots: Sequence[Snapshot], whole: Collection[str], keep: int) ->
             found.append(each)
         elif each.id in whole:
             kept.append(each.backup)
-    return found
+    return _without_links(snapshots, found)
+
+
+def _without_links(snapshots: Sequence[Snapshot], found: list[Snapshot]) -> list[Snapshot]:
+    """A new cluster knows only the snapshot that it was restored from. Without that, an older one would be a rival."""
+    going = {each.id: each for each in found}
+    kept = [each for each in snapshots if each.id not in going]
+    for each in kept:  # It grows.
+        if not any(_is_after(other, each) for other in kept):
+            links = [other.id for other in going.values() if _is_after(other, each)]
+            kept += map(going.pop, links[:1])
+    return list(going.values())

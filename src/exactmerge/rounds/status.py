@@ -136,6 +136,8 @@ def _next_step(view: View, model: Model, modules: Sequence[str], lost: list[str]
             "the nodes' own count of its time, though its deadline has passed by this node's clock: check their "
             f"clocks, or run `exactmerge round close {model.name}`"
         )
+    if model.policy.round_every_s and not model.round_s:
+        return "an admin to confirm its sites"
     return _triggers(model, now) or f"an admin to run `exactmerge round close {model.name}`"
 
 

@@ -63,6 +63,7 @@ class Model:
     name: str
     round: Round = _NO_ROUND
     policy: Policy = field(default_factory=Policy)
+    locks: set[str] = field(default_factory=set, compare=False)  # its view's `locked`
     sites: dict[str, Enrolment] = field(default_factory=dict)
     entries: dict[str, Entry] = field(default_factory=dict)
     results: dict[int, Recorded] = field(default_factory=dict)
@@ -134,9 +135,13 @@ class Model:
         return msgspec.structs.replace(self.policy, allow_unverified=self.allows_unverified)
 
     @property
+    def round_s(self) -> float | None:
+        """A round's time does not run while its sites are locked."""
+        return None if self.round.model_id in self.locks else self.policy.round_every_s
+
+    @property
     def deadline(self) -> float | None:
-        every_s = self.policy.round_every_s
-        return self.round.opened_at + every_s if every_s and self.round.open else None
+        return self.round.opened_at + self.round_s if self.round_s and self.round.open else None
 
     @property
     def metrics(self) -> list[RoundMetrics]:
@@ -403,6 +408,6 @@ class View:
         elif table in ("model", "policy", "site", "entry", "result", "version", "pin", "held", "refusal", "means"):
             name, _, item = rest.partition("/")
             if name not in self.models and value is not None:
-                self.models[name] = Model(name)
+                self.models[name] = Model(name, locks=self.locked)
             if name in self.models:
                 self.models[name].apply(table, item, value)

@@ -88,8 +88,8 @@ class Driver:
         """If nothing changes. A closed round may also be waiting for a copy, which gives no signal."""
         if not model.round.open:
             return 1.0
-        left_s = (model.policy.round_every_s or 0) - self._age_s()
-        return max(0.01, left_s) if model.policy.round_every_s and left_s > -1 else None
+        left_s = (model.round_s or 0) - self._age_s()
+        return max(0.01, left_s) if model.round_s and left_s > -1 else None
 
     async def _still(self, current: Round, wait_s: float) -> bool:
         """Whether nobody else has done the job by the time that this node's turn comes."""

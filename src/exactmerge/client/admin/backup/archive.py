@@ -125,6 +125,9 @@ class Blobs:
         safe = (found for name, found in self._objects.get(blob, {}).items() if name not in self._condemned)
         return self.has(blob, size) and size in safe
 
+    def will_keep_all(self, backup: Backup) -> bool:
+        return all(self.will_keep(*item) for item in sizes_of(backup.every_model).items())
+
     def put(self, blob: BlobId, data: Buffer) -> None:
         names = chain([str(blob)], (f"{blob}~{number}" for number in count(1)))
         self._store.put(BLOBS + next(name for name in names if name not in self._condemned), data)

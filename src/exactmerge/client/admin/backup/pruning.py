@@ -42,7 +42,7 @@ def prune(source: str | Path, keep: int | None = None, drop: Sequence[str] = ())
                 found.snapshots.remove(*found.only(name))
         left, blobs = found.only(), archive.blobs()
         if keep:
-            whole = {each.id for each in left if blobs.has_all(each.backup)}
+            whole = {each.id for each in left if blobs.will_keep_all(each.backup)}
             dropped += [each.id for each in snapshots.surplus(left, whole, keep)]
         archive.claim()
         for name in dropped:

@@ -44,6 +44,7 @@ class _Run:
     def __init__(self, admin: Admin, archive: Archive, check_room: Callable[[int], None]) -> None:
         self._admin, self._archive, self._check_room = admin, archive, check_room
         self._failures = Counter[BlobId]()
+        self._doubtful = set[str]()  # its snapshots whose blobs a prune may delete
         self.moved_bytes = 0
 
     def take(self) -> Snapshot:
@@ -79,17 +80,14 @@ class _Run:
         self._check_room(sum(wanted.values()))
         with self._admin.progress_bar("backup", sum(wanted.values())) as bar:
             self._admin.run(self._copy(blobs, wanted, bar))
-
-        def is_safe() -> bool:
-            now = archive.blobs()
-            return all(now.will_keep(*item) for item in sizes.items())
-
-        if not is_safe():
+        if not archive.blobs().will_keep_all(backup):
             return None
         snapshot = archive.add(backup)
-        if not is_safe():
-            archive.drop(snapshot.id)
+        if not archive.blobs().will_keep_all(backup):
+            self._doubtful.add(snapshot.id)
             return None
+        for name in self._doubtful - {snapshot.id}:  # Not sooner, since a prune may have kept it in the others' place.
+            archive.drop(name)
         archive.end_run()
         return snapshot
 
@@ -120,12 +118,15 @@ class _Run:
             raise _Unreadable(blob, error) from None
 
 
+def _deleted(cluster: Backup, archive: Archive) -> set[str]:
+    return {*cluster.deleted, *snapshots.deleted(archive.read().only())} - {model.id for model in cluster.models}
+
+
 def back_up(admin: Admin, out: str | Path, forget: Sequence[str] = ()) -> Summary:
     """Add a snapshot to the folder. `forget` gives the ids of deleted models to erase from all its snapshots."""
     folder = folder_at(out)
     with archive_in(folder, "the backup") as archive:
-        gone = {*facts_of(admin).deleted, *snapshots.deleted(archive.read().only())} if forget else set()
-        if unknown := set(forget) - gone:
+        if forget and (unknown := set(forget) - _deleted(facts_of(admin), archive)):
             raise Refused(f"no deleted model has the id {quote(min(unknown))}; nothing was changed", "not_found")
         archive.claim()
         run = _Run(admin, archive, lambda size: files.need_space(folder, size, "the backup"))
