@@ -79,3 +79,38 @@ But a node of this release cannot serve an older format, so one dead member woul
 | `check_fails_beside_a_backup`, `test_a_backup_waits_for_whoever_reads_the_folder` | `test_a_check_beside_a_backup_and_a_prune_finds_no_damage` |
 | `cut_backup_fills_its_disk_for_good` | `test_what_a_cut_run_left_is_deleted_before_room_is_asked_for` |
 | `waiting_site_misses_restore`, `train_waits_for_ever_after_restore`, `lost_upload_gets_receipt_after_upgrade` | They restore on empty disks, and pass once `site confirm` follows the restore. A running `train` sat out a lock of 45 s |
+
+## An independent reading
+
+A model that had not written the change compared each removed or changed test with its successor, and ran the scripts.
+
+| Fault | Verdict |
+|---|---|
+| A backup erases a change, an upload or a version that the cluster has lost | As strict. The new tests cover the same five changes and two more, and the same three ways of losing them. The random histories keep their seeds and faults, and have lost their one excuse |
+| The same, between histories that an earlier release forked | As strict for the loss, since no guess deletes such a snapshot. Looser for the default restore, which takes the running cluster's newer snapshot if no kept hash or listed fork contradicts it |
+| A backup is refused wrongly | It cannot happen. The tests check that such a folder has one newest snapshot, and can be pruned |
+| A token that a release before 0.6.0 ended is revived | Looser, by design. It is locked, but the list shows it as valid, so an admin who confirms without looking revives it. One that 0.6.0 ended stayed dead in a real upgrade |
+| A damaged blob in the folder is copied again | Looser, by design: only after a check. It covers four kinds of damage where there were two |
+| A check beside a backup | Stricter: every interleaving, where the old test only saw a lock |
+| A restore beside a backup | It had no successor. It is now `test_a_restore_beside_a_backup_is_whole_...` |
+| What a cut run left; a lost upload or version; a deleted model; an empty cluster; a damaged index | As strict |
+| `faults/archivist.py` | Stricter: no snapshot may change, and each is still compared with the one before in its history |
+| `independent/archive.py` | As strict, and the folder is now pruned between its checked states |
+
+Nine scripts on backups and audits are right as they stand, and so are two that need an earlier release.
+Three that read `backup.json` are right once they read `snapshots/`; for `backup_overwritten_after_restore_in_place` that is the older snapshot, after a prune to one.
+`backup_stops_at_unreadable_file` then proves little, since a run no longer reads the file, so its test carries it.
+`lost_upload_gets_receipt_after_upgrade` needs `site confirm`. So does `backup_drops_upload_never_merged`, one of the nine, since the first fix below.
+`full_disks_forget_revocation` is right with `cluster found`, and with `recover` for `--accept-ledger`.
+
+Two backups, two prunes and a check shared a folder for 100 s of rounds: 241 runs ended well, 9 were killed, and three restores at once then gave the same manifest.
+That found nothing. Reading the code found these, and each has a test that failed:
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A restored round was published while its sites were locked, without those that had to push again. That gives their updates away | Its time began at the restore | No deadline runs under the lock, and the confirmation opens the round anew |
+| `backup --forget` erased a deleted model that had been restored, from the new snapshot too, and reported it as saved | The folder's word that it was deleted counted even against the cluster's | A model that the cluster has is refused |
+| Two prunes beside a backup that then failed left no snapshot at all | One prune kept only the new snapshot, which the run took back because the other had condemned a blob | A prune counts no snapshot with a condemned blob, and a run takes one back only after writing its successor |
+| After a move to a new cluster, a prune turned a spared snapshot into a rival, so the default restore was refused | Only the snapshot that was restored linked the two | A prune keeps that link. Taking descent from one restored model would cost no disk, but a partial restore would then hide the other models |
+
+One thing was left. If another program has filled the disk to the last block, a prune may not be able to write its list. It says so, and a few kilobytes let it go on.

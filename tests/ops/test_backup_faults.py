@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from exactmerge import Admin, Refused, Unavailable
+from exactmerge import Admin, ExactMergeError, Refused, Unavailable
 from exactmerge.client import files
-from exactmerge.client.admin.backup import back_up, prune, restore, snapshots, verify
+from exactmerge.client.admin.backup import back_up, prune, restore, restoring, snapshots, verify
 from exactmerge.deploy.local import down, up
 from exactmerge.rounds.backup import Backup
 from tests.client.federation import Federation
@@ -253,3 +253,28 @@ def test_a_rounds_time_does_not_run_while_its_sites_are_locked(federation, folde
     other.confirm_sites(model)
     until(lambda: other.latest(model).version == 1, "the round to end by itself")
     assert other.model_status(model).versions[-1].closed_at >= confirmed + 1.99
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_a_restore_beside_a_backup_is_whole_and_one_whose_snapshot_is_pruned_shows_nothing(
+    federation, folder, start_cluster, monkeypatch, is_pruned
+):
+    model, other, check_blobs = federation.model, admin_of(start_cluster(nodes=1)), restoring.check_blobs
+    push(federation, "a")
+    back_up(federation.admin, folder)
+    federation.close()
+
+    def meanwhile(*args):
+        check_blobs(*args)
+        back_up(federation.admin, folder)
+        prune(folder, keep=1 if is_pruned else 2)
+
+    monkeypatch.setattr(restoring, "check_blobs", meanwhile)
+    if is_pruned:
+        with pytest.raises(ExactMergeError, match="pruned"):
+            restore(other, folder)
+        with pytest.raises(Refused):
+            other.latest(model)
+    restore(other, folder)
+    status = other.model_status(model)
+    assert (status.version, status.accepted, status.lost) == ((1, 0, []) if is_pruned else (0, 1, []))
