@@ -73,6 +73,9 @@ class Scene(Federation):
         found = self.candidates().items()
         return next(name for name, each in found if each["models"].get(self.model) == state and name.startswith(kind))
 
+    def furthest(self):
+        return next(name for name, each in self.candidates().items() if each["is_furthest"])
+
     def push(self, name):
         site = self.site(name)
         return site.push(self.train(site.pull(rank=4)), examples=1)
@@ -143,17 +146,17 @@ def copy_database(source, target):
 class SeveralHosts(Scene):
     """From `cluster init`, with TLS. The hosts a, b and c run nodes, and ma, mb and mc members."""
 
-    def __init__(self, folder):
-        self.folder, self.programs = folder, {}
+    def __init__(self, folder, members=("ma", "mb", "mc")):
+        self.folder, self.programs, self._members = folder, {}, members
 
     def __enter__(self):
         dir = self.folder / "cluster"
         nodes = [f"localhost:{port},name={name}" for name, port in zip("abc", take_ports(3), strict=True)]
-        written = bundle.init(dir, [f"{node},listen=127.0.0.1" for node in nodes], self.seats("ma", "mb", "mc"))
+        written = bundle.init(dir, [f"{node},listen=127.0.0.1" for node in nodes], self.seats(*self._members))
         token, urls = (dir / "admin-token").read_text().strip(), [SimpleNamespace(url=url) for url in written.urls]
         self.cluster = SimpleNamespace(dir=dir, nodes=urls, admin_token=token, ca=written.ca)
         try:
-            self.start("ma", "mb", "mc", *"abc")
+            self.start(*self._members, *"abc")
             found_first(self.home("ma") / "ledger.toml")
             self.wait_for('"ready"', written.urls)
             super().__init__(self.cluster, self.folder, keep_versions=2, keep_uploads=0)

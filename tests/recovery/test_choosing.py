@@ -6,11 +6,13 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused
 from exactmerge.recovery.founding import fill, first_view
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import admin, ended_tokens
+from exactmerge.rounds import admin, ended_tokens, tokens
 from exactmerge.rounds.facts import Cluster, Enrolment
+from exactmerge.rounds.ledger import Snapshot, Transaction
 from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import Witness
 from exactmerge.server.ledger.sqlite import SqliteLedger
+from tests.rounds.test_witness import CHANGES
 from tests.rounds.toy import Toy
 
 NEW = Cluster("new", 3)
@@ -112,3 +114,56 @@ async def test_the_new_ledger_has_the_same_facts_in_the_same_order_and_the_round
     assert (model.inputs, model.versions, model.sites, new.blobs) == (was.inputs, was.versions, was.sites, old.blobs)
     assert model.round == replace(was.round, opened_at=500, forks=((1, 500),)) and list(new.log)[:-1] == list(old.log)
     assert Witness.of(old).is_in(new) and not Witness.of(new).is_settled_by(old) and not new.live
+
+
+def as_earlier_releases_left_it(toy):
+    return View.of(Snapshot(toy.revision, [fact for key, fact in toy.keys.items() if not key.startswith("stretch/")]))
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_ledgers_of_earlier_releases_are_compared_by_their_facts(change):
+    toy, survey = Toy(), Survey()
+    survey.add(older := Candidate("ledger:a", as_earlier_releases_left_it(toy), is_quorate=True))
+    CHANGES[change](toy)
+    survey.add(newer := Candidate("copy:b", as_earlier_releases_left_it(toy)))
+    survey.blobs = {str(blob) for each in (older, newer) for blob in each.view.blobs}
+    assert survey.choose(None) is newer and survey.given_up(older) and not survey.given_up(newer)
+
+
+def test_each_loss_is_named_once_and_the_closes_hide_no_revocation():
+    toy, views = Toy(), []
+    for _ in range(3):
+        views.append(toy.view())
+        for _ in range(15):
+            toy.round()
+            assert toy.commit(admin.logged(Transaction((), ()), 0, "close", f"m: round {toy.model().version}"))
+    assert toy.commit(admin.set_token(toy.view(), "m", "y", None, 0))
+    survey = survey_of(*views, toy.view(), blobs=set(map(str, views[0].blobs)))
+    losses = ["versions 1 to 45 of m", "the admin's revoke_token (m: 'y')", "45 more of the admin's actions"]
+    assert survey.given_up(survey.candidates[0]) == losses
+
+
+def test_carrying_over_many_revocations_looks_at_each_token_only_a_few_times(monkeypatch):
+    toy, names, looks = Toy(sites="x"), [f"site{number}" for number in range(300)], []
+    assert toy.commit(admin.add_sites(toy.view(), "m", {name: Enrolment(name) for name in names}, 0))
+    older = toy.view()
+    assert toy.commit(Transaction((), tuple(tokens.ended("m1", name) for name in names[150:])))
+    survey, ended = survey_of(older, toy.view()), tokens.ended
+    monkeypatch.setattr(tokens, "ended", lambda *token: looks.append(token) or ended(*token))
+    assert first_view(survey, survey.choose("note:n0"), NEW, 0).models["m"].valid_tokens == 151
+    assert len(looks) < 3 * len(names)
+
+
+async def test_a_merge_that_was_under_way_is_finished_in_the_new_ledger(tmp_path):
+    toy = Toy()
+    assert toy.commit(toy.accepting("y", "y1")) and toy.commit(toy.accepting("x", "x1")) and toy.commit(toy.closing())
+    survey, inputs, ledger = survey_of(toy.view()), toy.model().inputs, SqliteLedger(tmp_path / "ledger.db")
+    await fill(ledger, first_view(survey, survey.choose(None), NEW, now=500))
+    filled = await ledger.snapshot()
+    await ledger.close()
+    toy.revision, toy.keys = filled.revision, {fact.key: fact for fact in filled.entries}
+    for node in "abc":
+        toy.start(node)
+    assert (toy.model().round.open, toy.model().inputs) == (False, inputs)
+    toy.finish()
+    assert toy.model().version == 1

@@ -50,7 +50,8 @@ def _recover(args: argparse.Namespace) -> None:
     request = Request(args.source, args.lost, args.copy, args.backup, args.list, args.prune)
     if founded := recover(settings, request, show_survey):
         result |= {"founded_from": founded.chosen.name, "is_lossless": bool(founded.view.founding.continues)}
-        show(args, result | {"nodes_behind": founded.behind}, "\n".join(_next_steps(args, founded)))
+        result |= {"gave_up": founded.losses, "nodes_behind": founded.behind}
+        show(args, result, "\n".join(_next_steps(args, founded)))
     elif args.prune:
         show(args, result, "The histories that earlier recoveries left are deleted.")
     else:
@@ -90,7 +91,8 @@ def _listing(findings: dict[str, Any]) -> Iterator[str]:
 
 def _next_steps(args: argparse.Namespace, founded: "Founded") -> Iterator[str]:
     chosen, is_lossless = founded.chosen, bool(founded.view.founding.continues)
-    yield f"Founded a new ledger from {chosen.name}." + (" Nothing was lost." if is_lossless else "")
+    yield f"Founded a new ledger from {chosen.name}." + " Nothing was lost." * (is_lossless and not founded.losses)
+    yield from (printable(f"  It gave up {loss}.") for loss in founded.losses)
     if founded.behind:
         yield f"Not using it yet: {', '.join(founded.behind)}. Give each its current node.toml, and restart it."
     if chosen.is_snapshot:

@@ -25,6 +25,7 @@ from exactmerge.recovery.settings import Settings
 from exactmerge.recovery.sqlite import SqliteHome
 from exactmerge.recovery.survey import Candidate, Survey, name_of
 from exactmerge.rounds.facts import Cluster
+from exactmerge.rounds.lineage import NOWHERE
 from exactmerge.rounds.view import View
 from exactmerge.server.store.folder import Report
 
@@ -47,6 +48,7 @@ class Request:
 class Founded:
     chosen: Candidate
     view: View
+    losses: list[str]  # in words, up to the old ledger's last write
     behind: list[str]  # running nodes that have not taken it up
 
 
@@ -80,7 +82,7 @@ class _Recovery:
         if request.prune or request.only_list or self._is_needless(survey):
             return None
         was_furthest = survey.descends_from_all(survey.choose(request.source))
-        self.home.check(request.lost)
+        self.home.check(survey, request.lost)
         self._stop_nodes()
         with unless_landed(lambda: "the old ledger is retired, so the cluster waits for `exactmerge recover`"):
             await self._retire(survey)
@@ -92,14 +94,15 @@ class _Recovery:
             view = founding.first_view(survey, chosen, new, time.time())
             await self.home.found(view)
         failpoints.reach("after_opening")
-        return Founded(chosen, view, await self._wait_for_nodes(survey.witnesses, view))
+        return Founded(chosen, view, survey.given_up(chosen), await self._wait_for_nodes(survey.witnesses, view))
 
     def _is_needless(self, survey: Survey) -> bool:
         """Also if this very recovery is done, since to repeat it would give up all that came after."""
         if survey.in_use is None or not survey.is_accepted:
             return False
         if self.request.source:
-            return survey.in_use.view.founding.source == self.request.source
+            named = (each.source for each in survey.candidates if each.name == self.request.source)
+            return survey.in_use.view.founding.source == next(named, self.request.source)
         return not survey.has_stuck_node and survey.descends_from_all(survey.in_use)
 
     async def _each(
@@ -124,10 +127,12 @@ class _Recovery:
             reports = await self._each(self.nodes.urls, lambda node: node.report(), survey.unreachable_nodes)
             survey.witnesses = {name: report.witness for name, report in reports.items()}
             survey.has_stuck_node = any(report.is_stuck for report in reports.values())
+            survey.unreadable = [f"node {name}: {why}" for name, each in reports.items() for why in each.unreadable]
             await self.home.survey(survey)
             await self._add_notes(survey, reports)
             for path in self.request.copies:
-                survey.add(Candidate(f"copy:{path.name}", sqlite.read(path)))
+                view = sqlite.read(path)
+                survey.add(Candidate(f"copy:{path.name}", view, content=f" {view.position}/{view.revision}"))
             known = {name: member.url for each in survey.tips() for name, member in each.view.members.items()}
             if known.keys() <= self.nodes.urls.keys():
                 break
@@ -144,7 +149,8 @@ class _Recovery:
         notes = [(seen, name, which) for name, report in reports.items() for which, seen in report.notes.items()]
         for seen, name, which in sorted(notes, key=lambda each: -each[0].position.revision):
             views = (each.view for each in survey.candidates if each.view.founding.id == seen.ledger)
-            if (source := name_of("note", name, seen.ledger)) == self.request.source or not any(map(seen.is_in, views)):
+            is_included = seen.position != NOWHERE and any(map(seen.is_in, views))
+            if (source := name_of("note", name, seen.ledger)) == self.request.source or not is_included:
                 fetched = await self._each([name], lambda node: node.note(which), survey.unreachable_nodes)  # noqa: B023
                 if note := fetched.get(name):
                     survey.add(Candidate(source, note.view()))

@@ -21,6 +21,7 @@ class EtcdHome:
 
     def __init__(self, config: MemberConfig) -> None:
         self._config, self._seats, self._found = config, Seats(config), Holdings([], [], [])
+        self._worked: set[str] = set()  # the ledgers that a survey has seen commit a write
 
     async def survey(self, survey: Survey) -> None:
         async def read(copy: Copy) -> View | None:
@@ -37,7 +38,11 @@ class EtcdHome:
             # One that works is read once, since it moves on between any two reads.
             views = [await read(copies[0])] * len(copies) if is_working else await asyncio.gather(*map(read, copies))
             readable = [(copy, view) for copy, view in zip(copies, views, strict=True) if view]
-            is_quorate = 2 * len({copy.name for copy, _ in readable if copy.log.votes}) > len(copies[0].log.voters)
+            self._worked |= {copies[0].ledger_id} if is_working else set()
+            # Without a quorum, as when its members start, the one that is missing may have the only copy of a write.
+            voters = len(copies[0].log.voters)
+            needed = voters // 2 + 1 if copies[0].ledger_id in self._worked else max(voters, 1)
+            is_quorate = len({copy.name for copy, _ in readable if copy.log.votes}) >= needed
             for copy, view in readable:
                 survey.add(candidate := Candidate(name_of("ledger", copy.name, view.founding.id), view, is_quorate))
                 if is_working and copy.seats == self._config.members and candidate in survey.candidates:
@@ -52,10 +57,15 @@ class EtcdHome:
         finally:
             await ledger.close()
 
-    def check(self, lost: Collection[str]) -> None:
+    def check(self, survey: Survey, lost: Collection[str]) -> None:
         """Before anything is changed: whether the old ledger can be stopped, and the new one started."""
         found, seats = self._found, self._config.members
         known = {name: seat for copy in found.copies for name, seat in copy.seats.items()} | seats
+        if is_elsewhere := survey.may_run_elsewhere:  # Its seats are unknown, so any replaced machine may have it.
+            accounted = {*known.values(), *(copy.seat for copy in found.copies)}
+            replaced = {name: seat for name, seat in self._config.retired_seats.items() if seat not in accounted}
+            known |= replaced
+            found.silent.extend(replaced)
         for name in lost:
             if name not in found.silent:
                 raise Refused(f"--lost names {quote(name)}, which is not a member that is unreachable")
@@ -67,6 +77,8 @@ class EtcdHome:
                 "disk if need be, or replace those hosts with `exactmerge cluster add --replaces`",
                 "no_quorum",
             )
+        if is_elsewhere and found.silent and (doubt := self._doubt(lost)):
+            raise Refused(doubt, "no_quorum")
         reached = {copy.seat for copy in found.copies} | {known[name] for name in found.answered if name in known}
         for old in (copy.seats for copy in found.copies if copy.seats):
             if sum(seat in reached for seat in old.values()) * 2 <= len(old) and (doubt := self._doubt(lost)):

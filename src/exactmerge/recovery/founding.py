@@ -32,9 +32,9 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
     old, is_lossless = chosen.view, survey.is_lossless(chosen)
     view = View.of(Snapshot(old.revision, [] if chosen.is_snapshot else list(_inherited(old))))
 
-    def apply(transaction: Transaction | None) -> bool:
+    def apply(transaction: Transaction | None) -> None:
         puts = [write for write in transaction.writes if isinstance(write, Put)] if transaction else []
-        return bool(view.apply([Change(put.key, put.value, view.revision + 1) for put in puts]))
+        view.apply([Change(put.key, put.value, view.revision + 1) for put in puts])
 
     def put(fact: Put) -> None:
         apply(Transaction((), (fact,)))
@@ -43,8 +43,8 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
         put(Put("cluster", encode(new)))
     views = [candidate.view for candidate in survey.candidates]
     marks = set[str]().union(*map(ended_tokens.marks, views))
-    while apply(ended_tokens.carry_over(view, marks, now)):
-        pass
+    for step in ended_tokens.carry_over(view, marks, now):
+        apply(step(view))
     for model in [model for model in view.models.values() if model.version >= 0]:
         # An open round gets its whole time again, or the outage would have used it up.
         current = replace(model.round, opened_at=now) if model.round.open else model.round
@@ -55,7 +55,7 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
             put(tokens.lock(model_id))
     apply(admin.logged(Transaction((), ()), now, "recover", f"founded ledger {new.id} from {chosen.name}"))
     continues = (old.founding.id, *old.founding.continues) if is_lossless else ()
-    put(Put("founding", encode(Founding(new.id, tuple(sorted(survey.ledgers)), continues, chosen.name))))
+    put(Put("founding", encode(Founding(new.id, tuple(sorted(survey.ledgers)), continues, chosen.source))))
     return view
 
 

@@ -28,7 +28,7 @@ class StoppedNode:
         self._folder = Folder(files, path)
 
     async def report(self) -> Report:
-        return Report(self._folder.witness(), {which: note.seen for which, note in self._folder.notes()})
+        return self._folder.report(self._folder.witness())
 
     async def note(self, which: str) -> Note | None:
         return self._folder.note(which)

@@ -61,7 +61,7 @@ class SqliteHome:
             if candidate.is_quorate and candidate in survey.candidates:
                 survey.in_use = candidate
 
-    def check(self, lost: Collection[str]) -> None:
+    def check(self, survey: Survey, lost: Collection[str]) -> None:
         if lost:
             raise Refused("--lost names members of an etcd ledger, and this one is a SQLite file")
 

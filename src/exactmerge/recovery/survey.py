@@ -2,9 +2,12 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 from typing import Literal
 
 from exactmerge.errors import Refused, quote
+from exactmerge.rounds.lineage import NOWHERE
+from exactmerge.rounds.migration import OldWitness
 from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.view import Model, View
 from exactmerge.rounds.witness import Witness
@@ -12,6 +15,7 @@ from exactmerge.rounds.witness import Witness
 Kind = Literal["ledger", "note", "copy", "snapshot"]
 ID_DIGITS = 6
 MOST_NAMED, MOST_ACTIONS = 5, 20
+UNNAMED = ("close", "recover", "confirm_sites")  # They would crowd out the changes that have to be made again.
 
 
 def name_of(kind: Kind, source: str, ledger: str) -> str:
@@ -23,7 +27,8 @@ def name_of(kind: Kind, source: str, ledger: str) -> str:
 class Candidate:
     name: str
     view: View
-    is_quorate: bool = False  # It is the ledger's own data, of which a majority could be read.
+    is_quorate: bool = False  # It is the ledger's own data, and enough of its members were read to miss no write.
+    content: str = ""  # tells a copy from any other of its name
 
     @property
     def is_snapshot(self) -> bool:
@@ -33,6 +38,18 @@ class Candidate:
     def is_whole(self) -> bool:
         """A backup's snapshot, or a note from before 0.7.0, has only models."""
         return self.view.cluster is not None
+
+    @cached_property
+    def seen(self) -> Witness:
+        """What earlier releases stored has no position, and is compared by its facts."""
+        if self.view.position != NOWHERE:
+            return Witness.of(self.view)
+        return Witness(ledger=self.view.founding.id if self.is_whole else "", old=OldWitness.of(self.view))
+
+    @property
+    def source(self) -> str:
+        """As the ledger that is founded from it records it."""
+        return self.name + self.content
 
 
 @dataclass
@@ -53,9 +70,9 @@ class Survey:
         if not view.founding.is_open or not (view.cluster or view.models):
             return
         for twin in [other for other in self.candidates if other.name == name]:
-            if Witness.of(view).is_in(twin.view) and view.revision <= twin.view.revision:
+            if candidate.seen.is_in(twin.view) and view.revision <= twin.view.revision:
                 return
-            candidate = Candidate(f"{name}@{view.revision}", view, candidate.is_quorate)
+            candidate = replace(candidate, name=f"{name}@{view.revision}")
         self.candidates.append(candidate)
 
     @property
@@ -75,18 +92,25 @@ class Survey:
         """Whether there is a working ledger that no node objects to."""
         return self.in_use is not None and not any(seen.objection(self.in_use.view) for seen in self.witnesses.values())
 
+    @property
+    def may_run_elsewhere(self) -> bool:
+        """Whether no member that answered has the last ledger, and a node that did not answer may be using it."""
+        held = {each.view.founding.id for each in self.candidates if each.name.startswith("ledger:")}
+        last = {each.view.founding.id for each in self.tips()}
+        return not last & held and (bool(self.unreachable_nodes) or not last)
+
     def descends_from_all(self, candidate: Candidate) -> bool:
         """Not counting ledgers in which nobody did anything, as nodes with empty disks make of an empty one."""
-        whole = [other.view for other in self.candidates if other.is_whole]
-        seen = (*self.witnesses.values(), self.newest_backup, *map(Witness.of, whole))
-        unused = [view for view in whole if not (view.log or view.models)]
+        whole = [other for other in self.candidates if other.is_whole]
+        seen = (*self.witnesses.values(), self.newest_backup, *(other.seen for other in whole))
+        unused = [other.view for other in whole if not (other.view.log or other.view.models)]
         return candidate.is_whole and all(
             each.is_settled_by(candidate.view) or any(map(each.is_in, unused)) for each in seen
         )
 
     def tips(self) -> list[Candidate]:
         """Those that no other has gone on from."""
-        seen = {each: Witness.of(each.view) for each in self.candidates if each.is_whole}
+        seen = {each: each.seen for each in self.candidates if each.is_whole}
         return [
             each
             for each in seen
@@ -104,7 +128,7 @@ class Survey:
         if name is not None:
             for candidate in (each for each in self.candidates if each.name == name):
                 best = self.furthest() if was_furthest and not self.descends_from_all(candidate) else None
-                return replace(best, name=name) if best else candidate
+                return replace(best, name=name, content=candidate.content) if best else candidate
             raise Refused(f"there is no candidate {quote(name)}; `exactmerge recover --list` names them", "not_found")
         if self.unreachable:
             cause = f"{listed(self.unreachable, MOST_NAMED)} did not answer, and may know of more. Start them, or"
@@ -127,10 +151,12 @@ class Survey:
     def given_up(self, candidate: Candidate) -> list[str]:
         """In words."""
         view, losses = candidate.view, list[str]()
-        for other in self.candidates:
-            seen = Witness.of(other.view)
-            if not other.is_snapshot and other.is_whole and not (candidate.is_whole and seen.is_settled_by(view)):
-                losses += _lacking(view, other.view)
+        ends: list[Candidate] = []  # of the histories that it lacks a part of
+        for other in (other for other in self.candidates if not other.is_snapshot):
+            is_kept = not candidate.is_snapshot and other.seen.is_settled_by(view)
+            if not is_kept and not any(other.seen.is_in(end.view) for end in ends):
+                ends = [*(end for end in ends if not end.seen.is_in(other.view)), other]
+        losses += (loss for end in ends for loss in _lacking(view, end.view))
         for node, seen in self.witnesses.items():
             if seen.ledger and not any(seen.is_settled_by(other.view) for other in self.candidates):
                 losses.append(f"the last writes that node {node} saw, which no candidate has")
@@ -156,9 +182,10 @@ def _lacking(view: View, other: View) -> Iterator[str]:
             yield from _lacking_of_model(own, theirs)
     known = set(view.log.values())
     lines = [line for line in other.log.values() if line not in known]
-    yield from (f"the admin's {line.action} ({line.detail[:200]})" for line in lines[:MOST_ACTIONS])
-    if len(lines) > MOST_ACTIONS:
-        yield f"{len(lines) - MOST_ACTIONS:,} later changes by the admin"
+    named = [line for line in lines if line.action not in UNNAMED][:MOST_ACTIONS]
+    yield from (f"the admin's {line.action} ({line.detail[:200]})" for line in named)
+    if others := len(lines) - len(named):
+        yield f"{others:,}{' more' * bool(named)} of the admin's actions"
 
 
 def _lacking_of_model(own: Model, theirs: Model) -> Iterator[str]:

@@ -20,6 +20,7 @@ from exactmerge.rounds.view import View
 Decide = Callable[[View], Transaction | None]
 REVISION_REQUIRED = "revision_required"
 SITES = "site/"
+LEDGER_REVISIONS = 10**13  # more than any ledger takes
 
 
 @dataclass(frozen=True)
@@ -42,6 +43,17 @@ class Intent:
 def about(kind: str, name: object) -> str:
     """The subject for one site, pin, node or name. It is kept after they are gone, so it does not name them."""
     return f"{kind}{digest(ascii(name).encode())[:16]}/"
+
+
+def shown_revision(view: View, revision: int) -> int:
+    """For an admin to state. Revisions begin again after a recovery, so each ledger shows them in a later range."""
+    return len(view.founding.replaces) * LEDGER_REVISIONS + revision
+
+
+def own_revision(view: View, stated: int) -> int:
+    """One of an earlier ledger becomes one that this ledger never reaches, so that its request is stale."""
+    first = shown_revision(view, 0)
+    return stated - first if stated >= first else LEDGER_REVISIONS
 
 
 def revision_required() -> Refused:

@@ -26,6 +26,11 @@ class _Seen(Struct, frozen=True):
     last_upload: str
     sites: int
 
+    @classmethod
+    def of(cls, model: Model) -> "_Seen":
+        uploads, manifest = [receipt.upload for receipt in model.accepted], model.versions[model.version].manifest
+        return cls(model.round.model_id, model.version, manifest, len(uploads), "".join(uploads[-1:]), len(model.sites))
+
     def is_in(self, model: Model | None) -> bool:
         if model is None or model.round.model_id != self.model_id or model.version < self.version:
             return False
@@ -52,6 +57,12 @@ class OldWitness(Struct, frozen=True):
     models: dict[str, _Seen] = {}
     deletions: dict[str, int] = {}
     action: _Line | None = None  # the admin's last
+
+    @classmethod
+    def of(cls, view: View) -> "OldWitness":
+        models = {name: _Seen.of(model) for name, model in view.models.items() if model.version >= 0}
+        lines = (_Line(line, view.revision_of(f"log/{line}")) for line in reversed(view.log))
+        return cls(None, models, view.deletions, next(lines, None))
 
     def is_in(self, view: View) -> bool:
         def deletions_since(model_id: str) -> int:

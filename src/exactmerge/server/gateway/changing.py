@@ -25,6 +25,11 @@ class ChangeQuery(Struct):
     revision: Number | None = None  # from /v1/me, before the first attempt; needed if the change could undo another
 
 
+def stated_revision(call: Call) -> int | None:
+    stated = call.query(ChangeQuery).revision
+    return None if stated is None else intents.own_revision(call.services.view, stated)
+
+
 def _would_write(view: View, decide: Decide) -> bool:
     try:
         return decide(view) is not None
@@ -46,7 +51,7 @@ def has_outcome(call: Call, subject: str, mark: str) -> bool:
 async def change(
     call: Call, subject: str, decide: Decide, content: object = None, step: str = "", once: bool = True, mark: str = ""
 ) -> None:
-    request, stated = call.request, call.query(ChangeQuery).revision
+    request, stated = call.request, stated_revision(call)
     is_of_name = subject.startswith(NAMES)
     mark = DELETING if is_of_name and request.method == "DELETE" else mark
     name = mark + _request_name(call, content)

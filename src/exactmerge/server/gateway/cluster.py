@@ -7,6 +7,7 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Action, ClusterStatus, Identity, Usage
 from exactmerge.formats.names import named_in
 from exactmerge.rounds import admin, status, zones
+from exactmerge.rounds.intents import shown_revision
 from exactmerge.server import host
 from exactmerge.server.gateway.call import Access, Call, Routes
 from exactmerge.server.gateway.changing import ChangeQuery, about, change
@@ -45,7 +46,8 @@ async def me(call: Call) -> Identity:
     """Whom the token stands for."""
     if call.site and (name := named_in(call.token)):
         return Identity("site", *name, host.wall(), asks_for_proof=True)
-    return Identity("admin", None, None, host.wall(), call.revision, asks_for_proof=True)
+    revision = shown_revision(call.services.view, call.revision)
+    return Identity("admin", None, None, host.wall(), revision, asks_for_proof=True)
 
 
 @routes.add("GET", "/v1/status", Access.ADMIN, answer=ClusterStatus, current=False)

@@ -12,6 +12,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.api import ModelStatus, SiteStatus
 from exactmerge.formats.review import Refusal, RoundReport
 from exactmerge.rounds import history, placement, refusals, report, rules, status
+from exactmerge.rounds.intents import shown_revision
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
@@ -134,7 +135,7 @@ async def overview(call: Call) -> Overview:
     refused = refusals.newest(model)
     return Overview(
         time=host.wall(),
-        revision=view.revision,
+        revision=shown_revision(view, view.revision),
         model=described,
         hindrances=status.hindrances(view, model),
         current=report.under_way(model),

@@ -19,7 +19,7 @@ from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.access import check_site_token
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes, Wait
-from exactmerge.server.gateway.changing import ROUND, ChangeQuery, change, has_outcome
+from exactmerge.server.gateway.changing import ROUND, ChangeQuery, change, has_outcome, stated_revision
 from exactmerge.server.store.blobs import Store
 
 A_ROUND = MODEL + "/rounds/{round}"
@@ -91,7 +91,7 @@ async def close_round(call: Call) -> api.Closed:
     mark = "" if is_keyed and not has_outcome(call, ROUND, CLOSING) else CLOSING
     if not 0 < number <= call.model.version or (is_keyed and has_outcome(call, ROUND, mark)):
         await change(call, ROUND, checked, step="close", mark=mark)
-    elif query.expected != Expected() or not _may_have_landed(call, number, query.revision):
+    elif query.expected != Expected() or not _may_have_landed(call, number, stated_revision(call)):
         checked(call.services.view)
     return (await _closed(call, number, query.wait)).merging()
 

@@ -38,6 +38,7 @@ class Report(Struct, frozen=True):
     witness: Witness
     notes: dict[str, Witness]  # where each of its notes stands
     is_stuck: bool = False  # It runs, and cannot use the ledger.
+    unreadable: list[str] = []  # its other notes, in words
 
 
 class Folder:
@@ -78,8 +79,24 @@ class Folder:
             return note
         return Note.of(old.view()) if (old := self.load(OLD_NOTE, OldNote)) else None
 
-    def notes(self) -> Iterator[tuple[str, Note]]:
-        return ((which, note) for which in (CURRENT, *self.left()) if (note := self.note(which)))
+    def notes(self) -> Iterator[tuple[str, Note | str]]:
+        """Each note, or why it cannot be read."""
+        for which in (CURRENT, *self.left()):
+            try:
+                if note := self.note(which):
+                    yield which, note
+            except OSError as error:
+                folder = self.path if which == CURRENT else self.path / LEFT / which
+                yield which, f"{folder / NOTE} cannot be read ({error.strerror})"
+
+    def report(self, witness: Witness) -> Report:
+        report = Report(witness, {})
+        for which, note in self.notes():
+            if isinstance(note, Note):
+                report.notes[which] = note.seen
+            else:
+                report.unreadable.append(note)
+        return report
 
     def left(self) -> list[str]:
         return self._names(self.path / LEFT)

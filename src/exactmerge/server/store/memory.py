@@ -57,8 +57,11 @@ class Memory:
             if (blobs or before.ledger) and not (before.ledger in founding.continues and before.is_in(view)):
                 await disk.wait_for(partial(self.folder.leave, founding.id, blobs))
             await disk.wait_for(partial(self.folder.bring_back, set(map(str, view.blobs))))
-            for _, note in await disk.wait_for(lambda: list(self.folder.notes())):
-                await self._end_tokens(note.view())
+            for which, note in await disk.wait_for(lambda: list(self.folder.notes())):
+                if isinstance(note, Note):
+                    await self._end_tokens(note.view())
+                elif which == founding.id:  # It has the revocations of all the earlier notes.
+                    raise Unavailable(f"{note}. Mend the disk, or remove that file")
         if await disk.wait_for(self.folder.left):
             log.warning("%s holds a history that was left, until `exactmerge recover --prune`", disk.folder / LEFT)
         if old := await disk.wait_for(partial(self.folder.load, OLD_NOTE, OldNote)):
@@ -68,9 +71,9 @@ class Memory:
 
     async def _end_tokens(self, left: View) -> None:
         """The recovery may not have reached this node."""
-        rule = partial(ended_tokens.carry_over, marks=ended_tokens.marks(left), now=host.wall())
-        while rule(self._mirror.view):
-            await self._mirror.transact(rule)
+        for step in ended_tokens.carry_over(self._mirror.view, ended_tokens.marks(left), host.wall()):
+            if step(self._mirror.view):
+                await self._mirror.transact(step)
 
     async def _save(self, name: str, value: object) -> int:
         async def in_turn() -> int:
@@ -111,10 +114,10 @@ class Memory:
             await self._save(NOTE, Note.of(self._mirror.view))
 
     async def report(self) -> Report:
-        notes = await self._disk.wait_for(lambda: {which: note.seen for which, note in self.folder.notes()})
+        report = await self._disk.wait_for(partial(self.folder.report, self._witness))
         if self._at_start is None:
-            notes[CURRENT] = Witness.of(self._mirror.view)
-        return Report(self._witness, notes, is_stuck=self._mirror.problem is not None)
+            report.notes[CURRENT] = Witness.of(self._mirror.view)
+        return replace(report, witness=self._witness, is_stuck=self._mirror.problem is not None)
 
     async def note(self, which: str) -> Note | None:
         if which == CURRENT and self._at_start is None:

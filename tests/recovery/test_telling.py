@@ -1,0 +1,98 @@
+"""A recovery claims only what it knows, and says all that it gives up."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from exactmerge import ExactMergeError
+from exactmerge.deploy import bundle
+from exactmerge.recovery import command
+from exactmerge.recovery.settings import Settings
+from tests.drivers import programs
+from tests.ops.tools import request
+from tests.recovery.scenes import SeveralHosts
+
+
+def test_two_members_that_wait_for_the_third_do_not_show_that_nothing_was_lost(hosts):
+    leaver = hosts.admin.add_site(hosts.model, "leaver")
+    hosts.kill("a", "b", "mb")
+    with programs.paused([hosts.programs["ma"]]):
+        programs.run("cp", "-a", "--sparse=always", hosts.home("ma") / "data", hosts.folder / "earlier")
+    hosts.admin.revoke_token(hosts.model, "leaver")
+    hosts.lose("c", "mc", "ma")
+    shutil.move(hosts.folder / "earlier", hosts.home("ma") / "data")
+    hosts.start("a", "b", "ma", "mb")
+    hosts.wait_until_reachable(but=2)
+    assert not hosts.recover("--from", hosts.furthest())["is_lossless"]
+    hosts.tokens["leaver"] = leaver
+    hosts.wait_for('"ready"', hosts.urls[:2])
+    with pytest.raises(ExactMergeError, match="confirm"):
+        hosts.site("leaver", hosts.urls[:2], patience_s=1).whoami()
+
+
+@pytest.mark.parametrize("change", ["grown", "replaced"])
+def test_an_only_member_that_is_unreachable_must_be_named_as_lost(tmp_path, change):
+    with SeveralHosts(tmp_path, members=["ma"]) as hosts:
+        before = hosts.state()
+        hosts.kill("a", "ma")
+        if change == "grown":
+            bundle.grow_ledger(hosts.cluster.dir, hosts.seats("mb", "mc"))
+            hosts.start("mb", "mc")
+        else:
+            bundle.add(hosts.cluster.dir, *hosts.seats("mb"), replaces="ma")
+            hosts.start("mb")
+        hosts.kill("b", "c")
+        hosts.start("b", "c")
+        hosts.wait_until_reachable(but=2 if change == "grown" else 1)
+        choice = ("--from", hosts.furthest())
+        _, lost = hosts.recover(*choice, code=3)["message"].split("--lost ")
+        hosts.recover(*choice, "--lost", lost)
+        assert hosts.state() == before
+
+
+def test_what_the_old_ledger_confirms_after_the_listing_is_named_as_given_up(one_machine):
+    scene = one_machine()
+    asked = command.Request("copy:copy.db", copies=[scene.copy_ledger()])
+    scene.site("late")
+    founded = command.recover(Settings.of_folder(scene.cluster.dir), asked, lambda _: scene.push("late"))
+    assert f"the uploads of 'late' to round 1 of {scene.model}" in founded.losses
+
+
+def test_another_copy_with_the_same_name_is_not_taken_for_the_one_in_use(one_machine):
+    scene = one_machine()
+    for day in ("monday", "tuesday"):
+        (scene.folder / day).mkdir()
+        scene.advance()
+        scene.copy_ledger(f"{day}/ledger.db")
+    for version, day in enumerate(("monday", "tuesday"), 1):
+        scene.choose_copy(scene.folder / day / "ledger.db")
+        assert scene.admin.latest(scene.model).version == version
+
+
+def test_a_left_note_that_cannot_be_read_is_named_and_stops_neither_a_recovery_nor_a_prune(one_machine):
+    scene = one_machine()
+    first, second = scene.copy_ledger("first.db"), scene.copy_ledger("second.db")
+    scene.advance()
+    scene.choose_copy(first)
+    (note,) = scene.data().glob("left/*/note.json")
+    note.unlink()
+    note.mkdir()  # Every read of it fails.
+    found = scene.recover("--list")
+    assert not found["unreachable"] and str(note) in found["unreadable"][0]
+    assert scene.choose_copy(second)["founded_from"]
+    scene.recover("--prune")
+    assert not list(Path(scene.cluster.dir).rglob("*left"))
+
+
+def test_a_change_that_was_decided_on_the_old_ledger_undoes_nothing_in_the_new_one(one_machine):
+    scene = one_machine()
+    url, token = scene.urls[0], scene.cluster.admin_token
+    *_, decided = (request(url, "GET", "/v1/me", token).json["revision"] for _ in range(100))  # Each is a write.
+    scene.recover("--from", scene.furthest())
+    scene.admin.set_policy(scene.model, keep_versions=9)
+    while scene.admin.status().ledger_revision < decided:
+        request(url, "GET", "/v1/me", token)
+    path = f"/v1/models/{scene.model}/policy?revision={decided}"
+    late = request(url, "PATCH", path, token, b'{"keep_versions": 1}', {"Content-Type": "application/json"})
+    assert late.json.get("code") == "stale" and scene.admin.model_status(scene.model).policy.keep_versions == 9
