@@ -7,7 +7,7 @@ from exactmerge.errors import Refused
 from exactmerge.recovery.founding import fill, first_view
 from exactmerge.recovery.survey import Candidate, Survey
 from exactmerge.rounds import admin, ended_tokens, tokens
-from exactmerge.rounds.facts import Cluster, Enrolment
+from exactmerge.rounds.facts import Cluster, Copies, Enrolment
 from exactmerge.rounds.ledger import Snapshot, Transaction
 from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import Witness
@@ -167,3 +167,14 @@ async def test_a_merge_that_was_under_way_is_finished_in_the_new_ledger(tmp_path
     assert (toy.model().round.open, toy.model().inputs) == (False, inputs)
     toy.finish()
     assert toy.model().version == 1
+
+
+async def test_the_blobs_of_many_uploads_are_copied_in_a_few_writes(tmp_path):
+    toy = Toy()
+    for number in range(250):
+        toy.put(toy.model().blob(f"upload{number}").key("upload"), Copies("upload", 1, ("a", "b")))
+    survey, ledger = survey_of(toy.view()), SqliteLedger(tmp_path / "ledger.db")
+    await fill(ledger, first_view(survey, survey.choose(None), NEW, now=0))
+    new = View.of(await ledger.snapshot())
+    await ledger.close()
+    assert new.blobs == toy.view().blobs and new.revision < 30

@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -13,7 +14,7 @@ from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
 from tests.drivers import programs
 from tests.ops.tools import logs_of, request, until
-from tests.recovery.scenes import copy_database, noted, recover
+from tests.recovery.scenes import EXACTMERGE, copy_database, noted, recover
 
 
 def test_a_ledger_older_than_the_kept_versions_is_refused_and_recovered_with_no_loss(one_machine):
@@ -244,6 +245,18 @@ def test_a_recovery_that_is_killed_is_run_again(one_machine, step):
     scene.recover()
     assert scene.state() == before
     scene.advance()
+
+
+def test_a_recovery_that_cannot_write_the_new_file_says_so_and_is_run_again(one_machine):
+    scene = one_machine()
+    scene.advance()
+    before = scene.state()
+    down(scene.cluster.dir)
+    shutil.rmtree(scene.ledger.parent), scene.ledger.parent.mkdir()
+    without_room = ["prlimit", "--fsize=20000", *EXACTMERGE, "recover", "--dir", scene.cluster.dir]
+    said = subprocess.run(without_room, capture_output=True, text=True).stderr
+    assert f"cannot write {scene.ledger}.new" in said and "Traceback" not in said
+    assert scene.recover()["is_lossless"] and scene.state() == before
 
 
 def test_a_snapshot_is_a_candidate_that_is_never_chosen_by_itself(one_machine):

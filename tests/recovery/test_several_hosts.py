@@ -14,7 +14,7 @@ from exactmerge.deploy.member.config import load_member_config
 from exactmerge.deploy.member.founding import Seats
 from tests.drivers import programs
 from tests.ops.tools import until
-from tests.recovery.scenes import recovering
+from tests.recovery.scenes import SeveralHosts, recovering
 
 MEMBERS = ("ma", "mb", "mc")
 
@@ -174,3 +174,26 @@ def test_a_majority_that_was_given_up_and_comes_back_serves_no_node(hosts):
     hosts.kill("mb", "mc")
     hosts.start("mb", "mc")
     assert_whole(hosts, before, members=5)
+
+
+def test_an_only_member_grows_to_three_and_an_etcd_snapshot_of_those_is_a_candidate(tmp_path):
+    with SeveralHosts(tmp_path, members=["ma"]) as hosts:
+        before = busy(hosts)
+        bundle.grow_ledger(hosts.cluster.dir, hosts.seats("mb", "mc"))
+        hosts.install(*"abc")
+        hosts.kill("ma")
+        hosts.start(*MEMBERS)
+        hosts.wait_until_reachable()
+        assert hosts.recover()["is_lossless"]
+        config, file = load_member_config(hosts.home("ma") / "ledger.toml"), tmp_path / "snapshot.db"
+        tls = ("--cacert", config.tls.ca, "--cert", config.tls.certificate, "--key", config.tls.key)
+        programs.run("etcdctl", "--endpoints", config.seat.client_url, *tls, "snapshot", "save", file)
+        assert_whole(hosts, before)
+
+        hosts.lose("ma")
+        programs.run("etcdctl", "snapshot", "restore", file, "--data-dir", config.dir / "etcd")
+        hosts.start("ma")
+        until(lambda: sum(name.startswith("ledger:ma/") for name in hosts.candidates()) == 2, "both of its ledgers")
+        assert f"version 2 of {hosts.model}" in hosts.recover("--from", hosts.candidate(1, 1, "ledger:ma/"))["gave_up"]
+        hosts.unlock()
+        assert hosts.state() == before

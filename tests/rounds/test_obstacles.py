@@ -236,7 +236,7 @@ def test_a_discarded_round_has_not_set_aside_a_site_that_it_never_had():
 
 def test_a_ledger_from_before_a_leavers_first_pull_keeps_the_minimum_once_recovered():
     toy = Toy(sites="ab", min_sites=None)
-    assert toy.commit(admin.add_sites(toy.view(), "m", {"c": Enrolment("hash", unused=True)}, 0))
+    assert toy.commit(admin.add_sites(toy.view(), "m", {"c": Enrolment("its own", unused=True)}, 0))
     older = dict(toy.keys)
     assert toy.commit(admin.join(toy.view(), "m", "c"))
     assert toy.commit(admin.set_token(toy.view(), "m", "c", None, 0))

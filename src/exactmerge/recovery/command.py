@@ -131,8 +131,7 @@ class _Recovery:
             await self.home.survey(survey)
             await self._add_notes(survey, reports)
             for path in self.request.copies:
-                view = sqlite.read(path)
-                survey.add(Candidate(f"copy:{path.name}", view, content=f" {view.position}/{view.revision}"))
+                survey.add(Candidate(f"copy:{path.name}", sqlite.read(path)))
             known = {name: member.url for each in survey.tips() for name, member in each.view.members.items()}
             if known.keys() <= self.nodes.urls.keys():
                 break

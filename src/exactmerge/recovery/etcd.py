@@ -33,7 +33,8 @@ class EtcdHome:
 
         found = self._found = await self._seats.survey()
         survey.unreachable_members = found.silent
-        for copies in map(found.furthest, found.ledger_ids):
+        # A restored snapshot has the shortest log, so the ledger's own data keeps the plain name.
+        for copies in sorted(map(found.furthest, found.ledger_ids), key=lambda each: each[0].position, reverse=True):
             is_working = any(copy.running for copy in copies) and await self._commits(copies)
             # One that works is read once, since it moves on between any two reads.
             views = [await read(copies[0])] * len(copies) if is_working else await asyncio.gather(*map(read, copies))

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from itertools import groupby
+from operator import attrgetter
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ from exactmerge.rounds.seals import sealed
 from exactmerge.rounds.view import View
 
 ATTEMPTS = 20
+BLOB, BLOBS_AT_ONCE = "blob/", 100
 
 
 class NewLedger(Protocol):
@@ -87,7 +89,11 @@ async def fill(ledger: NewLedger, view: View) -> None:
 
 
 def _by_revision(view: View) -> Iterator[Sequence[Put]]:
-    for _, facts in groupby(sorted(view.raw.values(), key=lambda fact: fact.revision), lambda fact: fact.revision):
+    """The order of most facts has a meaning. That of blobs, which are the most numerous, has none."""
+    ordered = sorted((fact for key, fact in view.raw.items() if not key.startswith(BLOB)), key=attrgetter("revision"))
+    blobs = [Put(key, fact.value or b"") for key, fact in view.raw.items() if key.startswith(BLOB)]
+    yield from (blobs[at : at + BLOBS_AT_ONCE] for at in range(0, len(blobs), BLOBS_AT_ONCE))
+    for _, facts in groupby(ordered, attrgetter("revision")):
         yield [Put(fact.key, fact.value or b"") for fact in facts]
 
 

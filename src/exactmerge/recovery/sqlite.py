@@ -9,7 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 from exactmerge import durable, failpoints
-from exactmerge.errors import ExactMergeError, Refused
+from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.recovery import founding
 from exactmerge.recovery.survey import Candidate, Survey, name_of
 from exactmerge.rounds.ledger import Snapshot, Transaction
@@ -73,10 +73,13 @@ class SqliteHome:
         left.mkdir(mode=0o700, parents=True)
         for ending in ("", *JOURNALS):
             Path(f"{new}{ending}").unlink(missing_ok=True)
-        with closing(Tables(new)) as tables:
-            tables.prepare()
-            with tables.transaction("IMMEDIATE"):
-                await founding.fill(_Unfinished(tables), view)
+        try:
+            with closing(Tables(new)) as tables:
+                tables.prepare()
+                with tables.transaction("IMMEDIATE"):
+                    await founding.fill(_Unfinished(tables), view)
+        except sqlite3.Error as error:
+            raise Unavailable(f"cannot write {new} ({error}); mend that, and run this again") from error
         for old in filter(durable.exists, (Path(f"{path}-wal"), path)):
             shutil.copyfile(old, left / old.name)
         durable.sync_tree(self._left)

@@ -6,7 +6,7 @@ from functools import cached_property
 from typing import Literal
 
 from exactmerge.errors import Refused, quote
-from exactmerge.rounds.lineage import NOWHERE
+from exactmerge.rounds.lineage import NOWHERE, Position, is_fact
 from exactmerge.rounds.migration import OldWitness
 from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.view import Model, View
@@ -28,7 +28,7 @@ class Candidate:
     name: str
     view: View
     is_quorate: bool = False  # It is the ledger's own data, and enough of its members were read to miss no write.
-    content: str = ""  # tells a copy from any other of its name
+    stands_for: "Candidate | None" = None  # the one that was asked for, if that has fallen behind this
 
     @property
     def is_snapshot(self) -> bool:
@@ -48,8 +48,11 @@ class Candidate:
 
     @property
     def source(self) -> str:
-        """As the ledger that is founded from it records it."""
-        return self.name + self.content
+        """For the ledger that is founded from it. A file may be replaced by another of its name, and a note is not."""
+        view = (self.stands_for or self).view
+        last = max((fact.revision for key, fact in view.raw.items() if is_fact(key)), default=0)
+        is_file = self.name.startswith(("ledger:", "copy:"))
+        return f"{self.name} {Position(view.position.stretch, last)}" if is_file else self.name
 
 
 @dataclass
@@ -70,7 +73,7 @@ class Survey:
         if not view.founding.is_open or not (view.cluster or view.models):
             return
         for twin in [other for other in self.candidates if other.name == name]:
-            if candidate.seen.is_in(twin.view) and view.revision <= twin.view.revision:
+            if candidate.seen == twin.seen:
                 return
             candidate = replace(candidate, name=f"{name}@{view.revision}")
         self.candidates.append(candidate)
@@ -128,7 +131,7 @@ class Survey:
         if name is not None:
             for candidate in (each for each in self.candidates if each.name == name):
                 best = self.furthest() if was_furthest and not self.descends_from_all(candidate) else None
-                return replace(best, name=name, content=candidate.content) if best else candidate
+                return replace(best, name=name, stands_for=candidate) if best else candidate
             raise Refused(f"there is no candidate {quote(name)}; `exactmerge recover --list` names them", "not_found")
         if self.unreachable:
             cause = f"{listed(self.unreachable, MOST_NAMED)} did not answer, and may know of more. Start them, or"
