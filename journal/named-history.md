@@ -44,7 +44,7 @@ A running node answers a recovery from memory, and one that stops saves first, s
   so the operator must name them with `--lost`. A node that has taken the new ledger never goes back.
 - **It surveys again after that,** since the old ledger takes writes until then. At first `--from` meant that member's data in the second survey too, though it may have fallen behind in between.
   A choice that gave up nothing now takes whatever is furthest.
-- **The facts are copied one revision at a time,** because their order carries meaning. 10,000 revisions took 32 s on etcd, on a busy machine. `etcdctl snapshot restore` would be faster, but cannot
+- **The facts are copied one revision at a time,** because their order carries meaning. 10,000 revisions took 32 s on etcd, on a busy machine. Blobs have no order, and go 100 at a time. `etcdctl snapshot restore` would be faster, but cannot
   start from a note. Revisions begin again, so nodes start afresh rather than reason about old numbers.
 - **Files are kept by hard links** under `left/`. A set of spared blobs would have needed a check in the sweep, the purge, the shedding and the reclaiming, and two of the four late bugs were holes in such a check.
 - **Any recovery that is not shown to be lossless locks the sites out.** The union of ended tokens is not enough: a revocation in one history cannot end a token that only the other has.
@@ -75,3 +75,4 @@ New tests are in `tests/recovery/` unless a folder is named, and are given by a 
 | Full disks forget a revocation (`full_disks_forget_revocation`) | Unchanged: `ops/test_remembering.py`'s `needs_no_new_room` and `cannot_save` |
 
 The tests that sparing *ends* when a model moves on, or after ten minutes on a full disk, have no successor: it now ends only at `--prune`.
+[A second reading](recovery-tested.md) has a verdict on each pair, and the faults that it found.

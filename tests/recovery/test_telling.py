@@ -44,10 +44,10 @@ def test_an_only_member_that_is_unreachable_must_be_named_as_lost(tmp_path, chan
             hosts.start("mb")
         hosts.kill("b", "c")
         hosts.start("b", "c")
-        hosts.wait_until_reachable(but=2 if change == "grown" else 1)
+        hosts.wait_until_reachable(but=2)
         choice = ("--from", hosts.furthest())
         _, lost = hosts.recover(*choice, code=3)["message"].split("--lost ")
-        hosts.recover(*choice, "--lost", lost)
+        assert not hosts.recover(*choice, "--lost", lost)["nodes_behind"]
         assert hosts.state() == before
 
 

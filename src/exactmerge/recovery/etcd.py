@@ -62,11 +62,6 @@ class EtcdHome:
         """Before anything is changed: whether the old ledger can be stopped, and the new one started."""
         found, seats = self._found, self._config.members
         known = {name: seat for copy in found.copies for name, seat in copy.seats.items()} | seats
-        if is_elsewhere := survey.may_run_elsewhere:  # Its seats are unknown, so any replaced machine may have it.
-            accounted = {*known.values(), *(copy.seat for copy in found.copies)}
-            replaced = {name: seat for name, seat in self._config.retired_seats.items() if seat not in accounted}
-            known |= replaced
-            found.silent.extend(replaced)
         for name in lost:
             if name not in found.silent:
                 raise Refused(f"--lost names {quote(name)}, which is not a member that is unreachable")
@@ -78,7 +73,7 @@ class EtcdHome:
                 "disk if need be, or replace those hosts with `exactmerge cluster add --replaces`",
                 "no_quorum",
             )
-        if is_elsewhere and found.silent and (doubt := self._doubt(lost)):
+        if survey.may_run_elsewhere and found.silent and (doubt := self._doubt(lost)):
             raise Refused(doubt, "no_quorum")
         reached = {copy.seat for copy in found.copies} | {known[name] for name in found.answered if name in known}
         for old in (copy.seats for copy in found.copies if copy.seats):

@@ -4,9 +4,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from exactmerge.deploy import bundle
 from exactmerge.deploy.local_plan import read_plan
 from exactmerge.deploy.member.config import MemberConfig, load_member_config
 from exactmerge.errors import Refused
+from exactmerge.formats.documents import decode
 from exactmerge.server.node.config import NodeConfig, load_config
 
 
@@ -21,11 +23,13 @@ class Settings:
     def of_folder(cls, dir: Path) -> "Settings":
         """That of `up`, or of `cluster init`."""
         dir = Path(dir).resolve()
-        is_local = read_plan(dir) is not None
-        hosts = dir if is_local else dir / "hosts"
-        if not (nodes := list(map(load_config, sorted(hosts.glob("*/node.toml"))))):
+        if read_plan(dir) is not None and (nodes := list(map(load_config, sorted(dir.glob("*/node.toml"))))):
+            return cls(nodes, min(dir.glob("*/ledger.toml"), default=None), are_here=True, local=dir)
+        if not (record := dir / bundle.RECORD_FILE).exists():
             raise Refused(f"there is no cluster in {dir}; give the folder of `exactmerge up` or of `cluster init`")
-        return cls(nodes, min(hosts.glob("*/ledger.toml"), default=None), is_local, dir if is_local else None)
+        member_file = bundle.member_file(dir)
+        hosts = decode(record.read_bytes(), bundle.Record, str(record)).nodes  # A replaced one may still have a folder.
+        return cls([load_config(dir / "hosts" / host.name / "node.toml") for host in hosts], member_file, False)
 
     @classmethod
     def of_files(cls, nodes: Sequence[Path], member: Path | None) -> "Settings":
