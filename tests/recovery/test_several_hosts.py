@@ -64,6 +64,7 @@ def test_members_that_were_all_rolled_back_are_replaced_from_the_running_nodes(h
     assert_whole(hosts, before)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     "steps",
     [
@@ -153,6 +154,7 @@ def test_a_host_is_replaced_under_a_new_name_with_no_loss_while_it_or_another_is
     assert_whole(hosts, before)
 
 
+@pytest.mark.long
 def test_a_majority_that_was_given_up_and_comes_back_serves_no_node(hosts):
     before = busy(hosts)
     bundle.grow_ledger(hosts.cluster.dir, hosts.seats("md", "me"))
@@ -178,6 +180,7 @@ def test_a_majority_that_was_given_up_and_comes_back_serves_no_node(hosts):
 
 def test_an_only_member_grows_to_three_and_an_etcd_snapshot_of_those_is_a_candidate(tmp_path):
     with SeveralHosts(tmp_path, members=["ma"]) as hosts:
+        hosts.admin.set_policy(hosts.model, keep_uploads=2)  # so that the snapshot's files outlast the next round
         before = busy(hosts)
         bundle.grow_ledger(hosts.cluster.dir, hosts.seats("mb", "mc"))
         hosts.install(*"abc")
