@@ -21,6 +21,7 @@ A proof now has a random name for it, and the ledger's entry keeps that. We reas
   The key adds a guard, a write and a deletion to every upload, and we have not measured that, so this stays a known issue.
 
 **Samples.** They were 64 pages of each file, and `pull.tar` had none. They are now 4 KiB of each trained tensor, which a node can take as it sends them.
+Describing a pull of 210 matrices takes 28 ms of one core.
 
 **The config** is compared as a saved one is. At first that refused a script which had left a note of its own on the config, so only settings that the class or the pulled file knows count.
 
