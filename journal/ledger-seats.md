@@ -71,8 +71,7 @@ After every episode each member had every acknowledged write, with no operator.
 
 ## What is left
 
-- Hosts that are rolled back, with their settings, to before a ledger moved have no trace of its retirement. An only member therefore still listens for 5 s
-  after a reboot, in which a current member retires it. That delay only ever holds a start back.
+- Hosts that are rolled back, with their settings, to before a ledger moved have no trace of its retirement. [A review](ledger-seats-review.md) says why that stays.
 - The aim was half the lines. The package has about 2,000: the rules and the choice between ledgers fell from 650 to 190, but founding, retiring and reading
   for the operator's command are new, and the log's reader, the comparison of keys and the care of full disks were all still needed.
 

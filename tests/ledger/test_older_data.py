@@ -1,9 +1,13 @@
 """Data from before 0.7.0 has no charter. It starts by itself only where the settings fit it."""
 
+from contextlib import nullcontext
+
 import pytest
 
 from exactmerge.deploy.member.config import Charter
 from exactmerge.deploy.member.data import Data
+from exactmerge.deploy.member.founding import found_first
+from exactmerge.errors import Unavailable
 from tests.ledger.members import Scene, eventually
 from tests.upgrade.test_upgrade import built
 
@@ -62,7 +66,25 @@ def test_a_ledger_that_was_grown_and_had_a_member_replaced_goes_on(tmp_path, ear
         check_upgrade(scene, *steps)
 
 
-def test_so_does_a_sole_member_that_was_moved_twice(tmp_path, earlier):
+@pytest.mark.parametrize("earlier", ["1e64b1e"], indirect=True)
+def test_a_host_that_was_replaced_before_the_upgrade_does_not_add_itself_when_it_returns(tmp_path, earlier):
+    with Scene(tmp_path, count=4) as scene:
+        scene.give_settings([0, 1, 2], 0, 1, 2)
+        scene.start(0, 1, 2, program=earlier)
+        scene.check_whole(0, 1, 2)
+        scene.cut_power(2)
+        scene.give_settings([0, 1, 3], 0, 1, 3, settings=f'retired = ["{scene.config(2).seat.peer_url}"]\n')
+        scene.start(3, program=earlier)
+        scene.check_whole(3, 0, 1)
+        scene.write(3)
+        scene.kill(0, 1, 3)
+        scene.start(0, 1, 2, 3)
+        eventually(lambda: scene.said(2, "has a seat for it") or scene.said(2, "rejoin:"))
+        assert not scene.said(2, "rejoin:")
+        scene.check_whole(0, 1, 3)
+
+
+def test_a_sole_member_that_was_moved_twice_goes_on(tmp_path, earlier):
     with Scene(tmp_path) as scene:
         urls = [scene.config(i).seat.peer_url for i in range(3)]
         for i in range(3):
@@ -117,4 +139,30 @@ def test_a_founder_that_ran_its_ledger_from_before_a_growth_gives_way_to_the_oth
         scene.wait(0)  # Nothing on its machine knows of the growth.
         scene.start(1, 2)
         eventually(lambda: scene.said(0, "its data is from before the ledger grew"))
+        scene.check_whole()
+
+
+@pytest.mark.parametrize("fault", [Scene.wipe, Scene.roll_back])
+@pytest.mark.parametrize("earlier", ["1e64b1e"], indirect=True)
+def test_a_disk_and_then_the_power_fail_in_the_middle_of_an_upgrade(tmp_path, earlier, fault):
+    """Only member 2, which still runs 0.6.0, has the last writes."""
+    with Scene(tmp_path) as scene:
+        scene.start(0, 1, 2, program=earlier)
+        scene.write()
+        scene.check_whole()
+        scene.copy_disk(0)
+        scene.kill(0, 1)
+        scene.start(0)
+        scene.write(0, 2)
+        fault(scene, 0)
+        scene.cut_power(0, 1, 2)
+        scene.start(0, 1)
+        scene.start(2, program=earlier)
+        scene.await_answers(0, 1)
+        eventually(lambda: scene.said(1, "no word from ledger2, whose log may be the newest; start that member, with"))
+        with pytest.raises(Unavailable, match="no word from ledger2") if fault is Scene.wipe else nullcontext():
+            assert not found_first(scene.config_path(0), wait_s=0)
+        assert not any(map(scene.etcd, range(3)))
+        scene.kill(2)
+        scene.start(2)
         scene.check_whole()

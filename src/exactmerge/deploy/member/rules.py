@@ -79,6 +79,13 @@ def may_leave(members: Sequence[Enrolled], leaving: Collection[int], seats: int)
     return sum(not member.is_learner and member.id not in leaving for member in members) >= max(1, seats - 1)
 
 
+def is_expected(seat: Seat, heard: Mapping[Seat, Standing], quorum: Quorum) -> bool:
+    """Whether another voter has a seat for it. Its own word is not enough: before 0.7.0, seats changed under one id."""
+    voters = {voter.id for voter in quorum.voters}
+    others = (each for each in heard.values() if each.seat != seat and each.log.member_id in voters)
+    return any(each.charter and seat in each.charter.seats.values() for each in others)
+
+
 def beside_quorum(own: Standing, quorum: Quorum) -> Decision:
     log = own.log
     if not log.member_id:
@@ -128,7 +135,7 @@ def _without_charter(own: Standing, heard: Mapping[Seat, Standing]) -> str:
     if charters or own.log.member_id:
         return f"there is no ledger on the seats that its ledger.toml lists; to move the ledger there, {RECOVER}"
     first = "for a new cluster, run `exactmerge cluster found --config ledger.toml` once"
-    return f"no member that answers has a ledger; {first}; if the ledger is lost or retired, {RECOVER}"
+    return RETIRED if own.retired else f"no member that answers has a ledger; {first}; if it is lost, {RECOVER}"
 
 
 class _Ledger:

@@ -154,7 +154,8 @@ class Member:
         known, charters = charters, {key: charter for key, charter in charters.items() if charter.id not in replaced}
         if (known and not charters) or (own.charter and own.charter.id in replaced):
             return own, _wait(rules.RETIRED), None, None
-        # Its settings may have been rolled back with its data. Hearing nobody proves nothing, but no more can be done.
+        # Its settings may have been rolled back with its data. This only delays a start that the rules allow.
+        # See journal/ledger-seats-review.md.
         if own.charter and not self.others and not own.vouched and time.monotonic() < self._listens_until_s:
             return own, _wait("it knows of no other member, and listens whether one knows of it"), None, None
 
@@ -168,10 +169,13 @@ class Member:
         quorum = await self._calls.quorum(asked, counts) if could_commit else None
         if not quorum:
             return own, rules.without_quorum(own, heard), own.charter, None
-        decision = rules.beside_quorum(own, quorum)
+        decision, charter = rules.beside_quorum(own, quorum), charters[quorum.cluster_id]
+        if decision.start is Start.REJOIN and not rules.is_expected(seat, heard, quorum):
+            advice = "unless this machine was replaced, give the others this release and the current ledger.toml"
+            decision = _wait(f"no voter that answers has a seat for it; {advice}")
         if decision.start is Start.REJOIN and seat not in heard:
             decision = _wait(f"it cannot reach itself at {seat.supervisor_url}; was it replaced?")
-        return own, decision, charters[quorum.cluster_id], quorum
+        return own, decision, charter, quorum
 
     def _is_outgrown(self, own: Charter) -> bool:
         """Before 0.7.0 a ledger grew under one id, so a member can be rolled back to when it had fewer seats."""
