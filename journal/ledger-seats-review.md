@@ -32,10 +32,10 @@ Each script ran with `cluster found` added, and with `exactmerge recover` in pla
 | `one_link_cut_and_rollback` | Right by its script. `test_waiting` now has it with the sound member unable to win the race, and `test_member_rules` has logs of different terms. |
 | `rolled_back_past_recovery` | Right by its script, once that confirms the sites after the recovery. |
 | `failed_rejoins_delete_data` | The script's member no longer begins a rejoin on a full disk. Right once it is rolled back to an earlier member id, which forces one. |
-| `damaged_leader_spreads` | One run was right, and one found no candidate, as above. |
+| `damaged_leader_spreads` | It once found no candidate, as above. Right since that was mended. |
 | `sole_member_replaced` | It found that `recover --dir` took the replaced host's folder for the present seats. Right since that was mended. |
 | `returning_member_forks` | No node refuses any more, since the operator has chosen the shorter history. With that wait left out it is right: the returning member retires its data. |
-| `loss_goes_unnoticed` | The members wait, as they should. The script wants the returning node to refuse the operator's choice, which it no longer does. But the recovery said that nothing was lost, which was wrong, and is mended. |
+| `loss_goes_unnoticed` | Not right by its script, which wants the returning node to refuse the history that the operator chose without it. The node now joins, and the upload that only it had does not count. The members do wait until that choice. The recovery said that nothing was lost; it now warns, and locks the sites. |
 
 The removed tests had lost some faults that still apply, and these have tests again: a member that runs on through a recovery, a sole member's unreachable predecessor and its
 return (both were broken), a missing `etcdctl`, the voters as read from a snapshot and later changes, and starts in any order. That etcd rejects a promotion after a removal
@@ -47,7 +47,13 @@ Each member had its own network namespace and disk, and lost its vote after 4 s.
 a pause, a one-way cut of one or all ports, a full, emptied, rolled-back or damaged disk, `cluster found`, and a crash at a step of a rejoin. The last three runs also killed
 recoveries at random moments. After each episode, every member had every confirmed write, and a round was published.
 
-STORMS
+| Seats | etcd | Episodes | Confirmed writes | Needed `exactmerge recover` |
+|---|---|---|---|---|
+| 3 | 3.4.23 | 36 | 3,171 | never |
+| 5 | 3.4.23 | 37 | 4,122 | never |
+| 1 | 3.4.23 | 11 | 458 | 7 times, each after harm to its only disk |
+| 3 | 3.4.23 | 15 | 999 | 3 times, each after a killed recovery |
+| 5 | 3.5.16 | 17 | 1,885 | once, after a killed recovery |
 
 ## Why a sole member still listens
 
