@@ -345,3 +345,11 @@ def test_each_change_of_seats_is_counted_in_the_settings_of_a_present_member(tmp
     assert present() == (1, ["d"]) and (tmp_path / "hosts/a/ledger.toml").exists()
     bundle.grow_ledger(tmp_path, ["e", "f"])
     assert present() == (2, ["d", "e", "f"])
+
+
+def test_a_ledger_host_beside_a_node_has_that_hosts_data_folder_and_zone(tmp_path):
+    nodes = ["a,zone=east,data=/disk", "b,zone=east,data=/disk", "c,zone=west"]
+    bundle.init(tmp_path, nodes, members=["a", "b,zone=north,data=/fast", "d"], data="/common")
+    members = [load_member_config(tmp_path / "hosts" / name / "ledger.toml") for name in "abd"]
+    assert [str(member.dir) for member in members] == ["/disk/ledger", "/fast/ledger", "/common/ledger"]
+    assert members[0].zones == {"a": "east", "b": "north"}

@@ -72,7 +72,7 @@ def init(
     if len(members) not in (0, 1, 3, 5):
         raise Refused(f"a ledger has 1, 3 or 5 members, not {len(members)}")
     node_hosts = [hosts.parse_host(text, hosts.NODE_PORT, data) for text in nodes]
-    member_hosts = [hosts.parse_host(text, hosts.MEMBER_PORT, data) for text in members]
+    member_hosts = [hosts.parse_member(text, node_hosts, data) for text in members]
     token = new_secret("ema")
     record = Record(
         id=secrets.token_hex(8),

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.names import check_name
@@ -43,6 +44,13 @@ def parse_host(text: str, default_port: int, data: str | None) -> Host:
         raise Refused(f"listen= takes an IP address, not {quote(listen)}")
     port = int(parts[3] or default_port)
     return Host(check_name(name, "node"), address, port, listen, options.get("zone"), options.get("data", data))
+
+
+def parse_member(text: str, nodes: Sequence[Host], data: str | None) -> Host:
+    """On a node's host, it has that node's zone and data folder unless it names others."""
+    member = parse_host(text, MEMBER_PORT, None)
+    zone, data = next(((node.zone, node.data) for node in nodes if node.name == member.name), (None, data))
+    return replace(member, zone=member.zone or zone, data=member.data or data)
 
 
 def check_address(address: str) -> str:
