@@ -62,8 +62,10 @@ class Voters:
         for voter in voters:
             is_overdue = now_s - since_s.get((term, voter.id), now_s) >= after_s
             is_gone = is_overdue or voter.id in leaving or self._is_unseated(voter)
-            if is_gone and len(live - {voter.id}) > len(self._seats) // 2 and await self._remove(voter):
+            if is_gone and len(live - {voter.id}) > len(self._seats) // 2 and await self._name(voter):
+                # Its naming has decided that. The removal itself can land without an answer.
                 log.warning("the member at %s has lost its vote; its seat stays", voter.peer_urls[0])
+                await self._remove(voter)
 
     async def _leaving(self) -> tuple[set[int], int]:
         """With the key's revision."""
@@ -73,6 +75,11 @@ class Voters:
 
     async def _remove(self, member: Enrolled) -> bool:
         """False if it cannot be spared."""
+        if is_named := await self._name(member):
+            await self._calls.call(self._url, "cluster/member/remove", {"ID": str(member.id)}, wire.Reply)
+        return is_named
+
+    async def _name(self, member: Enrolled) -> bool:
         while member.id not in (named := await self._leaving())[0]:
             members = await self._calls.roll(self._url)
             leaving = {member.id, *(each.id for each in members if each.id in named[0])}
@@ -80,5 +87,4 @@ class Voters:
                 return False
             naming = Transaction((Is(LEAVING, named[1]),), (Put(LEAVING, msgspec.json.encode(leaving)),))
             await self._calls.call(self._url, "kv/txn", wire.transaction_request(naming), wire.Outcome)
-        await self._calls.call(self._url, "cluster/member/remove", {"ID": str(member.id)}, wire.Reply)
         return True
