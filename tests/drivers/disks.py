@@ -31,6 +31,17 @@ class Disk:
         # Without these options ext4 would save some files that nobody synced.
         run("mount", "-o", "loop,noauto_da_alloc,commit=600,noinit_itable", self.image, self.mount)
 
+    def snapshot(self):
+        """Of the blocks, so a rollback to it leaves no trace in any file's inode or times."""
+        run("fsfreeze", "--freeze", self.mount)
+        try:
+            run("cp", "--sparse=always", self.image, self.image.with_suffix(".old"))
+        finally:
+            run("fsfreeze", "--unfreeze", self.mount)
+
+    def roll_back(self):
+        self.image.with_suffix(".old").replace(self.image)
+
     def cut(self):
         """Drop whatever has not been synced."""
         if not self.mount.is_mount():

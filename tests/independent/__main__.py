@@ -15,6 +15,8 @@ from tests.drivers.programs import ISOLATE
 from tests.independent import judge
 from tests.independent.governed import Governed
 from tests.independent.large import Large
+from tests.independent.ledgers.on_etcd import OnEtcd, OnGrownEtcd
+from tests.independent.ledgers.on_sqlite import OnSqlite
 from tests.independent.load import Load
 from tests.independent.outbox import outbox
 from tests.independent.steering import hold, note_faults, read, show_progress
@@ -24,6 +26,12 @@ from tests.independent.walk import walk
 LOADS = {kind.name: kind for kind in (Load, Governed, Large)}
 STORIES = {"walk": walk, "outbox": outbox}
 PARTS = [*LOADS, *STORIES]
+LEDGERS = {
+    "sqlite": OnSqlite,
+    "etcd-3": partial(OnEtcd, "abc"),
+    "etcd-5": partial(OnEtcd, "abcde"),
+    "etcd-grown": OnGrownEtcd,
+}
 
 
 def report(events):
@@ -52,6 +60,7 @@ def local(args):
     processes = []
     for part in [args.only] if args.only else PARTS:
         command = [sys.executable, "-m", "tests.independent", "inside", part, "--seed", str(args.seed)]
+        command += ["--remove-after", str(args.remove_after), "--faults", *args.faults]
         # The shell is process 1 there, and reaps the orphans that a kill leaves.
         shell = ["sh", "-c", '"$@"; exit $?', "sh"]
         processes.append(subprocess.Popen([*ISOLATE, *shell, *command, "--dir", args.dir / part], env=environment))
@@ -63,6 +72,8 @@ def local(args):
 def inside(args):
     if args.part in STORIES:
         return STORIES[args.part](args.dir)
+    if args.part in LEDGERS:
+        return report(LEDGERS[args.part](args).run(args.faults))
     return report(storm(args.dir, LOADS[args.part], args.seed))
 
 
@@ -92,8 +103,12 @@ def main():
     command.add_argument("--sites", type=int, help="by default 12, or 5 for the large model")
     command.add_argument("--seconds", type=float, default=120)
     command = add(local, "as root: build hosts here, break them under load, and follow the deployment page")
-    command.add_argument("--only", choices=PARTS)
-    add(inside, "one part of `local`, which starts it").add_argument("part", choices=PARTS)
+    command.add_argument("--only", choices=[*PARTS, *LEDGERS], help="a ledger's part runs only if it is named")
+    part = add(inside, "one part of `local`, which starts it")
+    part.add_argument("part", choices=[*PARTS, *LEDGERS])
+    for each in (command, part):
+        each.add_argument("--faults", nargs="*", default=[], help="of a ledger's part; all but `planted_loss` if none")
+        each.add_argument("--remove-after", type=float, default=15, help="the members' `remove_after_s` in that part")
     add(again, "judge the record that an earlier run of yours left in DIR")
     args = parser.parse_args()
     args.dir = args.dir or Path(tempfile.mkdtemp(prefix="exactmerge-check-"))

@@ -1,4 +1,4 @@
-"""Hosts on one machine, each with its own network namespace and ext4 disk.
+"""Hosts on one machine, each with its own network namespace, ext4 disk and /dev/shm.
 
 All of it lives inside private network, mount and process namespaces, so the kernel removes every process, link,
 mount and loop device when the check ends, however it ends.
@@ -19,6 +19,8 @@ from tests.drivers.programs import Program, run
 EXACTMERGE = [sys.executable, "-m", "exactmerge"]
 PROGRAMS = {"ledger": "ledger-member", "node": "node"}
 PUBLIC_NAME = "merge.example.org"
+# Its copy of the mounts follows the original, so it keeps no other host's disk attached.
+WITH_MEMORY = ["unshare", "--mount", "--propagation", "slave", "sh", "-c", 'mount --bind "$0" /dev/shm && exec "$@"']
 
 
 class Host:
@@ -29,6 +31,8 @@ class Host:
         self.url, self.folder = f"https://{self.name}:7420", folder / letter
         self.settings = self.folder / "etc"
         self.disk = Disk(folder / "images" / letter, self.folder / "disk")
+        self.memory = folder / "images" / f"{letter}-memory"
+        self.memory.mkdir()
         self.programs, self.exits, self.lock = {}, [], threading.RLock()
         run("ip", "netns", "add", letter)
         run("ip", "link", "add", "name", f"to-{letter}", "type", "veth", "peer", "name", "eth0", "netns", letter)
@@ -62,7 +66,7 @@ class Host:
         config = self.settings / f"{name}.toml"
         if config.exists():
             with self.lock:
-                command = [*self.enter, *EXACTMERGE, PROGRAMS[name], "--config", config]
+                command = [*self.enter, *WITH_MEMORY, self.memory, *EXACTMERGE, PROGRAMS[name], "--config", config]
                 # In the caller's session, a paused program would be hung up on when the caller's shell exits.
                 self.programs[name] = Program(command, self.folder / f"{name}.log", start_new_session=True)
                 self.programs[name].start(*options)
@@ -118,13 +122,15 @@ def cut_power(hosts):
         host.kill()
     for host in hosts:
         host.disk.detach()
+        shutil.rmtree(host.memory)
+        host.memory.mkdir()
 
 
-def build(folder, letters, spare=""):
-    """The hosts, switched off, and the `cluster/` folder that the deployment page makes for them."""
+def prepare(folder):
     if os.getppid() != 1 or os.getpid() > 9:
         raise RuntimeError("this must run in namespaces of its own: use the `local` command")
     (folder / "images").mkdir(parents=True)
+    run("mount", "--make-rshared", "/")
     for mount in (Path("/run"), folder / "images"):
         mount_in_memory(mount)
     run("ip", "link", "add", "name", "hub", "type", "bridge")
@@ -132,6 +138,11 @@ def build(folder, letters, spare=""):
     for device in ("lo", "hub"):
         run("ip", "link", "set", "dev", device, "up")
     Disk(folder / "images" / "proof", folder / "proof").prove_cut()
+
+
+def build(folder, letters, spare="", seats=""):
+    """The hosts, switched off, and the `cluster/` folder that the deployment page makes for them."""
+    prepare(folder)
     hosts = [Host(folder, letter, 11 + i) for i, letter in enumerate(letters + spare)]
     names = ["127.0.0.1 localhost", f"192.0.2.1 {PUBLIC_NAME}", *(f"{host.address} {host.name}" for host in hosts)]
     (folder / "names").write_text("\n".join(names) + "\n")
@@ -139,6 +150,7 @@ def build(folder, letters, spare=""):
     cluster = folder / "cluster"
     founders = hosts[: len(letters)]
     places = [f"{host.name},data={host.disk.mount}" for host in founders]
+    places += [f"--ledger-host={host.name}" for host in founders if host.letter in seats]
     run(*EXACTMERGE, "cluster", "init", "--dir", cluster, *places, "--public-name", PUBLIC_NAME)
     for host in founders:
         host.install(cluster)

@@ -187,19 +187,25 @@ def plan(hosts, load, rng):
     return steps
 
 
-def strike(load, name, phase, fault, outage_s):
-    """Returns whether the cluster is still making rounds."""
+def at_phase(load, phase, action):
+    """Returns whether a round has reached that phase."""
     armed, struck = threading.Lock(), threading.Event()
 
     def on_phase(reached):
         # In the thread that has just had its answer, so that nothing has time to reach a disk by chance.
         if reached == phase and armed.acquire(blocking=False):
-            next(fault)
+            action()
             struck.set()
 
     load.on_phase, load.awaited = on_phase, lambda: None if struck.is_set() else phase
     if not struck.wait(RECOVERY_S):
         load.stuck(f"no round reached the phase '{phase}'")
+    return struck.is_set()
+
+
+def strike(load, name, phase, fault, outage_s):
+    """Returns whether the cluster is still making rounds."""
+    if not at_phase(load, phase, partial(next, fault)):
         return False
     began = load.now()
     time.sleep(outage_s or 0.2)

@@ -1,0 +1,294 @@
+"""Dead, emptied and rolled-back members, and recoveries, on hosts that each have a node and a member."""
+
+import shutil
+import time
+from contextlib import ExitStack
+from functools import partial
+
+from tests.drivers.firewall import drop
+from tests.drivers.programs import paused, run
+from tests.independent import storm
+from tests.independent.hosts import EXACTMERGE, build, cut_power, programs_of
+from tests.independent.ledgers.trial import Trial
+from tests.independent.load import Load
+
+PEER_PORT = 7480
+REMOVAL, RETIREMENT = "has lost its vote", "is retired\n"
+
+
+class OnEtcd(Trial):
+    faults = (
+        *("reboots_in_turn", "old_disks", "empty_disks", "old_disks_in_a_power_cut"),
+        *("old_disks_beside_laggards", "empty_disks_beside_laggards"),
+        *("dead_then_old", "dead_then_empty", "paused_past_removal", "deaf_past_removal", "unheard_past_removal"),
+        *("most_members_emptied", "all_members_emptied", "all_members_rolled_back"),
+        *("needless_recovery", "recovery_of_a_working_ledger", "recovery_behind_a_partition", "recovery_cut_short"),
+        *("old_disks_after_a_recovery", "two_recoveries_at_once", "reboots_during_rejoins"),
+    )
+
+    def __init__(self, letters, args, seats=None):
+        self.hosts, cluster = build(args.dir, letters, seats=seats or letters)
+        self.minority, self.remove_after_s = len(letters) // 2, args.remove_after
+        for host in self.hosts:
+            self.set_removal(host)
+            host.boot()
+        self.hosts[0].found()
+        urls, ca = [host.url for host in self.hosts], str(cluster / "ca.pem")
+        storm.wait_until_ready(urls, ca)
+        token = (cluster / "admin-token").read_text().strip()
+        super().__init__(Load(args.dir / "load", urls, token, ca, seed=args.seed), cluster)
+
+    def set_removal(self, host):
+        for settings in host.settings.glob("ledger.toml"):
+            settings.write_text(f"remove_after_s = {self.remove_after_s}\n{settings.read_text()}")
+
+    def settle(self):
+        storm.wait_until_ready(self.load.urls, self.load.ca)
+        super().settle()
+
+    def draw(self, count):
+        """Some hosts, and the others."""
+        hosts = self.rng.sample(self.hosts, len(self.hosts))
+        self.say(f"the hosts' order is {''.join(host.letter for host in hosts)}")
+        return hosts[:count], hosts[count:]
+
+    def copy_members(self, hosts):
+        for host in hosts:
+            shutil.rmtree(host.folder / "old-ledger", ignore_errors=True)
+            with paused([host.programs["ledger"]]):
+                shutil.copytree(host.disk.mount / "ledger", host.folder / "old-ledger")
+
+    def spoil_member(self, host, how):
+        self.counts[f"{how} member's disk"] += 1
+        shutil.rmtree(host.disk.mount / "ledger")
+        if how == "old":
+            shutil.move(host.folder / "old-ledger", host.disk.mount / "ledger")
+
+    def snapshot(self, hosts):
+        hosts[0].disk.snapshot()
+        self.copy_members(hosts[1:])
+
+    def boot(self, hosts, how=None):
+        """On "old" or "empty" disks. Only the first host loses its node's data too, since uploads have two copies."""
+        for host in hosts:
+            self.counts["reboot"] += 1
+            if how and host is hosts[0]:
+                self.counts.update([f"{how} member's disk", f"{how} node's disk"])
+                host.disk.roll_back() if how == "old" else host.disk.erase()
+            elif how:
+                host.disk.attach()
+                self.spoil_member(host, how)
+                host.disk.detach()
+            host.boot()
+
+    def logged(self, words):
+        return sum((host.folder / "ledger.log").read_text().count(words) for host in self.hosts)
+
+    def until_removed(self, action, other):
+        before = self.logged(REMOVAL)
+        self.at(action)
+        began, seats = self.load.now(), len(self.hosts)
+        self.rounds("one host is away")
+        self.expect(lambda: count_members(other) < seats, "the member keeps its vote", self.remove_after_s + 60)
+        self.counts["removal"] += 1
+        self.say(f"it had lost its vote within {self.load.now() - began:.0f} s")
+        self.expect(lambda: self.logged(REMOVAL) > before, "no member logs the removal", 15)
+
+    def reboots_in_turn(self):
+        """Each goes as the one before comes back, so it may leave no quorum."""
+        for host in self.draw(3)[0]:
+            cut_power([host])
+            self.boot([host])
+            time.sleep(self.rng.uniform(0, 4))
+
+    def lose_disks(self, how, with_the_rest=False):
+        victims, rest = self.draw(self.minority)
+        self.snapshot(victims)
+        self.rounds("copied")
+        self.at(partial(cut_power, victims + rest * with_the_rest))
+        self.boot(victims, how)
+        self.boot(rest * with_the_rest)
+
+    def old_disks(self):
+        self.lose_disks("old")
+
+    def empty_disks(self):
+        self.lose_disks("empty")
+
+    def old_disks_in_a_power_cut(self):
+        self.lose_disks("old", with_the_rest=True)
+
+    def reboots_during_rejoins(self):
+        """The same members lose their disks again and again."""
+        victims, rest = self.draw(self.minority)
+        self.snapshot(victims)
+        for how in ("empty", "old", "empty"):
+            cut_power(victims)
+            self.boot(victims, how)
+            for _ in range(2):
+                time.sleep(self.rng.uniform(0.5, 4))
+                cut_power(hosts := self.rng.sample(victims + rest, self.rng.randint(1, len(self.hosts))))
+                self.boot(hosts)
+            time.sleep(self.rng.uniform(0, 8))
+
+    def beside_laggards(self, how):
+        """The last writes are left on one host, which is off. All the others are up, and must wait for it."""
+        victims, (keeper, laggard, *more) = self.draw(self.minority)
+        cut = storm.partition([laggard], [keeper, *victims, *more], both_ways=True)
+        self.counts["partition"] += 1
+        with ExitStack() as cuts:
+            next(cut)
+            for host in more:  # Only its member, since two nodes may have both copies of a new version's piece.
+                cuts.enter_context(host.firewall.rules(drop(f"tcp {end} {PEER_PORT}" for end in ("sport", "dport"))))
+            self.snapshot(victims)
+            version = self.load.newest
+            self.expect(lambda: self.load.newest > version, "no version without the laggards")
+            self.at(partial(cut_power, [keeper, *victims]), "uploading")
+            next(cut, None)
+        self.boot(victims, how)
+        self.outage(25)
+        self.boot([keeper])
+
+    def old_disks_beside_laggards(self):
+        self.beside_laggards("old")
+
+    def empty_disks_beside_laggards(self):
+        self.beside_laggards("empty")
+
+    def dead(self, how):
+        (dead,), rest = self.draw(1)
+        self.snapshot([dead])
+        self.until_removed(partial(cut_power, [dead]), rest[0])
+        for hosts in (rest[:1], rest):
+            self.at(partial(cut_power, hosts))
+            self.boot(hosts)
+            self.rounds(f"{len(hosts)} more rebooted")
+        self.boot([dead], how)
+
+    def dead_then_old(self):
+        self.dead("old")
+
+    def dead_then_empty(self):
+        self.dead("empty")
+
+    def past_removal(self, kind, make):
+        one, rest = self.draw(1)
+        fault = make(one, rest)
+        self.counts[kind] += 1
+        self.until_removed(partial(next, fault), rest[0])
+        next(fault, None)
+
+    def paused_past_removal(self):
+        self.past_removal("pause", lambda one, _: storm.pause(one))
+
+    def deaf_past_removal(self):
+        self.past_removal("one-way partition", lambda one, rest: storm.partition(one, rest, both_ways=False))
+
+    def unheard_past_removal(self):
+        self.past_removal("one-way partition", lambda one, rest: storm.partition(rest, one, both_ways=False))
+
+    def lose_members(self, count, how):
+        """More than the ledger survives. The nodes keep running, so they know every write that they confirmed."""
+        victims, _ = self.draw(count)
+        if how == "old":
+            self.copy_members(victims)
+            self.rounds("copied")
+        killed = storm.kill_programs(victims, "ledger")
+        self.at(partial(next, killed))
+        for host in victims:
+            self.spoil_member(host, how)
+        next(killed, None)
+        self.outage(15)
+        self.recover()
+
+    def most_members_emptied(self):
+        self.lose_members(self.minority + 1, "empty")
+
+    def all_members_emptied(self):
+        self.lose_members(len(self.hosts), "empty")
+
+    def all_members_rolled_back(self):
+        self.lose_members(len(self.hosts), "old")
+
+    def recovery_behind_a_partition(self):
+        """One host hears nothing of it, and comes back still running the old ledger."""
+        (away,), _ = self.draw(1)
+        self.counts["partition"] += 1
+        self.at(partial(away.link, "down"))
+        self.recover("--from", self.furthest())
+        self.rounds("one host is away")
+        away.link("up")
+
+    def recovery_cut_short(self):
+        before, source = self.logged(RETIREMENT), self.furthest()
+        with self.start_recovery("--from", source) as process:
+            self.expect(lambda: self.logged(RETIREMENT) > before, "no member retired the ledger")
+            time.sleep(self.rng.uniform(0, 3))
+            process.kill()
+        self.counts["killed recovery"] += 1
+        cut_power(self.hosts)
+        self.boot(self.hosts)
+        self.expect(lambda: not self.ask_recovery("--list")["unreachable"], "a host does not answer")
+        self.recover("--from", source)
+
+    def two_recoveries_at_once(self):
+        source = self.furthest()
+        first = self.start_recovery("--from", source)
+        time.sleep(self.rng.uniform(0, 2))
+        self.start_recovery("--from", source).communicate()
+        first.communicate()
+        self.expect(lambda: not self.ask_recovery("--list")["unreachable"], "a host does not answer")
+        self.counts["pair of recoveries"] += 1
+        self.recover()
+
+    def old_disks_after_a_recovery(self):
+        victims, rest = self.draw(self.minority)
+        self.snapshot(victims)
+        self.recover("--from", self.furthest())
+        self.at(partial(cut_power, self.hosts), "uploading")
+        self.boot(victims, "old")
+        self.outage(8)
+        self.boot(rest)
+
+    def planted_loss(self):
+        """Every disk goes back by a few uploads. Nothing can survive that, so the judge must find the loss."""
+
+        def copy_all():
+            with paused(programs_of(self.hosts)):
+                for host in self.hosts:
+                    host.disk.snapshot()
+
+        self.at(copy_all, "published")
+        self.at(partial(cut_power, self.hosts), "uploading")
+        for host in self.hosts:
+            self.boot([host], "old")
+
+
+class OnGrownEtcd(OnEtcd):
+    """It first grows from three seats to five, under load."""
+
+    def __init__(self, args):
+        super().__init__("abcde", args, seats="abc")
+
+    def plan(self, names):
+        return ["growth", *super().plan(names)]
+
+    def growth(self):
+        run(*EXACTMERGE, "cluster", "grow-ledger", "--dir", self.cluster)
+        for host in reversed(self.hosts):
+            host.kill()
+            host.install(self.cluster)
+            self.set_removal(host)
+            host.start_all()
+            storm.wait_until_ready([host.url], self.load.ca)
+        self.rounds("all have the new settings")
+        self.recover()
+        self.expect(lambda: count_members(self.hosts[0]) == len(self.hosts), "the ledger has not grown")
+
+
+def count_members(host):
+    """As etcd itself lists them."""
+    files = {"cacert": "ca.pem", "cert": "certificate.pem", "key": "key.pem"}
+    tls = [f"--{option}={host.settings / name}" for option, name in files.items()]
+    endpoint = f"--endpoints=https://{host.name}:{PEER_PORT - 1}"
+    return len(run("etcdctl", endpoint, *tls, "--command-timeout=30s", "member", "list").splitlines())
