@@ -8,7 +8,7 @@ The verdicts here are that model's.
 Three sites pushed through clients that lived across every recovery, and after each one a float64 export was compared with the mean of all confirmed uploads.
 The error was 7.9e-8 to 8.3e-8 of the update. The runs had `up` on both ledgers (lost, rolled back, back to a backup and forward again, pruned), and
 `cluster init` with TLS (two members emptied, growth from 1 to 3, a live host replaced, a host paused through a recovery).
-A held version, a full disk and 20,000 enrolled sites were tried too. With those sites, of which three had uploaded, the command took 11 s on etcd.
+A held version, a full disk, two commands at once and 20,000 enrolled sites were tried too. With those sites, of which three had uploaded, the command took 11 s on etcd.
 
 With two hosts of three lost just after a publish, one piece of the newest version had no third copy yet. The command listed that file, `status` named the two nodes,
 and no site could pull, so that run has no comparison.

@@ -5,10 +5,11 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Refused
 from exactmerge.recovery.founding import fill, first_view
+from exactmerge.recovery.sqlite import SqliteHome
 from exactmerge.recovery.survey import Candidate, Survey
 from exactmerge.rounds import admin, ended_tokens, tokens
 from exactmerge.rounds.facts import Cluster, Copies, Enrolment
-from exactmerge.rounds.ledger import Snapshot, Transaction
+from exactmerge.rounds.ledger import Put, Snapshot, Transaction
 from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import Witness
 from exactmerge.server.ledger.sqlite import SqliteLedger
@@ -178,3 +179,21 @@ async def test_the_blobs_of_many_uploads_are_copied_in_a_few_writes(tmp_path):
     new = View.of(await ledger.snapshot())
     await ledger.close()
     assert new.blobs == toy.view().blobs and new.revision < 30
+
+
+async def test_the_file_that_was_last_replaced_keeps_its_name_among_copies_of_one_ledger(tmp_path):
+    toy, home = Toy(), SqliteHome(path := tmp_path / "ledger.db")
+    earlier = Witness()
+    for ledger_id in "bca":
+        toy.round()
+        path.unlink(missing_ok=True)
+        ledger = SqliteLedger(path)
+        await ledger.commit(Transaction((), tuple(Put(key, fact.value) for key, fact in toy.keys.items())))
+        await ledger.commit(Transaction((), (Put(f"stretch/{ledger_id}", b"1"),)))
+        await ledger.close()
+        await home.survey(before := Survey(witnesses={"n": earlier}))
+        chosen = before.choose("ledger:ledger.db/id")
+        await home.found(view := first_view(before, chosen, Cluster(ledger_id, 3), 0))
+        earlier = Witness(retired=(ledger_id, *view.founding.replaces))
+        await home.survey(after := Survey())
+        assert after.choose(chosen.name).source == view.founding.source

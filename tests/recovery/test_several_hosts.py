@@ -130,7 +130,8 @@ def test_every_upload_that_is_confirmed_around_a_recovery_counts_once(hosts):
     with ThreadPoolExecutor() as pool:
         uploading = [pool.submit(upload, prefix) for prefix in "xyz"]
         try:
-            assert hosts.recover("--from", next(iter(hosts.candidates())))["is_lossless"]
+            assert hosts.recover("--from", chosen := hosts.furthest())["is_lossless"]
+            assert hosts.recover("--from", chosen)["founded_from"] is None
         finally:
             is_over.set()
     receipts = [receipt for each in uploading for receipt in each.result()]

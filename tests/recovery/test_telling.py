@@ -42,7 +42,10 @@ def test_an_only_member_that_is_unreachable_must_be_named_as_lost(tmp_path, chan
         else:
             bundle.add(hosts.cluster.dir, *hosts.seats("mb"), replaces="ma")
             hosts.start("mb")
-        hosts.kill("b", "c")
+        for name in "bc":  # The note of a node that is killed may lag.
+            hosts.programs[name].process.terminate()
+        for name in "bc":
+            hosts.programs[name].process.wait()
         hosts.start("b", "c")
         hosts.wait_until_reachable(but=2)
         choice = ("--from", hosts.furthest())

@@ -1,4 +1,4 @@
-"""Recovering a ledger that is a SQLite file. The files that it replaces stay in FILE.left/ID/."""
+"""Recovering a ledger that is a SQLite file. The files that it replaces stay in FILE.left/NUMBER-ID/."""
 
 import asyncio
 import os
@@ -50,7 +50,7 @@ class SqliteHome:
         self._left = Path(f"{self._path}.left")
 
     async def survey(self, survey: Survey) -> None:
-        for path in (self._path, *sorted(self._left.glob(f"*/{self._path.name}"))):
+        for path in (self._path, *sorted(self._left.glob(f"*/{self._path.name}"), reverse=True)):
             try:
                 view = await asyncio.to_thread(read, path)
             except Refused as error:
@@ -69,7 +69,9 @@ class SqliteHome:
         """Only nodes write to the file, and they are stopped."""
 
     async def found(self, view: View) -> None:
-        path, new, left = self._path, Path(f"{self._path}.new"), self._left / view.founding.id
+        path, new = self._path, Path(f"{self._path}.new")
+        # Numbered, so that of several copies of one ledger the last keeps the name that it was chosen by.
+        left = self._left / f"{len(view.founding.replaces):04}-{view.founding.id}"
         left.mkdir(mode=0o700, parents=True)
         for ending in ("", *JOURNALS):
             Path(f"{new}{ending}").unlink(missing_ok=True)
