@@ -17,8 +17,9 @@ A proof now has a random name for it, and the ledger's entry keeps that. We reas
 
 - The site's name in the proof would refuse a right simulation, which pulls once and trains for many sites.
 - A record in the workspace or the process misses two workspaces with one `output_dir`.
-- A key in the ledger for each training would also catch two pushes that commit at once, which the node's view can miss. It missed 1 of 6 such pairs on a busy machine.
-  The key adds a guard, a write and a deletion to every upload, and we have not measured that, so this stays a known issue.
+- The node's view alone missed 1 of 6 pairs of pushes that committed at once, on a busy machine. A key in the ledger for each training would add a guard,
+  a write and a deletion to every upload. We guard one of 4,096 keys instead, chosen by the id's first digits, which needs no deletion. With 40 uploads between
+  a node's view and its commit, 1% must try again. The benchmark's uploads have no training, so its figures leave out this write, which we have not timed.
 
 **Samples.** They were 64 pages of each file, and `pull.tar` had none. They are now 4 KiB of each trained tensor, which a node can take as it sends them.
 Describing a pull of 210 matrices takes 28 ms of one core.

@@ -50,8 +50,19 @@ def test_a_new_model_whose_policy_does_not_say_takes_none():
         Toy(allow_unverified=None).accepting("x", "first")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no guard holds it; see journal/careless-starts.md")
 def test_of_two_sites_that_push_one_training_at_once_only_one_is_accepted():
     toy = Toy()
-    first, second = (toy.accepting(site, f"upload-{site}", training="7" * 16) for site in "xy")
+    first, second = (toy.accepting(site, f"upload{site}", training="7" * 16) for site in "xy")
     assert [toy.commit(first), toy.commit(second)] == [True, False]
+    with pytest.raises(Refused, match="would count twice"):
+        toy.accepting("y", "uploady", training="7" * 16)
+
+
+def test_other_trainings_are_accepted_at_once_or_at_the_second_try():
+    toy, alike = Toy(), "7" * 15 + "8"
+    first, second, third = (
+        toy.accepting(site, f"upload{site}", training=training)
+        for site, training in zip("xyz", ("7" * 16, "8" * 16, alike), strict=True)
+    )
+    assert [toy.commit(first), toy.commit(second), toy.commit(third)] == [True, True, False]
+    assert toy.commit(toy.accepting("z", "uploadz", training=alike))

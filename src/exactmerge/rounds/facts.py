@@ -13,6 +13,7 @@ model/MODEL                     Round
 policy/MODEL                    Policy
 site/MODEL/SITE                 Enrolment
 entry/MODEL/SITE                Entry; one a site, so the ledger does not grow with the rounds
+training/PREFIX                 empty; written with each entry whose training's id begins so
 refusal/MODEL/SITE              Refusals
 result/MODEL/NUMBER             Recorded, until its round is published
 held/MODEL                      Version; merged, and waiting for approval

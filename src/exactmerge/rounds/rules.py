@@ -167,7 +167,6 @@ def check_offer(model: Model, offer: Offer) -> None:
 
 
 def _check_own_training(model: Model, cover: Cover) -> None:
-    """No guard holds this until the commit, since that would take a key in the ledger for each upload."""
     for other in sorted(model.trainings.get(cover.training, ())):
         if model.has_upload_of(other) and not (cover.vouched or model.is_set_aside(other)):
             raise Refused(
@@ -176,6 +175,14 @@ def _check_own_training(model: Model, cover: Cover) -> None:
                 "to send that training, push with --assume-start (assume_start=True)",
                 "wrong_start",
             )
+
+
+def _training_key(training: str) -> str:
+    """Two uploads of one training share it, so the later is judged on a view that has the earlier.
+
+    Uploads that share it by chance only try again. There are 4,096 such keys, so none need be deleted.
+    """
+    return f"training/{training[:3]}"
 
 
 def check_proof(model: Model, offer: Offer) -> None:
@@ -206,6 +213,10 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
     relied_on = (f"model/{model.name}", f"policy/{model.name}", f"site/{model.name}/{site}", entry_key)
     guards = (view.unchanged(refusals.key(model, site)), *guards)
     writes: tuple[Write, ...] = (Put(entry_key, encode(entry)), copies)
+    if entry.training:
+        turn = _training_key(entry.training)
+        guards += (view.unchanged(turn),)
+        writes += (Put(turn, b"1"),)
     # The round tells only whether a site's latest upload is set aside, so the blob takes over that mark.
     if previous and model.is_set_aside(site) and (blob := model.blob(previous.upload, previous.round)) in view.blobs:
         guards += (view.unchanged(blob.key("upload")),)
