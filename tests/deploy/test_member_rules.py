@@ -71,9 +71,13 @@ def test_a_member_does_not_vote_again_in_a_term_that_a_running_candidate_may_hav
     assert starts(member(0, 9, term=3, **running), member(1, 9, **running), member(2, 9))[2] == "wait"
 
 
-def test_three_members_from_before_a_growth_wait_for_the_two_that_it_added():
+UNKNOWABLE = pytest.mark.xfail(strict=True, reason="nothing that these three hosts have tells of the growth")
+
+
+@pytest.mark.parametrize("listed", [5, pytest.param(3, marks=UNKNOWABLE)])
+def test_three_members_from_before_a_growth_wait_for_the_two_that_it_added(listed):
     """Two are rolled back with their settings, and the third missed the growth."""
-    assert starts(member(0, 9), member(1, 9), member(2, 9, listed=charter_of(5).seats)) == ["wait"] * 3
+    assert starts(member(0, 9), member(1, 9), member(2, 9, listed=charter_of(listed).seats)) == ["wait"] * 3
 
 
 def test_one_member_that_missed_a_retirement_and_one_that_forgot_it_do_not_start():
