@@ -163,6 +163,16 @@ async def test_a_watch_never_splits_a_revision_however_large(ledger):
     assert sorted(revisions) == list(range(start + 1, last + 1))
 
 
+async def test_a_watch_follows_the_deletion_of_a_very_large_round(ledger):
+    """If etcd were asked to send it in fragments, it would take a minute."""
+    keys = [f"{i:05}" for i in range(80_000)]
+    for first in range(0, len(keys), MOST_OPERATIONS):
+        start = await write(ledger, *[Put(key, b"") for key in keys[first : first + MOST_OPERATIONS]])
+    last = await write(ledger, Delete("", prefix=True))
+    [batch] = await asyncio.wait_for(watch_until(ledger, start, last), 20)
+    assert [change.key for change in batch] == keys
+
+
 async def test_compaction_ends_only_the_watches_that_need_what_it_forgot(ledger, request):
     put = await write(ledger, Put("a", b""), Put("b", b""))
     deleted = await write(ledger, Delete("a"))

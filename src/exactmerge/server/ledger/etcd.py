@@ -254,7 +254,6 @@ class EtcdLedger:
         # A watch that starts exactly at the compacted revision silently lacks that revision's deletions in some
         # releases. Starting one revision early turns that case into an error.
         request = wire.watch_request(max(after, 1))
-        fragments: list[Change] = []
         async with aclosing(self._gateway.stream(member.url, "watch", request, wire.WatchLine)) as stream:
             async for lines in stream:
                 messages: list[list[Change]] = []
@@ -265,11 +264,9 @@ class EtcdLedger:
                         raise _compacted(after)
                     if line.result.canceled:
                         raise CallFailed(member.url, f"it cancelled the watch: {line.result.cancel_reason}")
-                    fragments += [event.kv.change(event.type == "DELETE") for event in line.result.events]
-                    if not line.result.fragment:
-                        if news := [change for change in fragments if change.revision > after]:
-                            messages.append(news)
-                        fragments.clear()
+                    changes = (event.kv.change(event.type == "DELETE") for event in line.result.events)
+                    if news := [change for change in changes if change.revision > after]:
+                        messages.append(news)
                 if not _is_unbroken(after, messages):
                     await self._check_kept(member, after)
                 after = messages[-1][-1].revision if messages else after

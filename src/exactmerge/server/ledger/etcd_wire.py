@@ -75,7 +75,6 @@ class Event(Struct):
 
 class Watched(Reply):
     events: list[Event] = field(default_factory=list)
-    fragment: bool = False
     canceled: bool = False
     compact_revision: int = 0
     cancel_reason: str = ""
@@ -97,7 +96,8 @@ def page_request(start: bytes, revision: int, limit: int) -> Request:
 
 
 def watch_request(start_revision: int) -> Request:
-    return {"create_request": _keys("", prefix=True) | {"start_revision": str(start_revision), "fragment": True}}
+    """Without fragments: etcd's time to cut one grows as the square of its events. See journal/overload.md."""
+    return {"create_request": _keys("", prefix=True) | {"start_revision": str(start_revision)}}
 
 
 def _keys(key: str, prefix: bool = False) -> Request:
