@@ -102,8 +102,37 @@ Middling crowds gained nothing in single runs: at three times the capacity, 3,00
 Small federations and large uploads pay nothing that we can measure. Side by side with the code before, 20 sites took 9.0 CPU s a round in both, and 100 sites on two TLS nodes took 9.2 against 9.3.
 On that VM such rounds took 7 and 9% longer, in a run whose floors were also 30% slower.
 
-Left open:
+None of these rows has been measured in turns with 0.6.0.
 
-- With TLS, 20,000 sites' downloads are slow, and meanwhile a new connection can wait over 15 s. Downloads were being turned away, and each such refusal costs another handshake.
-  The load's own handshakes were short of cores too, and we did not tell the two apart.
-- A round's uploads leave the ledger in one write. For 20,000 that put the watch out of step in two runs of two, and the node was without the ledger for some seconds.
+## The watch after a large deletion
+
+A round's uploads leave the ledger in one write. For 20,000 that put the watch out of step in two runs of two. We blamed the write's size, and meant to delete in batches.
+The cause was that the node asked etcd for fragments. A message that is large enough to be cut takes etcd far longer, and a node waits only 3 s for a watch that is behind.
+
+| Keys deleted at once, on etcd 3.4.23 | Until the watch has them, with fragments | Without |
+|---|---|---|
+| 10,000, which are not cut | 0.40 s | 0.38 s |
+| 20,000 | 4.73 s, with 5.0 CPU s in etcd and 0.08 in the watcher | 0.60 s |
+| 50,000 | Not run | 1.50 s |
+
+The node now asks for whole messages, which also covers the deletion of a model. The ledger's contract has a test with 80,000 keys, which failed before and passes on 3.4 and 3.5.
+At 30 µs a key, the 3 s would be reached again near 100,000 uploads in a round. A whole round of 20,000 has not been run to its publish since.
+
+## Still open: a crowd with TLS
+
+Twice, 20,000 sites came to one TLS node at 400 a second, from five or six load processes, at machine loads of up to 130. The first run accepted 15,530 in 360 s.
+
+| In the first run | New connections a second | Uploads a second | The loop | The node's other threads | Each load process |
+|---|---|---|---|---|---|
+| From 28 to 93 s | 1,200 | Not known, as `/metrics` timed out | 0.4 cores | 1.9 | 0.8 |
+| From 200 to 255 s | 260 | About 50 | 0.4 | 1.4 | 0.4 |
+
+- In the rush of both runs the node had all its 15,000 connections open, and the kernel's backlog was full. Newest-first then cannot reach a new caller, which is the likely reason that one waited over 15 s.
+  The load was near its limit too, so this phase does not tell the two apart.
+- Afterwards the load used half as much CPU, and the node still made five handshakes for each upload. A refusal is booked at 1/25 of an upload, which is true of the loop but not of a handshake.
+- Not tried: dropping given-up connections from the middle of a full line, and resuming TLS sessions.
+
+## An independent check of the flood's test
+
+The new `test_a_site_that_floods_a_node_is_told_to_retry_and_holds_up_nobody` is stricter than the old. It has the same 50 requests, the same time limit and the same checks afterwards.
+It asks for 503, `busy` and `Retry-After` from 46 requests in place of one, and that exactly four are held. It drops only the claim that the last request is among those refused, which nothing promises.
