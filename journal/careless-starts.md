@@ -51,3 +51,20 @@ a pickled model, a sweep and a copied workspace. Rounded uploads were within the
 The quick start ran for three rounds on SmolLM2-135M with TRL, also under torchrun and from a read-only workspace.
 
 `test_devices.py` had a test of an adapter that is saved over an archive's. It is now the trial "pull.tar: new factors are saved over the adapter", on a real archive.
+
+## A second try, at these mends
+
+These were verified: changes of the cache, the special tokens, the attention kernel and dropout; three sites in turn, in copies or in forks of one model;
+and two kept Learners over three rounds with resumes. Another RoPE or norm epsilon was refused, and so was a checkpoint that was trained under another activation.
+
+| What remains | Outcome |
+|---|---|
+| Five rounds of `merge_adapter` and `unmerge_adapter` in bfloat16, before the first step | It is stopped, since the bound allows for two. |
+| A larger `max_position_embeddings` | Unverified |
+| One optimizer is kept for several sites, and the factors are reset through `.data` | Unverified. With `load_state_dict` or a new optimizer it is verified. |
+| An earlier float32 base, three steps at a rate of 1e-6 behind, is loaded in bfloat16 | It is verified and merged. It was 2e-6 from the pulled base in norm, and the cast moves either by 2e-2. |
+
+The six trials of ZeRO still pass. accelerate uses FSDP only on GPUs, so we patched it to run a Trainer on two CPU processes. An earlier base was stopped under FSDP1 and FSDP2.
+FSDP1 was verified and merged. Its resume is untried, since the Trainer here left the pulled factors in place of the checkpoint's.
+A right run of FSDP2 was verified at its first step, but PEFT hung as it saved, also without the verifier.
+Full checkpoints crash on CPUs without the verifier too, and for FSDP1 we had to switch their offloading off.

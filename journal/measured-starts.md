@@ -80,3 +80,5 @@ so of factors, without torch, so that another process may begin at them.
 | a round keeps no copy of the adapter | None, since a round makes none |
 | `test_saved_folders`: another base, and a true copy | "earlier base...", "rank 0: a trainer that never opens work/base", and round 1 of `test_run.py` |
 | `test_extras`: a head drawn anew in the saved file | "extra drawn anew", and `test_proofs.py` |
+
+An independent reading, of the old tests' names against the trials' code, found these pairs as strict: each wrong trial must be stopped or refused for its own cause.

@@ -59,3 +59,7 @@ The scripts under `code/` that import the guesses run at commit 1e64b1e.
 | Saved before the pull in `test_wrong_starts.py`, the straggler at rank 0 and the former model in `test_push.py`, script `stale_adapter_in_new_folder` | A fresh adapter of another version, rank or model | proof: `test_a_fresh_adapter_of_an_earlier_version_...`, `test_so_is_one_of_the_model_...`, `test_a_proof_holds_only_...` |
 | `checkpoints/test_rounded_extras.py`, the norm of ones in `test_wrong_starts.py` | An extra's rounding counts as training | It is now mended, and not refused: `checkpoints/test_cast_extras.py`; proof: `test_an_extra_that_was_loaded_in_16_bits_...`; trials: "extra ..." |
 | PiSSA, LoftQ and the hidden Conv1D in `checkpoints/test_unseen_training.py`, script `loftq_in_place` | A borrowed start; a transposed layer | trials: "PiSSA ...", "OLoRA, converted", "LoftQ ...", "square Conv1D among Linears" |
+
+An independent reading, of the old tests' names against the new tests' code, found the pairs as strict under the default policy, with two exceptions.
+Stale copies in GPTQ, AWQ and compressed-tensors have no test. A stale GGUF copy is now only unverified, so it passes under `allow_unverified`.
+A base that is stale only in its biases, and a 4-bit copy that is stale in one matrix, have no trial either, but each was stopped when we tried it.
