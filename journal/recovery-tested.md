@@ -27,6 +27,7 @@ and no site could pull, so that run has no comparison.
 | A late `?revision=` of the old ledger undid a change in the new one, once that had counted as far | Each ledger shows its revisions in a later range |
 | One unreadable note under `left/` made its node unreachable, unprunable, and unable to join the next ledger | It is listed as unreadable. Only the note that is being left must be read |
 | Carrying revocations over took time quadratic in the sites | Each step searched all sites again |
+| `--prune` deleted, unseen, what only a returning node had | It now lists what the ledger lacks, and needs an `--id` as `model delete` does. A plain flag would also cover a node that returns after the listing. Left versions whose numbers the ledger no longer kept were not named at all, and are now told by `Round.forks` |
 | A full disk gave SQLite's traceback | It is a plain error, and the command is run again |
 
 Each kept upload also took a write of its own in the new ledger. With the default retention that is, by count, three of every four writes, so blobs now go in batches.

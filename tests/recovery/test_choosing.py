@@ -7,13 +7,13 @@ from exactmerge.errors import Refused
 from exactmerge.recovery.founding import fill, first_view
 from exactmerge.recovery.sqlite import SqliteHome
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import admin, ended_tokens, tokens
+from exactmerge.rounds import admin, ended_tokens, lineage, tokens
 from exactmerge.rounds.facts import Cluster, Copies, Enrolment
 from exactmerge.rounds.ledger import Put, Snapshot, Transaction
 from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import Witness
 from exactmerge.server.ledger.sqlite import SqliteLedger
-from tests.rounds.test_witness import CHANGES
+from tests.rounds.test_witness import CHANGES, go_on, roll_back
 from tests.rounds.toy import Toy
 
 NEW = Cluster("new", 3)
@@ -197,3 +197,22 @@ async def test_the_file_that_was_last_replaced_keeps_its_name_among_copies_of_on
         earlier = Witness(retired=(ledger_id, *view.founding.replaces))
         await home.survey(after := Survey())
         assert after.choose(chosen.name).source == view.founding.source
+
+
+def test_a_prune_names_left_versions_however_far_the_ledger_has_gone_and_its_id_covers_no_later_find():
+    toy, left = Toy(keep_versions=1, keep_uploads=0), []
+    copy, shared = dict(toy.keys), toy.view()
+    for site in "yz":
+        go_on(toy, site)
+        left.append(toy.view())
+    roll_back(toy, copy)
+    toy.put("model/m", lineage.forked(toy.model().round, 0))
+
+    def pruning(*views):
+        return survey_of(*views).pruning(toy.view())
+
+    assert not pruning(shared).losses
+    shown = pruning(left[0])
+    go_on(toy, *["xz"] * 12)
+    assert 1 not in toy.model().versions and "note:n0 has version 1 of m" in pruning(left[0]).losses
+    assert pruning(left[0]).id == shown.id != pruning(*left).id

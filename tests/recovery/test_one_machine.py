@@ -128,7 +128,9 @@ def test_a_wrong_choice_can_be_undone_however_far_it_has_gone_until_it_is_pruned
     assert audit(scene.admin, scene.model).verdict == "passed"
 
     assert scene.candidate(4)
-    scene.recover("--prune")
+    refusal = scene.recover("--prune", code=3)["message"]
+    assert f"to 4 of {scene.model}" in refusal and scene.candidate(4)
+    scene.recover("--prune", "--id", refusal.split()[-1])
     assert len(scene.candidates()) == 1 and not list(Path(scene.cluster.dir).rglob("*left"))
     scene.advance()
 
@@ -206,6 +208,9 @@ def test_a_node_that_was_away_keeps_what_only_it_knows_and_undoes_nothing(one_ma
         assert scene.works(fresh) and not scene.works(leaver)
     finally:
         programs.kill([node for node in nodes if node.running])
+    for confirmation in ([], ["--id", "another"]):
+        refusal = scene.recover("--prune", *confirmation, code=3)["message"]
+        assert f"versions 1 to 3 of {scene.model}" in refusal and "note:node2" in refusal
     scene.recover("--from", scene.candidate(3, kind="note:node2"))
     assert scene.state()[:4] == lost[:4]
 

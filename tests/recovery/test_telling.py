@@ -84,7 +84,9 @@ def test_a_left_note_that_cannot_be_read_is_named_and_stops_neither_a_recovery_n
     found = scene.recover("--list")
     assert not found["unreachable"] and str(note) in found["unreadable"][0]
     assert scene.choose_copy(second)["founded_from"]
-    scene.recover("--prune")
+    refusal = scene.recover("--prune", code=3)["message"]
+    assert str(note) in refusal
+    scene.recover("--prune", "--id", refusal.split()[-1])
     assert not list(Path(scene.cluster.dir).rglob("*left"))
 
 
@@ -99,3 +101,11 @@ def test_a_change_that_was_decided_on_the_old_ledger_undoes_nothing_in_the_new_o
     path = f"/v1/models/{scene.model}/policy?revision={decided}"
     late = request(url, "PATCH", path, token, b'{"keep_versions": 1}', {"Content-Type": "application/json"})
     assert late.json.get("code") == "stale" and scene.admin.model_status(scene.model).policy.keep_versions == 9
+
+
+def test_a_prune_that_loses_nothing_needs_no_confirmation(hosts):
+    assert hosts.recover("--from", hosts.furthest())["is_lossless"]
+    hosts.advance()
+    before = hosts.candidates().keys()
+    hosts.recover("--prune")
+    assert hosts.candidates().keys() < before

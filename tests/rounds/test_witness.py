@@ -7,6 +7,7 @@ from exactmerge.formats.documents import decode
 from exactmerge.rounds import admin, lineage, retention
 from exactmerge.rounds.facts import Founding
 from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.migration import OldWitness
 from exactmerge.rounds.witness import Note, Witness
 from tests.rounds.toy import Toy
 
@@ -92,6 +93,32 @@ def test_the_ledger_keeps_only_so_many_stretches_and_still_takes_a_node_that_was
     assert len(trimmed.lineage.ends) == 5 and away.objection(trimmed) is None
     toy.start("a")
     assert "rolled back" in Witness.of(toy.view()).objection(trimmed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stretch that the node saw last is no longer kept")
+def test_a_node_that_was_long_away_notices_a_rollback(monkeypatch):
+    for module in (lineage, retention):
+        monkeypatch.setattr(module, "STRETCHES", 5)
+    toy = Toy()
+    copy = dict(toy.keys)
+    CHANGES["an upload"](toy)
+    away = Witness.of(toy.view())
+    roll_back(toy, copy)
+    for _ in range(8):
+        toy.start("a")
+    toy.commit(retention.trim_lineage(toy.view()))
+    assert away.objection(toy.view())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no position, and is compared by its facts")
+def test_an_earlier_releases_witness_notices_a_rollback_that_the_ledger_has_moved_past():
+    toy = Toy()
+    copy = dict(toy.keys)
+    CHANGES["an upload"](toy)
+    witness = Witness(ledger=toy.view().founding.id, old=OldWitness.of(toy.view()))
+    roll_back(toy, copy)
+    go_on(toy, "x")
+    assert witness.objection(toy.view())
 
 
 def test_a_note_has_the_whole_ledger():

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from exactmerge.cli.common import Commands, add_command, show
+from exactmerge.errors import Refused
 from exactmerge.formats.text import printable
 
 if TYPE_CHECKING:
@@ -26,6 +27,7 @@ def register(commands: Commands) -> None:
     what.add_argument("--list", action="store_true", help="only show the candidates, and what each would give up")
     what.add_argument("--from", dest="source", metavar="CANDIDATE", help="default: the one that gives up nothing")
     what.add_argument("--prune", action="store_true", help="delete the histories that earlier recoveries have left")
+    parser.add_argument("--id", help="confirms --prune, which names it after listing what only those histories have")
     parser.add_argument("--backup", type=Path, metavar="FOLDER", help="a backup, whose snapshots are candidates too")
     parser.add_argument(
         "--copy", type=Path, action="append", default=[], metavar="FILE", help="a copy of a SQLite ledger, likewise"
@@ -39,6 +41,8 @@ def _recover(args: argparse.Namespace) -> None:
     from exactmerge.recovery.command import Request, recover
     from exactmerge.recovery.settings import Settings
 
+    if args.id is not None and not args.prune:
+        raise Refused("--id confirms a prune, so give it with --prune")
     result: dict[str, Any] = {}
 
     def show_survey(survey: "Survey") -> None:
@@ -47,7 +51,7 @@ def _recover(args: argparse.Namespace) -> None:
             print("\n".join(map(printable, _listing(result))), flush=True)
 
     settings = Settings.of_folder(args.dir) if args.dir else Settings.of_files(args.config, args.member_config)
-    request = Request(args.source, args.lost, args.copy, args.backup, args.list, args.prune)
+    request = Request(args.source, args.lost, args.copy, args.backup, args.list, args.prune, args.id)
     if founded := recover(settings, request, show_survey):
         result |= {"founded_from": founded.chosen.name, "is_lossless": bool(founded.view.founding.continues)}
         result |= {"gave_up": founded.losses, "nodes_behind": founded.behind}

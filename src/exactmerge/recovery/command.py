@@ -42,6 +42,7 @@ class Request:
     backup: Path | None = None
     only_list: bool = False
     prune: bool = False
+    prune_id: str | None = None  # confirms what a refused prune has listed
 
 
 @dataclass(frozen=True)
@@ -184,10 +185,17 @@ class _Recovery:
     async def _prune(self, survey: Survey) -> None:
         if survey.in_use is None or not survey.is_accepted:
             raise Refused("nothing is pruned while the cluster has no working ledger; start it, or recover it first")
-        failed = dict(survey.unreachable_nodes)
+        pruning = survey.pruning(survey.in_use.view)
+        if pruning.losses and self.request.prune_id != pruning.id:
+            raise Refused(
+                f"pruning destroys what the current ledger lacks: {'; '.join(pruning.losses)}. "
+                f"To go ahead, run this again with --id {pruning.id}",
+                "undecided",
+            )
+        failed = dict(survey.unreachable_nodes)  # What they hold may not have been listed.
         # A node that has not taken the ledger up may yet need to bring back some of what it has left.
         moved = [name for name, seen in survey.witnesses.items() if seen.ledger == survey.in_use.view.founding.id]
-        await self._each(moved, lambda node: node.prune(), failed)
+        await self._each(set(moved) - failed.keys(), lambda node: node.prune(), failed)
         await self.home.prune()
         if missed := sorted({*failed, *survey.unreachable_members, *survey.witnesses.keys() - moved}):
             raise Unavailable(f"all is pruned but for {', '.join(missed)}; start them, and run this again")

@@ -1,11 +1,13 @@
 """What a recovery has found, and what follows from that. No I/O."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Literal
 
 from exactmerge.errors import Refused, quote
+from exactmerge.formats.documents import encode
+from exactmerge.formats.pack import digest
 from exactmerge.rounds.lineage import NOWHERE, Position, is_fact
 from exactmerge.rounds.migration import OldWitness
 from exactmerge.rounds.obstacles import listed
@@ -53,6 +55,12 @@ class Candidate:
         last = max((fact.revision for key, fact in view.raw.items() if is_fact(key)), default=0)
         is_file = self.name.startswith(("ledger:", "copy:"))
         return f"{self.name} {Position(view.position.stretch, last)}" if is_file else self.name
+
+
+@dataclass(frozen=True)
+class Pruning:
+    losses: list[str]  # in words
+    id: str  # It stays the same while the ledger moves on, and changes if another history turns up.
 
 
 @dataclass
@@ -154,11 +162,8 @@ class Survey:
     def given_up(self, candidate: Candidate) -> list[str]:
         """In words."""
         view, losses = candidate.view, list[str]()
-        ends: list[Candidate] = []  # of the histories that it lacks a part of
-        for other in (other for other in self.candidates if not other.is_snapshot):
-            is_kept = not candidate.is_snapshot and other.seen.is_settled_by(view)
-            if not is_kept and not any(other.seen.is_in(end.view) for end in ends):
-                ends = [*(end for end in ends if not end.seen.is_in(other.view)), other]
+        others = (other for other in self.candidates if not other.is_snapshot)
+        ends = _ends(other for other in others if candidate.is_snapshot or not other.seen.is_settled_by(view))
         losses += (loss for end in ends for loss in _lacking(view, end.view))
         for node, seen in self.witnesses.items():
             if seen.ledger and not any(seen.is_settled_by(other.view) for other in self.candidates):
@@ -166,6 +171,23 @@ class Survey:
         if absent := sum(blob not in self.blobs for blob in _needed_blobs(view)) * (not candidate.is_snapshot):
             losses.append(f"{absent} of its own files, which are on no node that answered")
         return list(dict.fromkeys(losses))
+
+    def pruning(self, view: View) -> Pruning:
+        """What the histories that were left have, and the ledger with this view lacks."""
+        left = (each for each in self.candidates if each.name.startswith(("ledger:", "note:")))
+        ends = _ends(each for each in left if not each.seen.is_in(view))
+        losses = [f"{end.name} has {loss}" for end in ends for loss in _lacking(view, end.view)]
+        found = sorted([*(encode(end.seen) for end in ends), *map(encode, self.unreadable)])
+        return Pruning([*losses, *self.unreadable], digest(b"".join(found))[-2 * ID_DIGITS :])
+
+
+def _ends(candidates: Iterable[Candidate]) -> list[Candidate]:
+    """The furthest of each history."""
+    ends: list[Candidate] = []
+    for other in candidates:
+        if not any(other.seen.is_in(end.view) for end in ends):
+            ends = [*(end for end in ends if not end.seen.is_in(other.view)), other]
+    return ends
 
 
 def _needed_blobs(view: View) -> Iterator[str]:
@@ -192,10 +214,13 @@ def _lacking(view: View, other: View) -> Iterator[str]:
 
 
 def _lacking_of_model(own: Model, theirs: Model) -> Iterator[str]:
+    forks = set(own.round.forks) ^ set(theirs.round.forks)  # They tell of versions that are no longer kept.
+    shared = min([own.version, *(number for number, _ in forks)])
     numbers = [
         number
         for number, version in sorted(theirs.versions.items())
-        if number > own.version or own.versions.get(number, version).manifest != version.manifest
+        if number > own.version
+        or (own.versions[number].manifest != version.manifest if number in own.versions else number > shared)
     ]
     if numbers:
         first = min(numbers[0], own.version + 1)
