@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from argparse import Namespace
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,7 @@ from exactmerge.cli.common import connection, login_file
 from exactmerge.cli.main import run
 from exactmerge.client import files
 from exactmerge.client.admin.backup import back_up
+from exactmerge.client.http.transport import STALL_S
 from exactmerge.client.site import watching
 from exactmerge.client.site.rebuilding import Rebuilder
 from tests.client.federation import Federation
@@ -52,6 +54,23 @@ def test_a_wait_that_begins_in_an_outage_outlasts_it_unless_the_folder_is_new(fe
     with pytest.raises(Unavailable):
         federation.site(urls=relay.url, folder="new", patience_s=0.2).wait()
     assert site.wait(timeout=120) == 1
+
+
+def test_a_node_that_answers_probes_but_stalls_a_read_is_avoided_afterwards(federation, link):
+    relays, asked = [link(url) for url in federation.urls[:2]], []
+
+    def stall_the_first(relay, _, data):
+        if b"/latest" in data:
+            asked.append(relay)
+            time.sleep(STALL_S + 0.5 if len(asked) == 1 else 0)
+        return data
+
+    for relay in relays:
+        relay.rule = partial(stall_the_first, relay)
+    site = federation.site(urls=[relay.url for relay in relays])
+    site.latest()
+    site.latest()
+    assert asked[-1] is not asked[0]
 
 
 def test_a_version_that_expires_as_it_is_named_gives_way_to_the_next(cluster, tmp_path, monkeypatch):

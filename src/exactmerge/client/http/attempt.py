@@ -78,6 +78,7 @@ class Attempt:
         self._longest_s = hold_s + (limits.IDLE_S if probes else quiet_s)
         self._loop = asyncio.get_running_loop()
         self._heard_at = self._loop.time()
+        self.longest_silence_s = 0.0
         self._is_uninvited = self._is_connecting = False
         self._connecting_s = 0.0  # that its last connection took, and so a probe's may
         self._timeout: asyncio.Timeout | None = None
@@ -91,7 +92,8 @@ class Attempt:
 
     def touch(self, advanced: bool = False) -> None:
         """Note that bytes have moved."""
-        self._heard_at = self._loop.time()
+        now = self._loop.time()
+        self.longest_silence_s, self._heard_at = max(self.longest_silence_s, now - self._heard_at), now
         if advanced:
             (self._first or self).advanced = True
 
