@@ -1,0 +1,29 @@
+# A quicker gate
+
+**The problem.** `.ci/run` took 33 minutes on 32 cores, of which `make test` took 20. Its stages ran in series, and the tests had 10 workers.
+The goal was 12 minutes, with no assertion, seed, limit or workload changed.
+
+**A wrong guess.** We took the suite for one that mostly waits, so that more workers would be enough. With 20 workers for the real clusters and 16
+at a low priority for the rest, beside other work, over 200 threads were ready to run. After 21 minutes it had not ended, and four fault and ledger tests
+had failed. The suite is bound by the cores, and part of their time was waste:
+
+| Waste | Seen | Change |
+|---|---|---|
+| Each import of numpy starts a BLAS thread for each core, and they spin before they sleep | 0.62 CPU s an import, against 0.16 | `OPENBLAS_THREAD_TIMEOUT=4`, and a passive OpenMP. The number of threads stays |
+| Where `PYTHONDONTWRITEBYTECODE` is set, every node and command compiles the source again | 1.76 CPU s to import a node, against 1.49 | The Makefile unsets it |
+| One file finished matrices with 32 BLAS threads, where a node has one | 376 s for one test, on a busy machine | One thread |
+| The native modules were compiled in turn, in each of the builds | 151 CPU s with the sanitizers, of which one file takes 106 | In parallel |
+
+Each of those figures is from one run on a busy machine.
+
+**The order of work.**
+
+- The stages run side by side, once the environment is installed. Packaging has its own environment, so that pip changes none that tests are using.
+- The simulator has its own clock, so it runs in the scheduler's idle class and takes what the real clusters leave. We first tried `nice` for all pure tests.
+  But Hypothesis and the limit on a pattern's time go by the wall clock, so those tests keep the normal priority.
+- `--dist worksteal` deals each worker an equal run of the tests, which keeps a module and its cluster together. Tests marked `long` go to the fronts of those runs.
+
+**Not built.** Caching the Pythons and the earlier releases gains nothing in a fresh clone. Trying the last seed that caught a planted bug first would need
+a stored seed that every change to the nodes outdates. One cluster for each worker would let one test's damage fail another.
+
+**The result.** Beside other work that took about half of the cores, the gate took 18.5 minutes. It now also runs the ledger's tests on etcd 3.5.
