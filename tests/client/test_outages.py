@@ -18,7 +18,7 @@ from exactmerge.cli.common import connection, login_file
 from exactmerge.cli.main import run
 from exactmerge.client import files
 from exactmerge.client.admin.backup import back_up
-from exactmerge.client.http.transport import STALL_S
+from exactmerge.client.http.transport import QUIET_S
 from exactmerge.client.site import watching
 from exactmerge.client.site.rebuilding import Rebuilder
 from tests.client.federation import Federation
@@ -56,19 +56,18 @@ def test_a_wait_that_begins_in_an_outage_outlasts_it_unless_the_folder_is_new(fe
     assert site.wait(timeout=120) == 1
 
 
-def test_a_node_that_answers_probes_but_stalls_a_read_is_avoided_afterwards(federation, link):
+def test_a_stalled_read_moves_to_another_node_though_the_first_answers_probes(federation, link):
     relays, asked = [link(url) for url in federation.urls[:2]], []
 
     def stall_the_first(relay, _, data):
         if b"/latest" in data:
             asked.append(relay)
-            time.sleep(STALL_S + 0.5 if len(asked) == 1 else 0)
+            time.sleep(4 * QUIET_S if len(asked) == 1 else 0)
         return data
 
     for relay in relays:
         relay.rule = partial(stall_the_first, relay)
     site = federation.site(urls=[relay.url for relay in relays])
-    site.latest()
     site.latest()
     assert asked[-1] is not asked[0]
 

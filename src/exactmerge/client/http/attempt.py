@@ -59,6 +59,7 @@ class Attempt:
     After `quiet_s` of it the node is asked on a second connection whether it lives, and has as long again to answer.
     One that lives may be silent for `hold_s` plus the idle limit. Without `probes`, the limit is `hold_s + quiet_s`.
     With `is_called_down` it is asked while bytes leave too, since socket buffers take them for seconds after a failure.
+    With `may_move` it is left unasked, since a failing link can still carry a probe's few bytes.
 
     A connection that is being made is its own probe. A second handshake could only slow a crowded node further.
     """
@@ -78,7 +79,7 @@ class Attempt:
         self._longest_s = hold_s + (limits.IDLE_S if probes else quiet_s)
         self._loop = asyncio.get_running_loop()
         self._heard_at = self._loop.time()
-        self.longest_silence_s = 0.0
+        self.may_move = False  # to another node, without loss
         self._is_uninvited = self._is_connecting = False
         self._connecting_s = 0.0  # that its last connection took, and so a probe's may
         self._timeout: asyncio.Timeout | None = None
@@ -92,8 +93,7 @@ class Attempt:
 
     def touch(self, advanced: bool = False) -> None:
         """Note that bytes have moved."""
-        now = self._loop.time()
-        self.longest_silence_s, self._heard_at = max(self.longest_silence_s, now - self._heard_at), now
+        self._heard_at = self._loop.time()
         if advanced:
             (self._first or self).advanced = True
 
@@ -175,6 +175,8 @@ class Attempt:
         while (asked_at := self._loop.time()) < self._heard_at + self._longest_s:
             heard_at, silent_s = self._heard_at, asked_at - self._heard_at
             is_silent = silent_s > 0.9 * self._quiet_s
+            if is_silent and self.may_move:
+                break
             if self._probes and (is_silent or self.is_called_down) and not await self._lives():
                 if is_silent and heard_at == self._heard_at:
                     break

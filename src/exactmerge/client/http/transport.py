@@ -30,7 +30,6 @@ log = logging.getLogger(__name__)
 PATIENCE_S = 30.0
 BUSY_PATIENCE = 20  # A cluster that says it is busy is working through a rush, which is worth this many times the wait.
 QUIET_S = 2.5
-STALL_S = 2 * QUIET_S  # A read that is silent for longer has cost as much as a dead node would, so later ones avoid it.
 FIRST_BACKOFF_S, LONGEST_BACKOFF_S = 0.05, 2.0
 MENTION_AFTER_S = 5.0
 MOST_SKIPPED = 3  # of a balancer's turns, after a node that is full, behind or not ready
@@ -148,6 +147,7 @@ class Transport:
                 attempt, was_silent = self._attempt(url, quiet_s, hold_s, probes), False
             except Refused as refusal:  # The proxy that is set for this URL cannot be used.
                 raise (in_doubt(refusal) if tried else refusal) from None
+            attempt.may_move = len(self.nodes.urls) > 1 and not (writes or hold_s or tried)
             if self.nodes.asking and url in self.nodes.urls:
                 attempt.headers[NODES_HEADER] = ""
             try:
@@ -163,10 +163,7 @@ class Transport:
                 if was_silent := isinstance(error, TimeoutError):  # If all seem so, the link or the load is the cause.
                     quiet_s = min(1.5 * quiet_s, limits.IDLE_S / 2)
             else:
-                if attempt.longest_silence_s > STALL_S and not (writes or hold_s):
-                    self.nodes.avoid(url, clock())
-                else:
-                    self.nodes.answered(url)
+                self.nodes.answered(url)
                 if NODES_HEADER in attempt.headers and attempt.nodes_named:
                     self.nodes.asking = False
                     with contextlib.suppress(Refused):
