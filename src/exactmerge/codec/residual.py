@@ -1,5 +1,6 @@
 """A residual as nodes store it. It is lossless, and short for values on a grid. See docs/patch-formats.md."""
 
+import math
 import struct
 
 import numpy as np
@@ -39,3 +40,10 @@ def unpack_residual(data: Buffer, entries: int) -> Array:
     if not size or len(data) != _padded(_HEADER.size + size, entries):
         raise Damaged(f"The residual is damaged, or does not have {entries} entries.")
     return values
+
+
+def decode_residual(data: Buffer, shape: tuple[int, ...]) -> Float64Matrix:
+    """From its stored bytes, packed or plain. Plain values share the memory of `data`."""
+    entries = math.prod(shape)
+    values = np.frombuffer(data, np.float64) if len(data) == 8 * entries else unpack_residual(data, entries)
+    return values.reshape(shape)
