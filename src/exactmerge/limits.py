@@ -6,6 +6,7 @@ RANK = 256  # The largest `max_rank` that a model may set.
 EXAMPLES = 10**12
 NAME_CHARACTERS = 64
 MATRICES = 4096
+SHARDS = 1 << 16
 MATRIX_ENTRIES = 1 << 30
 SCALE = 1e9
 FACTOR_NORM = 1e15  # Keeps every product far inside float64's range.

@@ -151,7 +151,7 @@ class Baseline:
             version=version,
             origin="",
             parent=self.versions[-1].manifest if version else None,
-            matrices=tuple(result for result, _ in results),
+            shards=tuple(result for result, _ in results),
             sites=len(receipts),
             examples=sum(receipt.examples for receipt in receipts),
         )

@@ -20,8 +20,9 @@ from exactmerge.checkpoints.untrained import account
 from exactmerge.checkpoints.whole import BIAS, whole_matrices, within
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import decode, encode
-from exactmerge.formats.layout import Chunk, File, FileName, Layout, Matrix, Tensor
+from exactmerge.formats.layout import ITEM_BYTES, Chunk, File, FileName, Layout, Matrix, Tensor
 from exactmerge.formats.pack import Buffer
+from exactmerge.formats.shards import Shard, Tile
 
 if TYPE_CHECKING:
     from exactmerge.checkpoints.inspection import Inspection
@@ -163,6 +164,21 @@ class Checkpoint:
         if len(data) != chunk.size:
             raise Refused(f"{name} became shorter while it was being read")
         return data
+
+    def read_shard(self, layout: Layout, shard: Shard) -> list[Buffer]:
+        """Each tile's weights, in the order in which they are stored."""
+        return [self._read_tile(layout.matrices[tile.matrix], tile) for tile in shard.tiles]
+
+    def _read_tile(self, spec: Matrix, tile: Tile) -> Buffer:
+        item = ITEM_BYTES[spec.dtype]
+        if not spec.transposed or len(tile.rows) == spec.rows:
+            return self.read(Chunk("tensor", spec.key, item * tile.rows.start * spec.columns, item * tile.weights))
+        if (made := self._made.get(("tensor", spec.key))) is not None:
+            stored = np.frombuffer(made, np.uint8)
+        else:
+            with open_file(self.folder / self._tensors[spec.key].file) as file:
+                stored = np.memmap(file, np.uint8, "r", self._offsets[spec.key], spec.size)
+        return raw_bytes(stored.reshape(spec.columns, -1)[:, item * tile.rows.start : item * tile.rows.stop])
 
     def tensor(self, key: str) -> Array:
         """A float tensor, as it is stored."""

@@ -89,7 +89,7 @@ class Draft:
         records, digests, errors, updates = zip(*every, strict=True)
         error = math.hypot(*errors)
         cover = replace(self.cover, rounding_norm=error, rounding_error=error and error / math.hypot(*updates))
-        return upload.upload_buffers(cover, records, digests)
+        return upload.upload_buffers(cover, records, digests, self._layout)
 
     def _runs(self) -> list[dict[int, Factors]]:
         """The records that can be coded, by matrix. Those of a run are alike in all but their values."""

@@ -1,13 +1,17 @@
 """What a model consists of. Fixed when the model is created."""
 
 import math
-from typing import Annotated, Literal
+from functools import cached_property
+from itertools import groupby
+from typing import Annotated, ClassVar, Literal
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from exactmerge import limits
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import Document
+from exactmerge.formats.shards import LEAST_SHARDS, TILE_WEIGHTS, Shape, Shard, Tile, shards_of, tile_count
 
 CHUNK_BYTES = 16 * limits.MIB
 WHOLE_COLUMNS = limits.RANK // 2
@@ -97,15 +101,16 @@ def dtype_in(item: Tensor | Matrix, wanted: str | None) -> str:
 
 
 class Chunk(Struct, frozen=True):
-    """A run of bytes within one tensor or one file of the checkpoint."""
+    """A run of bytes within one tensor or one file of the checkpoint, or a shard's tiles, named after the first."""
 
-    kind: Literal["tensor", "file"]
+    kind: Literal["tensor", "file", "shard"]
     name: str
     offset: int
     size: int
 
 
-class Layout(Document, frozen=True):
+class Layout(Document, frozen=True, dict=True):
+    NEWEST: ClassVar[int] = 2  # In format 1 each shard is one whole matrix.
     tensors: tuple[Tensor, ...]  # all of them, matrices included
     files: tuple[File, ...]
     matrices: Annotated[tuple[Matrix, ...], Meta(min_length=1, max_length=limits.MATRICES)]
@@ -121,6 +126,60 @@ class Layout(Document, frozen=True):
     site_dtype: Literal["F32", "F16", "BF16"] | None = None
     source: Annotated[str, Meta(max_length=512)] = ""  # the base's name on the hub, or its folder's without the path
     revision: Annotated[str, Meta(max_length=64)] = ""  # its commit, if it is from the hub
+    tile_weights: Annotated[int, Meta(ge=1, le=limits.MATRIX_ENTRIES)] = limits.MATRIX_ENTRIES  # Larger ones are cut.
+    group_weights: Annotated[int, Meta(ge=0, le=limits.MATRIX_ENTRIES)] = 0  # Neighbours share a shard up to this.
+
+    def sharded(self, tile_weights: int | None = None, group_weights: int | None = None) -> "Layout":
+        """The layout of a new model."""
+        if tile_weights is None:
+            tile_weights = TILE_WEIGHTS
+        if group_weights is None:
+            group_weights = min(tile_weights, sum(spec.rows * spec.columns for spec in self.matrices) // LEAST_SHARDS)
+        return replace(self, format=self.NEWEST, tile_weights=tile_weights, group_weights=group_weights)
+
+    @property
+    def is_sharded(self) -> bool:
+        return self.format > 1
+
+    def _shapes(self) -> list[Shape]:
+        return [
+            Shape(spec.rows, spec.columns, self.head_rank(matrix), spec.dtype, self.start_dtype(matrix))
+            for matrix, spec in enumerate(self.matrices)
+        ]
+
+    @cached_property
+    def shards(self) -> tuple[Shard, ...]:
+        return shards_of(self._shapes(), self.tile_weights, self.group_weights)
+
+    @cached_property
+    def tiles(self) -> tuple[Tile, ...]:
+        return tuple(tile for shard in self.shards for tile in shard.tiles)
+
+    @cached_property
+    def parts(self) -> tuple[range, ...]:
+        """The matrices in each part of an upload, after its cover."""
+        return tuple(shard.heads for shard in self.shards if shard.heads)
+
+    @cached_property
+    def _head_shards(self) -> list[Shard]:
+        return [shard for shard in self.shards for _ in shard.heads]
+
+    @cached_property
+    def _tiles_by_matrix(self) -> list[tuple[Tile, ...]]:
+        return [tuple(tiles) for _, tiles in groupby(self.tiles, lambda tile: tile.matrix)]
+
+    @cached_property
+    def by_key(self) -> dict[str, Tensor]:
+        return {tensor.key: tensor for tensor in self.tensors}
+
+    def head_shard(self, matrix: int) -> Shard:
+        return self._head_shards[matrix]
+
+    def tiles_of(self, matrix: int) -> tuple[Tile, ...]:
+        return self._tiles_by_matrix[matrix]
+
+    def base_bytes(self, shard: Shard) -> int:
+        return shard.weights * ITEM_BYTES[self.matrices[shard.matrices.start].dtype]
 
     def largest_rank(self, matrix: int) -> int:
         """Of an upload's record. The change of a whole tensor is sent as a product with one or two identities."""
@@ -145,8 +204,10 @@ class Layout(Document, frozen=True):
         ]
 
     def chunks(self) -> list[Chunk]:
-        """What creating the model uploads: each matrix whole, as the checkpoint stores it, then the fixed chunks."""
-        return [Chunk("tensor", matrix.key, 0, matrix.size) for matrix in self.matrices] + self.fixed_chunks()
+        """What creating the model uploads: each shard's tiles, as the checkpoint orders them, then the fixed chunks."""
+        kind: Literal["shard", "tensor"] = "shard" if self.is_sharded else "tensor"
+        firsts = ((self.matrices[shard.matrices.start], shard) for shard in self.shards)
+        return [Chunk(kind, spec.key, 0, self.base_bytes(shard)) for spec, shard in firsts] + self.fixed_chunks()
 
     def check(self) -> None:
         tensors = {tensor.key: tensor for tensor in self.tensors}
@@ -168,6 +229,14 @@ class Layout(Document, frozen=True):
                 raise Refused(f"matrix {quote(matrix.key)} does not match a tensor of the checkpoint")
             if matrix.rows * matrix.columns > limits.MATRIX_ENTRIES:
                 raise Refused(f"matrix {quote(matrix.key)} has over {limits.MATRIX_ENTRIES} entries", "too_large")
+        self._check_shards()
+
+    def _check_shards(self) -> None:
+        if not self.is_sharded and (self.tile_weights, self.group_weights) != (limits.MATRIX_ENTRIES, 0):
+            raise Refused(f"a layout with tile_weights or group_weights must state format {self.NEWEST}")
+        cuts = sum(tile_count(shape, self.tile_weights) - 1 for shape in self._shapes())
+        if cuts > limits.SHARDS or len(self.shards) > limits.SHARDS:
+            raise Refused(f"the model would have over {limits.SHARDS} shards; make them larger", "too_large")
 
 
 def _fits(matrix: Matrix, stored: Tensor) -> bool:

@@ -1,13 +1,14 @@
 """What a version consists of.
 
-A version is served as a few immutable files. Each is the pieces of one kind, end to end in matrix order,
+A version is served as a few immutable files. Each is the pieces of one kind, end to end in shard order,
 so a client works out any piece's byte range from the manifest alone.
 """
 
 import math
+from functools import cached_property
 from typing import ClassVar, Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from exactmerge.formats.documents import Document
 from exactmerge.formats.layout import Layout
@@ -27,25 +28,37 @@ class Piece(Struct, frozen=True, array_like=True):
 EMPTY = Piece(0, digest())
 
 
+class Against(Struct, frozen=True, array_like=True):
+    """The head that a tile's residual is taken against."""
+
+    shard: int
+    head: str  # the hash of that shard's head piece
+
+
 class Result(Struct, frozen=True):
-    """One matrix in one version. Its shared base is `base` plus the grid, if it has one."""
+    """One shard in one version. Each piece but the base is a bundle, with an item for each head or tile.
+
+    A tile's shared base is its `base` plus its grid, if it has one.
+    """
 
     blob: str  # the pack that holds the pieces
     head: Piece  # coded by codec.head
     patch: Piece  # coded by codec.patch, from the parent's grid; it means nothing where there is no grid
     base: Piece  # raw (out, in), in the checkpoint's dtype; if it equals version 0's, only that pack holds it
-    residual: Piece  # raw (out, in) float64; empty while it is zero
-    head_norm: float  # no less than the norm of any leading part of the head
+    residual: Piece  # coded by codec.residual, or raw (out, in) float64; empty while it is zero
+    head_norm: float  # no less than the norm of any leading part of any of its heads
     update_norm: float = 0.0  # of the round's mean update
-    error: float = 0.0  # measured by the probes, relative to update_norm
-    precise: bool = False  # whether the sum had to be redone in float64
-    packed_bytes: int = 0  # of the residual in its pack, if it is coded there by codec.residual
+    error: float = 0.0  # measured by the probes; the largest of any tile, relative to that tile's update
+    precise: bool = False  # whether a sum had to be redone in float64
+    packed_bytes: int = 0  # of the residual in its pack, if it is coded there and yet served raw
     grid: Piece = EMPTY  # coded whole by codec.patch
     grid_hash: str = ""  # of the grid's plain form
     head_patch: Piece = EMPTY  # coded by codec.head_patch, from the parent's head
     update: tuple[Kind, ...] = ("head", "base")  # the pieces that a site needs if it holds the parent
     # What each site's update was taken against: its adapter as pulled. None if the release, before 0.7.0, did not say.
     measured_from: Literal["pull"] | None = None
+    head_norms: tuple[float, ...] = ()  # `head_norm` for each head, if it has several
+    against: Against | None = None  # if its head is in another shard
 
     def piece(self, kind: Kind) -> Piece:
         piece: Piece = getattr(self, kind)
@@ -80,24 +93,36 @@ class Origin(Document, frozen=True):
         return self.norms[matrix] or max(self.norms) or 1.0
 
 
-class Manifest(Document, frozen=True):
+class Manifest(Document, frozen=True, dict=True):
     """A version is known by the digest of its manifest's bytes."""
 
-    NEWEST: ClassVar[int] = 2  # In format 1 every base is dense, and its patch is of a kind that is no longer read.
+    # In format 1 every base is dense, and its patch is of a kind that is no longer read. A model whose layout is of
+    # format 1 stays at format 2, in which each shard is one matrix and residuals are served raw.
+    NEWEST: ClassVar[int] = 3
     model: str
     version: int
     origin: str  # digest of the Origin's bytes
     parent: str | None  # digest of the previous manifest
-    matrices: tuple[Result, ...]
+    shards: tuple[Result, ...] = field(name="matrices")
     sites: int = 0
     examples: int = 0
     restores: int | None = None  # the earlier version whose weights a rollback repeats
     rounding_error: float = 0.0  # of the uploads together, relative to the mean update
 
     @property
+    def matrices(self) -> tuple[Result, ...]:
+        """`shards`, by its name in the JSON."""
+        return self.shards
+
+    @cached_property
+    def head_norms(self) -> list[float]:
+        """For each matrix."""
+        return [norm for one in self.shards if one.head.size for norm in one.head_norms or (one.head_norm,)]
+
+    @property
     def learnt(self) -> set[int]:
         """The matrices whose head is not zero."""
-        return {matrix for matrix, result in enumerate(self.matrices) if result.head_norm}
+        return {matrix for matrix, norm in enumerate(self.head_norms) if norm}
 
 
 class Receipt(Struct, frozen=True):

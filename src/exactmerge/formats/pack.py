@@ -51,14 +51,14 @@ def digest(*buffers: Buffer) -> str:
     return hasher.hexdigest()
 
 
-def _cut(data: Buffer, sizes: Sequence[int]) -> list[memoryview]:
+def cut(data: Buffer, sizes: Sequence[int]) -> list[memoryview]:
     view = memoryview(data)
     return [view[start:end] for start, end in pairwise(accumulate(sizes, initial=0))]
 
 
 def digests(data: Buffer, sizes: Sequence[int]) -> list[str]:
     """Of the pieces of these sizes, which lie end to end in `data`."""
-    return [digest(piece) for piece in _cut(data, sizes)]
+    return [digest(piece) for piece in cut(data, sizes)]
 
 
 Digests = Callable[[Buffer, Sequence[int]], list[str]]
@@ -132,7 +132,7 @@ class Header:
         sizes = [self.sizes[part] for part in parts]
         for part, found in zip(parts, hashing(data, sizes), strict=True):
             self.compare(part, found)
-        return _cut(data, sizes)
+        return cut(data, sizes)
 
 
 class Checker:

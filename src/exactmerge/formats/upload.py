@@ -1,4 +1,6 @@
-"""An upload is a pack. Part 0 is its cover, and part 1 + i is the record of matrix i, empty if left out.
+"""An upload is a pack. Part 0 is its cover, and part 1 + i is a bundle of the records of `Layout.parts[i]`.
+
+The record of a matrix is empty if that is left out, and otherwise:
 
     rank (u16), start rank (u16), tag (4 ASCII bytes, padded with zeros), scale (f64), and then
     if it is plain:  A (rank, in), then B (out, rank), then zeros up to a multiple of 16 bytes
@@ -20,10 +22,11 @@ from msgspec.structs import replace
 from exactmerge import limits
 from exactmerge.arithmetic.counts import Units
 from exactmerge.arithmetic.types import BFLOAT16, FLOATS, Factors, raw_bytes
-from exactmerge.errors import Refused
+from exactmerge.errors import Damaged, Refused
+from exactmerge.formats import bundle
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.pack import Buffer, Header, digest
+from exactmerge.formats.pack import ROW, Buffer, Header, digest
 from exactmerge.formats.proof import TrainingId, Verdict
 
 RECORD = struct.Struct("<HH4sd")
@@ -72,7 +75,7 @@ class Cover(Document, frozen=True):
     examples: Annotated[int, Meta(ge=1, le=limits.EXAMPLES)]
     stamped: bool  # whether the adapter itself showed where it started
     vouched: bool = False  # it was pushed with --assume-start
-    factors: Annotated[str, Meta(pattern=r"^([0-9a-f]{16})?\Z")] = ""  # `adapter_digest`, if any record is coded
+    factors: Annotated[str, Meta(pattern=r"^([0-9a-f]{16})?\Z")] = ""  # `adapter_digest`, unless the header shows it
     rounding_norm: Annotated[float, Meta(ge=0, le=1e40)] = 0.0  # of the sent update less the exact one
     rounding_error: Annotated[float, Meta(ge=0, le=1)] = 0.0  # the same, relative to the exact one
     verified: bool = False  # its maker has matched the exact factors with a proof of their start
@@ -125,21 +128,47 @@ def record_buffers(factors: Factors | Coded | None) -> list[Buffer]:
     return [lead, a, b, bytes(-(len(a) + len(b)) % ALIGNMENT)]
 
 
-def record_digest(record: Factors | Coded | None) -> str:
-    buffers = record_buffers(record)
+def _digest(buffers: Sequence[Buffer]) -> str:
     return digest(b"".join(buffers)) if sum(map(len, buffers)) <= JOINED_BYTES else digest(*buffers)
 
 
+def record_digest(record: Factors | Coded | None) -> str:
+    return _digest(record_buffers(record))
+
+
+def part_buffers(records: Sequence[Sequence[Buffer]]) -> list[Buffer]:
+    """From the buffers of each of its records."""
+    index = bundle.index([sum(map(len, record)) for record in records])
+    return [buffer for buffers in ([index], *records) for buffer in buffers if len(buffer)]
+
+
 def upload_buffers(
-    cover: Cover, records: Sequence[Factors | Coded | None], digests: Sequence[str] = ()
+    cover: Cover, records: Sequence[Factors | Coded | None], digests: Sequence[str] = (), layout: Layout | None = None
 ) -> tuple[Header, list[Buffer]]:
-    """The header of an upload, and the whole pack as buffers to send end to end. `digests` may be known."""
+    """The header of an upload, and the whole pack as buffers to send end to end.
+
+    The records' `digests` may be known. Without a `layout`, each record has a part of its own.
+    """
+    runs = layout.parts if layout else [range(matrix, matrix + 1) for matrix in range(len(records))]
+    digests = digests or list(map(record_digest, records))
     is_counted = any(isinstance(record, Coded) and record.units for record in records)
     cover = replace(cover, format=Cover.NEWEST if is_counted else 2)
-    parts: list[list[Buffer]] = [[cover_part(cover)], *map(record_buffers, records)]
-    hashes = [digest(*parts[0]), *(digests or map(record_digest, records))]
-    header = Header.build(zip((sum(map(len, part)) for part in parts), hashes, strict=True))
-    return header, [header.raw, *(buffer for part in parts for buffer in part if len(buffer))]
+    if len(runs) < len(records) and not cover.factors:
+        cover = replace(cover, factors=adapter_digest(digests))
+    parts = [part_buffers([record_buffers(records[matrix]) for matrix in run]) for run in runs]
+    hashes = [digests[run.start] if len(run) == 1 else _digest(part) for run, part in zip(runs, parts, strict=True)]
+    lead, sizes = cover_part(cover), (sum(map(len, part)) for part in parts)
+    header = Header.build([(len(lead), digest(lead)), *zip(sizes, hashes, strict=True)])
+    return header, [header.raw, lead, *(buffer for part in parts for buffer in part)]
+
+
+def records_in(data: Buffer, layout: Layout, part: int) -> dict[int, memoryview]:
+    """The records in one part of an upload, by matrix."""
+    matrices = layout.parts[part - 1]
+    try:
+        return dict(zip(matrices, bundle.split(data, len(matrices)), strict=True))
+    except Damaged as error:  # Its hash was right, so it was made so.
+        raise Refused(f"part {part} of the upload is malformed: {error}") from error
 
 
 def adapter_digest(hashes: Iterable[str]) -> str:
@@ -192,27 +221,33 @@ def _record_size(layout: Layout, matrix: int, rank: int, item_bytes: int) -> int
     return size + -size % ALIGNMENT
 
 
+def _largest_part(layout: Layout, matrices: range) -> int:
+    records = sum(_record_size(layout, matrix, layout.largest_rank(matrix), 4) for matrix in matrices)
+    return bundle.index_bytes(len(matrices)) + records
+
+
 def largest_upload(layout: Layout) -> int:
-    records = sum(
-        _record_size(layout, matrix, layout.largest_rank(matrix), 4) + 40 for matrix in range(len(layout.matrices))
-    )
+    records = sum(_largest_part(layout, matrices) + ROW.size for matrices in layout.parts)
     return min(limits.UPLOAD_BYTES, records + 2 * COVER_BYTES)
 
 
 def check_sizes(header: Header, layout: Layout) -> None:
     """Refuse, from its header alone, an upload that cannot fit the model."""
     cover, *records = header.sizes
-    if len(records) != len(layout.matrices):
-        raise Refused(f"the upload has {len(records)} records and the model has {len(layout.matrices)} matrices")
+    if len(records) != len(layout.parts):
+        grouped = f", in {len(layout.parts)} parts" if len(layout.parts) < len(layout.matrices) else ""
+        raise Refused(
+            f"the upload has {len(records)} records and the model has {len(layout.matrices)} matrices{grouped}"
+        )
     if not 0 < cover <= COVER_BYTES:
         raise Refused(f"the upload's cover must have 1 to {COVER_BYTES} bytes")
     if not any(records):
         raise Refused("the upload is empty: it has no factors")
     if header.total_size > limits.UPLOAD_BYTES:
         raise Refused(f"the upload is over the limit of {limits.UPLOAD_BYTES} bytes", "too_large")
-    for matrix, size in enumerate(records):
-        if size > _record_size(layout, matrix, layout.largest_rank(matrix), 4):
-            module = layout.matrices[matrix].module
+    for matrices, size in zip(layout.parts, records, strict=True):
+        if size > _largest_part(layout, matrices):
+            module = layout.matrices[matrices.start].module + (" or its neighbours" if len(matrices) > 1 else "")
             raise Refused(f"{module}: the factors exceed the model's largest rank, {layout.max_rank}", "too_large")
 
 

@@ -197,13 +197,15 @@ class Refusals(Struct, frozen=True):
 
 
 class Recorded(Struct, frozen=True):
-    """One matrix's result or, in round 0, one chunk of the base."""
+    """One shard's result or, in round 0, one chunk of the base."""
 
     inputs: str  # names the parent version and the exact uploads that went in
     by: str
     result: Result | None = None
     fixed: Fixed | None = None
-    norm: float = 0.0  # of the base matrix, in round 0
+    norm: float = 0.0  # of its first tile's base, in round 0
+    further_norms: tuple[float, ...] = ()  # of its other tiles'
+    replaces: str = ""  # the hash of a head that a tile has given up
 
     @property
     def blob(self) -> str:

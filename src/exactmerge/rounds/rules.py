@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.documents import encode
-from exactmerge.formats.manifest import Manifest, Receipt
+from exactmerge.formats.manifest import Against, Manifest, Receipt
 from exactmerge.formats.review import EPSILON, METRICS_HEADER, Measures, asked_epsilon
 from exactmerge.formats.upload import Cover, adapter_name, lack_of_proof
 from exactmerge.limits import RECENT_ADAPTERS
@@ -260,22 +260,44 @@ def close(view: View, name: str, number: int, now: float) -> Transaction | None:
     return Transaction((*_same_rules(view, name), *judged), (Put(f"model/{name}", encode(closed)),))
 
 
+def against(model: Model, shard: int) -> Against | None:
+    """The head that is recorded for this shard now."""
+    recorded = model.results.get(shard)
+    return Against(shard, recorded.result.head.hash) if recorded and recorded.result else None
+
+
+def _head_named_by(recorded: Recorded) -> Against | None:
+    return recorded.result.against if recorded.result else None
+
+
+def _fits_its_head(model: Model, recorded: Recorded) -> bool:
+    named = _head_named_by(recorded)
+    return named is None or named == against(model, named.shard)
+
+
 def has_result(view: View, model: Model, number: int) -> bool:
-    """A result that no live node holds counts as missing, so that it is computed again."""
+    """A result counts as missing, and so is computed again, if no live node holds it or its head has been replaced."""
     recorded = model.results.get(number)
-    return recorded is not None and bool(view.live_holders(model.blob(recorded.blob)))
+    return bool(recorded and _fits_its_head(model, recorded) and view.live_holders(model.blob(recorded.blob)))
 
 
 def record(view: View, name: str, number: int, recorded: Recorded, placed: Placed) -> Transaction | None:
-    """The first writer wins, so a paused or duplicate merger is harmless."""
+    """The first writer wins, so a paused or duplicate merger is harmless. So does the first to give up a head."""
     model = view.model(name, unfinished=True)
-    if placed.blob != model.blob(recorded.blob) or has_result(view, model, number):
+    if placed.blob != model.blob(recorded.blob):
+        return None
+    gives_up = recorded.replaces and against(model, number) == Against(number, recorded.replaces)
+    if has_result(view, model, number) and not gives_up:
         return None
     if model.round.open or recorded.inputs != model.inputs:
         raise Refused("the result was not made from exactly the uploads of the closed round", "conflict")
+    if not _fits_its_head(model, recorded):
+        return None
     guards, copies = register(view, placed, "version")
     key = f"result/{name}/{number}"
     relied_on = tuple(map(view.unchanged, (f"model/{name}", f"held/{name}", key)))
+    if named := _head_named_by(recorded):
+        relied_on += (view.unchanged(f"result/{name}/{named.shard}"),)
     writes: tuple[Write, ...] = (Put(key, encode(recorded)), copies)
     if model.held:  # Its manifest names the lost result.
         writes += (Delete(f"held/{name}"), Delete(model.blob(model.held.blob).key("version")))
@@ -300,11 +322,12 @@ def is_durable(view: View, blob: BlobId) -> bool:
 
 
 def complete_results(view: View, model: Model, count: int) -> list[Recorded] | None:
-    """All the round's results in order, once each is there and durable."""
+    """All the round's results in order, once each is there, fits its head and is durable."""
     if model.round.open or len(model.results) < count:
         return None
     results = [model.results[number] for number in range(count)]
-    return results if all(is_durable(view, model.blob(recorded.blob)) for recorded in results) else None
+    is_complete = all(_fits_its_head(model, one) and is_durable(view, model.blob(one.blob)) for one in results)
+    return results if is_complete else None
 
 
 def _is_to_hold(model: Model) -> bool:
@@ -382,8 +405,8 @@ def publish(
         sites=manifest.sites,
         closed_at=current.closed_at,
         published_at=now,
-        error=max(result.error for result in manifest.matrices),
-        download_bytes=sum(result.update_bytes for result in manifest.matrices),
+        error=max(result.error for result in manifest.shards),
+        download_bytes=sum(result.update_bytes for result in manifest.shards),
         restores=manifest.restores,
         rounding_error=manifest.rounding_error,
     )

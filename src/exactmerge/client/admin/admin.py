@@ -178,6 +178,8 @@ class Admin(Client):
         task: str | None = None,
         labels: Sequence[str] | int | None = None,
         site_dtype: object = None,
+        tile_weights: int | None = None,
+        group_weights: int | None = None,
         **policy: Any,
     ) -> api.ModelStatus:
         """Publish a checkpoint as version 0. `base` is its folder, or its name on the Hugging Face Hub.
@@ -201,6 +203,8 @@ class Admin(Client):
         checkpoint = Checkpoint(base_folder(base), task, target_list(labels) if isinstance(labels, str) else labels)
         layout = checkpoint.layout(target_list(targets), max_rank, extras or ())
         layout = with_source(served_in(layout, site_dtype), checkpoint.folder)
+        if (tile_weights, group_weights) != (None, None):
+            layout = layout.sharded(tile_weights, group_weights)
         for sentence in checkpoint.skipped(target_list(targets)):
             log.warning("%s", sentence)
         with self.progress_bar("upload", sum(chunk.size for chunk in layout.chunks())) as bar:

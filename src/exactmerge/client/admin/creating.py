@@ -21,7 +21,7 @@ from exactmerge.client.http.uploading import Body
 from exactmerge.errors import ExactMergeError, Refused, quote
 from exactmerge.formats.api import Draft, Identity, ModelStatus, NewModel, NewPolicy
 from exactmerge.formats.layout import Chunk, Layout
-from exactmerge.formats.pack import digest
+from exactmerge.formats.pack import Buffer, digest
 from exactmerge.limits import MIB
 
 log = logging.getLogger(__name__)
@@ -119,8 +119,13 @@ async def create_model(
         raise ExactMergeError("the cluster cuts checkpoints differently; install the release that it runs")
     waiting = batches(draft.chunks, draft.together)
 
+    def read(number: int) -> list[Buffer]:
+        if number < len(layout.shards):
+            return checkpoint.read_shard(layout, layout.shards[number])
+        return [checkpoint.read(draft.chunks[number])]
+
     def prepare(numbers: range) -> tuple[Body, str]:
-        buffers = [checkpoint.read(draft.chunks[number]) for number in numbers]
+        buffers = [buffer for number in numbers for buffer in read(number)]
         return Body(buffers, progress), digest(*buffers)
 
     async def send(numbers: range, lane: int) -> None:

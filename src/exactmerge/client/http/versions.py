@@ -34,15 +34,15 @@ class Version:
         return self.manifest.version
 
     def spans(self, kind: Kind) -> list[Span]:
-        """One for each matrix."""
+        """One for each shard."""
         if kind not in self._spans:
             path = route("models", self.manifest.model, "versions", self.number, kind, id=self.digest)
-            self._spans[kind] = _spans(kind, path, [result.piece(kind) for result in self.manifest.matrices])
+            self._spans[kind] = _spans(kind, path, [result.piece(kind) for result in self.manifest.shards])
         return self._spans[kind]
 
     def update_spans(self) -> list[Span]:
         """What a site fetches if it holds the version before."""
-        return [self.spans(kind)[at] for at, result in enumerate(self.manifest.matrices) for kind in result.update]
+        return [self.spans(kind)[at] for at, result in enumerate(self.manifest.shards) for kind in result.update]
 
 
 def fixed_spans(origin: Origin) -> list[Span]:

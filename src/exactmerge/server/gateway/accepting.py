@@ -198,15 +198,23 @@ class Incoming:
 
         def prepare(parts: range, chunks: list[bytes], heads: dict[int, Head]) -> Sequence[Buffer]:
             data = b"".join(chunks)
-            records = dict(zip(parts, header.split(data, parts, services.store.disk.digests), strict=True))
+            checked = header.split(data, parts, services.store.disk.digests)
             if inspection:
-                inspection.check((part - 1, records[part], head) for part, head in heads.items())
+                inspection.check(
+                    (matrix, record, heads[matrix])
+                    for part, records in zip(parts, checked, strict=True)
+                    for matrix, record in upload.records_in(records, layout, part).items()
+                    if record
+                )
             return [data]
 
         services = self.call.services
-        unkept = services.heads.unkept_bytes(await services.catalog.layout(self.model))
-        for parts in intake.runs_of_parts(header, 1, unkept):
-            heads = {part: await inspection.head(part - 1) for part in parts if inspection and header.sizes[part]}
+        layout = await services.catalog.layout(self.model)
+        unkept = services.heads.unkept_bytes(layout)
+        beside = [sum(unkept[matrices.start : matrices.stop]) for matrices in layout.parts] if unkept else ()
+        for parts in intake.runs_of_parts(header, 1, beside):
+            sent = (matrix for part in parts if header.sizes[part] for matrix in layout.parts[part - 1])
+            heads = {matrix: await inspection.head(matrix) for matrix in sent if inspection}
             chunks = await source.take(header.offsets[parts.stop] - header.offsets[parts.start])
             services.store.meters.note_end("byte")
             on = functools.partial(services.admission.compute, partial.size - partial.written)

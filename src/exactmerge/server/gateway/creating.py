@@ -4,14 +4,14 @@ import math
 from itertools import accumulate
 from typing import Annotated
 
-import numpy as np
 from msgspec import Meta, Struct
 
 from exactmerge import limits
 from exactmerge.arithmetic.bounds import norm
-from exactmerge.arithmetic.types import FLOATS
+from exactmerge.arithmetic.types import FLOATS, raw_bytes
 from exactmerge.checkpoints.tensorfile import transpose
 from exactmerge.checkpoints.writer import converted
+from exactmerge.codec.shard import bases_in
 from exactmerge.errors import Damaged, Refused, Unavailable
 from exactmerge.formats.api import Draft, ModelStatus, NewModel
 from exactmerge.formats.documents import encode
@@ -19,6 +19,7 @@ from exactmerge.formats.layout import CHUNK_BYTES, Chunk, Layout, dtype_in
 from exactmerge.formats.manifest import Fixed, Piece
 from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import Buffer, Header, digest
+from exactmerge.formats.shards import Shard
 from exactmerge.rounds import admin, placement, rules
 from exactmerge.rounds.facts import Placed, Recorded
 from exactmerge.rounds.view import Model
@@ -76,25 +77,32 @@ def _draft(call: Call) -> Model:
     return model
 
 
-def _check_pullable(layout: Layout, chunk: Chunk, data: Buffer) -> None:
+def _check_pullable(layout: Layout, key: str, data: Buffer) -> None:
     """No site could ever pull a model that has a value beyond the dtype that sites get."""
-    tensor = next((tensor for tensor in layout.tensors if (chunk.kind, chunk.name) == ("tensor", tensor.key)), None)
-    if tensor and tensor.dtype in FLOATS:
+    if (tensor := layout.by_key[key]).dtype in FLOATS:
         pulled = dtype_in(tensor, layout.site_dtype)
-        converted(data, tensor.dtype, pulled, chunk.name, "create the model with a wider site_dtype")
+        converted(data, tensor.dtype, pulled, key, "create the model with a wider site_dtype")
 
 
-def _prepare(layout: Layout, number: int, data: Buffer, inputs: str, node: str) -> Prepared:
-    if number >= len(layout.matrices):
-        header = Header.of([data])
-        return Recorded(inputs, node, fixed=Fixed(header.name, Piece(len(data), header.hash_of(0)))), header, [data]
-    spec = layout.matrices[number]
-    stored = np.frombuffer(data, FLOATS[spec.dtype]).reshape(spec.stored_shape)
-    size = norm(stored)
-    if not math.isfinite(size):
-        raise Refused(f"{spec.module}: the base matrix holds NaN or infinite values")
-    made = results.first_version(transpose(stored) if spec.transposed else stored, layout.head_rank(number), number)
-    return Recorded(inputs, node, made.result, norm=size), made.header, made.parts
+def _prepare_fixed(layout: Layout, chunk: Chunk, data: Buffer, inputs: str, node: str) -> Prepared:
+    if chunk.kind == "tensor":
+        _check_pullable(layout, chunk.name, data)
+    header = Header.of([data])
+    return Recorded(inputs, node, fixed=Fixed(header.name, Piece(len(data), header.hash_of(0)))), header, [data]
+
+
+def _prepare_shard(layout: Layout, shard: Shard, data: Buffer, inputs: str, node: str) -> Prepared:
+    originals, norms = [], []
+    for tile, values in zip(shard.tiles, bases_in(data, shard), strict=True):
+        spec = layout.matrices[tile.matrix]
+        _check_pullable(layout, spec.key, raw_bytes(values))
+        norms.append(norm(values))
+        if not math.isfinite(norms[-1]):
+            raise Refused(f"{spec.module}: the base matrix holds NaN or infinite values")
+        originals.append(transpose(values.reshape(tile.shape[::-1])) if spec.transposed else values)
+    made = results.first_version(shard, originals)
+    recorded = Recorded(inputs, node, made.result, norm=sum(norms[:1]), further_norms=tuple(norms[1:]))
+    return recorded, made.header, made.parts
 
 
 async def _store(store: Store, model_id: str, prepared: list[Prepared]) -> dict[str, Placed]:
@@ -144,9 +152,12 @@ async def put_chunk(call: Call) -> None:
         if asked.hash and digest(data) != asked.hash:
             raise Damaged(f"chunk {first} does not match its hash")
         parts = {number: data[offsets[at] : offsets[at + 1]] for at, number in enumerate(numbers)}
-        for number, part in parts.items():
-            _check_pullable(layout, chunks[number], part)
-        return [_prepare(layout, number, part, inputs, node) for number, part in parts.items()]
+        return [
+            _prepare_shard(layout, layout.shards[number], part, inputs, node)
+            if number < len(layout.shards)
+            else _prepare_fixed(layout, chunks[number], part, inputs, node)
+            for number, part in parts.items()
+        ]
 
     async with services.bulk.claim(2 * offsets[-1], limits.QUEUE_S):
         prepared = await services.threads.run(prepare, await Source(call.body()).take(offsets[-1]))

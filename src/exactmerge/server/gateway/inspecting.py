@@ -55,7 +55,7 @@ class Inspection:
         if rounded and spec.whole:
             raise Refused(f"{module}: the record is rounded, but a module that is trained whole is sent exactly")
         largest_update = self._offer.max_update * self._origin.update_scale(matrix)
-        check_factors(factors, module, largest_update, self._start.matrices[matrix].head_norm, movement)
+        check_factors(factors, module, largest_update, self._start.head_norms[matrix], movement)
         norm = check_update(factors, head, module, largest_update, movement)
         if rounded:
             self._rounded_square += norm**2

@@ -172,7 +172,7 @@ async def push_adapter(call: Call) -> Receipt:
         cover = upload.Cover(call.site or "", *claims).with_verdict(adapter.verdict)
         # Never coded: that would save nothing on the site's link, and the whole code would have to be in memory.
         upload.check_shapes(adapter.records, layout)
-        header, buffers = upload.upload_buffers(cover, adapter.records)
+        header, buffers = upload.upload_buffers(cover, adapter.records, layout=layout)
         with (spool.folder / UPLOAD).open("wb") as file:
             file.writelines(buffers)
         name = upload.adapter_name(upload.factors_digest(header, cover), cover.examples)

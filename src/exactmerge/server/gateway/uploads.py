@@ -157,7 +157,7 @@ async def read_uploads(call: Call) -> web.StreamResponse:
 
     services.check_serving()
     await services.mirror.check(lambda _: locate())
-    parts = parts_asked(call, 1 + len((await services.catalog.layout(call.model)).matrices))
+    parts = parts_asked(call, 1 + len((await services.catalog.layout(call.model)).parts))
     reads = [(blob, first) for blob in locate() for first in range(0, len(parts) or 1, PARTS_A_READ)]
     for start in range(0, len(reads), READS_AT_ONCE):
         found = await all_of(*(read(*item) for item in reads[start : start + READS_AT_ONCE]))

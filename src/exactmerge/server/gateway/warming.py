@@ -41,7 +41,7 @@ async def warm(catalog: Catalog, model: Model) -> None:
     version = model.version
     catalog.updates.forget(lambda blob: blob.model_id == model.round.model_id and blob.round < version)
     catalog.forget_collected()
-    wanted = _updates(model, version, (await catalog.manifest(model, version)).matrices)
+    wanted = _updates(model, version, (await catalog.manifest(model, version)).shards)
     if sum(address.size for address in wanted) <= catalog.updates.limit_bytes:
         await _fetch(catalog.updates, wanted, LANES, lambda: True)
 

@@ -1,6 +1,7 @@
 """Closes rounds that are due and publishes those that are complete. Any node may; they take turns to try."""
 
 import logging
+import math
 
 from exactmerge import failpoints
 from exactmerge.errors import ExactMergeError
@@ -21,28 +22,36 @@ PUBLISH_TURN_S = 0.5
 log = logging.getLogger(__name__)
 
 
+def _norms(layout: Layout, results: list[Recorded]) -> tuple[float, ...]:
+    """Of each matrix of version 0, from those of its tiles."""
+    norms = [0.0] * len(layout.matrices)
+    for shard, recorded in zip(layout.shards, results, strict=False):
+        for tile, norm in zip(shard.tiles, (recorded.norm, *recorded.further_norms), strict=False):
+            norms[tile.matrix] = math.hypot(norms[tile.matrix], norm)
+    return tuple(norms)
+
+
 def _documents(
     model: Model, layout: Layout, results: list[Recorded], origin: str | None
 ) -> tuple[Manifest, list[bytes]]:
     """The manifest, and the parts of the version's own blob. `origin` is None for version 0, which defines it."""
     counted, number = tuple(model.counted), model.round.number
-    receipts, matrices = model.receipts, tuple(recorded.result for recorded in results if recorded.result)
+    receipts, shards = model.receipts, tuple(recorded.result for recorded in results if recorded.result)
     parts = [encode(receipts)]
     if origin is None:
-        norms = tuple(recorded.norm for recorded in results if recorded.result)
         fixed = tuple(recorded.fixed for recorded in results if recorded.fixed)
-        parts.append(encode(Origin(model.name, model.round.model_id, layout, norms, fixed)))
+        parts.append(encode(Origin(model.name, model.round.model_id, layout, _norms(layout, results), fixed)))
     manifest = Manifest(
-        format=Manifest.NEWEST,
+        format=Manifest.NEWEST if layout.is_sharded else 2,
         model=model.name,
         version=number,
         origin=origin or digest(parts[-1]),
         parent=model.versions[number - 1].manifest if number else None,
-        matrices=matrices,
+        shards=shards,
         sites=len(counted),
         examples=sum(receipt.examples for receipt in counted),
         restores=model.round.restores,
-        rounding_error=report.rounding_error(receipts, matrices),
+        rounding_error=report.rounding_error(receipts, shards),
     )
     return manifest, [encode(manifest), *parts]
 
@@ -53,7 +62,7 @@ async def publish(store: Store, catalog: Catalog, name: str) -> None:
     current = model.round
     layout = await catalog.layout(model)
     origin = (await catalog.manifest(model, current.number - 1)).origin if current.number else None
-    count = len(layout.matrices if current.number else layout.chunks())
+    count = len(layout.shards if current.number else layout.chunks())
     results = rules.results_to_publish(store.mirror.view, model, count)
     if results is None or model.round != current:
         return
@@ -96,7 +105,7 @@ class Driver:
         return not await self._mirror.signals(self._name).milestone.until(lambda: self._model.round != current, wait_s)
 
     async def step(self) -> None:
-        count = len((await self._catalog.layout(self._model)).matrices)
+        count = len((await self._catalog.layout(self._model)).shards)
         view, model, node = self._mirror.view, self._model, self._store.node
         current = model.round
         if self._is_due():
@@ -106,7 +115,7 @@ class Driver:
                     "close",
                 )
         elif rules.results_to_publish(view, model, count):
-            last = max(range(count), key=lambda matrix: view.revision_of(f"result/{self._name}/{matrix}"))
+            last = max(range(count), key=lambda shard: view.revision_of(f"result/{self._name}/{shard}"))
             turn = 0 if model.results[last].by == node else 1 + placement.rank_of(view, self._name, node)
             if await self._still(current, PUBLISH_TURN_S * turn):
                 try:

@@ -6,6 +6,7 @@ grids are deleted as soon as it can do without them.
 
 import logging
 import zlib
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -26,17 +27,11 @@ from exactmerge.codec.patch import encode_grid, encode_patch, plain_grid
 from exactmerge.codec.residual import pack_residual
 from exactmerge.formats.manifest import KINDS, Kind, Piece, Result
 from exactmerge.formats.pack import Buffer, Header, digest
+from exactmerge.formats.shards import Shard
+from exactmerge.server.merger.packing import PackedResult as PackedResult
+from exactmerge.server.merger.packing import pack_first
 
 log = logging.getLogger(__name__)
-
-
-@dataclass(frozen=True)
-class PackedResult:
-    """A result, and the pack that it describes."""
-
-    result: Result
-    header: Header
-    parts: list[Buffer]
 
 
 @dataclass
@@ -72,9 +67,10 @@ def _pack(stored: dict[Kind, Buffer], head: Head) -> PackedResult:
     return PackedResult(Result(blob=header.name, head_norm=norm_bound(head), **pieces), header, parts)
 
 
-def first_version(original: Array, rank: int, matrix: int) -> PackedResult:
-    head = first_head(original.shape[0], original.shape[1], rank, seed_for(0, matrix))
-    return _pack({"head": encode_head(head), "base": raw_bytes(original)}, head)
+def first_version(shard: Shard, originals: Sequence[Array]) -> PackedResult:
+    shapes = zip(shard.heads, shard.shapes, strict=False)
+    heads = [first_head(shape.rows, shape.columns, shape.rank, seed_for(0, matrix)) for matrix, shape in shapes]
+    return pack_first(heads, originals)
 
 
 def _packed_result(

@@ -14,14 +14,15 @@ import numpy as np
 
 from exactmerge.arithmetic.grid import Grid
 from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head, raw_bytes
-from exactmerge.codec.head import decode_head
 from exactmerge.codec.patch import decode_grid, reach_of_grid
 from exactmerge.codec.residual import unpack_residual
+from exactmerge.codec.shard import head_in, heads_in
 from exactmerge.errors import Unavailable
 from exactmerge.flow.recent import Recent
 from exactmerge.formats.documents import decode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import KINDS, Kind, Manifest, Origin, Receipts, Result
+from exactmerge.formats.shards import Shard
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.view import Model
 from exactmerge.server.store.blobs import Store
@@ -176,7 +177,7 @@ class Catalog:
         return (await self.document(version_blob(model, version), RECEIPTS, Receipts))[1]
 
     async def addresses(self, model: Model, version: int, kind: Kind) -> list[Address]:
-        """Where each matrix's piece of this kind is stored."""
+        """Where each shard's piece of this kind is stored."""
         results, firsts = await self._results(model, version, kind)
         return [_address(model, version, *pair, kind) for pair in zip(results, firsts, strict=True)]
 
@@ -184,7 +185,7 @@ class Catalog:
         """None stands for version 0's fixed chunks. It is kept, since each request wants few of its many pieces."""
         key = (version_blob(model, version), kind or "")
         if (found := self._files.get(key)) is None:
-            results = (await self.manifest(model, version)).matrices
+            results = (await self.manifest(model, version)).shards
             addresses = await (self.addresses(model, version, kind) if kind else self.fixed_addresses(model))
             if key[0] != version_blob(model, version):
                 raise Unavailable(f"version {version} has just been merged again")
@@ -198,26 +199,48 @@ class Catalog:
 
     async def _results(self, model: Model, version: int, kind: Kind) -> tuple[Sequence[Result], Sequence[Result]]:
         """The version's, and for a base also version 0's."""
-        results = (await self.manifest(model, version)).matrices
-        return results, (await self.manifest(model, 0)).matrices if kind == "base" else results
+        results = (await self.manifest(model, version)).shards
+        return results, (await self.manifest(model, 0)).shards if kind == "base" else results
 
     async def fixed_addresses(self, model: Model) -> list[Address]:
         return [Address(model.blob(fixed.blob, 0), 0, fixed.piece.size) for fixed in (await self.origin(model)).fixed]
 
-    async def _address(self, model: Model, version: int, matrix: int, kind: Kind) -> Address:
+    async def _address(self, model: Model, version: int, shard: int, kind: Kind) -> Address:
         results, firsts = await self._results(model, version, kind)
-        return _address(model, version, results[matrix], firsts[matrix], kind)
+        return _address(model, version, results[shard], firsts[shard], kind)
+
+    async def piece(self, model: Model, version: int, shard: int, kind: Kind) -> memoryview:
+        """As it is served, and past the caches."""
+        return await _read(self._store, await self._address(model, version, shard, kind), self._largest_bytes)
+
+    async def stored(self, model: Model, version: int, shard: int, kinds: Sequence[Kind]) -> list[memoryview]:
+        """Pieces of the version's own blob as they are stored, in one read. `kinds` are in the order of KINDS."""
+        result = (await self.manifest(model, version)).shards[shard]
+        parts = [KINDS.index(kind) for kind in kinds if result.piece(kind).size]
+        found = iter(await self._store.reader.read(model.blob(result.blob, version), parts) if parts else ())
+        return [next(found) if result.piece(kind).size else memoryview(b"") for kind in kinds]
 
     async def head(self, model: Model, version: int, matrix: int) -> Head:
+        shard = (await self.layout(model)).head_shard(matrix)
+        return await self.head_at(await self._address(model, version, shard.number, "head"), shard, matrix)
+
+    async def head_at(self, address: Address, shard: Shard, matrix: int) -> Head:
+        return await self._decoded(address, lambda data: head_in(data, shard, matrix))
+
+    async def heads(self, model: Model, version: int, shard: int) -> list[Head]:
+        """Of the shard's matrices, whichever shard has them."""
         layout = await self.layout(model)
-        shape = (layout.matrices[matrix].rows, layout.matrices[matrix].columns, layout.head_rank(matrix))
-        address = await self._address(model, version, matrix, "head")
+        holder = layout.head_shard(layout.shards[shard].matrices.start)
+        address = await self._address(model, version, holder.number, "head")
+        return await self._decoded(address, lambda data: heads_in(data, holder))
+
+    async def _decoded(self, address: Address, decode: Callable[[memoryview], T]) -> T:
         async with AsyncExitStack() as stack:
             if self.updates.has_room(address):
                 data = await stack.enter_async_context(self.updates.hold(address))
             else:  # Slow downloads can hold the cache for minutes, and uploads and the merge must not queue with them.
                 data = await _read(self._store, address, self._largest_bytes)
-            return await self._store.disk.run(lambda: decode_head(data, *shape))
+            return await self._store.disk.run(lambda: decode(data))
 
     async def base(self, model: Model, version: int, matrix: int) -> Array:
         spec = (await self.layout(model)).matrices[matrix]

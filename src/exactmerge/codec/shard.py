@@ -1,0 +1,75 @@
+"""Reads a shard's pieces, each of which has an item for each of its heads or tiles."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from exactmerge.arithmetic.grid import Grid
+from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head
+from exactmerge.codec.head import decode_head, encode_head
+from exactmerge.codec.head_patch import apply_head_patch
+from exactmerge.codec.patch import decode_grid
+from exactmerge.codec.residual import unpack_residual
+from exactmerge.errors import Damaged
+from exactmerge.formats import bundle
+from exactmerge.formats.pack import Buffer, cut
+from exactmerge.formats.shards import Shape, Shard, Tile
+
+
+def _head(item: Buffer, shape: Shape, first: int | None = None) -> Head:
+    return decode_head(item, shape.rows, shape.columns, shape.rank, first)
+
+
+def head_in(data: Buffer, shard: Shard, matrix: int, first: int | None = None) -> Head:
+    """`first` is as for `decode_head`."""
+    at = shard.matrices.index(matrix)
+    return _head(bundle.split(data, len(shard.shapes))[at], shard.shapes[at], first)
+
+
+def heads_in(data: Buffer, shard: Shard) -> list[Head]:
+    """Of the shard's matrices. If it has only a tile, `data` is the piece of the shard that has its head."""
+    return list(map(_head, bundle.split(data, len(shard.shapes)), shard.shapes))
+
+
+def head_piece(heads: Sequence[Head]) -> Buffer:
+    return bundle.join([encode_head(head) for head in heads])
+
+
+def patched_heads(heads: Sequence[Head], data: Buffer, shard: Shard) -> list[Head]:
+    return [
+        apply_head_patch(head, step.patch) if len(step.patch) else _head(step.whole, shape)
+        for head, step, shape in zip(heads, bundle.split_steps(data, len(heads)), shard.shapes, strict=True)
+    ]
+
+
+def bases_in(data: Buffer, shard: Shard) -> list[Array]:
+    """Their sizes are known, so they have no index."""
+    dtype = FLOATS[shard.shapes[0].dtype]
+    if len(data) != shard.weights * dtype.itemsize:
+        raise Damaged(f"the copy of shard {shard.number}'s base has the wrong size")
+    items = cut(data, [tile.weights * dtype.itemsize for tile in shard.tiles])
+    return [np.frombuffer(item, dtype).reshape(tile.shape) for item, tile in zip(items, shard.tiles, strict=True)]
+
+
+def by_tile(data: Buffer, shard: Shard) -> list[tuple[memoryview, Tile]]:
+    return list(zip(bundle.split(data, len(shard.tiles)), shard.tiles, strict=True))
+
+
+def grid_of(item: Buffer, tile: Tile) -> Grid | None:
+    return decode_grid(item, *tile.shape, tile.number) if len(item) else None
+
+
+def grids_in(data: Buffer, shard: Shard) -> list[Grid | None]:
+    return [grid_of(*each) for each in by_tile(data, shard)]
+
+
+def residual_of(item: Buffer, tile: Tile) -> Float64Matrix | None:
+    """Its size tells whether it is zero, plain or packed."""
+    if not len(item):
+        return None
+    values = np.frombuffer(item, np.float64) if len(item) == 8 * tile.weights else unpack_residual(item, tile.weights)
+    return values.reshape(tile.shape)
+
+
+def residuals_in(data: Buffer, shard: Shard) -> list[Float64Matrix | None]:
+    return [residual_of(*each) for each in by_tile(data, shard)]

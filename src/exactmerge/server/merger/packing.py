@@ -1,0 +1,118 @@
+"""Puts a shard's coded heads and tiles into one pack, and describes it. No I/O."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from exactmerge.arithmetic.head import norm_bound
+from exactmerge.arithmetic.types import Array, Head, raw_bytes
+from exactmerge.codec.head import encode_head
+from exactmerge.codec.head_patch import encode_head_patch
+from exactmerge.codec.residual import unpack_residual
+from exactmerge.formats import bundle
+from exactmerge.formats.manifest import KINDS, Against, Kind, Piece, Result
+from exactmerge.formats.pack import Buffer, Header, digest
+
+
+@dataclass(frozen=True)
+class PackedResult:
+    """A result, and the pack that it describes."""
+
+    result: Result
+    header: Header
+    parts: list[Buffer]
+
+
+class CodedHead(NamedTuple):
+    whole: Buffer
+    patch: Buffer  # empty unless it is the shorter
+    norm: float
+
+
+class CodedTile(NamedTuple):
+    base: Array  # the original weights, unless `has_own_base`
+    has_own_base: bool = False
+    residual: Buffer = b""  # packed if that is shorter, and empty while it is zero
+    grid: Buffer = b""
+    patch: Buffer = b""  # empty unless the grid goes on from the one that sites hold
+    grid_hash: str = ""
+    update_norm: float = 0.0
+    error: float = 0.0
+    precise: bool = False
+
+
+def coded_head(head: Head, held: Head | None) -> CodedHead:
+    """`held` is the head that sites have now."""
+    whole, patch = encode_head(head), encode_head_patch(held, head) if held else None
+    return CodedHead(whole, patch if patch and len(patch) < len(whole) else b"", norm_bound(head))
+
+
+def _pack(stored: dict[Kind, Buffer], heads: Sequence[CodedHead]) -> PackedResult:
+    wholes, norms = [head.whole for head in heads], tuple(head.norm for head in heads)
+    stored |= {"head": bundle.join(wholes), "head_patch": bundle.join_steps([head.patch for head in heads], wholes)}
+    parts = [stored.get(kind, b"") for kind in KINDS]
+    header = Header.of(parts)
+    pieces: dict[str, Any] = {kind: Piece(header.sizes[at], header.hash_of(at)) for at, kind in enumerate(KINDS)}
+    result = Result(header.name, head_norm=max(norms, default=0.0), head_norms=norms * (len(norms) > 1), **pieces)
+    return PackedResult(result, header, parts)
+
+
+def _end_to_end(bases: Sequence[Array]) -> Buffer:
+    return raw_bytes(bases[0]) if len(bases) == 1 else b"".join(map(raw_bytes, bases))
+
+
+def pack_first(heads: Sequence[Head], originals: Sequence[Array]) -> PackedResult:
+    """A shard of version 0."""
+    return _pack({"base": _end_to_end(originals)}, [coded_head(head, None) for head in heads])
+
+
+def pack(
+    heads: Sequence[CodedHead],
+    tiles: Sequence[CodedTile],
+    first: Result,
+    parent: Result,
+    against: Against | None = None,
+    merged: bool = True,
+    served_raw: bool = False,
+) -> PackedResult:
+    """`first` and `parent` are the shard in version 0 and in the last version. A rollback is not `merged`."""
+    grids = [tile.grid for tile in tiles]
+    stored: dict[Kind, Buffer] = {
+        "residual": bundle.join([tile.residual for tile in tiles]),
+        "grid": bundle.join(grids),
+        "patch": bundle.join_steps([tile.patch for tile in tiles], grids),
+    }
+    if has_own_base := any(tile.has_own_base for tile in tiles):
+        stored["base"] = _end_to_end([tile.base for tile in tiles])
+    made = _pack(stored, heads)
+    result = replace(
+        made.result,
+        base=made.result.base if has_own_base else first.base,
+        update_norm=math.hypot(*(tile.update_norm for tile in tiles)),
+        error=max((tile.error for tile in tiles), default=0.0),
+        precise=any(tile.precise for tile in tiles),
+        grid_hash=bundle.joint_hash([tile.grid_hash for tile in tiles]),
+        measured_from="pull" if merged else None,
+        against=against,
+    )
+    if served_raw:
+        result = _served_raw(result, *tiles)
+    return PackedResult(replace(result, update=_update(result, parent)), made.header, made.parts)
+
+
+def _served_raw(result: Result, tile: CodedTile) -> Result:
+    """A manifest of format 2 describes a residual by its plain values, however it is stored."""
+    if len(tile.residual) in (0, 8 * tile.base.size):
+        return result
+    plain = raw_bytes(unpack_residual(tile.residual, tile.base.size))
+    return replace(result, residual=Piece(len(plain), digest(plain)), packed_bytes=len(tile.residual))
+
+
+def _update(result: Result, parent: Result) -> tuple[Kind, ...]:
+    update: list[Kind] = ["head_patch"] if result.head_patch.size else ["head"] if result.head.size else []
+    update += ["base"] if result.base != parent.base else []
+    update += ["patch"] if result.patch.size else ["grid"] if result.grid.size else []
+    return tuple(update)
