@@ -1,22 +1,23 @@
-"""Threads for the work on whole matrices, as many as the cores and a memory budget allow."""
+"""Threads for the work on tiles and matrices, as many as the machine's cores and memory allow."""
 
 import asyncio
 import contextlib
+import functools
 import math
-import os
+import sys
 import threading
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from typing import Any, TypeVar
 
 import numpy as np
 
+from exactmerge import machine
 from exactmerge.arithmetic.types import Array
 from exactmerge.client.threads import Threads
 from exactmerge.formats.layout import Layout
-from exactmerge.limits import MIB
 
-MEMORY_BYTES = 1024 * MIB
-MOST_THREADS = 8
+MEMORY_SHARE = 1 / 8  # of the machine's. The rest is for a trainer, and for the page cache.
+RUN_THREADS = 8  # for items whose size is not known
 # Rebuilding a matrix takes some fifty short calls, and work that grows with its entries. More threads than one for
 # so many entries would only queue for the interpreter's lock.
 ENTRIES_PER_THREAD, LEAST_THREADS = 1 << 18, 3
@@ -40,9 +41,13 @@ class Scratch(threading.local):
         return self._held[dtype][:size].reshape(shape)
 
 
+@functools.cache
+def memory_bytes() -> int:
+    return int(MEMORY_SHARE * machine.memory_limit())
+
+
 def jobs_at_once(bytes_per_job: int, per_core: int = 1) -> int:
-    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    return max(1, min(per_core * cores, MOST_THREADS, MEMORY_BYTES // bytes_per_job))
+    return max(1, min(per_core * machine.cores(), memory_bytes() // bytes_per_job))
 
 
 def useful_threads(layout: Layout) -> int:
@@ -51,7 +56,7 @@ def useful_threads(layout: Layout) -> int:
 
 
 @contextlib.contextmanager
-def in_runs(most: int = MOST_THREADS) -> Iterator[Callable[..., Iterable[Any]]]:
+def in_runs(most: int = RUN_THREADS) -> Iterator[Callable[..., Iterable[Any]]]:
     """A `map` on threads that hands them runs of items, since handing one over can cost more than its work."""
     threads = min(most, jobs_at_once(1))
 
@@ -66,7 +71,7 @@ def in_runs(most: int = MOST_THREADS) -> Iterator[Callable[..., Iterable[Any]]]:
 
 
 @contextlib.asynccontextmanager
-async def workers(bytes_per_job: int, most: int = MOST_THREADS, per_core: int = 1) -> AsyncIterator[Threads]:
+async def workers(bytes_per_job: int, most: int = sys.maxsize, per_core: int = 1) -> AsyncIterator[Threads]:
     """On leaving, no job is running any more, so their files can be removed."""
     pool = Threads(min(most, jobs_at_once(bytes_per_job, per_core)), "matrix")
     try:

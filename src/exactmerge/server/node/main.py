@@ -18,6 +18,7 @@ from exactmerge.flow.constants import LANES
 from exactmerge.flow.files import check_enough
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.loops import new_loop
+from exactmerge.machine import memory_limit
 from exactmerge.rounds.ledger import Ledger
 from exactmerge.server.files import Files
 from exactmerge.server.host import Host
@@ -27,7 +28,7 @@ from exactmerge.server.node.aside import AsideLoops
 from exactmerge.server.node.config import NodeConfig, load_config
 from exactmerge.server.node.logs import log_to_stderr
 from exactmerge.server.node.node import Node
-from exactmerge.server.node.tuning import IS_FREE_THREADED, give_memory_back, memory_limit, tune_process
+from exactmerge.server.node.tuning import IS_FREE_THREADED, give_memory_back, tune_process
 from exactmerge.server.store.mirror import NEW_LEDGER
 from exactmerge.server.workers import Workers
 from exactmerge.wire.connector import Loop, connector

@@ -10,7 +10,6 @@ import sys
 import sysconfig
 import threading
 import time
-from pathlib import Path
 
 import psutil
 
@@ -28,20 +27,6 @@ NO_PURGE_DELAY = {"MIMALLOC_PURGE_DELAY": "0"}  # and that heap gives back at on
 GROWTH_BYTES, LOOK_EVERY_S, COLLECTING_SHARE = 16 * MIB, 0.05, 0.1
 # Small blocks that a thread has cached keep their free neighbours from joining, so the heap would grow with the rounds.
 NO_THREAD_CACHE = "glibc.malloc.tcache_count=0"
-CGROUP_LIMITS = {"": "/sys/fs/cgroup{}/memory.max", "memory": "/sys/fs/cgroup/memory{}/memory.limit_in_bytes"}  # v2, v1
-
-
-def memory_limit() -> int:
-    """The least of the machine's memory, the process's limits, and those of its control groups, as in a container."""
-    sizes: list[int] = [psutil.virtual_memory().total]
-    sizes += [resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_DATA, resource.RLIMIT_AS)]
-    for line in Path("/proc/self/cgroup").read_text().splitlines():
-        _, controllers, name = line.split(":", 2)
-        for group in (Path(name), *Path(name).parents) if controllers in CGROUP_LIMITS else ():
-            file = Path(CGROUP_LIMITS[controllers].format(group))
-            if file.exists() and (text := file.read_text().strip()).isdigit():
-                sizes.append(int(text))
-    return min(size for size in sizes if size > 0)
 
 
 def exec_with_tunables() -> None:
