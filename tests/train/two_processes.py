@@ -8,7 +8,8 @@ import torch
 from transformers import Trainer, TrainingArguments
 
 from exactmerge import Site
-from exactmerge.train import Learner
+from exactmerge.train import Learner, incoming
+from exactmerge.train.frozen import fingerprint
 
 folder = sys.argv[1]
 learner = Learner(Site(os.environ["EXACTMERGE_URL"], os.environ["EXACTMERGE_TOKEN"], folder), rank=4)
@@ -38,7 +39,12 @@ for round in learner.rounds(int(sys.argv[2])):
 assert depths[round.number] == depths[2]
 assert tokens_seen[round.number] != tokens_seen[2]
 learner.site.wait()
+incoming.memory_bytes = lambda: 0  # So that the other process reads from the first one's file.
+incoming.prepare(learner.site, learner.live, learner.group, learner.start, learner.loaded).switch()
+switched = fingerprint(learner.model.parameters())
+learner.loaded = None
 learner.load_newest()
+assert fingerprint(learner.model.parameters()) == switched
 with torch.no_grad():  # The inner model is outside the Trainer's autocast.
     body = learner.model.eval().get_base_model()
     torch.save(body(input_ids=torch.arange(2, 40)[None]).logits, f"{folder}/{os.environ['RANK']}.pt")

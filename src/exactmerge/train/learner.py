@@ -9,16 +9,14 @@ import time
 import weakref
 from collections.abc import Callable, Collection, Iterator, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
 from msgspec.structs import replace
 from transformers import AutoProcessor, AutoTokenizer
 
-from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.client.site.changes import Change
 from exactmerge.client.site.folding import Scaling
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import SPARE_S, upload_bytes
@@ -27,7 +25,7 @@ from exactmerge.client.units import time_text, whole_number
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
-from exactmerge.train import frozen, steps
+from exactmerge.train import frozen, incoming, steps
 from exactmerge.train.deadline import Deadline, Uplink
 from exactmerge.train.group import own_group
 from exactmerge.train.live import LiveModel, Lora
@@ -45,15 +43,6 @@ log = logging.getLogger(__name__)
 MODEL_FILES = ".learner"
 HELD_OUT_LENGTH = 512
 LOOK_AGAIN_S = 30.0
-
-
-class Update(NamedTuple):
-    """What a version changes in one matrix."""
-
-    matrix: int
-    positions: Array | None  # of the base's entries that are in `values`; None for all of them
-    values: Array | None  # None if the base is as it was
-    head: Head | None  # None if it is folded into `values`
 
 
 class Learner:
@@ -210,17 +199,8 @@ class Learner:
         drawn = self.group.each("load_newest", lambda: int(torch.randint(1 << 62, ())) if self.fresh else 0)[0]
         seed = drawn + (self._stamp.version + self._loads) * len(self.layout.matrices)
         self.live.attach(lora, shape)
-
-        def apply(update: Update) -> None:
-            if update.values is not None and update.positions is not None:
-                self.live.set_entries(update.matrix, update.positions, update.values)
-            elif update.values is not None:
-                self.live.set_base(update.matrix, update.values)
-            if update.head is not None:
-                self.live.set_head(update.matrix, update.head, shape, seed)
-
-        fetch = functools.partial(self._fetch, shape, spoiled, apply)
-        self._stamp = self.group.lead("load_newest", lambda: patiently(fetch), apply)
+        since, self.loaded = self.loaded, None  # An interrupted load is redone in full.
+        self._stamp, self.loaded = incoming.load(self.site, self.live, self.group, shape, since, spoiled, seed)
         self.live.attach(lora, self._stamp)
         Verifier.of(self.live.model.get_base_model()).declare(self.live.start(self._stamp, self.site.workspace.folder))
         self._saved_base = SavedBase(self._stamp, self.loaded.write_base if self.loaded else None, self._files)
@@ -230,43 +210,12 @@ class Learner:
             round.start_again()
         return self._stamp
 
-    def _fetch(self, shape: Stamp, spoiled: Collection[int], apply: Callable[[Update], None]) -> Stamp:
-        """Each matrix goes into the model as it arrives, and only its changed entries where that can be done."""
-        live, layout = self.live, self.layout
-
-        def hand_on(update: Update) -> None:
-            self.group.tell(update)
-            apply(update)
-
-        def take(matrix: int, change: Change, head: Head) -> None:
-            if matrix not in live.names or live.is_folded(matrix):
-                return
-            if not (change.changed or matrix in spoiled):
-                return hand_on(Update(matrix, None, None, head))
-            in_place = matrix not in spoiled and live.takes_entries(matrix, FLOATS[layout.start_dtype(matrix)])
-            entries = change.sparse() if in_place else None
-            hand_on(Update(matrix, *entries, head) if entries else Update(matrix, None, change.whole(), head))
-
-        since, self.loaded = self.loaded, None  # An interrupted load is redone in full.
-        version = self.site.fetch(since=since, each=take)
-        self._check_model(version.origin.model_id)
-        for matrix in live.names:
-            if live.is_folded(matrix):
-                hand_on(Update(matrix, None, version.folded(matrix, shape), None))
-        stamp = dataclasses.replace(shape, version=version.version, manifest=version.published.digest)
-        self.loaded = version
-        return stamp
-
-    def _check_model(self, model_id: str) -> None:
-        if model_id != self._stamp.model_id:
-            raise Refused("the cluster's model was replaced by another of the same name; start again", "wrong_start")
-
     def _next_open(self, left_out: int, until: int | None) -> Latest | None:
         """`left_out` is a round that this site is done with, although it has no upload in it."""
         awaited = None
         while True:
             latest = patiently(self.site.latest)
-            self._check_model(latest.model_id)
+            incoming.check_model(latest.model_id, self._stamp)
             if not latest.open or latest.version + 1 != left_out:
                 left_out = 0  # If that round is ever open again, a restore has made it so.
             # The cluster knows what this site has pushed, so a restart needs no record of its own.

@@ -26,7 +26,17 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.train import extras, frozen, tail, watch
 from exactmerge.train.precision import IN_HALVES, Precision
-from exactmerge.train.weights import DTYPES, as_array, as_tensor, quantized_bits, requantize, scales_of, shape_of
+from exactmerge.train.weights import (
+    DTYPES,
+    Quantized,
+    as_array,
+    as_tensor,
+    put_quantized,
+    quantize,
+    quantized_bits,
+    scales_of,
+    shape_of,
+)
 from exactmerge.verify.starts import Start
 
 ADAPTER_NAME = "default"
@@ -92,6 +102,10 @@ class LiveModel:
         self._heads = {number for number, layer in self._layers.items() if layer is head}
         self._folded: set[int] = set()
 
+    @property
+    def layout(self) -> Layout:
+        return self._layout
+
     # These two are made as the first version is loaded, since the check of the loaded model may still undo a cast.
     @functools.cached_property
     def _watch(self) -> watch.Watch:
@@ -127,15 +141,21 @@ class LiveModel:
         weight.view(-1).index_copy_(0, places, as_tensor(values).to(weight.device).to(weight.dtype))
         self._note(matrix)
 
-    def set_base(self, matrix: int, values: Array) -> None:
-        """Call this after `attach`, with the head folded in where `is_folded` says so."""
-        spec = self._layout.matrices[matrix]
-        weight = self._wholes[matrix] if spec.whole else self._layers[matrix].weight
+    def as_held(self, matrix: int, values: Array) -> tuple[Array, Any]:
+        """A base in the form that its layer holds, and its scales if that is quantized. It changes nothing."""
+        weight = self._weight(matrix)
         if quantized_bits(weight):
-            requantize(self._layers[matrix], as_tensor(values))
-            return self._note(matrix)
+            return quantize(weight, as_tensor(values))
         if DTYPES[weight.dtype] != values.dtype and weight.dtype.itemsize <= values.dtype.itemsize:
             values = narrow(values, DTYPES[weight.dtype], len(self._layout.matrices) + matrix)
+        return values, None
+
+    def set_base(self, matrix: int, values: Array, scales: Any = None) -> None:
+        """What `as_held` gave. Call this after `attach`, with the head folded in where `is_folded` says so."""
+        spec, weight = self._layout.matrices[matrix], self._weight(matrix)
+        if quantized_bits(weight):
+            put_quantized(self._layers[matrix], Quantized(values, scales))
+            return self._note(matrix)
         tensor = as_tensor(values).to(weight.device)
         weight.data.copy_(tensor.T if spec.transposed else tensor.view(weight.shape))
         if spec.whole:
@@ -147,6 +167,9 @@ class LiveModel:
             if self.is_folded(matrix):
                 tail.drop(self._layers[matrix])
                 self._folded.add(matrix)
+
+    def _weight(self, matrix: int) -> Any:
+        return self._wholes[matrix] if self._layout.matrices[matrix].whole else self._layers[matrix].weight
 
     def _note(self, matrix: int) -> None:
         name, layer = self.names[matrix], self._layers[matrix]

@@ -1,8 +1,9 @@
 """A layer's frozen weight, which is a plain tensor or one that bitsandbytes has quantized."""
 
 import contextlib
+import threading
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -15,6 +16,8 @@ DTYPES = {
     torch.float32: np.dtype(np.float32),
     torch.float64: np.dtype(np.float64),
 }
+
+_gpu_turn = threading.Lock()  # A GPU that is training has no room for a matrix from each of the pull's threads.
 
 
 @contextlib.contextmanager
@@ -82,25 +85,42 @@ class Kept:
             layer.weight.data.copy_(self._weight)
 
 
-def requantize(layer: Any, values: torch.Tensor) -> None:
-    """From the unquantized values. Added to the quantized ones, nearly all of a round's change would round away."""
+class Quantized(NamedTuple):
+    """A weight as bitsandbytes holds it, but in the host's memory."""
+
+    data: Array
+    scales: Any  # for four bits a `QuantState`, and for eight a tensor
+
+
+def quantize(weight: Any, values: torch.Tensor) -> Quantized:
+    """The values, in the way of this weight. Added to its own, nearly all of a round's change would round away."""
     from bitsandbytes import functional
 
-    weight = layer.weight
-    values = values.to(weight.device)
-    if quantized_bits(weight) == 4:
+    with _gpu_turn if weight.device.type != "cpu" else contextlib.nullcontext():
+        values = values.to(weight.device)
+        if quantized_bits(weight) == 8:
+            data, scales, _ = functional.int8_vectorwise_quant(values.half())
+            return Quantized(as_array(data), scales.cpu())
         old = weight.quant_state
-        weight.data, weight.quant_state = functional.quantize_4bit(
+        data, state = functional.quantize_4bit(
             values.to(old.dtype),
             blocksize=old.blocksize,
             compress_statistics=old.nested,
             quant_type=old.quant_type,
             quant_storage=weight.dtype,
         )
-        layer.quant_state = weight.quant_state
-    else:
-        weight.data, weight.SCB, _ = functional.int8_vectorwise_quant(values.half())
-        weight.CB = weight.data  # The layer takes these two over in its next pass.
+        state.to("cpu")  # type: ignore[no-untyped-call]
+        return Quantized(as_array(data), state)
+
+
+def put_quantized(layer: Any, quantized: Quantized) -> None:
+    weight = layer.weight
+    weight.data = as_tensor(quantized.data).to(weight.device)
+    if quantized_bits(weight) == 4:
+        quantized.scales.to(weight.device)
+        layer.quant_state = weight.quant_state = quantized.scales
+    else:  # The layer takes these two over in its next pass.
+        weight.CB, weight.SCB = weight.data, quantized.scales.to(weight.device)
 
 
 def dequantized(weight: Any) -> Any:
