@@ -51,14 +51,14 @@ NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 SHORTAGES = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # of the process or the machine, and no fault of a file
 
 
-def read_exactly(file: WatchedFile, offset: int, size: int) -> bytes:
+def read_exactly(file: WatchedFile, offset: int, size: int) -> Buffer:
     data = file.read(offset, size)
     if len(data) != size:
         raise Damaged("a stored blob is cut short")
     return data
 
 
-def _read_spans(file: WatchedFile, spans: Sequence[Span]) -> list[bytes]:
+def _read_spans(file: WatchedFile, spans: Sequence[Span]) -> list[Buffer]:
     return [read_exactly(file, *span) for span in spans]
 
 
@@ -90,7 +90,7 @@ class _Stored(NamedTuple):
     is_cold: bool
 
 
-def _read_runs(reads: Reads, stored: _Stored, parts: Sequence[int]) -> tuple[Header, list[bytes]]:
+def _read_runs(reads: Reads, stored: _Stored, parts: Sequence[int]) -> tuple[Header, list[Buffer]]:
     """The parts' bytes, unchecked, with neighbours joined."""
     file = reads.open(stored.path)
     if stored.is_cold:
@@ -452,7 +452,7 @@ class Disk:
             batch.append(step)
             if number == len(steps) or sum(size for _, size in batch) >= STEP_BYTES:
                 for data in await self.read([file.path], functools.partial(_read_spans, file, batch)):
-                    yield data
+                    yield bytes(data)
                 batch = []
 
 

@@ -6,8 +6,11 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+import numpy as np
+
 from exactmerge.flow.constants import LONGEST_READ_BYTES
 from exactmerge.flow.hangs import Hangs, Read
+from exactmerge.formats.pack import Buffer
 from exactmerge.server.files import File, Files
 
 T = TypeVar("T")
@@ -67,15 +70,20 @@ class WatchedFile:
         self._reads, self.path, self._file = reads, path, file
         self.expect_seeks = file.expect_seeks
 
-    def read(self, offset: int, size: int) -> bytes:
+    def read(self, offset: int, size: int) -> Buffer:
         """Fewer bytes only at the end of the file."""
-        steps = []
-        for at in range(offset, offset + size, LONGEST_READ_BYTES):
-            wanted = min(LONGEST_READ_BYTES, offset + size - at)
-            steps.append(self._reads.watched(self.path, wanted, partial(self._file.read, at, wanted)))
-            if len(steps[-1]) < wanted:
+        if size <= LONGEST_READ_BYTES:
+            return self._step(offset, size) if size else b""
+        whole = np.empty(size, np.uint8)  # numpy asks for huge pages, which cost a third of what small ones do.
+        for at in range(0, size, LONGEST_READ_BYTES):
+            step = self._step(offset + at, wanted := min(LONGEST_READ_BYTES, size - at))
+            whole[at : at + len(step)] = np.frombuffer(step, np.uint8)
+            if len(step) < wanted:
                 break
-        return b"".join(steps)
+        return whole[: at + len(step)].data.toreadonly()
+
+    def _step(self, offset: int, size: int) -> bytes:
+        return self._reads.watched(self.path, size, partial(self._file.read, offset, size))
 
     def uncache(self) -> None:
         self._reads.watched(self.path, 0, self._file.uncache)
