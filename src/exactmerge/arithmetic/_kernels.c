@@ -189,6 +189,13 @@ static PyObject *fold(PyObject *self, PyObject *args) {
     return finish_narrowing(buffers, 7, fits, clipped);
 }
 
+static int are_all_below(const Py_buffer *numbers, Size end) {
+    const int64_t *values = numbers->buf;
+    for (size_t i = 0; i < numbers->len / sizeof *values; i++)
+        if (!within(values[i], 0, end - 1)) return 0;
+    return 1;
+}
+
 static PyObject *fold_at(PyObject *self, PyObject *args) {
     Py_buffer buffers[6], *positions = buffers + 3, *base = buffers + 4, *out = buffers + 5;
     Grid grid;
@@ -201,8 +208,7 @@ static PyObject *fold_at(PyObject *self, PyObject *args) {
     const Size count = positions->len / sizeof(int64_t);
     const int64_t *at = positions->buf;
     int fits = take_grid(&grid, buffers, rows, columns, matrix) && holds(base, rows * columns, kind) &&
-               holds(out, count, out_kind);
-    for (Size i = 0; i < count; i++) fits &= within(at[i], 0, rows * columns - 1);
+               holds(out, count, out_kind) && are_all_below(positions, rows * columns);
     if (fits) {
         Narrowing job = {base->buf, kind, out->buf, out_kind, dither_key(matrix, DITHER_TAIL), 0};
         Py_BEGIN_ALLOW_THREADS
@@ -218,10 +224,10 @@ static PyObject *judge(PyObject *self, PyObject *args) {
     Panels head;
     Grid grid;
     int kind, out_kind;
-    unsigned int matrix;
+    unsigned int matrix, first;
     double least_normal;
-    if (!PyArg_ParseTuple(args, PANELS "(y*y*y*p)y*iy*y*y*idw*I", PANELS_INTO(head, buffers), GRID_INTO(grid, buffers + 2),
-                          base, &kind, residual, b, a, &out_kind, &least_normal, errors, &matrix))
+    if (!PyArg_ParseTuple(args, PANELS "(y*y*y*p)y*iy*y*y*idw*II", PANELS_INTO(head, buffers), GRID_INTO(grid, buffers + 2),
+                          base, &kind, residual, b, a, &out_kind, &least_normal, errors, &matrix, &first))
         return NULL;
     const int precise = needs_precise_tail(out_kind);
     const int fits = within(out_kind, 0, KINDS - 1) && take_panels(&head, buffers, buffers + 1, precise ? F64 : F32) &&
@@ -233,6 +239,8 @@ static PyObject *judge(PyObject *self, PyObject *args) {
     Judging job = {.base = base->buf, .kind = kind, .out_kind = out_kind, .key = dither_key(matrix, DITHER_TAIL),
                    .residual = residual->buf, .b = b->buf, .a = a->buf, .least_normal = least_normal,
                    .errors = errors->buf};
+    grid.key = dither_from(grid.key, first);
+    job.key = dither_from(job.key, first);
     Py_BEGIN_ALLOW_THREADS
     kernels->judge(&head, precise, &grid, &job);
     Py_END_ALLOW_THREADS
@@ -267,17 +275,105 @@ static PyObject *place(PyObject *self, PyObject *args) {
     Grid grid;
     Cells before;
     Placing found = {0};
-    unsigned int matrix;
-    if (!PyArg_ParseTuple(args, "(w*y*y*p)y*z*I", GRID_INTO(grid, buffers), residual, old, &matrix)) return NULL;
+    unsigned int matrix, first;
+    if (!PyArg_ParseTuple(args, "(w*y*y*p)y*z*II", GRID_INTO(grid, buffers), residual, old, &matrix, &first)) return NULL;
     Size rows = buffers[1].len / sizeof(double), columns = buffers[2].len / sizeof(double);
     if (!take_grid(&grid, buffers, rows, columns, matrix) || !holds(residual, rows * columns, F64) ||
         !take_cells(&before, old->buf, old->len, rows * columns))
         return finish(buffers, 5, 0);
+    grid.key = dither_from(grid.key, first);
     Py_BEGIN_ALLOW_THREADS
     kernels->place(residual->buf, rows, before, &grid, &found);
     Py_END_ALLOW_THREADS
     release(buffers, 5);
     return Py_BuildValue("nidd", found.moves, found.extent, found.plain, found.centred);
+}
+
+/* A grid, and then the tuple (base, kind, rows' reach, columns' reach, unit, least normal). */
+#define BOUNDING "(y*y*y*p)(y*iy*y*dd)"
+#define BOUNDING_INTO(grid, job, kind, buffers) \
+    GRID_INTO(grid, buffers), &buffers[3], &kind, &buffers[4], &buffers[5], &job.unit, &job.least_normal
+
+/* Returns the number of lots, or 0 if the arrays do not fit each other. */
+static Size take_bounding(Grid *grid, Bounding *job, int kind, const Py_buffer *buffers) {
+    const Size rows = buffers[4].len / sizeof(double), columns = buffers[5].len / sizeof(double);
+    if (!take_grid(grid, buffers, rows, columns, 0) || !holds(buffers + 3, rows * columns, kind)) return 0;
+    job->base = buffers[3].buf;
+    job->kind = kind;
+    job->row_reach = buffers[4].buf;
+    job->column_reach = buffers[5].buf;
+    return rows * padded(columns, LOT) / LOT;
+}
+
+static PyObject *bound_lots(PyObject *self, PyObject *args) {
+    Py_buffer buffers[7], *sums = buffers + 6;
+    Grid grid;
+    Bounding job;
+    int kind;
+    if (!PyArg_ParseTuple(args, BOUNDING "w*", BOUNDING_INTO(grid, job, kind, buffers), sums)) return NULL;
+    const Size lots = take_bounding(&grid, &job, kind, buffers);
+    if (!lots || !holds(sums, lots, F64)) return finish(buffers, 7, 0);
+    Py_BEGIN_ALLOW_THREADS
+    kernels->bound_lots(&grid, &job, buffers[4].len / sizeof(double), sums->buf);
+    Py_END_ALLOW_THREADS
+    return finish(buffers, 7, 1);
+}
+
+static PyObject *pick(PyObject *self, PyObject *args) {
+    Py_buffer buffers[8], *places = buffers + 6, *sizes = buffers + 7;
+    Grid grid;
+    Bounding job;
+    int kind;
+    if (!PyArg_ParseTuple(args, BOUNDING "w*w*", BOUNDING_INTO(grid, job, kind, buffers), places, sizes)) return NULL;
+    const Size lots = take_bounding(&grid, &job, kind, buffers);
+    if (!lots || places->len != sizes->len || !are_all_below(places, lots)) return finish(buffers, 8, 0);
+    Py_BEGIN_ALLOW_THREADS
+    kernels->pick(&grid, &job, places->buf, sizes->buf, sizes->len / sizeof(double));
+    Py_END_ALLOW_THREADS
+    return finish(buffers, 8, 1);
+}
+
+static PyObject *sample(PyObject *self, PyObject *args) {
+    Py_buffer buffers[11], *base = buffers + 3, *b = buffers + 4, *a = buffers + 5, *positions = buffers + 6,
+                           *residuals = buffers + 7, *bounds = buffers + 8, *shares = buffers + 9, *sums = buffers + 10;
+    Grid grid;
+    Sampling job;
+    int kind, out_kind;
+    unsigned int matrix;
+    if (!PyArg_ParseTuple(args, "(y*y*y*p)(y*iy*y*)(iddI)(y*y*y*)py*w*", GRID_INTO(grid, buffers), base, &kind, b, a,
+                          &out_kind, &job.unit, &job.least_normal, &matrix, positions, residuals, bounds,
+                          &job.surveyed_head, shares, sums))
+        return NULL;
+    const Size rows = buffers[1].len / sizeof(double), columns = buffers[2].len / sizeof(double);
+    job.ranks = shares->len / (Size)sizeof(double) - 1;
+    job.count = positions->len / sizeof(int64_t);
+    const int fits = within(out_kind, BF16, F32) && within(job.ranks, 0, LARGEST_RANK) &&
+                     take_grid(&grid, buffers, rows, columns, matrix) && holds(base, rows * columns, kind) &&
+                     holds(b, rows * job.ranks, BF16) && holds(a, columns * job.ranks, BF16) &&
+                     are_all_below(positions, rows * columns) && holds(residuals, job.count, F64) &&
+                     holds(bounds, job.count, F64) && holds(sums, 2 * (job.ranks + 1), F64);
+    if (!fits) return finish(buffers, 11, 0);
+    job.base = base->buf;
+    job.kind = kind;
+    job.out_kind = out_kind;
+    job.b = b->buf;
+    job.a = a->buf;
+    job.key = dither_key(matrix, DITHER_TAIL);
+    job.shares = shares->buf;
+    job.positions = positions->buf;
+    job.residuals = residuals->buf;
+    job.bounds = bounds->buf;
+    job.sums = sums->buf;
+    job.scratch = calloc(5 * sampling_room(job.ranks), sizeof(double));
+    if (!job.scratch) {
+        release(buffers, 11);
+        return PyErr_NoMemory();
+    }
+    Py_BEGIN_ALLOW_THREADS
+    kernels->sample(&grid, &job);
+    Py_END_ALLOW_THREADS
+    free(job.scratch);
+    return finish(buffers, 11, 1);
 }
 
 typedef struct {
@@ -404,6 +500,9 @@ static PyMethodDef methods[] = {
     {"judge", judge, METH_VARARGS, NULL},
     {"survey", survey, METH_VARARGS, NULL},
     {"place", place, METH_VARARGS, NULL},
+    {"bound_lots", bound_lots, METH_VARARGS, NULL},
+    {"pick", pick, METH_VARARGS, NULL},
+    {"sample", sample, METH_VARARGS, NULL},
     {"stack", stack, METH_O, NULL},
     {"multiply", multiply, METH_VARARGS, NULL},
     {"add_product", add_product, METH_VARARGS, NULL},
@@ -428,7 +527,7 @@ PyMODINIT_FUNC PyInit__kernels(void) {
 
     PyObject *module = PyModule_Create(&definition);
     if (module && (PyModule_AddIntMacro(module, PANEL_ROWS) < 0 || PyModule_AddIntMacro(module, PANEL_COLUMNS) < 0 ||
-                   PyModule_AddIntMacro(module, PROBES) < 0))
+                   PyModule_AddIntMacro(module, PROBES) < 0 || PyModule_AddIntMacro(module, LOT) < 0))
         Py_CLEAR(module);
     return module;
 }

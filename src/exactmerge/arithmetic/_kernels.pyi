@@ -4,6 +4,8 @@ from exactmerge.arithmetic.types import Array
 PANEL_ROWS: int
 PANEL_COLUMNS: int
 PROBES: int
+LOT: int
+Bounding = tuple[Array, int, Array, Array, float, float]  # base, kind, rows' reach, columns', unit, least normal
 Grid = tuple[Array | None, Array | None, Array | None, bool]  # cells, row steps, column steps, centred
 # panels, position, (head's b in panels, its a, its rank, NEAR), drift, probes, images, b, a, kind, rank, start rank,
 # scale, weight
@@ -35,6 +37,7 @@ def judge(
     least_normal: float,
     errors: Array,
     matrix: int,
+    first: int,
     /,
 ) -> float:
     """Add each rank's squared error to `errors`, and return the squares of the merged weights' powers of two."""
@@ -42,7 +45,21 @@ def judge(
 def survey(
     head: Panels, original: Array, kind: int, residual: Array, least_normal: float, by_row: Array, by_column: Array, /
 ) -> tuple[float, float]: ...
-def place(grid: Grid, residual: Array, old: Array | None, matrix: int, /) -> tuple[int, int, float, float]: ...
+def place(
+    grid: Grid, residual: Array, old: Array | None, matrix: int, first: int, /
+) -> tuple[int, int, float, float]: ...
+def bound_lots(grid: Grid, bounding: Bounding, sums: Array, /) -> None: ...
+def pick(grid: Grid, bounding: Bounding, places: Array, sizes: Array, /) -> None: ...
+def sample(
+    grid: Grid,
+    weights: tuple[Array, int, Array, Array],  # base, kind, head's b, its a transposed
+    starts: tuple[int, float, float, int],  # kind, unit, least normal, matrix
+    entries: tuple[Array, Array, Array],  # positions, residuals, bounds
+    surveyed_head: bool,
+    shares: Array,
+    sums: Array,
+    /,
+) -> None: ...
 def stack(jobs: list[Stacking], /) -> list[None]: ...
 def multiply(panels: Panels, depth: int, first_row: int, last_row: int, total: Array, keep: bool, /) -> None: ...
 def add_product(factors: Panels, total: Array, scale: float, plus: Array | None, step: float, /) -> float: ...

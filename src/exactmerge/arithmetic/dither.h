@@ -1,4 +1,4 @@
-/* The fixed dither. Sites and stored versions depend on these two functions, so they must never change. */
+/* The fixed dither. Sites and stored versions depend on these functions, so they must never change. */
 
 #pragma once
 
@@ -15,3 +15,6 @@ static inline uint32_t dither_at(uint32_t key, uint32_t entry) {
     mixed = (mixed ^ mixed >> 16) * 0x85EBCA6Bu;
     return (mixed ^ mixed >> 13) * 0xC2B2AE35u;
 }
+
+/* The key with which entry `first` counts as entry 0. */
+static inline uint32_t dither_from(uint32_t key, uint32_t first) { return first * 0x9E3779B1u + key; }

@@ -8,14 +8,17 @@
 
 import math
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 from ml_dtypes import finfo
 
 from exactmerge.arithmetic import _kernels
+from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.panels import KINDS, head_panels
-from exactmerge.arithmetic.types import Array, Float64Matrix, Head
+from exactmerge.arithmetic.strips import Residual, strips
+from exactmerge.arithmetic.types import Array, Head
 
 CELLS: tuple[np.dtype[Any], ...] = tuple(map(np.dtype, (np.int8, np.int16, np.int32)))
 FRESH = 7  # the bits of a cell that age
@@ -29,6 +32,7 @@ LIMIT, LEAST_LIMIT, CHANCE = 0.80, 1 / 64, 4.5
 AIM = 0.92  # of the limit, so that a grid lasts while the weights drift
 # In units of a typical weight. Promise 6 would let one huge weight make the grid coarse for all the others.
 COARSEST = 5.0
+SLIGHT_HEAD = 1 / 16  # of a typical weight, in RMS. Such a head hardly changes the units, and its product is dear.
 
 _QUARTERS = np.array([1.0, 1.189207115002721, 1.4142135623730951, 1.681792830507429])  # No libm, whose bits vary.
 _POWERS = np.ldexp(np.tile(_QUARTERS, 64), np.arange(256).astype(np.int8) >> 2)  # by scale; negative ones from the end
@@ -55,8 +59,9 @@ class Grid:
     cells: Array  # (out, in), in one of CELLS: each count times 16, plus its history. See cells.h.
     centred: bool  # whether the dither is subtracted again
 
-    def for_kernels(self) -> tuple[Array, Array, Array, bool]:
-        return self.cells, *self.steps.by_line(), self.centred
+    def for_kernels(self, rows: slice = slice(None)) -> tuple[Array, Array, Array, bool]:
+        by_row, by_column = self.steps.by_line()
+        return self.cells[rows], by_row[rows], by_column, self.centred
 
 
 class Shared(NamedTuple):
@@ -71,6 +76,8 @@ class Survey(NamedTuple):
     chance: float  # the share of that by which a start's squared error may scatter
     limit: float  # of the grid's squared error
     steps: Steps  # that suit the weights as they are now
+    typical: float  # the size of a typical weight
+    has_head: bool  # whether all this is of the weights with their head
 
 
 def typical_step(weights_norm: float, entries: int, dtype: np.dtype[Any]) -> float:
@@ -78,24 +85,40 @@ def typical_step(weights_norm: float, entries: int, dtype: np.dtype[Any]) -> flo
     return 2.2 * float(finfo(dtype).eps) * weights_norm / math.sqrt(entries)  # type: ignore[no-untyped-call]
 
 
-def survey(original: Array, residual: Float64Matrix, head: Head, dtype: np.dtype[Any]) -> Survey:
+def survey(original: Array, residual: Residual, head: Head, dtype: np.dtype[Any], spread: Spread = map) -> Survey:
+    if dtype.itemsize == 2:
+        found = _survey(original, residual, Head(head.b[:, :0], head.a[:0]), dtype, spread)
+        b, a = head.b.astype(np.float32), head.a.astype(np.float32)
+        squares = np.einsum("ik,ik->k", b, b, dtype=np.float64) @ np.einsum("kj,kj->k", a, a, dtype=np.float64)
+        if squares <= original.size * (SLIGHT_HEAD * found.typical) ** 2:
+            return found
+    return _survey(original, residual, head, dtype, spread)
+
+
+def _survey(original: Array, residual: Residual, head: Head, dtype: np.dtype[Any], spread: Spread) -> Survey:
     info = finfo(dtype)  # type: ignore[no-untyped-call]
-    unit, least = float(info.eps), float(info.smallest_normal)
-    by_row, by_column = (np.zeros(length, np.float32) for length in original.shape)
-    weights = (np.ascontiguousarray(original), KINDS[original.dtype], residual)
-    squares, fourths = _kernels.survey(head_panels(head, 0, np.float32), *weights, least, by_row, by_column)
+    unit, least, panels = float(info.eps), float(info.smallest_normal), head_panels(head, 0, np.float32)
+    by_row = np.zeros(len(original), np.float32)
+
+    def of_strip(rows: slice) -> tuple[float, float, Array]:
+        by_column = np.zeros(original.shape[1], np.float32)
+        weights = np.ascontiguousarray(original[rows]), KINDS[original.dtype], np.ascontiguousarray(residual[rows])
+        return *_kernels.survey(panels.of_rows(rows), *weights, least, by_row[rows], by_column), by_column
+
+    totals: list[Any] = [sum(parts) for parts in zip(*spread(of_strip, strips(original.shape)), strict=True)]
+    squares, fourths, by_column = totals
     chance = CHANCE * math.sqrt(fourths) / squares
     allowed = unit**2 * squares * max(LIMIT - chance, LEAST_LIMIT)
-    steps = _steps(by_row, by_column, allowed * max(AIM - chance, 1 / 2), unit, least)
-    return Survey(unit**2 * squares, chance, allowed, steps)
-
-
-def _steps(by_row: Array, by_column: Array, squared_error: float, unit: float, least: float) -> Steps:
-    """A line's size is the square of its mean root, which neither a few huge weights nor many zeros move far."""
+    # A line's size is the square of its mean root, which neither a few huge weights nor many zeros move far.
     typical = max((float(np.median(by_row)) / len(by_column)) ** 2, least)
+    steps = _steps(by_row, by_column, allowed * max(AIM - chance, 1 / 2), COARSEST * unit * typical)
+    return Survey(unit**2 * squares, chance, allowed, steps, typical, head.rank > 0)
+
+
+def _steps(by_row: Array, by_column: Array, squared_error: float, coarsest: float) -> Steps:
     shape = Steps(1.0, _scales(by_row, len(by_column)), _scales(by_column, len(by_row)))
     spread = math.prod(float(line @ line) for line in shape.by_line())
-    return replace(shape, size=min(math.sqrt(12 * squared_error / spread), COARSEST * unit * typical))
+    return replace(shape, size=min(math.sqrt(12 * squared_error / spread), coarsest))
 
 
 def _scales(roots: Array, length: int) -> Array:
@@ -105,12 +128,18 @@ def _scales(roots: Array, length: int) -> Array:
     return scales.astype(np.int8)
 
 
-def place(residual: Float64Matrix, steps: Steps, old: Array | None, matrix: int) -> tuple[Grid, float]:
+def place(residual: Residual, steps: Steps, old: Array | None, matrix: int, spread: Spread = map) -> tuple[Grid, float]:
     """The grid and its squared error. If no count has moved, the cells are the old array itself."""
-    width = CELLS[0] if old is None else old.dtype
+    width, (by_row, by_column) = CELLS[0] if old is None else old.dtype, steps.by_line()
+
+    def of_strip(cells: Array, rows: slice) -> tuple[int, int, float, float]:
+        grid, values = (cells[rows], by_row[rows], by_column, False), np.ascontiguousarray(residual[rows])
+        return _kernels.place(grid, values, None if old is None else old[rows], matrix, rows.start * len(by_column))
+
     while True:
         cells = np.empty(residual.shape, width)
-        moves, extent, plain, centred = _kernels.place((cells, *steps.by_line(), False), residual, old, matrix)
+        found = np.array(list(spread(partial(of_strip, cells), strips(cells.shape))))
+        (moves, _, plain, centred), extent = found.sum(axis=0).tolist(), found[:, 1].max()
         if extent <= np.iinfo(width).max:
             return Grid(steps, cells if moves or old is None else old, centred < plain), min(plain, centred)
         del cells

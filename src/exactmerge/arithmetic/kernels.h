@@ -3,6 +3,7 @@
 #include <math.h>
 #include <stddef.h>
 #include <stdint.h>
+#include <stdlib.h>
 #include <string.h>
 
 #include "cells.h"
@@ -29,6 +30,8 @@ enum {
     STRIP = 256,
     /* Values widened to float64 at a time: they stay in the first-level cache. */
     RUN = 512,
+    /* Entries of one row whose bounds are kept as one sum. A draw finds its lot, and works those out again. */
+    LOT = 128,
     /* Rows by which prefetching runs ahead. */
     AHEAD = 4 * PANEL_ROWS,
     /* Of the factors, taken at a time for their Gram matrices. */
@@ -112,6 +115,31 @@ typedef struct {
     double squares;    /* of the merged weights' powers */
 } Judging;
 
+/* What bounds an entry of a start at every rank. The head adds at most its row's reach times its column's. */
+typedef struct {
+    const char *base;
+    Kind kind;
+    const double *row_reach, *column_reach;
+    double unit, least_normal; /* of the starts' kind; the unit is that of 1 */
+} Bounding;
+
+/* Some entries of the starts of every rank. */
+typedef struct {
+    const char *base;
+    Kind kind, out_kind;
+    const AnyU16 *b, *a; /* the head in bfloat16: (rows, ranks) and (columns, ranks) */
+    Size ranks;
+    uint32_t key; /* of the starts' dither */
+    double unit, least_normal;
+    int surveyed_head;
+    const double *shares; /* of the squared units, for each rank from 0 to the head's */
+    Size count;
+    const int64_t *positions;
+    const double *residuals, *bounds;
+    double *sums;    /* (2, ranks + 1): of the terms over their bounds, and of the squares of that */
+    double *scratch; /* zeroed: 5 * sampling_room(ranks) */
+} Sampling;
+
 typedef struct {
     Size moves;
     int32_t extent;        /* has the bit length of the largest cell, without its sign */
@@ -131,6 +159,9 @@ typedef struct {
     void (*judge)(const Panels *head, int precise, const Grid *grid, Judging *job);
     void (*survey)(const Panels *head, Survey *job);
     void (*place)(const char *residual, Size rows, Cells old, const Grid *grid, Placing *found);
+    void (*bound_lots)(const Grid *grid, const Bounding *job, Size rows, double *sums);
+    void (*pick)(const Grid *grid, const Bounding *job, int64_t *places, double *sizes, Size count);
+    void (*sample)(const Grid *grid, Sampling *job);
 } Kernels;
 
 #define INLINE static inline __attribute__((always_inline))
@@ -143,6 +174,9 @@ PUN(bits_of_double, double, uint64_t)
 
 INLINE Size least(Size a, Size b) { return a < b ? a : b; }
 INLINE Size padded(Size size, Size unit) { return (size + unit - 1) / unit * unit; }
+
+/* For a value at each rank, and four of the widest vectors after them. */
+INLINE Size sampling_room(Size ranks) { return padded(ranks + 1, 64) + 64; }
 
 INLINE void prefetch(const char *start, Size bytes) {
     for (Size offset = 0; offset < bytes; offset += 64) __builtin_prefetch(start + offset);

@@ -114,10 +114,12 @@ TARGET static int OWN(narrow)(const Narrowing *job, const char *change, Size fir
 #include "stacking.h"
 
 #include "grids.h"
+#include "sampling.h"
 
 static const Kernels OWN(kernels) = {
     QUOTE(SET),       OWN(squares), OWN(update_square), OWN(narrow), OWN(stack), OWN(multiply),
     OWN(add_product), OWN(fold),    OWN(fold_at), OWN(judge), OWN(survey), OWN(place),
+    OWN(bound_lots),  OWN(pick),    OWN(sample),
 };
 
 #undef SET

@@ -25,6 +25,11 @@ class Panels(NamedTuple):
     columns: int
     capacity: int
 
+    def of_rows(self, rows: slice) -> "Panels":
+        """The first of them begins a panel."""
+        left = self.left[rows.start // PANEL_ROWS : math.ceil(rows.stop / PANEL_ROWS)]
+        return self._replace(left=left, rows=rows.stop - rows.start)
+
 
 def padded(size: int, unit: int) -> int:
     return size + -size % unit

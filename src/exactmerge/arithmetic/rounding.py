@@ -5,7 +5,6 @@ With a dither, a weight moves up with a chance equal to the fraction cut off. Th
 entry but never on the round, so a weight that stays the same keeps its bits.
 """
 
-import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -14,9 +13,10 @@ import numpy as np
 from ml_dtypes import finfo
 
 from exactmerge.arithmetic import _kernels
-from exactmerge.arithmetic.blocks import row_blocks
+from exactmerge.arithmetic.blocks import Spread, row_blocks
 from exactmerge.arithmetic.grid import Grid, Shared
 from exactmerge.arithmetic.panels import KINDS, Panels, empty_panels, head_panels
+from exactmerge.arithmetic.strips import Residual, strips
 from exactmerge.arithmetic.types import Array, Empty, Float64Matrix, Head
 from exactmerge.errors import Refused, quote
 
@@ -67,18 +67,24 @@ def fold_tail(
 
 
 def fold_errors(
-    base: Array, grid: Grid, residual: Float64Matrix, head: Head, dtype: np.dtype[Any], matrix: int
+    base: Array, grid: Grid, residual: Residual, head: Head, dtype: np.dtype[Any], matrix: int, spread: Spread = map
 ) -> tuple[Array, float]:
     """How far `fold_tail` is from the exact frozen weights at each rank, and the norm of the merged weights' units.
 
     Every entry of every start is made, a few at a time, so this takes no memory to speak of.
     """
-    info, errors = finfo(dtype), np.zeros(head.rank + 1)  # type: ignore[no-untyped-call]
-    base, residual = np.ascontiguousarray(base), np.ascontiguousarray(residual)
+    info, tail = finfo(dtype), _tail_panels(head, 0, dtype)  # type: ignore[no-untyped-call]
     b, a = np.ascontiguousarray(head.b, np.float64), np.ascontiguousarray(head.a, np.float64)
-    tail, steps, least = _tail_panels(head, 0, dtype), grid.for_kernels(), float(info.smallest_normal)
-    squares = _kernels.judge(tail, steps, base, KINDS[base.dtype], residual, b, a, KINDS[dtype], least, errors, matrix)
-    return np.sqrt(errors), float(info.eps) * math.sqrt(squares)
+
+    def of_strip(rows: slice) -> Array:
+        sums = np.zeros(head.rank + 2)
+        weights = np.ascontiguousarray(base[rows]), KINDS[base.dtype], np.ascontiguousarray(residual[rows]), b[rows], a
+        starts = KINDS[dtype], float(info.smallest_normal), sums[:-1], matrix, rows.start * base.shape[1]
+        sums[-1] = _kernels.judge(tail.of_rows(rows), grid.for_kernels(rows), *weights, *starts)
+        return sums
+
+    norms = np.sqrt(sum(spread(of_strip, strips(base.shape))))
+    return norms[:-1], float(info.eps) * float(norms[-1])
 
 
 def start(
