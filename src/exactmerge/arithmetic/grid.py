@@ -85,17 +85,22 @@ def typical_step(weights_norm: float, entries: int, dtype: np.dtype[Any]) -> flo
     return 2.2 * float(finfo(dtype).eps) * weights_norm / math.sqrt(entries)  # type: ignore[no-untyped-call]
 
 
-def survey(original: Array, residual: Residual, head: Head, dtype: np.dtype[Any], spread: Spread = map) -> Survey:
+def survey(
+    original: Array, residual: Residual, head: Head, dtype: np.dtype[Any], allowance: float = 0.0, spread: Spread = map
+) -> Survey:
+    """The steps leave room for an `allowance`, which is added to the norm of a start's error."""
     if dtype.itemsize == 2:
-        found = _survey(original, residual, Head(head.b[:, :0], head.a[:0]), dtype, spread)
+        found = _survey(original, residual, Head(head.b[:, :0], head.a[:0]), dtype, allowance, spread)
         b, a = head.b.astype(np.float32), head.a.astype(np.float32)
         squares = np.einsum("ik,ik->k", b, b, dtype=np.float64) @ np.einsum("kj,kj->k", a, a, dtype=np.float64)
         if squares <= original.size * (SLIGHT_HEAD * found.typical) ** 2:
             return found
-    return _survey(original, residual, head, dtype, spread)
+    return _survey(original, residual, head, dtype, allowance, spread)
 
 
-def _survey(original: Array, residual: Residual, head: Head, dtype: np.dtype[Any], spread: Spread) -> Survey:
+def _survey(
+    original: Array, residual: Residual, head: Head, dtype: np.dtype[Any], allowance: float, spread: Spread
+) -> Survey:
     info = finfo(dtype)  # type: ignore[no-untyped-call]
     unit, least, panels = float(info.eps), float(info.smallest_normal), head_panels(head, 0, np.float32)
     by_row = np.zeros(len(original), np.float32)
@@ -108,7 +113,8 @@ def _survey(original: Array, residual: Residual, head: Head, dtype: np.dtype[Any
     totals: list[Any] = [sum(parts) for parts in zip(*spread(of_strip, strips(original.shape)), strict=True)]
     squares, fourths, by_column = totals
     chance = CHANCE * math.sqrt(fourths) / squares
-    allowed = unit**2 * squares * max(LIMIT - chance, LEAST_LIMIT)
+    reserved = 1 - max(1 - allowance / (unit * math.sqrt(squares)), 0) ** 2
+    allowed = unit**2 * squares * max(LIMIT - reserved - chance, LEAST_LIMIT)
     # A line's size is the square of its mean root, which neither a few huge weights nor many zeros move far.
     typical = max((float(np.median(by_row)) / len(by_column)) ** 2, least)
     steps = _steps(by_row, by_column, allowed * max(AIM - chance, 1 / 2), COARSEST * unit * typical)

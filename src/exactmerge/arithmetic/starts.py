@@ -14,7 +14,7 @@ from ml_dtypes import finfo
 
 from exactmerge.arithmetic.blocks import Spread, row_blocks
 from exactmerge.arithmetic.bounds import norm
-from exactmerge.arithmetic.grid import Grid, Shared, Steps, Survey, place, survey
+from exactmerge.arithmetic.grid import Grid, Shared, Steps, place, survey
 from exactmerge.arithmetic.panels import add_product
 from exactmerge.arithmetic.rounding import dense_base, fold_errors
 from exactmerge.arithmetic.sampling import by_sample
@@ -110,17 +110,27 @@ def share(
     The `last_resort` is the finest steps that cells can count, whatever they cost and however small the other weights.
     Without a head to blame, nothing is nearer than those, so they are never turned down.
     """
-    squares, chance, limit, best, *_ = surveyed = survey(original, residual, head, dtype, spread)
+    if not head.b.any():
+        head = Head(head.b[:, :0], head.a[:0])  # Every rank then has the same start.
+    allowed = allowances(head)
+    squares, chance, limit, best, *_ = surveyed = survey(original, residual, head, dtype, float(allowed[-1]), spread)
     if float(finfo(dtype).eps) * norm(head.b) > LARGEST_HEAD * math.sqrt(squares):  # type: ignore[no-untyped-call]
         return None
     tries = list(_steps_to_try(best, last, REFINEMENTS_OF_FEW if chance > FEW else REFINEMENTS))
     if last_resort and (finest := float(max(residual[:].max(), -residual[:].min())) / MOST_STEPS):
         tries.append((Steps(finest, np.zeros_like(best.row_scales), np.zeros_like(best.column_scales)), None))
+
+    def are_within_a_unit(grid: Grid, error: float) -> bool:
+        """By a sample of their entries, or in doubt by making each of them."""
+        answer = by_sample(original, residual, head, (grid, error), surveyed, allowed, dtype, matrix, spread)
+        if answer is not None:
+            return answer
+        errors, unit = fold_errors(original, grid, residual, head, dtype, matrix, spread)
+        return bool((errors + allowed).max() <= unit)
+
     for steps, old in tries:
         grid, error = place(residual, steps, old, matrix, spread)
-        if error <= limit and _are_within_a_unit(
-            original, residual, head, (grid, error), surveyed, dtype, matrix, spread
-        ):
+        if error <= limit and are_within_a_unit(grid, error):
             return grid
         del grid  # before the next takes as much memory
     return place(residual, *tries[-1], matrix, spread)[0] if last_resort and not head.b.any() else None
@@ -131,26 +141,6 @@ def _steps_to_try(best: Steps, last: Grid | None, refinements: int) -> Iterator[
         yield last.steps, last.cells
     for halvings in range(refinements):
         yield replace(best, size=math.ldexp(best.size, -halvings)), None
-
-
-def _are_within_a_unit(
-    base: Array,
-    residual: Residual,
-    head: Head,
-    placed: tuple[Grid, float],
-    surveyed: Survey,
-    dtype: np.dtype[Any],
-    matrix: int,
-    spread: Spread,
-) -> bool:
-    """By a sample of their entries, or in doubt by making each of them."""
-    if not head.b.any():
-        head = Head(head.b[:, :0], head.a[:0])  # Every rank then has the same start.
-    allowed = allowances(head)
-    if (answer := by_sample(base, residual, head, placed, surveyed, allowed, dtype, matrix, spread)) is not None:
-        return answer
-    errors, unit = fold_errors(base, placed[0], residual, head, dtype, matrix, spread)
-    return bool((errors + allowed).max() <= unit)
 
 
 def allowances(head: Head) -> Array:
