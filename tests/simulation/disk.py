@@ -48,6 +48,9 @@ class OpenFile(File):
             self._disk.wait(modelled_bytes, 0.0)
         return data
 
+    def size(self) -> int:
+        return len(self._inode.data)
+
     def append(self, buffers: Sequence) -> None:
         inode, data = self._inode, b"".join(buffers)
         self._disk.try_write(Path())

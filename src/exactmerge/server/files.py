@@ -26,6 +26,9 @@ class File:
         """Fewer bytes only at the end of the file."""
         return os.pread(self.fd, size, offset)
 
+    def size(self) -> int:
+        return os.fstat(self.fd).st_size
+
     def append(self, buffers: Sequence[Buffer]) -> None:
         for buffer in buffers:
             view = memoryview(buffer)

@@ -74,13 +74,16 @@ class WatchedFile:
         """Fewer bytes only at the end of the file."""
         if size <= LONGEST_READ_BYTES:
             return self._step(offset, size) if size else b""
-        whole = np.empty(size, np.uint8)  # numpy asks for huge pages, which cost a third of what small ones do.
-        for at in range(0, size, LONGEST_READ_BYTES):
-            step = self._step(offset + at, wanted := min(LONGEST_READ_BYTES, size - at))
-            whole[at : at + len(step)] = np.frombuffer(step, np.uint8)
-            if len(step) < wanted:
+        left = self._reads.watched(self.path, 0, self._file.size) - offset
+        # numpy asks for huge pages, which cost a third of what small ones do.
+        whole, done = np.empty(max(0, min(size, left)), np.uint8), 0
+        while done < len(whole):
+            step = self._step(offset + done, min(LONGEST_READ_BYTES, size - done))[: len(whole) - done]
+            if not step:
                 break
-        return whole[: at + len(step)].data.toreadonly()
+            whole[done : done + len(step)] = np.frombuffer(step, np.uint8)
+            done += len(step)
+        return whole[:done].data.toreadonly()
 
     def _step(self, offset: int, size: int) -> bytes:
         return self._reads.watched(self.path, size, partial(self._file.read, offset, size))
