@@ -128,7 +128,7 @@ def pulls(args, pool):
     for round in range(1, args.repeats + 1):
         version = admin.run(get_version(admin.transport, "m", round - 1))
         training = Training(work, round)
-        for matrix, head in enumerate(admin.run(read_heads(admin.transport, version, work.shapes))):
+        for matrix, head in enumerate(admin.run(read_heads(admin.transport, version, work.layout))):
             start = training.start(matrix, head)
             for site, records in uploads.items():
                 training.train(matrix, site, start, records[matrix])

@@ -4,8 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from exactmerge.client.admin import audit as auditing
-from exactmerge.client.admin.audit import audit
+from exactmerge.client.admin.audit import audit, comparing, recomputing
 from tests.client.federation import Federation
 from tests.ops.tools import until
 
@@ -26,8 +25,8 @@ def test_it_lists_the_weights_and_recomputes_the_version(federation, command, mo
     assert {item["site"]: item["weight"] for item in report["counted"]} == {"a": 0.1, "b": 0.3, "c": 0.6}
     assert {copy["state"] for copy in report["copies"]} == {"good"}
     assert [0 < matrix["error"] < 1e-6 for matrix in report["matrices"]] == [True] * 4
-    monkeypatch.setattr(auditing, "GROUP_BYTES", 1)
-    monkeypatch.setattr(auditing, "STACK_COLUMNS", 4)
+    monkeypatch.setattr(recomputing, "BATCH_BYTES", 1)
+    monkeypatch.setattr(comparing, "STACK_COLUMNS", 4)
     for version in (0, 1, 2):
         assert "The audit passed" in command(federation.cluster, "audit", federation.model, "--version", version)
 
@@ -35,25 +34,25 @@ def test_it_lists_the_weights_and_recomputes_the_version(federation, command, mo
 @pytest.mark.parametrize("factor", [0.0, 2.0, 1.0001])
 def test_it_fails_if_one_site_was_merged_at_another_weight(federation, command, monkeypatch, factor):
     mixed_round(federation)
-    run = auditing._Recomputation.run
+    run = recomputing.Recomputation.run
 
     def with_another_weight(job, counted, progress):
         return run(job, [replace(counted[0], weight=factor * counted[0].weight), *counted[1:]], progress)
 
-    monkeypatch.setattr(auditing._Recomputation, "run", with_another_weight)
+    monkeypatch.setattr(recomputing.Recomputation, "run", with_another_weight)
     assert "q_proj is off by" in command(federation.cluster, "audit", federation.model, code=1)
 
 
-@pytest.mark.parametrize("apply", ["apply_patch", "apply_head_patch"])
+@pytest.mark.parametrize("apply", ["apply_patch", "patched_heads"])
 def test_it_fails_if_a_patch_does_not_lead_to_its_piece(federation, monkeypatch, apply):
     federation.advance(2, step=0.01)
-    monkeypatch.setattr(auditing, apply, lambda old, *_: old)
+    monkeypatch.setattr(comparing, apply, lambda old, *_: old)
     assert "the patches do not lead to" in audit(federation.admin, federation.model).problems[0]
 
 
 def test_it_fails_if_the_base_is_further_from_the_weights_than_rounding_allows(federation, monkeypatch):
     mixed_round(federation)
-    monkeypatch.setattr(auditing, "finfo", lambda _: np.finfo(np.float64))
+    monkeypatch.setattr(comparing, "finfo", lambda _: np.finfo(np.float64))
     assert "is not the merged weights, rounded" in audit(federation.admin, federation.model).problems[0]
 
 
@@ -87,8 +86,8 @@ def test_it_does_not_pass_what_it_cannot_recompute(cluster, tmp_path, command):
 
 def test_it_asks_for_many_uploads_in_one_request(federation, monkeypatch):
     mixed_round(federation)
-    asked, read = [], auditing.Attempt.read
-    monkeypatch.setattr(auditing.Attempt, "read", lambda *call, **more: asked.append(call[2]) or read(*call, **more))
-    monkeypatch.setattr(auditing, "MATRICES_AT_ONCE", 3)
+    asked, read = [], recomputing.Attempt.read
+    monkeypatch.setattr(recomputing.Attempt, "read", lambda *call, **more: asked.append(call[2]) or read(*call, **more))
+    monkeypatch.setattr(recomputing, "PARTS_AT_ONCE", 3)
     assert audit(federation.admin, federation.model).verdict == "passed"
     assert sum("/pack" in path for path in asked) == 2

@@ -10,8 +10,7 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from exactmerge import Admin, Factors, Site
-from exactmerge.client.admin import audit as auditing
-from exactmerge.client.admin.audit import audit
+from exactmerge.client.admin.audit import audit, recomputing
 from exactmerge.rounds.facts import Copies
 from exactmerge.server.gateway.models import check_copies
 from tests.client.federation import Federation
@@ -40,7 +39,7 @@ def test_damage_is_reported_even_if_it_stops_the_recomputation(start_cluster, tm
 
 
 def test_inputs_that_expire_during_the_audit_leave_it_incomplete(federation, monkeypatch):
-    admin, model, begin = federation.admin, federation.model, auditing._Recomputation.__init__
+    admin, model, begin = federation.admin, federation.model, recomputing.Recomputation.__init__
     federation.advance()
 
     def after_they_expire(*args):
@@ -48,7 +47,7 @@ def test_inputs_that_expire_during_the_audit_leave_it_incomplete(federation, mon
         until(lambda: not admin.model_status(model).versions[1].uploads_kept, "the uploads to expire")
         begin(*args)
 
-    monkeypatch.setattr(auditing._Recomputation, "__init__", after_they_expire)
+    monkeypatch.setattr(recomputing.Recomputation, "__init__", after_they_expire)
     assert audit(admin, model).verdict == "incomplete"
 
 

@@ -1,11 +1,11 @@
 """The status names what a round lacks, and who has it."""
 
 from exactmerge.rounds import admin, placement, status
-from tests.rounds.toy import Toy
+from tests.rounds.toy import LAYOUT, Toy
 
 
 def waiting_for(toy):
-    return status.model_status(toy.view(), toy.model(), ["p", "q"], 0).waiting_for
+    return status.model_status(toy.view(), toy.model(), LAYOUT, 0).waiting_for
 
 
 def test_lost_uploads_and_pieces_are_counted_and_their_holders_named():

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.rounds import admin, backup, ended_tokens, obstacles, rules, status
 from exactmerge.rounds.facts import Enrolment, Exposure
-from tests.rounds.toy import Toy
+from tests.rounds.toy import LAYOUT, Toy
 
 BOTH, FIRST, NEITHER = b"\xc0", b"\x80", b"\x00"
 
@@ -70,7 +70,7 @@ def test_a_revocation_lowers_the_default_minimum_only_for_a_token_that_is_known_
         toy.put("site/m/c", backup.snapshot(toy.view(), 0).models[0].sites["c"])
     assert toy.commit(admin.set_token(toy.view(), "m", "c", None, 0))
     assert obstacles.min_sites(toy.model()) == least
-    waiting = status.waiting_for(toy.view(), toy.model(), [], [], 0)
+    waiting = status.waiting_for(toy.view(), toy.model(), None, [], 0)
     assert ("`exactmerge model policy m --min-sites 2 --close-at 2`" in waiting) == (least == 3)
 
 
@@ -97,7 +97,7 @@ def test_the_minimum_holds_for_each_matrix_that_the_round_changes(monkeypatch):
     assert found(toy) == [("exposed_update", "e")]
     with pytest.raises(Unavailable):
         toy.finish()
-    assert "'v_proj'" in status.waiting_for(toy.view(), toy.model(), ["q_proj", "v_proj"], [], 0)
+    assert "'q'" in status.waiting_for(toy.view(), toy.model(), LAYOUT, [], 0)
     exclude(toy, "e")
     toy.finish()
 
@@ -205,7 +205,7 @@ def test_an_exclusion_that_leaves_too_few_takes_effect_and_the_round_can_be_disc
 
 def test_a_round_says_when_the_uploads_that_it_waits_for_cannot_come():
     def waiting():
-        return status.waiting_for(toy.view(), toy.model(), [], [], 0)
+        return status.waiting_for(toy.view(), toy.model(), None, [], 0)
 
     toy = Toy(sites="abc", min_sites=None)
     upload(toy, a=1, b=1)

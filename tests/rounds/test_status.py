@@ -7,8 +7,8 @@ from tests.rounds.test_room import tell
 from tests.rounds.toy import LAYOUT, Toy
 
 
-def cause(toy, now=0, modules=("q", "v")):
-    return status.model_status(toy.view(), toy.model(), modules, now).waiting_for
+def cause(toy, now=0, layout=LAYOUT):
+    return status.model_status(toy.view(), toy.model(), layout, now).waiting_for
 
 
 def closed():
@@ -36,7 +36,7 @@ def test_another_model_that_is_being_merged():
 
 
 def test_a_layout_that_cannot_be_read():
-    assert "cannot read the model's layout" in cause(closed(), modules=())
+    assert "cannot read the model's layout" in cause(closed(), layout=None)
 
 
 def test_a_deadline_that_only_the_time_of_day_has_passed():

@@ -6,7 +6,7 @@ import pytest
 
 from exactmerge.errors import Refused
 from exactmerge.rounds import admin, status
-from tests.rounds.toy import Toy
+from tests.rounds.toy import LAYOUT, Toy
 
 
 def of_an_earlier_release():
@@ -19,7 +19,7 @@ def of_an_earlier_release():
 
 
 def shown(toy):
-    found = status.model_status(toy.view(), toy.model(), "pq", 0)
+    found = status.model_status(toy.view(), toy.model(), LAYOUT, 0)
     return found.policy.allow_unverified, found.unverified_ends
 
 

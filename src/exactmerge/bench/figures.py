@@ -131,7 +131,7 @@ def percentile(values: Sequence[float], percent: float) -> float:
 
 def results_digest(manifest: Manifest) -> str:
     """Equal for two versions with the same bytes, whatever their models are called."""
-    return digest(*(result.piece(kind).hash.encode() for result in manifest.matrices for kind in KINDS))
+    return digest(*(result.piece(kind).hash.encode() for result in manifest.shards for kind in KINDS))
 
 
 def floor_times(
@@ -181,7 +181,7 @@ def round_figures(
     held = [held_at(run) for run in timed]
     ended_at = max(run.calls[-1].ended for run in sites)
     acknowledged_s = [(run.done_at("upload") or math.inf) - run.trained_at for run in sites]
-    sizes = {kind: sum(result.piece(kind).size for result in record.manifest.matrices) for kind in KINDS}
+    sizes = {kind: sum(result.piece(kind).size for result in record.manifest.shards) for kind in KINDS}
     uploads, downloads = sum(run.sent_bytes for run in sites), sum(run.received_bytes for run in sites)
     dense = len(sites) * (sizes["head"] + sizes["base"] + sizes["grid"])
     weights = workload.weights
@@ -195,7 +195,7 @@ def round_figures(
         # In a spread, the uploads and their products are over when the clock starts.
         rush = plan.arrivals == "rush"
         products = 2.0 * int(workload.ranks.sum()) * weights / (INTEGER_GAIN if plan.upload_tolerance else 1)
-        stored = sum(result.packed_bytes or result.residual.size for result in record.manifest.matrices)
+        stored = sum(result.packed_bytes or result.residual.size for result in record.manifest.shards)
         results = sum(sizes.values()) - sizes["base"] - sizes["residual"] + stored
         floor = floor_times(floors, record.after.copies, uploads * rush, results, products * rush, downloads, dense)
     if 0 < plan.dense < plan.sites and downloads:
@@ -233,7 +233,7 @@ def round_figures(
         upload_bytes=uploads,
         download_bytes=downloads,
         result_bytes=sizes,
-        update_bytes=sum(result.update_bytes for result in record.manifest.matrices),
+        update_bytes=sum(result.update_bytes for result in record.manifest.shards),
         upload_bits_a_value=8 * uploads / (workload.values_a_rank * int(workload.ranks.sum())),
         patch_bits_a_weight=8 * (sizes["patch"] or sizes["grid"]) / weights,
         calls=dict(Counter(call.outcome for run in sites for call in run.calls)),
@@ -264,7 +264,7 @@ def round_figures(
         repeated_uploads=sum(run.sent_twice for run in sites),
         lost_nodes=record.lost_nodes,
         lost_after_s=record.lost_at and record.lost_at - record.started_at,
-        redone_in_float64=sum(result.precise for result in record.manifest.matrices),
+        redone_in_float64=sum(result.precise for result in record.manifest.shards),
         digest=results_digest(record.manifest),
         floor=floor,
         links=links,

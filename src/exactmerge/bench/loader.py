@@ -10,13 +10,13 @@ from functools import lru_cache, partial
 import numpy as np
 from msgspec.structs import replace
 
-from exactmerge.arithmetic.types import Array, Float64Matrix, Head
+from exactmerge.arithmetic.types import Array, Float64Matrix, Head, raw_bytes
 from exactmerge.bench import oracle
 from exactmerge.bench.cores import Cores, held_to
 from exactmerge.bench.meeting import Link, sleep_until
 from exactmerge.bench.pacing import pacing
 from exactmerge.bench.plan import Access, Plan
-from exactmerge.bench.readback import read_heads, read_residual
+from exactmerge.bench.readback import Residuals, read_heads
 from exactmerge.bench.records import Findings, Load, Rows, Setup, SiteRun, VersionId
 from exactmerge.bench.sites import LoadSite, Mishaps
 from exactmerge.bench.uploads import Upload, code, code_ahead
@@ -45,7 +45,10 @@ class Loader:
     def __init__(self, plan: Plan, access: Access, member: int, setup: Setup, admin: Transport, cores: Cores) -> None:
         self._plan, self._access, self._member, self._setup, self._admin = plan, access, member, setup, admin
         self._work = plan.workload(setup.seed)
-        self._cores, self._matrices = cores, share_out(plan.matrices, member, plan.loaders)
+        self._cores, self._layout = cores, self._work.layout
+        parts = share_out(len(self._layout.parts), member, plan.loaders)
+        self._shards = [shard for shard in self._layout.shards if shard.part - 1 in parts]
+        self._matrices = [matrix for shard in self._shards for matrix in shard.heads]
         self._blank_uploads = lru_cache(maxsize=1)(blank_uploads)
         self._longest_stall_s = self._behind_s = 0.0
 
@@ -63,10 +66,12 @@ class Loader:
             start = end
 
     async def _send_chunks(self) -> None:
-        for matrix in self._matrices:
-            await self._send_chunk(matrix, self._work.base(matrix).reshape(-1).view(np.uint8).data)
+        base = lru_cache(maxsize=1)(self._work.base)
+        for shard in self._shards:
+            tiles = (raw_bytes(base(tile.matrix)[tile.slice]) for tile in shard.tiles)
+            await self._send_chunk(shard.number, b"".join(tiles))
         if self._member == 0:
-            await self._send_chunk(self._work.matrices, CONFIG)
+            await self._send_chunk(len(self._layout.shards), CONFIG)
 
     async def _send_chunk(self, number: int, data: Buffer) -> None:
         path = route("models", self._setup.model, "chunks", number, id=self._setup.draft, hash=digest(data))
@@ -75,15 +80,15 @@ class Loader:
 
     async def _read(self, wanted: VersionId) -> Published:
         version = await get_version(self._admin, self._setup.model, wanted.number, wanted.manifest)
-        heads, probes = await read_heads(self._admin, version, self._work.shapes), oracle.Probes(self._work)
-        probed = {
-            matrix: probes.of_weights(heads[matrix], await self._residual(version, matrix, slice(None)))
-            for matrix in self._matrices
-        }
+        heads, probes = await read_heads(self._admin, version, self._layout), oracle.Probes(self._work)
+        residuals = Residuals(self._admin, version, self._layout)
+        probed = {matrix: probes.of_product(heads[matrix].b, heads[matrix].a) for matrix in self._matrices}
+        for tile in (tile for shard in self._shards for tile in shard.tiles):
+            probed[tile.matrix] += probes.of_rows(await residuals.of_tile(tile), tile.slice)
         return Published(version, heads, probed)
 
     async def _residual(self, version: Version, matrix: int, rows: slice) -> Float64Matrix:
-        return await read_residual(self._admin, version, matrix, self._work.shapes[matrix], rows)
+        return await Residuals(self._admin, version, self._layout).of_rows(matrix, rows)
 
     async def _round(self, link: Link, plan: Plan, training: Training, start: Published) -> None:
         version, work, seed = start.version, training.workload, self._setup.seed

@@ -25,10 +25,9 @@ class Probes:
         seen: Float64Matrix = (left @ np.asarray(b, np.float64)) @ (np.asarray(a, np.float64) @ right.T)
         return seen
 
-    def of_weights(self, head: Head, residual: Float64Matrix) -> Float64Matrix:
-        rows, columns = residual.shape
-        seen: Float64Matrix = (self.left[:, :rows] @ residual) @ self.right[:, :columns].T
-        return seen + self.of_product(head.b, head.a)
+    def of_rows(self, values: Float64Matrix, rows: slice) -> Float64Matrix:
+        seen: Float64Matrix = (self.left[:, rows] @ values) @ self.right[:, : values.shape[1]].T
+        return seen
 
 
 class ProbedMean:

@@ -47,6 +47,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     rank: int = 0
     heavy_sites: int = 0
     age: int = 1
+    tile_weights: int = 0  # or 0 for one whole matrix in each shard
     rounds: int = 2
     residual: float = 1e-5
     upload_tolerance: float = 0.0
@@ -97,6 +98,9 @@ class Plan(Struct, frozen=True, kw_only=True):
             f"--width and --shapes cannot give a matrix over {limits.MATRIX_ENTRIES} entries": all(
                 math.prod(shape) <= limits.MATRIX_ENTRIES for shape in self.shapes
             ),
+            f"--tile-weights must be from 0 to {limits.MATRIX_ENTRIES}": 0
+            <= self.tile_weights
+            <= limits.MATRIX_ENTRIES,
             "--absent must be from 0 to 100000": 0 <= self.absent <= 100_000,
             f"--rank must be from 1 to {HEAD_RANK}, or 0 for the mix": 0 <= self.rank <= HEAD_RANK,
             "--heavy-sites must be 0 or more, and fewer than --sites": 0 <= self.heavy_sites < self.sites,
@@ -191,7 +195,9 @@ class Plan(Struct, frozen=True, kw_only=True):
         return Transport(access.url, token or access.token, access.ca, self.patience_s, first)
 
     def workload(self, seed: int) -> Workload:
-        return Workload(self.sites, self.shapes, self.residual, seed, self.rank, self.heavy_sites, self.age)
+        return Workload(
+            self.sites, self.shapes, self.residual, seed, self.rank, self.heavy_sites, self.age, self.tile_weights
+        )
 
     def policy(self, workload: Workload) -> Policy:
         first = self.of_round(1).workload(workload.seed)

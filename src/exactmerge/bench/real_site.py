@@ -82,10 +82,11 @@ class RealSite:
             await together([self._follow(link, start.number, own, run), link.receive(type(None))])
 
     async def _train(self, plan: Plan, start: VersionId) -> list[Factors]:
+        work = plan.workload(self._setup.seed)
         async with plan.connect(self._access) as admin:
             version = await get_version(admin, self._setup.model, start.number, start.manifest)
-            heads = await read_heads(admin, version, plan.shapes)
-        training = Training(plan.workload(self._setup.seed), start.number + 1)
+            heads = await read_heads(admin, version, work.layout)
+        training = Training(work, start.number + 1)
         return training.records(self._number, [training.start(*each) for each in enumerate(heads)])
 
     async def _push(self, run: SiteRun, records: Sequence[Factors], examples: int) -> None:

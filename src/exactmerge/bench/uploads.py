@@ -10,7 +10,7 @@ from exactmerge.bench.oracle import ProbedMean
 from exactmerge.bench.workload import Training
 from exactmerge.codec.upload import Draft, read_record
 from exactmerge.formats.pack import Buffer, Header
-from exactmerge.formats.upload import Cover
+from exactmerge.formats.upload import Cover, records_in
 
 
 class Upload(NamedTuple):
@@ -30,15 +30,14 @@ def code_ahead(
 ) -> tuple[dict[int, Upload], Array]:
     """These sites' uploads, and their share of the mean update, probed. Only one site's factors are held at a time."""
     starts = [training.start(matrix, head) for matrix, head in enumerate(heads)]
-    uploads, mean = {}, ProbedMean(training.workload, heads)
+    uploads, mean, layout = {}, ProbedMean(training.workload, heads), training.workload.layout
     for site, cover in covers.items():
         records = training.records(site, starts)
         header, buffers, cpu_s = code(training, cover, records, heads)
         pack = memoryview(b"".join(buffers))
         uploads[site] = Upload(header, [pack], cpu_s)
-        for matrix, (start, end) in enumerate(pairwise(header.offsets[1:])):
-            sent = records[matrix]
-            if training.tolerance:
-                sent = cast(Factors, read_record(pack[start:end], training.workload.layout, matrix, heads[matrix]))
-            mean.add(matrix, site, sent)
+        for part, (start, end) in enumerate(pairwise(header.offsets[1:]), 1):
+            for matrix, record in records_in(pack[start:end], layout, part).items():
+                sent = read_record(record, layout, matrix, heads[matrix]) if training.tolerance else records[matrix]
+                mean.add(matrix, site, cast(Factors, sent))
     return uploads, mean.seen

@@ -47,6 +47,7 @@ class Workload:
     rank: int = 0  # of every site, or 0 for the mix
     heavy_sites: int = 0
     age: int = 1  # Round 1 leaves as large a residual as so many rounds would.
+    tile_weights: int = 0  # or 0 for one whole matrix in each shard
 
     @property
     def matrices(self) -> int:
@@ -70,12 +71,13 @@ class Workload:
     @cached_property
     def layout(self) -> Layout:
         shapes = {f"model.layers.{index}.proj": shape for index, shape in enumerate(self.shapes)}.items()
-        return Layout(
+        layout = Layout(
             tensors=tuple(Tensor(f"{module}.weight", "BF16", shape, "model.safetensors") for module, shape in shapes),
             files=(File("config.json", len(CONFIG)),),
             matrices=tuple(Matrix(f"{module}.weight", module, "linear", "BF16", *shape) for module, shape in shapes),
             max_rank=HEAD_RANK,
         )
+        return layout.sharded(self.tile_weights) if self.tile_weights else layout
 
     @cached_property
     def ranks(self) -> NDArray[np.int64]:

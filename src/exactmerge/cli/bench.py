@@ -35,6 +35,7 @@ def register(commands: Commands) -> None:
     add("--shapes", type=shapes, metavar="OUTxIN,...", help="or give them")
     add("--matrices", type=int, help="or train so many square ones")
     add("--width", type=int, help="of each square matrix")
+    add("--tile-weights", type=int, metavar="N", help="in a shard (default 2**24), or 0 for one whole matrix in each")
     add("--layers", type=int, metavar="N", help="a slice: only the first N layers")
     add("--scale", type=float, metavar="X", help="of links, sites' cores and a preset's nodes (default: the slice's)")
     add("--residual", type=float, metavar="RMS", help="that a round leaves (default 1e-5)")
@@ -189,7 +190,7 @@ def _plan(args: argparse.Namespace) -> "Plan":
     if args.url:
         options |= {"node_cores": 0, "node_gib": 0}
     if args.baseline:
-        options |= {"dense": options["sites"], "pulls": 0}
+        options |= {"dense": options["sites"], "pulls": 0, "tile_weights": 0}
     if options.get("real"):
         options["pulls"] = options["sites"]
     # Beside nodes that have cores of their own, the load can use all cores while the clock stands still.

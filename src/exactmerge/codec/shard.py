@@ -9,7 +9,7 @@ from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head
 from exactmerge.codec.head import decode_head, encode_head
 from exactmerge.codec.head_patch import apply_head_patch
 from exactmerge.codec.patch import decode_grid
-from exactmerge.codec.residual import unpack_residual
+from exactmerge.codec.residual import decode_residual
 from exactmerge.errors import Damaged
 from exactmerge.formats import bundle
 from exactmerge.formats.pack import Buffer, cut
@@ -64,11 +64,7 @@ def grids_in(data: Buffer, shard: Shard) -> list[Grid | None]:
 
 
 def residual_of(item: Buffer, tile: Tile) -> Float64Matrix | None:
-    """Its size tells whether it is zero, plain or packed."""
-    if not len(item):
-        return None
-    values = np.frombuffer(item, np.float64) if len(item) == 8 * tile.weights else unpack_residual(item, tile.weights)
-    return values.reshape(tile.shape)
+    return decode_residual(item, tile.shape) if len(item) else None
 
 
 def residuals_in(data: Buffer, shard: Shard) -> list[Float64Matrix | None]:

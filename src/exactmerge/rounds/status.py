@@ -16,9 +16,9 @@ from exactmerge.rounds.view import Model, View
 OVERDUE_S = 5.0  # after its deadline, by when a round would have been closed
 
 
-def waiting_for(view: View, model: Model, modules: Sequence[str], lost: list[str], now: float) -> str:
+def waiting_for(view: View, model: Model, layout: Layout | None, lost: list[str], now: float) -> str:
     """Why the round under way is not published yet, and what may keep that from coming."""
-    return ". ".join([_next_step(view, model, modules, lost, now), *hindrances(view, model)])
+    return ". ".join([_next_step(view, model, layout, lost, now), *hindrances(view, model)])
 
 
 def hindrances(view: View, model: Model) -> list[str]:
@@ -99,7 +99,7 @@ def _missing(view: View, blobs: Sequence[BlobId]) -> str:
     return f"Every copy of {' and '.join(what)} is on nodes that are down: {down}"
 
 
-def _next_step(view: View, model: Model, modules: Sequence[str], lost: list[str], now: float) -> str:
+def _next_step(view: View, model: Model, layout: Layout | None, lost: list[str], now: float) -> str:
     if len(view.live) < view.quorum:
         return f"a storage quorum: {len(view.live)} of {len(view.members)} nodes are up and {view.quorum} are needed"
     if (serving := len(placement.serving(view))) < view.quorum:
@@ -123,14 +123,14 @@ def _next_step(view: View, model: Model, modules: Sequence[str], lost: list[str]
     if model.round.open and [obstacle.code for obstacle in found] == ["too_few_sites"]:
         return f"{counted(least - len(model.counted), 'more upload')}, to reach the minimum of {least}"
     if found:
-        exposed = [modules[matrix] for obstacle in found for matrix in obstacle.matrices if modules]
+        exposed = [layout.matrices[matrix].module for one in found for matrix in one.matrices] if layout else []
         causes = ". Also, ".join(obstacle.message for obstacle in found)
         return f"a decision: {causes}" + (f". The matrices are {obstacles.listed(exposed, 3)}" if exposed else "")
     if model.held:
         return f"an admin's approval of its version: `exactmerge round approve {model.name}`"
     if not model.round.open:
         troubles = _troubles(view, model)
-        return _merge_step(view, model, len(modules)) + (f". It {troubles}" if troubles else "")
+        return _merge_step(view, model, layout) + (f". It {troubles}" if troubles else "")
     if model.deadline is not None and now > model.deadline + OVERDUE_S:
         return (
             "the nodes' own count of its time, though its deadline has passed by this node's clock: check their "
@@ -145,15 +145,22 @@ def _is_merging(model: Model) -> bool:
     return model.version >= 0 and not (model.round.open or model.held)
 
 
-def _merge_step(view: View, model: Model, matrices: int) -> str:
-    if not matrices:
+def unmerged(view: View, model: Model, layout: Layout) -> set[int]:
+    """The matrices of which some shard has no result."""
+    missing = (shard for shard in layout.shards if not rules.has_result(view, model, shard.number))
+    return {matrix for shard in missing for matrix in shard.matrices}
+
+
+def _merge_step(view: View, model: Model, layout: Layout | None) -> str:
+    if not layout:
         return "the merge. This node cannot read the model's layout just now"
-    if missing := sum(not rules.has_result(view, model, matrix) for matrix in range(matrices)):
+    if missing := unmerged(view, model, layout):
         others = sorted(other.name for other in view.models.values() if other.name != model.name and _is_merging(other))
         rivals = f", for which the nodes may first need the memory that they use for {obstacles.listed(others)}"
-        return f"the merge of {missing} of {matrices} matrices" + (rivals if others else "")
+        return f"the merge of {len(missing)} of {len(layout.matrices)} matrices" + (rivals if others else "")
     if short := sum(not rules.is_durable(view, model.blob(recorded.blob)) for recorded in model.results.values()):
-        return f"a second copy of {short} of its {matrices} results, which takes another node with room and a link"
+        count = len(layout.shards)
+        return f"a second copy of {short} of its {count} results, which takes another node with room and a link"
     return "the manifest to be stored"
 
 
@@ -202,7 +209,7 @@ def told_to_sites(model: Model, now: float) -> tuple[str, bool]:
     return ("the admin's approval: its version is merged, and held", True) if model.held else ("the merge", False)
 
 
-def model_status(view: View, model: Model, modules: Sequence[str], now: float) -> ModelStatus:
+def model_status(view: View, model: Model, layout: Layout | None, now: float) -> ModelStatus:
     lost = [receipt.site for receipt in model.accepted if rules.wanted_again(view, model, receipt.site)]
     with_uploads = retention.rounds_with_uploads(view, model)
 
@@ -230,10 +237,10 @@ def model_status(view: View, model: Model, modules: Sequence[str], now: float) -
         policy=model.policy_in_force,
         sites=model.valid_tokens,
         accepted=len(model.accepted),
-        matrices=len(modules),
-        merged=sum(rules.has_result(view, model, matrix) for matrix in range(len(modules))),
+        matrices=len(layout.matrices) if layout else 0,
+        merged=len(layout.matrices) - len(unmerged(view, model, layout)) if layout else 0,
         lost=lost,
-        waiting_for=waiting_for(view, model, modules, lost, now),
+        waiting_for=waiting_for(view, model, layout, lost, now),
         versions=[described(*item) for item in sorted(model.versions.items())],
         id=model.round.model_id,
         min_sites=obstacles.min_sites(model),

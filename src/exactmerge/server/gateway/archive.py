@@ -90,9 +90,11 @@ async def _plan(call: Call, layout: Layout) -> writer.Plan:
 
 async def _check_range(call: Call, layout: Layout, stamp: Stamp) -> None:
     """Once the headers are out, a refusal could only cut the answer. So a start that may overflow is made before."""
+    catalog = call.services.catalog
     for matrix in range(len(layout.matrices)):
         largest = float(finfo(FLOATS[layout.start_dtype(matrix)]).max)  # type: ignore[no-untyped-call]
-        if not await call.services.catalog.reach(call.model, stamp.version, matrix) < largest / 2:
+        reaches = [await catalog.reach(call.model, stamp.version, tile) for tile in layout.tiles_of(matrix)]
+        if not all(reach < largest / 2 for reach in reaches):
             await starting_matrix(call, stamp, matrix)
 
 

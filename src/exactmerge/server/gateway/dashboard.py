@@ -10,8 +10,9 @@ from msgspec import Struct
 
 from exactmerge.errors import Refused
 from exactmerge.formats.api import ModelStatus, SiteStatus
+from exactmerge.formats.layout import Layout
 from exactmerge.formats.review import Refusal, RoundReport
-from exactmerge.rounds import history, placement, refusals, report, rules, status
+from exactmerge.rounds import history, placement, refusals, report, status
 from exactmerge.rounds.intents import shown_revision
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
@@ -115,10 +116,14 @@ def round_figures(view: View, name: str) -> list[RoundFigures]:
     return figures
 
 
-def _progress(view: View, model: Model, number: int, module: str) -> MatrixProgress:
-    if rules.has_result(view, model, number):
-        return MatrixProgress(module, "merged", model.results[number].by)
-    return MatrixProgress(module, "collecting" if model.round.open else "merging", None)
+def _progress(view: View, model: Model, layout: Layout) -> list[MatrixProgress]:
+    unmerged = status.unmerged(view, model, layout)
+    return [
+        MatrixProgress(spec.module, "collecting" if model.round.open else "merging", None)
+        if matrix in unmerged
+        else MatrixProgress(spec.module, "merged", model.results[layout.head_shard(matrix).number].by)
+        for matrix, spec in enumerate(layout.matrices)
+    ]
 
 
 @routes.add("GET", MODEL + "/overview", Access.ADMIN, query=OverviewQuery, answer=Overview, current=False)
@@ -140,7 +145,7 @@ async def overview(call: Call) -> Overview:
         hindrances=status.hindrances(view, model),
         current=report.under_way(model),
         sites=status.site_statuses(model),
-        matrices=[_progress(view, model, number, spec.module) for number, spec in enumerate(layout.matrices)],
+        matrices=_progress(view, model, layout),
         refusals=refused[:REFUSALS],
         refusals_kept=len(refused),
         history=round_figures(view, model.name),

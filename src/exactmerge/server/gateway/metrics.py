@@ -29,7 +29,7 @@ MODEL_GAUGES = {
     "sites": "Sites with a valid token.",
     "uploads_accepted": "Uploads accepted in the round under way.",
     "uploads_lost": "Of those, uploads with no reachable copy.",
-    "matrices_merged": "Matrices of the round under way that have a result.",
+    "matrices_merged": "Shards of the round under way that have a result.",
     "merge_seconds": "From close to publish, for the newest version.",
     "merge_error": "The newest version's largest measured error, relative to the update.",
     "download_bytes": "The size of the newest version's head and patch.",

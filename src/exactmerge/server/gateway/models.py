@@ -42,8 +42,7 @@ async def status_of(services: Services, name: str) -> api.ModelStatus:
         async with asyncio.timeout(ASK_S):
             layout = await services.catalog.layout(services.view.model(name, unfinished=True))
     view = services.view
-    modules = [spec.module for spec in layout.matrices] if layout else []
-    found = status.model_status(view, view.model(name, unfinished=True), modules, host.wall())
+    found = status.model_status(view, view.model(name, unfinished=True), layout, host.wall())
     if layout and (lack := status.lack_of_mergers(view, layout)):
         return replace(found, waiting_for=lack)
     return found

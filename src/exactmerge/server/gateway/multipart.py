@@ -25,6 +25,7 @@ from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Header
 from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Verdict
+from exactmerge.formats.shards import Tile
 from exactmerge.formats.text import printable
 from exactmerge.server.gateway import refusing
 from exactmerge.server.gateway.accepting import Incoming, metrics_in
@@ -63,15 +64,17 @@ def stamp_for(call: Call, layout: Layout, version: int, rank: int, targets: str 
 async def starting_matrix(call: Call, stamp: Stamp, matrix: int) -> Array:
     """The matrix as a site with this start has it in its base."""
     catalog, model = call.services.catalog, call.model
-    layout, where = await catalog.layout(model), (model, stamp.version, matrix)
-    shared, head = Shared(await catalog.base(*where), await catalog.grid(*where)), await catalog.head(*where)
-    form = (
-        stamp.start_rank(layout, matrix),
-        FLOATS[layout.start_dtype(matrix)],
-        matrix,
-        layout.matrices[matrix].module,
-    )
-    return await call.services.threads.run(start, shared, head, *form)
+    layout, head = await catalog.layout(model), await catalog.head(model, stamp.version, matrix)
+    spec, dtype = layout.matrices[matrix], FLOATS[layout.start_dtype(matrix)]
+    values = np.empty((spec.rows, spec.columns), dtype)
+
+    def fold(shared: Shared, tile: Tile) -> None:
+        rows, rank = Head(head.b[tile.slice], head.a), stamp.start_rank(layout, matrix)
+        start(shared, rows, rank, dtype, tile.number, spec.module, lambda *_: values[tile.slice])
+
+    for tile in layout.tiles_of(matrix):
+        await call.services.threads.run(fold, await catalog.shared(model, stamp.version, tile), tile)
+    return values
 
 
 async def _fixed_tensor(call: Call, layout: Layout, key: str) -> Array:

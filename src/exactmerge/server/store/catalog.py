@@ -12,17 +12,18 @@ from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
-from exactmerge.arithmetic.grid import Grid
+from exactmerge.arithmetic.grid import Grid, Shared
 from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head, raw_bytes
 from exactmerge.codec.patch import decode_grid, reach_of_grid
 from exactmerge.codec.residual import unpack_residual
-from exactmerge.codec.shard import head_in, heads_in
+from exactmerge.codec.shard import bases_in, grid_of, head_in, heads_in
 from exactmerge.errors import Unavailable
 from exactmerge.flow.recent import Recent
+from exactmerge.formats import bundle
 from exactmerge.formats.documents import decode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import KINDS, Kind, Manifest, Origin, Receipts, Result
-from exactmerge.formats.shards import Shard
+from exactmerge.formats.shards import Shard, Tile
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.view import Model
 from exactmerge.server.store.blobs import Store
@@ -252,17 +253,33 @@ class Catalog:
         data = await _read(self._store, await self._address(model, version, matrix, "grid"), self._largest_bytes)
         return await self._store.disk.run(lambda: decode_grid(data, spec.rows, spec.columns, matrix)) if data else None
 
-    async def reach(self, model: Model, version: int, matrix: int) -> float:
+    async def _of_tile(self, model: Model, version: int, tile: Tile, kind: Kind) -> tuple[memoryview, Shard, int]:
+        """The piece that has this tile, its shard, and the tile's place there. Its neighbours are often wanted next."""
+        shard = (await self.layout(model)).shards[tile.shard]
+        address, place = await self._address(model, version, tile.shard, kind), tile.number - shard.tiles[0].number
+        if len(shard.tiles) == 1 or not self.bases.has_room(address):
+            return await _read(self._store, address, self._largest_bytes), shard, place
+        async with self.bases.hold(address) as data:
+            return data, shard, place
+
+    async def _grid(self, model: Model, version: int, tile: Tile) -> memoryview:
+        data, shard, place = await self._of_tile(model, version, tile, "grid")
+        return bundle.split(data, len(shard.tiles))[place]
+
+    async def shared(self, model: Model, version: int, tile: Tile) -> Shared:
+        data, shard, place = await self._of_tile(model, version, tile, "base")
+        grid = await self._grid(model, version, tile)
+        return await self._store.disk.run(lambda: Shared(bases_in(data, shard)[place], grid_of(grid, tile)))
+
+    async def reach(self, model: Model, version: int, tile: Tile) -> float:
         """No less than the size of any weight in a start of any rank. It is quick, and may be far too large."""
-        spec, (results, firsts) = (
-            (await self.layout(model)).matrices[matrix],
-            await self._results(model, version, "base"),
-        )
-        if results[matrix].base != firsts[matrix].base:
+        results, firsts = await self._results(model, version, "base")
+        if results[tile.shard].base != firsts[tile.shard].base:
             return math.inf
-        data = await _read(self._store, await self._address(model, version, matrix, "grid"), self._largest_bytes)
-        grid = reach_of_grid(data, spec.rows, spec.columns) if data else 0.0
-        return (await self.origin(model)).norms[matrix] + grid + 2 * results[matrix].head_norm
+        data = await self._grid(model, version, tile)
+        grid = reach_of_grid(data, *tile.shape) if data else 0.0
+        head_norm = (await self.manifest(model, version)).head_norms[tile.matrix]
+        return (await self.origin(model)).norms[tile.matrix] + grid + 2 * head_norm
 
     async def residual(self, model: Model, version: int, matrix: int) -> Float64Matrix | None:
         spec = (await self.layout(model)).matrices[matrix]

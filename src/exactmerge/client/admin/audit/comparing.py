@@ -1,0 +1,201 @@
+"""Compares a shard of a version with the mean of its uploads. No I/O.
+
+The arithmetic is the plain definition in float64. It shares no code with the mergers, or it would share their bugs.
+"""
+
+import math
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from ml_dtypes import finfo
+from msgspec import Struct
+
+from exactmerge.arithmetic.blocks import row_blocks
+from exactmerge.arithmetic.grid import Grid, Shared
+from exactmerge.arithmetic.rounding import fold_tail
+from exactmerge.arithmetic.types import FLOATS, Array, Factors, Float64Matrix, Head
+from exactmerge.codec.patch import apply_patch, plain_grid
+from exactmerge.codec.shard import bases_in, grid_of, grids_in, head_piece, patched_heads, residual_of
+from exactmerge.errors import Damaged
+from exactmerge.formats import bundle
+from exactmerge.formats.manifest import Result
+from exactmerge.formats.pack import Buffer, digest
+from exactmerge.formats.shards import Shard, Tile
+
+TOLERANCE = 1e-6
+ROUNDING = 2.0**-48  # of the terms' sizes: what float64 can vouch for where they cancel
+BLOCK_ENTRIES = 1 << 18
+LEAST_BLOCK_ROWS = 64  # With fewer, a product would spend its time reading the right factor.
+STACK_COLUMNS = 512
+BAD_PATCHES = "the patches do not lead to the head and the grid"
+
+
+class MatrixCheck(Struct, frozen=True):
+    module: str
+    update_norm: float  # of the exact mean update
+    error: float  # the norm of the difference from it, relative to update_norm unless that is 0
+    exact: bool
+
+
+class Norms(NamedTuple):
+    """Over some rows of a matrix. An update is measured from the head, or from the adapters as they were pulled."""
+
+    from_head: float
+    from_pulled: float
+    off_head: float
+    off_pulled: float
+    old_residual: float
+    weights: float  # without the head
+    off_weights: float  # of what sites get
+
+    @classmethod
+    def joined(cls, parts: Sequence["Norms"]) -> "Norms":
+        return cls(*(math.hypot(*each) for each in zip(*parts, strict=True)))
+
+
+def _norm(matrix: Array) -> float:
+    return float(np.linalg.norm(matrix))
+
+
+def _blocks(shape: tuple[int, int]) -> list[slice]:
+    return row_blocks(shape, max(BLOCK_ENTRIES, LEAST_BLOCK_ROWS * shape[1]))
+
+
+class Sum:
+    """For one matrix: the weighted sum of `scale * b @ a`, and the weight that started from each head component."""
+
+    def __init__(self, old: Head, head: Head) -> None:
+        self.old, self.head = old, head
+        self._totals: dict[Tile, Float64Matrix] = {}  # of the factors that no longer fitted the stacks
+        self._started = np.zeros(old.rank)
+        # What the adapters that sites pulled lack of the head's `b`, since float32 holds it divided by their scale.
+        self._shortfall = np.zeros(old.b.shape)
+        self._magnitude = 0.0
+        self._left: list[Float64Matrix] = []
+        self._right: list[Float64Matrix] = []
+        self._norms: list[Norms] = []  # of the tiles that have been compared
+
+    def add(self, factors: Factors, weight: float) -> None:
+        self._left.append(weight * factors.scale * factors.b.astype(np.float64))
+        self._right.append(factors.a.astype(np.float64))
+        self._started[: factors.start_rank] += weight
+        start = self.old.b[:, : factors.start_rank].astype(np.float64)
+        with np.errstate(all="ignore"):
+            lacking = start - factors.scale * (start / factors.scale).astype(np.float32).astype(np.float64)
+        if np.isfinite(lacking).all():
+            self._shortfall[:, : start.shape[1]] += weight * lacking
+        self._magnitude += float(np.linalg.norm(self._left[-1], axis=0) @ np.linalg.norm(self._right[-1], axis=1))
+
+    def make_room(self, tiles: Sequence[Tile], spread: Callable[..., Iterable[None]]) -> None:
+        """Multiplies the stacks, if they are full."""
+        if sum(map(len, self._right)) < STACK_COLUMNS:
+            return
+        left, right = np.hstack(self._left), np.vstack(self._right)
+        self._left, self._right = [], []
+
+        def multiply(tile: Tile) -> None:
+            product = left[tile.slice] @ right
+            if self._totals.setdefault(tile, product) is not product:
+                self._totals[tile] += product
+
+        list(spread(multiply, tiles))
+
+    def compare(
+        self, tile: Tile, old_residual: Float64Matrix, residual: Float64Matrix, original: Array, shared: Array
+    ) -> Norms:
+        """Goes a few rows at a time, so that they stay in the cache."""
+        old_b, b = (head.b[tile.slice].astype(np.float64) for head in (self.old, self.head))
+        old_a = self.old.a.astype(np.float64)
+        left = np.hstack([*(each[tile.slice] for each in self._left), -old_b * self._started])
+        right = np.vstack([*self._right, old_a])
+        heads_left, heads_right, blocks = np.hstack([old_b, -b]), np.vstack([old_a, self.head.a.astype(np.float64)]), []
+        for rows in _blocks(tile.shape):
+            difference, shortfall = left[rows] @ right, self._shortfall[tile.slice][rows] @ old_a
+            if tile in self._totals:
+                difference += self._totals[tile][rows]
+            norms = [_norm(difference), _norm(difference + shortfall)]
+            difference += old_residual[rows]
+            difference -= residual[rows]
+            difference += heads_left[rows] @ heads_right
+            # What sites download must be those same weights.
+            unrounded = original[rows].astype(np.float64)
+            unrounded += residual[rows]
+            norms += [_norm(difference), _norm(difference + shortfall), _norm(old_residual[rows]), _norm(unrounded)]
+            unrounded -= shared[rows].astype(np.float64)
+            blocks.append(Norms._make([*norms, _norm(unrounded)]))
+        self._totals.pop(tile, None)
+        self._norms.append(joined := Norms.joined(blocks))
+        return joined
+
+    def verdict(self, module: str, result: Result) -> tuple[MatrixCheck, float]:
+        """Once every tile has been compared. Also how far rounding may have moved the update's norm."""
+        norms = Norms.joined(self._norms)
+        error, update_norm = norms.off_pulled, norms.from_pulled
+        if result.measured_from is None:  # 0.6.0 measured from the pull too, and earlier releases from the head.
+            error, update_norm = min((error, update_norm), (norms.off_head, norms.from_head))
+        old_head = float(np.linalg.norm(self.old.b.astype(np.float64), axis=0).sum())
+        noise = ROUNDING * (self._magnitude + norms.old_residual + old_head)
+        exact = error <= TOLERANCE * update_norm + noise
+        return MatrixCheck(module, update_norm, error / (update_norm or 1.0), exact), noise
+
+
+def compare(shard: Shard, result: Result, sums: Mapping[int, Sum], data: Mapping[str, Buffer]) -> list[tuple[int, str]]:
+    """Each problem, with its matrix or the shard's first. How exact the weights are is left in the sums."""
+    grids, first = grids_in(data["grid"], shard), shard.matrices.start
+    problems = [
+        (matrix, "the base that sites get is not the merged weights, rounded")
+        for matrix in _badly_rounded(shard, sums, data, grids)
+    ]
+    if not _patches_hold(shard, result, [sums[matrix].old for matrix in shard.heads], data):
+        problems.append((first, BAD_PATCHES))
+    if _hash_of(grids) != result.grid_hash:
+        problems.append((first, "the grid is not the one that the manifest names"))
+    return problems
+
+
+def _badly_rounded(
+    shard: Shard, sums: Mapping[int, Sum], data: Mapping[str, Buffer], grids: Sequence[Grid | None]
+) -> Iterator[int]:
+    originals, bases = bases_in(data["original"], shard), bases_in(data["base"], shard)
+    stored = [bundle.split(data[name], len(shard.tiles)) for name in ("old residual", "residual")]
+    for at, tile in enumerate(shard.tiles):
+        dtype, total = FLOATS[shard.shapes[at].start_dtype], sums[tile.matrix]
+        try:
+            shared = fold_tail(Shared(bases[at], grids[at]), None, 0, dtype, tile.number)
+        except OverflowError:
+            shared = np.full(tile.shape, np.inf, dtype)
+        old, new = (_residual(items[at], tile) for items in stored)
+        norms = total.compare(tile, old, new, originals[at], shared)
+        dtypes = (dtype,) if grids[at] else (dtype, originals[at].dtype)
+        limits = [finfo(each) for each in dtypes]  # type: ignore[no-untyped-call]
+        eps, least = max(float(each.eps) for each in limits), max(float(each.smallest_subnormal) for each in limits)
+        size = norms.weights + _norm(total.head.b[tile.slice].astype(np.float64))  # Steps follow the merged weights.
+        if not norms.off_weights <= eps * size + least * math.sqrt(tile.weights):
+            yield tile.matrix
+
+
+def _residual(item: Buffer, tile: Tile) -> Float64Matrix:
+    residual = residual_of(item, tile)
+    return np.broadcast_to(0.0, tile.shape) if residual is None else residual
+
+
+def _hash_of(grids: Sequence[Grid | None]) -> str:
+    return bundle.joint_hash([digest(*plain_grid(grid)) if grid else "" for grid in grids])
+
+
+def _patches_hold(shard: Shard, result: Result, old_heads: Sequence[Head], data: Mapping[str, Buffer]) -> bool:
+    def patched(old: Grid | None, step: bundle.Step, tile: Tile) -> Grid | None:
+        return apply_patch(old, step.patch, tile.number) if old and len(step.patch) else grid_of(step.whole, tile)
+
+    try:
+        head_patch = data.get("head patch", b"")
+        if len(head_patch) and digest(head_piece(patched_heads(old_heads, head_patch, shard))) != result.head.hash:
+            return False
+        if result.grid.size and len(data.get("patch", b"")):
+            steps = bundle.split_steps(data["patch"], len(shard.tiles))
+            grids = list(map(patched, grids_in(data["old grid"], shard), steps, shard.tiles))
+            return _hash_of(grids) == result.grid_hash
+    except Damaged:
+        return False
+    return True
