@@ -48,7 +48,12 @@ def mean_of(sites, head, precise=False, seed=1):
     accumulator = Accumulator(head, seed, precise)
     for factors, weight in sites:
         accumulator.add(factors, weight)
-    return accumulator.mean(sum(weight for _, weight in sites))
+    return closed(accumulator, sites).mean(accumulator.rows)
+
+
+def closed(accumulator, sites):
+    accumulator.close(sum(weight for _, weight in sites))
+    return accumulator
 
 
 def after_a_round(rng, shape):
@@ -68,7 +73,7 @@ def merge_records(records, layout, head, matrices):
         for number, accumulator in enumerate(accumulators):
             record, weight = records[index - 200 * number]
             accumulator.add(parse_record(record, layout, 0), weight)
-    error = max(accumulator.mean(sum(weight for _, weight in records)).error for accumulator in accumulators)
+    error = max(closed(accumulator, records).mean(accumulator.rows).error for accumulator in accumulators)
     return (time.process_time() - start - sum(products)) / matrices, 2 * 3072**3 / statistics.mean(products), error
 
 
@@ -98,7 +103,7 @@ def close(rng):
             for site in sites:
                 accumulator.add(*site)
             clock.append(time.process_time())
-            mean = accumulator.mean(sum(weight for _, weight in sites))
+            mean = closed(accumulator, sites).mean(accumulator.rows)
             clock.append(time.process_time())
             _, following = advance(head, residual, mean.update, seed)
             clock.append(time.process_time())

@@ -42,7 +42,8 @@ def bench_updates(width, sites, residual):
             total.add(
                 training.train(0, site, start, blank_factors(work.shapes[0], int(rank))), int(work.examples[site])
             )
-        return total.mean(int(work.examples.sum())).update
+        total.close(int(work.examples.sum()))
+        return total.mean(total.rows).update
 
     return update
 

@@ -79,4 +79,5 @@ def test_the_bytes_do_not_depend_on_runs_or_threads(monkeypatch):
     at_once = Accumulator(head, 1)
     with ThreadPoolExecutor(4) as pool:
         at_once.add_all(sites, pool.map)
-        assert at_once.mean(99, pool.map).update.tobytes() == twin.attempt(sites, head, 99).update.tobytes()
+        at_once.close(99)
+        assert at_once.mean(range(100), pool.map).update.tobytes() == twin.attempt(sites, head, 99).update.tobytes()

@@ -76,7 +76,8 @@ def attempt(sites, head, total_weight, precise=False, spread=map, seed=1):
     accumulator = Accumulator(head, seed, precise)
     for factors, weight in sites:
         accumulator.add(factors, weight, spread)
-    return accumulator.mean(total_weight, spread)
+    accumulator.close(total_weight)
+    return accumulator.mean(accumulator.rows, spread)
 
 
 def merge(sites, head, total_weight, seed=1):

@@ -402,7 +402,7 @@ static int take_stacking(PyObject *args, void *into) {
                      holds(head_b, height * site->head_rank, F32) &&
                      holds(head_a, site->head_rank * panels->columns, BF16) &&
                      holds(drift, site->head_rank * width, F64) && holds(probes, PROBES * width, F64) &&
-                     holds(images, height * PROBES, F64) && holds(b, panels->rows * site->rank, kind) &&
+                     holds(images, height * (PROBES + 1), F64) && holds(b, panels->rows * site->rank, kind) &&
                      holds(a, site->rank * panels->columns, kind);
     if (!fits) return finish(buffers, 9, 0) != NULL;
     site->b = b->buf;
@@ -419,7 +419,7 @@ static int take_stacking(PyObject *args, void *into) {
 static void stack_one(void *given) {
     Stacking *job = given;
     const Size width = padded(job->panels.columns, PANEL_COLUMNS);
-    char *memory = calloc(2 * width + job->site.rank * (1 + PROBES + PANEL_ROWS) + 8, sizeof(double));
+    char *memory = calloc(2 * width + job->site.rank * (2 + PROBES + PANEL_ROWS) + 8, sizeof(double));
     job->lacks_memory = !memory;
     if (!memory) return;
     job->site.scratch = (double *)(memory + -(uintptr_t)memory % 64);
@@ -471,6 +471,26 @@ static PyObject *add_product(PyObject *self, PyObject *args) {
     return PyFloat_FromDouble(sum);
 }
 
+static PyObject *add_probed(PyObject *self, PyObject *args) {
+    Py_buffer buffers[7], *update = buffers + 2, *residual = buffers + 3, *out = buffers + 4, *probes = buffers + 5,
+                          *images = buffers + 6;
+    Panels factors;
+    double scale, step;
+    if (!PyArg_ParseTuple(args, PANELS "dz*z*w*dy*w*", PANELS_INTO(factors, buffers), &scale, update, residual, out, &step,
+                          probes, images))
+        return NULL;
+    const int fits = take_panels(&factors, buffers, buffers + 1, F32) && factors.capacity > 0 &&
+                     holds(out, factors.rows * factors.columns, F64) && (!update->buf || update->len == out->len) &&
+                     (!residual->buf || residual->len == out->len) && holds(images, factors.rows * PROBES, F64) &&
+                     holds(probes, PROBES * padded(factors.columns, PANEL_COLUMNS), F64);
+    if (!fits) return finish(buffers, 7, 0);
+    const Probing job = {update->buf, residual->buf, out->buf, scale, step, probes->buf, images->buf};
+    Py_BEGIN_ALLOW_THREADS
+    kernels->add_probed(&factors, &job);
+    Py_END_ALLOW_THREADS
+    return finish(buffers, 7, 1);
+}
+
 static PyObject *instruction_sets(PyObject *self, PyObject *unused) {
     PyObject *names = PyList_New(available_count);
     for (int i = 0; names && i < available_count; i++) {
@@ -506,6 +526,7 @@ static PyMethodDef methods[] = {
     {"stack", stack, METH_O, NULL},
     {"multiply", multiply, METH_VARARGS, NULL},
     {"add_product", add_product, METH_VARARGS, NULL},
+    {"add_probed", add_probed, METH_VARARGS, NULL},
     {"instruction_sets", instruction_sets, METH_NOARGS, NULL},
     {"use", use, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},

@@ -63,6 +63,17 @@ def sample(
 def stack(jobs: list[Stacking], /) -> list[None]: ...
 def multiply(panels: Panels, depth: int, first_row: int, last_row: int, total: Array, keep: bool, /) -> None: ...
 def add_product(factors: Panels, total: Array, scale: float, plus: Array | None, step: float, /) -> float: ...
+def add_probed(
+    factors: Panels,
+    scale: float,
+    update: Array | None,
+    residual: Array | None,
+    out: Array,
+    step: float,
+    probes: Array,
+    images: Array,
+    /,
+) -> None: ...
 def instruction_sets() -> list[str]:
     """Those that this processor has. The last is the fastest, and is in use from the start."""
 

@@ -4,17 +4,19 @@ Beside the stacks, each batch keeps float64 sums over all the sites that it has 
 that is linear in their changes, and the images of the probes under their products.
 """
 
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
-from typing import Any, Protocol
+from typing import Any
 
 import numpy as np
 
 from exactmerge import limits
 from exactmerge.arithmetic import _integers, _kernels
 from exactmerge.arithmetic._kernels import PANEL_COLUMNS, PANEL_ROWS, PROBES
-from exactmerge.arithmetic.blocks import row_blocks
+from exactmerge.arithmetic.blocks import Spread, row_blocks
 from exactmerge.arithmetic.counts import Counts
 from exactmerge.arithmetic.differences import NEAR, differences
+from exactmerge.arithmetic.factored import Pair
 from exactmerge.arithmetic.panels import KINDS, aligned, empty_panels, in_panels, padded
 from exactmerge.arithmetic.types import Array, Factors, Float64Matrix, Head
 
@@ -23,48 +25,55 @@ INTEGER_COMPONENTS = 2048  # Each power of two among them costs as much as a doz
 WORD = 4  # components that one instruction multiplies
 LINE = 64  # rows that are packed together
 
-# Adds some rows of a product to the sum, or stores them there if it is not to keep what it held.
-Product = Callable[[slice, Float64Matrix, bool], None]
+# Adds some rows of a product to their sum, or stores them there if it is not to keep what it held. They begin a line.
+Product = Callable[[range, Float64Matrix, bool], None]
 
 
-class Batch(Protocol):
+class Batch(ABC):
     capacity: int
-    depth: int  # components stacked since the last product
-    squared_terms: float  # the sum of the squared norms of the components that were multiplied in float32
+    depth: int  # components stacked
 
+    @abstractmethod
     def __init__(self, head: Head, probes: Float64Matrix) -> None: ...
 
+    @abstractmethod
     def stack(self, sites: Sequence[tuple[Any, int]]) -> None:
         """Each is an adapter and its weight. They must fit."""
 
-    def take_product(self) -> Product:
-        """Empties the batch. The product must be made before anything more is stacked."""
+    def seal(self, spread: Spread) -> None:  # noqa: B027
+        """Brings the sums up to date, before any of the calls below."""
 
-    @property
-    def linear(self) -> list[tuple[Array, Array]]:
-        """Pairs of factors whose products complete the sum."""
+    def clear(self) -> None:
+        self.depth = 0
 
-    @property
-    def images(self) -> Float64Matrix: ...
+    @abstractmethod
+    def product(self) -> Product:
+        """Of what is stacked. It must be made before anything more is."""
+
+    @abstractmethod
+    def factors(self) -> Pair:
+        """Of the same product."""
+
+    @abstractmethod
+    def add_sums(self, b_change: Float64Matrix, a_change: Float64Matrix, images: Float64Matrix, squares: Array) -> None:
+        """The sum is all the batch's products, plus `b_change @ head.a + head.b @ a_change`.
+
+        `squares` has, for each row, the squared norms of the components that were rounded to float32.
+        """
 
 
-def _with_the_head(head: Head, drift: Float64Matrix) -> list[tuple[Array, Array]]:
-    return [(head.b, drift)] if head.b.any() and drift.any() else []
-
-
-class Float32Batch:
+class Float32Batch(Batch):
     """Subtracts in float64 and multiplies in float32."""
 
     def __init__(self, head: Head, probes: Float64Matrix) -> None:
         rows, columns = len(head.b), head.a.shape[1]
         width = padded(columns, PANEL_COLUMNS)
         self.capacity, self.depth, self._head = FLOAT_COMPONENTS, 0, head
-        self.squared_terms = 0.0
         self._panels = empty_panels(rows, columns, self.capacity)
         self._start = (in_panels(head.b, PANEL_ROWS), head.a, head.rank, NEAR)
         self._drift = aligned((head.rank, width), np.float64)
         self._probes = aligned((PROBES, width), np.float64)
-        self._images = aligned((len(self._panels.left), PROBES, PANEL_ROWS), np.float64)
+        self._images = aligned((len(self._panels.left), PROBES + 1, PANEL_ROWS), np.float64)  # and the squares
         for array in (self._drift, self._probes, self._images):
             array.fill(0)
         self._probes[:, :columns] = probes
@@ -77,25 +86,29 @@ class Float32Batch:
             self.depth += factors.rank
         _kernels.stack(jobs)
 
-    def take_product(self) -> Product:
-        depth, self.depth = self.depth, 0
-        left, right = (np.einsum("pji,pji->j", side[:, :depth], side[:, :depth]) for side in self._panels[:2])
-        self.squared_terms += float(left.astype(np.float64) @ right)
-        return lambda rows, total, keep: _kernels.multiply(self._panels, depth, rows.start, rows.stop, total, keep)
+    def product(self) -> Product:
+        def multiply(rows: range, total: Float64Matrix, keep: bool) -> None:
+            left = self._panels.left[rows.start // PANEL_ROWS : padded(rows.stop, PANEL_ROWS) // PANEL_ROWS]
+            _kernels.multiply(self._panels._replace(left=left, rows=len(rows)), self.depth, 0, len(rows), total, keep)
 
-    @property
-    def linear(self) -> list[tuple[Array, Array]]:
-        return _with_the_head(self._head, self._drift[:, : self._panels.columns])
+        return multiply
 
-    @property
-    def images(self) -> Float64Matrix:
-        return self._images.transpose(0, 2, 1).reshape(-1, PROBES)[: self._panels.rows]
+    def factors(self) -> Pair:
+        left, right = (side[:, : self.depth] for side in self._panels[:2])
+        return (
+            left.transpose(0, 2, 1).reshape(-1, self.depth)[: self._panels.rows],
+            right.transpose(1, 0, 2).reshape(self.depth, -1)[:, : self._panels.columns],
+        )
+
+    def add_sums(self, b_change: Float64Matrix, a_change: Float64Matrix, images: Float64Matrix, squares: Array) -> None:
+        by_row = self._images.transpose(0, 2, 1).reshape(-1, PROBES + 1)[: self._panels.rows]
+        a_change += self._drift[:, : self._panels.columns]
+        images += by_row[:, :PROBES]
+        squares += by_row[:, PROBES]
 
 
-class Float64Batch:
+class Float64Batch(Batch):
     """The same in float64 throughout."""
-
-    squared_terms = 0.0
 
     def __init__(self, head: Head, probes: Float64Matrix) -> None:
         rows, columns = len(head.b), head.a.shape[1]
@@ -103,7 +116,7 @@ class Float64Batch:
         self._left = np.empty((rows, self.capacity))
         self._right = np.empty((self.capacity, columns))
         self._drift = np.zeros((head.rank, columns))
-        self.images = np.zeros((rows, PROBES))
+        self._images = np.zeros((rows, PROBES))
 
     def stack(self, sites: Sequence[tuple[Factors, int]]) -> None:
         for factors, weight in sites:
@@ -112,14 +125,14 @@ class Float64Batch:
             left = np.multiply(parts.left, weight, out=self._left[:, components])
             self._right[components] = parts.right
             self._drift[: factors.start_rank] += weight * parts.drift
-            self.images += left @ (parts.right @ self._probes.T)
+            self._images += left @ (parts.right @ self._probes.T)
             self.depth += factors.rank
 
-    def take_product(self) -> Product:
-        depth, self.depth = self.depth, 0
+    def product(self) -> Product:
+        every_row, right = self.factors()
 
-        def multiply(rows: slice, total: Float64Matrix, keep: bool) -> None:
-            left, right, total = self._left[rows, :depth], self._right[:depth], total[rows]
+        def multiply(rows: range, total: Float64Matrix, keep: bool) -> None:
+            left = every_row[rows.start : rows.stop]
             if not keep:
                 np.matmul(left, right, out=total)
                 return
@@ -128,18 +141,19 @@ class Float64Batch:
 
         return multiply
 
-    @property
-    def linear(self) -> list[tuple[Array, Array]]:
-        return _with_the_head(self._head, self._drift)
+    def factors(self) -> Pair:
+        return self._left[:, : self.depth], self._right[: self.depth]
+
+    def add_sums(self, b_change: Float64Matrix, a_change: Float64Matrix, images: Float64Matrix, squares: Array) -> None:
+        a_change += self._drift
+        images += self._images
 
 
-class IntegerBatch:
+class IntegerBatch(Batch):
     """For `Counts` whose units were chosen for their weight. Their update is `dB HA + HB dA + dB dA`.
 
     The first two terms are summed over the sites in float64, and the last is a product of int8.
     """
-
-    squared_terms = 0.0
 
     def __init__(self, head: Head, probes: Float64Matrix) -> None:
         self.capacity, self.depth, self._head, self._probes = INTEGER_COMPONENTS, 0, head, probes
@@ -153,6 +167,10 @@ class IntegerBatch:
         self._exponents = np.empty(self.capacity, np.int32)
         self._a_units = np.empty(self.capacity)
         self._weights = np.empty(self.capacity)
+        self._is_sealed = False
+
+    def clear(self) -> None:
+        self.depth, self._is_sealed = 0, False
 
     def stack(self, sites: Sequence[tuple[Counts, int]]) -> None:
         for counts, weight in sites:
@@ -166,21 +184,27 @@ class IntegerBatch:
             self._a_units[own] = counts.units.a
             self.depth += counts.rank
 
-    def take_product(self) -> Product:
-        depth, self.depth = self.depth, 0
-        self._add_sums(depth)
-        (rows, columns), (order, classes) = self._shape, _in_classes(self._exponents[:depth])
+    def product(self) -> Product:
+        (rows, columns), (order, classes) = self._shape, _in_classes(self._exponents[: self.depth])
         words = len(order) // WORD
         left = aligned((padded(rows, LINE), words + len(classes[0])), np.int32)
         right = aligned((padded(columns, PANEL_COLUMNS), words), np.int32)
         _integers.pack(self._b, rows, self._a, columns, order, classes, left, right)
 
-        def multiply(block: slice, total: Float64Matrix, keep: bool) -> None:
-            _integers.multiply(left, right, classes, rows, columns, block.start, block.stop, total, keep)
+        def multiply(block: range, total: Float64Matrix, keep: bool) -> None:
+            lines = left[block.start : padded(block.stop, LINE)]
+            _integers.multiply(lines, right, classes, len(block), columns, 0, len(block), total, keep)
 
         return multiply
 
-    def _add_sums(self, depth: int) -> None:
+    def factors(self) -> Pair:
+        b, a = (stacked[1:][: self.depth].astype(np.float32) for stacked in (self._b, self._a))
+        return np.ldexp(b.T, self._exponents[: self.depth], order="C"), a
+
+    def seal(self, spread: Spread) -> None:
+        if self._is_sealed:
+            return
+        depth, self._is_sealed = self.depth, True
         (rows, columns), places, a_units = self._shape, self._places[:depth], self._a_units[:depth]
         powers, projections = np.ldexp(1.0, self._exponents[:depth]), np.zeros((depth, PROBES))
         a_weights, b_weights = self._weights[:depth] * a_units, powers / a_units
@@ -189,12 +213,14 @@ class IntegerBatch:
         _integers.add_sums(self._b[1:], rows, places, b_weights, self._b_drift, self._images, projections, True)
 
     @property
-    def linear(self) -> list[tuple[Array, Array]]:
-        return [*_with_the_head(self._head, self._a_drift[:-1]), (self._b_drift[:-1].T, self._head.a)]
+    def changes(self) -> Pair:
+        """The weighted sums of `dB` and of `dA`, for the components that started from the head."""
+        return self._b_drift[:-1].T, self._a_drift[:-1]
 
-    @property
-    def images(self) -> Float64Matrix:
-        return self._images.T
+    def add_sums(self, b_change: Float64Matrix, a_change: Float64Matrix, images: Float64Matrix, squares: Array) -> None:
+        b_change += self.changes[0]
+        a_change += self.changes[1]
+        images += self._images.T
 
 
 def _in_classes(exponents: Array) -> tuple[Array, "_integers.Classes"]:

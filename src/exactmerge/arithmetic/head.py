@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from exactmerge.arithmetic.blocks import row_blocks
+from exactmerge.arithmetic.factored import Factored
 from exactmerge.arithmetic.panels import LEAST_FACTOR, add_product
 from exactmerge.arithmetic.pulled import pulled_b
 from exactmerge.arithmetic.types import BFLOAT16, Array, Float64Matrix, Head
@@ -15,6 +16,7 @@ OVERSAMPLING = 8
 # noise, keep their old rows instead of collapsing to zero.
 SHIFT = 1e-6
 WIDEST_NORM = 1e30  # Beyond this or its inverse the SVD would leave float32's range, and the residual takes all.
+UNCHANGED = 2.0**-52  # An update that is smaller than this share of the head is float64's rounding.
 # The head is rounded to a grid, which shortens its code. The error that this moves to the residual is at most these
 # shares of the round's update and of the head itself.
 HEAD_ERROR_OF_UPDATE = 1 / 8
@@ -47,6 +49,38 @@ def residual_step(update_norm: float, entries: int) -> float:
     return math.ldexp(0.5, math.frexp(largest)[1]) if 1 / WIDEST_NORM < update_norm < WIDEST_NORM else 0.0
 
 
+class Probed(NamedTuple):
+    """Random vectors and their images. These give each norm that a head needs to within a few percent, as a rule."""
+
+    vectors: Float64Matrix
+    of_target: Float64Matrix  # the head plus the update
+    of_update: Float64Matrix
+
+    def norm(self, images: Float64Matrix) -> float:
+        return float(np.linalg.norm(images)) / math.sqrt(len(self.vectors))
+
+
+@np.errstate(all="ignore")
+def next_head(
+    head: Head, factors: Factored, dense: Float64Matrix | None, probed: Probed, seed: int, shared_step: float
+) -> Head:
+    """The leading components of `factors` plus `dense`, which together are the target or stand in for it."""
+    norm, update_norm = probed.norm(probed.of_target), probed.norm(probed.of_update)
+    if update_norm <= UNCHANGED * norm < math.inf:
+        return head  # Rounding it anew would only give the sites a patch to fetch.
+    if not 1 / WIDEST_NORM < norm < WIDEST_NORM:
+        return Head(np.zeros_like(head.b), head.a)
+    try:
+        b, a = _leading(factors, dense, norm, head.a.astype(np.float64), seed)
+    except np.linalg.LinAlgError:
+        return head
+    rest = probed.norm(probed.of_target / norm - b @ (a @ probed.vectors.T))
+    if not rest < 2:  # What the sites sent cancels, or overflows, in float32.
+        return head
+    whole = math.hypot(np.linalg.norm(b), rest)
+    return _published(b / whole, a, norm * whole, Scale(update_norm, shared_step))
+
+
 def advance(
     head: Head,
     residual: Float64Matrix | None,
@@ -55,9 +89,9 @@ def advance(
     step: float = 0.0,
     scale: Scale = EXACT,
 ) -> tuple[Head, Float64Matrix]:
-    """The next head and residual, whose sum is `head + residual + update`. The residual takes over update's memory.
+    """A whole round for an update in dense form: the next head and residual, whose sum is `head + residual + update`.
 
-    With a `step`, the residual is rounded to its multiples.
+    The residual takes over update's memory. With a `step`, it is rounded to its multiples.
     """
     update = np.ascontiguousarray(update)
     if not (update[0].any() or update.any()):
@@ -68,7 +102,7 @@ def advance(
 
     norm = add_product(update, head.b, head.a)
     if 1 / WIDEST_NORM < norm < WIDEST_NORM:
-        b, a = _leading(update, norm, head.a.astype(np.float64), seed)
+        b, a = _leading(Factored(update.shape), update, norm, head.a.astype(np.float64), seed)
         following = _published(b, a, norm, scale)
     else:
         following = Head(np.zeros_like(head.b), head.a)
@@ -96,24 +130,40 @@ def starting_factors(head: Head, rank: int, scale: float, seed: int) -> tuple[Ar
     return b, a
 
 
-def _leading(target: Float64Matrix, norm: float, old_a: Float64Matrix, seed: int) -> tuple[Array, Array]:
-    """The leading components of `target / norm`.
+def _leading(
+    factors: Factored, dense: Float64Matrix | None, norm: float, old_a: Float64Matrix, seed: int
+) -> tuple[Array, Array]:
+    """The leading components of `(factors + dense) / norm`.
 
     A randomized SVD with one power step. It starts from the old head's rows, near which the sites' updates lie.
     """
-    start, blocks = _oversampled(old_a, seed), row_blocks(target.shape)
+    pairs = [(b.astype(np.float32, copy=False), a.astype(np.float32, copy=False)) for b, a in factors.pairs]
+    blocks = [] if dense is None else [(rows, dense[rows]) for rows in row_blocks(dense.shape)]
 
+    def image_of(vectors: Array) -> Array:
+        """Under the factors alone."""
+        image = np.zeros((factors.shape[0], len(vectors)), np.float32)
+        for left, right in pairs:
+            image += left @ (right @ vectors.T)
+        return image
+
+    start = _oversampled(old_a, seed)
     powered = np.float32(SHIFT) * start
     start /= norm
-    for rows in blocks:
-        block = target[rows].astype(np.float32)
-        powered += (block @ start.T / norm).T @ block
+    image = image_of(start) / norm
+    for rows, wide in blocks:
+        block = wide.astype(np.float32)
+        image[rows] += block @ start.T / norm
+        powered += image[rows].T @ block
+    for left, right in pairs:
+        powered += (image.T @ left) @ right
     basis = _orthonormal(powered.astype(np.float64))
 
-    scaled = basis.T.astype(np.float32) / norm
-    earlier = (target[rows].astype(np.float32) @ scaled for rows in blocks[:-1])
-    image = np.vstack([*earlier, block @ scaled], dtype=np.float64)  # The last block is still at hand.
-    return _strongest(image, basis, old_a)
+    scaled = basis.astype(np.float32) / norm
+    image = image_of(scaled)
+    for rows, wide in blocks:
+        image[rows] += (block if len(blocks) == 1 else wide.astype(np.float32)) @ scaled.T
+    return _strongest(image.astype(np.float64), basis, old_a)
 
 
 def _oversampled(old_a: Float64Matrix, seed: int) -> Array:

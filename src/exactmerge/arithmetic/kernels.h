@@ -63,9 +63,18 @@ typedef struct {
     Size head_rank;
     double *drift;        /* (head_rank, padded columns) */
     const double *probes; /* (PROBES, padded columns) */
-    double *images;       /* (row panels, PROBES, PANEL_ROWS): the sum of the products, times the probes */
-    double *scratch;      /* zeroed: 2 * padded columns + rank * (1 + PROBES + PANEL_ROWS) */
+    double *images;       /* (row panels, PROBES + 1, PANEL_ROWS): the products times the probes, and squared */
+    double *scratch;      /* zeroed: 2 * padded columns + rank * (2 + PROBES + PANEL_ROWS) */
 } Site;
+
+/* out = update + residual + scale * product, rounded to multiples of `step`, which is a power of two or else 0. */
+typedef struct {
+    const AnyDouble *update, *residual; /* Each may be NULL, or `out` itself. */
+    AnyDouble *out;
+    double scale, step;
+    const AnyDouble *probes; /* (PROBES, padded columns) */
+    AnyDouble *images;       /* (rows, PROBES): gains the product times the probes */
+} Probing;
 
 /* One site's factors and the head that they started from, which is bfloat16. All may be unaligned. */
 typedef struct {
@@ -154,6 +163,7 @@ typedef struct {
     void (*stack)(const Panels *panels, const Site *site);
     void (*multiply)(const Panels *panels, Size depth, Size first_row, Size last_row, double *total, int keep);
     double (*add_product)(const Panels *factors, double *total, double scale, const char *plus, double step);
+    void (*add_probed)(const Panels *factors, const Probing *job);
     int (*fold)(const Panels *tail, int precise, const Grid *grid, const Narrowing *job);
     int (*fold_at)(const Grid *grid, const Narrowing *job, const int64_t *positions, Size count);
     void (*judge)(const Panels *head, int precise, const Grid *grid, Judging *job);

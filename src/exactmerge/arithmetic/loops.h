@@ -118,7 +118,7 @@ TARGET static int OWN(narrow)(const Narrowing *job, const char *change, Size fir
 
 static const Kernels OWN(kernels) = {
     QUOTE(SET),       OWN(squares), OWN(update_square), OWN(narrow), OWN(stack), OWN(multiply),
-    OWN(add_product), OWN(fold),    OWN(fold_at), OWN(judge), OWN(survey), OWN(place),
+    OWN(add_product), OWN(add_probed), OWN(fold),    OWN(fold_at), OWN(judge), OWN(survey), OWN(place),
     OWN(bound_lots),  OWN(pick),    OWN(sample),
 };
 

@@ -3,7 +3,7 @@
    BLAS would need a temporary as large as the result, and a second pass to add that to a float64 sum or round it. */
 
 /* The product of two panels. Every entry is summed in the same order, whatever the instruction set. */
-TARGET INLINE void OWN(tile)(const float *left, const float *right, Size depth, float tile[PANEL_ROWS][PANEL_COLUMNS]) {
+TARGET INLINE void OWN(tile_at)(const float *left, const float *right, Size depth, float *tile, Size stride) {
     for (int row = 0; row < PANEL_ROWS; row += TILE_ROWS)
         for (int column = 0; column < PANEL_COLUMNS; column += 4 * LANES)
             for (Size first = 0; first < depth; first += CHAIN) {
@@ -23,11 +23,15 @@ TARGET INLINE void OWN(tile)(const float *left, const float *right, Size depth, 
                 } while (++k < last);
                 for (int i = 0; i < TILE_ROWS; i++)
                     for (int half = 0; half < 2; half++) {
-                        Floats *place = (Floats *)&tile[row + i][column + half * 2 * LANES];
+                        Floats *place = (Floats *)(tile + (row + i) * stride + column + half * 2 * LANES);
                         if (first) sums[i][half] += *place;
                         *place = sums[i][half];
                     }
             }
+}
+
+TARGET INLINE void OWN(tile)(const float *left, const float *right, Size depth, float tile[PANEL_ROWS][PANEL_COLUMNS]) {
+    OWN(tile_at)(left, right, depth, (float *)tile, PANEL_COLUMNS);
 }
 
 /* One panel of rows by one strip of columns, added to `out` if `keep` and else stored there. */
@@ -65,6 +69,46 @@ TARGET static void OWN(multiply)(const Panels *panels, Size depth, Size first_ro
     for (Size first = 0; first < columns; first += STRIP)
         for (Size row = first_row; row < last_row; row += PANEL_ROWS)
             OWN(strip)(panels, depth, row, first, total + row * columns + first, columns, keep);
+}
+
+TARGET INLINE void OWN(add_probed_line)(const Probing *job, const float *product, Size row, Size first, Size columns) {
+    const Size width = least(STRIP, columns - first), stride = padded(columns, PANEL_COLUMNS), at = row * columns + first;
+    const AnyDouble *update = job->update ? job->update + at : ZEROS;
+    const AnyDouble *residual = job->residual ? job->residual + at : ZEROS;
+    const AnyDouble *probes = job->probes + first;
+    const double scale = job->scale, lift = 0x1.8p52 * job->step; /* A sum with this has its last place at `step`. */
+    AnyDouble *out = job->out + at;
+    Doubles sums[PROBES] = {0};
+    for (Size j = 0; j < width; j += LANES) {
+        const Doubles value = WIDEN(AT(HalfFloats, product + j));
+        for (int p = 0; p < PROBES; p++) sums[p] = WIDE_FMA(value, AT(Doubles, probes + p * stride + j), sums[p]);
+        if (j + LANES > width) break;
+        AT(Doubles, out + j) = value * scale + AT(Doubles, update + j) + AT(Doubles, residual + j) + lift - lift;
+    }
+    for (Size j = width - width % LANES; j < width; j++) out[j] = product[j] * scale + update[j] + residual[j] + lift - lift;
+    for (int p = 0; p < PROBES; p++) job->images[row * PROBES + p] += OWN(sum_of)(sums[p]);
+}
+
+TARGET static void OWN(add_probed)(const Panels *factors, const Probing *job) {
+    const Size columns = factors->columns, depth = factors->capacity, height = padded(factors->rows, PANEL_ROWS);
+    const float *left = factors->left, *right = factors->right;
+    float lines[PANEL_ROWS][STRIP] __attribute__((aligned(64)));
+    for (Size first = 0; first < columns; first += STRIP)
+        for (Size row = 0; row < factors->rows; row += PANEL_ROWS) {
+            const Size rows = least(PANEL_ROWS, factors->rows - row);
+            for (Size column = first; column < least(first + STRIP, columns); column += PANEL_COLUMNS) {
+                /* The next strip of the right factor, a slice with each tile. */
+                const float *next = right + (column + STRIP) * depth + depth * row / height * PANEL_COLUMNS;
+                for (Size k = 0; k * height < depth * PANEL_ROWS * PANEL_COLUMNS; k += 16) __builtin_prefetch(next + k, 0, 2);
+                for (Size i = 0; i < rows; i++) {
+                    const Size at = (row + i) * columns + column;
+                    prefetch((const char *)(job->out + at), PANEL_COLUMNS * sizeof(double));
+                    if (job->update) prefetch((const char *)(job->update + at), PANEL_COLUMNS * sizeof(double));
+                }
+                OWN(tile_at)(left + row * depth, right + column * depth, depth, &lines[0][column - first], STRIP);
+            }
+            for (Size i = 0; i < rows; i++) OWN(add_probed_line)(job, lines[i], row + i, first, columns);
+        }
 }
 
 /* Like `tile`, for float64 panels. */

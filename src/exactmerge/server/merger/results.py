@@ -13,11 +13,12 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from exactmerge.arithmetic.accumulate import Accumulator, Mean
+from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.bounds import norm
 from exactmerge.arithmetic.grid import Grid, typical_step
-from exactmerge.arithmetic.head import Scale, advance, first_head, norm_bound, residual_step
+from exactmerge.arithmetic.head import first_head, norm_bound
+from exactmerge.arithmetic.means import Mean
 from exactmerge.arithmetic.signs import signed
 from exactmerge.arithmetic.starts import for_sites
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head, raw_bytes
@@ -118,16 +119,11 @@ def same_weights(restored: int, number: int, weights: Weights, held: SiteState, 
     return _packed_result(signed(weights.head, matrix, restored, number), residual, held, matrix, alike)
 
 
-def next_version(previous: Weights, held: SiteState, mean: Mean, number: int, matrix: int) -> PackedResult:
-    head, residual = previous.head, previous.residual
+def next_version(previous: Weights, held: SiteState, head: Head, mean: Mean, number: int, matrix: int) -> PackedResult:
+    residual = previous.residual
     del previous.residual, previous.grid
-    if mean.norm:
-        step, entries = residual_step(mean.norm, mean.update.size), mean.update.size
-        scale = Scale(mean.norm, typical_step(norm(held.original), entries, held.dtype))
-        head, residual = advance(head, residual, mean.update, seed_for(number, matrix), step, scale)
-    elif residual is not None:
-        mean.update[:] = residual
-        residual = mean.update
+    residual = mean.move(head).whole(residual)
+    residual = None if residual is None else np.require(residual, requirements=["C", "W"])
     made = _packed_result(signed(head, matrix, number - 1, number), residual, held, matrix)
     result = replace(made.result, update_norm=mean.norm, error=mean.error, precise=mean.precise, measured_from="pull")
     return PackedResult(result, made.header, made.parts)
@@ -137,8 +133,10 @@ def from_sum(
     total: Accumulator, weight: int, spread: Spread, number: int, previous: Weights, held: SiteState, matrix: int
 ) -> PackedResult | None:
     """None if the sum cannot be trusted, and must be made again in float64."""
-    mean = total.mean(weight, spread)
+    total.close(weight)
+    head = total.next_head(typical_step(norm(held.original), held.original.size, held.dtype), spread)
+    mean = total.mean(total.rows, spread)
     if mean.trusted or mean.precise:
-        return next_version(previous, held, mean, number, matrix)
+        return next_version(previous, held, head, mean, number, matrix)
     log.info("matrix %d of round %d has an error of %.1e, so it is redone in float64", matrix, number, mean.error)
     return None

@@ -1,0 +1,152 @@
+"""A round's mean update to one matrix, once all sites are in: each tile's share of it, with a measure of its error."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from exactmerge.arithmetic import _kernels
+from exactmerge.arithmetic._kernels import PANEL_COLUMNS, PANEL_ROWS, PROBES
+from exactmerge.arithmetic.batches import Batch, IntegerBatch
+from exactmerge.arithmetic.blocks import Once, Spread, row_blocks
+from exactmerge.arithmetic.factored import Factored, trimmed
+from exactmerge.arithmetic.moves import MOST_CANCELLING, TRUSTED_ERROR, Checked, Move, Turn
+from exactmerge.arithmetic.panels import Panels, in_panels
+from exactmerge.arithmetic.types import Array, Float64Matrix, Head
+
+# Of its terms' squares. Below it, a squared norm from Gram matrices would have under eight digits.
+LEAST_LEFT = 1e-6
+
+
+class Update:
+    """What a matrix's tiles have in common. The mean is `factors`, plus a tile's dense sum over the total weight."""
+
+    @np.errstate(all="ignore")  # Products beyond float32's range end as an untrusted mean.
+    def __init__(
+        self,
+        head: Head,
+        batches: Sequence[Batch],
+        shortfall: Float64Matrix,
+        total_weight: int,
+        probes: Float64Matrix,
+        is_stacked: bool,
+    ) -> None:
+        """If it `is_stacked`, the batches hold every site, and there are no dense sums."""
+        self.head, self.probes, self.is_stacked, self._weight = head, probes, is_stacked, total_weight
+        shape, head_b, head_a = (len(head.b), head.a.shape[1]), head.b, head.a
+        b_change, a_change = shortfall, np.zeros(head_a.shape)
+        self._images, self._squares = np.zeros((shape[0], PROBES)), np.zeros(shape[0])
+        for batch in batches:
+            batch.add_sums(b_change, a_change, self._images, self._squares)
+        for sums in (b_change, a_change, self._images):
+            sums /= total_weight
+        self._squares /= float(total_weight) ** 2
+        self.counted = next((batch.changes for batch in batches if isinstance(batch, IntegerBatch)), None)
+        by_b = trimmed(b_change, head_a)
+        linear = Factored(shape, [by_b, trimmed(head_b, a_change)])
+        self.images = self._images + linear.times(probes)
+        stacks = (batch.factors() for batch in batches if is_stacked)
+        self._stacked = Factored(shape, ((b.astype(np.float64) / total_weight, a) for b, a in stacks))
+        self.factors = linear.plus(self._stacked.pairs)
+        # The head plus the update, but for what a tile has in dense form.
+        self.target = self._stacked.plus(
+            [by_b, trimmed(head_b, head_a.astype(np.float64) + a_change)] if is_stacked else [trimmed(head_b, head_a)]
+        )
+        self._right, self._gram = Once[Array](), Once[Float64Matrix]()
+        self._turns: dict[bytes, Turn] = {}
+
+    def end_checks(self) -> None:
+        """Frees what the dense sums now hold."""
+        if not self.is_stacked:
+            self.factors, self._right = Factored(self.factors.shape), Once()
+
+    def turn(self, following: Head) -> Turn:
+        key = following.b.tobytes() + following.a.tobytes()
+        return self._turns.setdefault(key, Turn(self.target, following, self.probes))
+
+    def check_dense(self, rows: range, total: Float64Matrix, in_float64: bool, spread: Spread) -> Checked:
+        """Turns the tile's sum of products into its mean, in place."""
+        columns = total.shape[1]
+        right = self._right.get(lambda: in_panels(self.factors.right(slice(0, columns)).T, PANEL_COLUMNS, np.float64))
+
+        @np.errstate(all="ignore")
+        def finish(block: slice) -> tuple[float, float]:
+            own = slice(rows.start + block.start, rows.start + block.stop)
+            missed = np.linalg.norm(total[block] @ self.probes.T / self._weight - self._images[own]) / math.sqrt(PROBES)
+            left = in_panels(self.factors.left(own) * self._weight, PANEL_ROWS, np.float64)
+            panels = Panels(left, right, len(total[block]), columns, self.factors.depth)
+            return math.sqrt(_kernels.add_product(panels, total[block], 1 / self._weight, None, 0.0)), float(missed)
+
+        blocks = row_blocks(total.shape, unit=64)
+        norm, missed = (math.hypot(*part) for part in zip(*spread(finish, blocks), strict=True))
+        return Checked(rows, total, norm, missed, self._terms(rows), in_float64)
+
+    @np.errstate(all="ignore")
+    def check_stacked(self, rows: range, spread: Spread) -> Checked:
+        """The error so far is that of rounding the factors to float32. The move measures that of their product."""
+        right = self._gram.get(lambda: np.sum(list(spread(self._right_gram, self.factors.column_blocks())), axis=0))
+        depth, stacked = self.factors.depth, slice(self.factors.depth - self._stacked.depth, None)
+
+        @np.errstate(all="ignore")
+        def measure(block: slice) -> tuple[float, ...]:
+            own = slice(rows.start + block.start, rows.start + block.stop)
+            left = self.factors.left(own)
+            products = (left.T @ left) * right[:, :depth]
+            misses = left[:, stacked] @ right[stacked, depth:] - self._images[own]
+            return products.sum(), products.trace(), np.vdot(misses, misses) / PROBES
+
+        square, apart, missed = np.sum(list(spread(measure, row_blocks((len(rows), depth or 1), 1 << 18))), axis=0)
+        norm = math.sqrt(square) if square >= LEAST_LEFT * apart else math.nan
+        return Checked(rows, None, norm, math.sqrt(missed), self._terms(rows), False)
+
+    @np.errstate(all="ignore")
+    def _right_gram(self, block: slice) -> Float64Matrix:
+        """Of the right factors with themselves, and then with the probes."""
+        right = self.factors.right(block)
+        return np.hstack([right @ right.T, right @ self.probes[:, block].T])
+
+    def _terms(self, rows: range) -> float:
+        return math.sqrt(self._squares[rows.start : rows.stop].sum())
+
+
+class Mean:
+    """The mean update of one tile."""
+
+    def __init__(self, matrix: Update, checked: Checked, precise: bool) -> None:
+        self._matrix, self._checked, self.norm, self.precise = matrix, checked, checked.norm, precise
+        self._misses: list[float] = []
+        is_close = self.error <= TRUSTED_ERROR and checked.terms <= MOST_CANCELLING * self.norm
+        # If not, sum the same sites again with `precise`. Where updates cancel beyond float64's digits, its rounding is
+        # the limit: nothing better is left to try.
+        self.trusted = math.isfinite(self.norm) if checked.in_float64 else is_close
+
+    @property
+    def error(self) -> float:
+        """As the probes measured it, with what the last move has added; relative to the norm, and at most 1."""
+        missed = math.hypot(self._checked.missed, math.sqrt(math.fsum(self._misses)))
+        return missed / self.norm if missed < self.norm < math.inf else 0.0 if missed == self.norm == 0 else 1.0
+
+    @property
+    def update(self) -> Float64Matrix:
+        """For checks. A merge has no need to form it."""
+        if self._checked.dense is not None:
+            return self._checked.dense
+        factors = self._matrix.factors
+        return factors.left(self._checked.rows) @ factors.right(slice(0, factors.shape[1]))
+
+    def move(self, following: Head, spread: Spread = map) -> Move:
+        """`following` is the whole matrix's next head. Any head is exact, since the residual takes the rest."""
+        rows = slice(self._checked.rows.start, self._checked.rows.stop)
+        is_still = not self.norm and _are_alike(self._matrix.head, following, rows)
+        move = Move(self._checked, None if is_still else self._matrix.turn(following), spread)
+        self._misses = move.misses
+        return move
+
+
+def _are_alike(old: Head, new: Head, rows: slice) -> bool:
+    """Whether each component adds the same to these rows in both heads."""
+    old_b, new_b, old_a, new_a = (factor.astype(np.float32) for factor in (old.b[rows], new.b[rows], old.a, new.a))
+    alike = ~(old_b.any(axis=0) | new_b.any(axis=0))
+    for sign in (1, -1):
+        alike |= (old_b == sign * new_b).all(axis=0) & (old_a == sign * new_a).all(axis=1)
+    return bool(alike.all())

@@ -1,0 +1,176 @@
+"""What a round adds to the residual: the old head, plus the mean update, less the new head. journal/sums-by-tiles.md.
+
+Each of the three is far larger than their sum. So the old head's rows, and those of any sites that are still stacked,
+are split into a part in the new head's rows and a small remainder. The first parts then cancel in the thin factors, in
+float64, and what is left to multiply is small enough for float32.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from exactmerge.arithmetic import _kernels
+from exactmerge.arithmetic._kernels import PANEL_COLUMNS, PANEL_ROWS, PROBES
+from exactmerge.arithmetic.blocks import Once, Spread, row_blocks
+from exactmerge.arithmetic.factored import Factored
+from exactmerge.arithmetic.head import residual_step
+from exactmerge.arithmetic.panels import Panels, aligned, in_panels, padded
+from exactmerge.arithmetic.types import Array, Float64Matrix, Head
+
+# The promise is 1e-6. The margin covers the scatter of an estimate from a few probes.
+TRUSTED_ERROR = 3e-7
+# The probes can all but miss an error of low rank. It comes of terms that cancel, so their size is checked as well,
+# in root sum of squares against the sum's norm.
+MOST_CANCELLING = 3.0
+SPLITTING_COST = 8  # Splitting the rows pays from this many times the head's rank, in weights for each row and column.
+
+
+class _Split(NamedTuple):
+    """The right factor of the move: each row's remainder, and then the new head's rows."""
+
+    shares: Float64Matrix  # (components, head's rank): what each row has of the new head's
+    panels: Array  # float32
+    squares: Array  # of each row
+    projections: Float64Matrix  # of each row on the probes
+
+
+class Turn:
+    """From a matrix's target, as far as that is in factors, to one next head. Its tiles share the right factors."""
+
+    def __init__(self, target: Factored, following: Head, probes: Float64Matrix) -> None:
+        self.target, self.following = target, following
+        self.probes = np.pad(probes, ((0, 0), (0, -target.shape[1] % PANEL_COLUMNS)))
+        self._split, self._wide = Once[_Split](), Once[Array]()
+
+    def split(self, spread: Spread) -> _Split:
+        return self._split.get(lambda: self._make_split(spread))
+
+    def _make_split(self, spread: Spread) -> _Split:
+        target, a, blocks = self.target, self.following.a.astype(np.float64), self.target.column_blocks()
+        # Any shares would be exact. These leave the least.
+        shares = sum(spread(lambda block: target.right(block) @ a[:, block].T, blocks)) @ np.linalg.pinv(a @ a.T)
+        count = padded(target.shape[1], PANEL_COLUMNS) // PANEL_COLUMNS
+        panels = aligned((count, target.depth + len(a), PANEL_COLUMNS), np.float32)
+
+        def fill(block: slice) -> Float64Matrix:
+            right = np.vstack([target.right(block) - shares @ a[:, block], a[:, block]])
+            own = in_panels(right.T, PANEL_COLUMNS)
+            panels[block.start // PANEL_COLUMNS :][: len(own)] = own
+            return np.column_stack([np.einsum("ij,ij->i", right, right), right @ self.probes[:, block].T])
+
+        sums = np.sum(list(spread(fill, blocks)), axis=0)
+        return _Split(shares, panels, sums[:, 0].copy(), sums[:, 1:].copy())
+
+    def wide_panels(self, rows: slice) -> Panels:
+        """The move's own factors, in float64."""
+        columns = self.target.shape[1]
+
+        def right() -> Array:
+            stacked = np.vstack([self.target.right(slice(0, columns)), self.following.a], dtype=np.float64)
+            return in_panels(stacked.T, PANEL_COLUMNS, np.float64)
+
+        left = np.hstack([self.target.left(rows), -self.following.b[rows].astype(np.float64)])
+        return Panels(in_panels(left, PANEL_ROWS, np.float64), self._wide.get(right), len(left), columns, left.shape[1])
+
+
+class Checked(NamedTuple):
+    """A tile's mean update, as far as it was known before its move."""
+
+    rows: range
+    dense: Float64Matrix | None  # None if the update is part of the factored target
+    norm: float
+    missed: float  # the norm of its error
+    terms: float  # the root sum of squares of what was rounded to float32
+    in_float64: bool
+
+
+class _Narrow(NamedTuple):
+    """A move's factors in float32, and what they should give."""
+
+    left: Array  # over `unit`
+    right: Array  # in panels
+    unit: float
+    images: Float64Matrix  # of the probes, likewise
+    allowed: Array  # each row's squared error, likewise
+
+
+class Move:
+    def __init__(self, mean: Checked, turn: Turn | None, spread: Spread = map) -> None:
+        """Without a `turn`, nothing moves."""
+        self.is_zero, self._mean, self._turn = turn is None, mean, turn
+        self.step = residual_step(mean.norm, len(mean.rows) * turn.target.shape[1]) if turn else 0.0
+        self._narrow = turn and self._in_float32(turn, spread)
+        self.misses: list[float] = []  # squared, of the strips so far
+
+    @np.errstate(all="ignore")
+    def _in_float32(self, turn: Turn, spread: Spread) -> _Narrow | None:
+        mean, (rows, columns) = self._mean, turn.target.shape
+        if mean.in_float64 or not self.step or rows * columns < SPLITTING_COST * turn.following.rank * (rows + columns):
+            return None
+        split, unit = turn.split(spread), 2.0 ** math.frexp(mean.norm)[1]
+        left = np.empty((len(mean.rows), len(split.squares)), np.float32)
+        images, squares = np.empty((len(left), PROBES)), np.empty(len(left))
+
+        @np.errstate(all="ignore")
+        def fill(block: slice) -> None:
+            own = slice(mean.rows.start + block.start, mean.rows.start + block.stop)
+            wide = turn.target.left(own)
+            wide = np.hstack([wide, wide @ split.shares - turn.following.b[own].astype(np.float64)])
+            wide /= unit
+            left[block], images[block] = wide, wide @ split.projections
+            squares[block] = np.square(wide, out=wide) @ split.squares
+
+        list(spread(fill, row_blocks(left.shape, 1 << 17)))
+        spare = (TRUSTED_ERROR * mean.norm / unit) ** 2 - (mean.missed / unit) ** 2
+        terms = math.hypot(unit * math.sqrt(squares.sum()), mean.terms)
+        if not (terms <= MOST_CANCELLING * mean.norm and np.isfinite(left).all()):
+            return None
+        return _Narrow(left, split.panels, unit, images, squares * (spare / (squares.sum() or 1.0)))
+
+    def apply(self, rows: slice, residual: Float64Matrix | None, out: Float64Matrix) -> None:
+        """Set `out` to these rows of the tile's next residual. It may be `residual`, which has the same rows."""
+        rows = slice(*rows.indices(len(self._mean.rows))[:2])
+        update = None if self._mean.dense is None else self._mean.dense[rows]
+        residual = None if residual is None else np.ascontiguousarray(residual)
+        if self._turn and self._narrow:
+            if self._try_in_float32(self._turn, self._narrow, rows, update, residual, out):
+                return
+        elif update is not None and residual is not None:
+            np.add(update, residual, out=out)
+        else:
+            out[:] = update if update is not None else residual if residual is not None else 0.0
+        if self._turn:
+            first = self._mean.rows.start
+            panels = self._turn.wide_panels(slice(first + rows.start, first + rows.stop))
+            _kernels.add_product(panels, out, 1.0, None, self.step)
+
+    def _try_in_float32(
+        self,
+        turn: Turn,
+        narrow: _Narrow,
+        rows: slice,
+        update: Float64Matrix | None,
+        residual: Float64Matrix | None,
+        out: Float64Matrix,
+    ) -> bool:
+        """If the probes find too large an error, the product is taken out again."""
+        left = narrow.left[rows]
+        panels = Panels(in_panels(left, PANEL_ROWS), narrow.right, len(left), turn.target.shape[1], left.shape[1])
+        misses = -narrow.images[rows]
+        _kernels.add_probed(panels, narrow.unit, update, residual, out, self.step, turn.probes, misses)
+        if (square := float(np.vdot(misses, misses)) / PROBES) <= narrow.allowed[rows].sum():
+            self.misses.append(square * narrow.unit**2)
+            return True
+        _kernels.add_probed(panels, -narrow.unit, None, out, out, 0.0, turn.probes, misses)
+        return False
+
+    def whole(self, residual: Float64Matrix | None, spread: Spread = map) -> Float64Matrix | None:
+        """The tile's next residual. It takes over the memory of a dense sum, which no other move can then use."""
+        if not self._turn:
+            return residual
+        shape = len(self._mean.rows), self._turn.target.shape[1]
+        out = aligned(shape, np.float64) if self._mean.dense is None else self._mean.dense
+        blocks = row_blocks(shape, unit=64)
+        list(spread(lambda rows: self.apply(rows, None if residual is None else residual[rows], out[rows]), blocks))
+        return out

@@ -1,0 +1,234 @@
+"""Sums by tiles, the next head from the factors, and the residual's move."""
+
+import pickle
+import tracemalloc
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from exactmerge.arithmetic import moves
+from exactmerge.arithmetic.accumulate import Accumulator, few, stack_bytes
+from exactmerge.arithmetic.counts import Counts
+from exactmerge.arithmetic.head import first_head
+from exactmerge.arithmetic.signs import signed
+from exactmerge.arithmetic.types import Factors, Head
+from tests.arithmetic import twin
+from tests.arithmetic.test_counts import counted
+from tests.arithmetic.test_head import assert_publishable
+from tests.arithmetic.twin import product, random_head, size, trained
+
+SHAPE, RANK = (523, 701), 8
+TILES = [range(128), range(128, 131), range(131, 400), range(400, 523)]
+
+
+def any_sites(rng, head, count, kind="floats", step=0.05):
+    def one(number):
+        weight, rank = 1 + int(rng.lognormal(7, 1.2)), int(rng.choice([4, 8, 11]))
+        if kind == "counts" or (kind == "mixed" and number % 2):
+            return counted(rng, head, rank, weight, size=step / 50)
+        start_rank = 0 if kind == "fresh" else None
+        return trained(rng, head, rank, step, rng.choice([2.0, 1.5]), start_rank=start_rank, drift=step), weight
+
+    return [one(number) for number in range(count)]
+
+
+def summed(sites, head, tiles=TILES, spread=map, **options):
+    total = Accumulator(head, 1, tiles=tiles, **options)
+    total.add_all(sites, spread)
+    total.close(sum(weight for _, weight in sites))
+    return total
+
+
+def exact_mean(sites, head):
+    plain = [(one.factors(head) if isinstance(one, Counts) else one, weight) for one, weight in sites]
+    return twin.mean(plain, head, sum(weight for _, weight in sites))
+
+
+def trusted_mean(total, sites, tile):
+    mean = total.mean(tile)
+    return mean if mean.trusted else summed(sites, total.head, [tile], precise=True, makes_head=False).mean(tile)
+
+
+def in_strips(move, residual):
+    values = residual.copy()
+    for first in range(0, len(values), 50):
+        move.apply(slice(first, first + 50), values[first : first + 50], values[first : first + 50])
+    return values
+
+
+@pytest.mark.parametrize("kind", ["floats", "counts", "mixed", "fresh"])
+@pytest.mark.parametrize(
+    ("count", "norm", "step"), [(3, 0, 0.05), (3, 1, 0.05), (3, 1, 1e-5), (300, 1, 0.2), (40, 0, 0.1)]
+)
+def test_each_tile_moves_by_its_own_exact_mean(instruction_set, kind, count, norm, step):
+    rng = np.random.default_rng(count)
+    head, residual = random_head(rng, SHAPE, RANK, norm), 1e-4 * rng.standard_normal(SHAPE)
+    sites = any_sites(rng, head, count, kind, step)
+    total, update = summed(sites, head), exact_mean(sites, head)
+    following = signed(summed(sites, head, ()).next_head(1e-4), 0, 1, 2)
+    assert_publishable(following, SHAPE, RANK)
+    expected = residual + product(head) + update - product(following)
+    for tile in TILES:
+        mean = total.mean(tile)
+        found = in_strips(move := mean.move(following), residual[tile])
+        error = size(found - expected[tile]) / size(update[tile])
+        assert mean.trusted and mean.norm == pytest.approx(size(update[tile]), rel=1e-6)
+        assert error < 3e-7 and error == pytest.approx(mean.error, abs=6e-8)
+        assert not (found % move.step).any()
+
+
+@pytest.mark.parametrize("count", [1, 30])
+def test_tiles_whose_update_is_zero_tiny_or_cancelled_keep_the_promise_by_themselves(count):
+    rng = np.random.default_rng(2)
+    head, sites = first_head(*SHAPE, RANK, 0), []
+    for _ in range(count):
+        b, a = (rng.standard_normal(shape, np.float32) for shape in ((SHAPE[0], 8), (8, SHAPE[1])))
+        b[TILES[0]], b[TILES[1]] = 0, 1e-20 * b[TILES[1]]
+        other = b.copy()
+        other[TILES[2]] *= np.float32(-0.9999)
+        sites += [(Factors(b, a, 1.0, 0), 3), (Factors(other, a, 1.0, 0), 3)]
+    total, update = summed(sites, head), exact_mean(sites, head)
+    following = total.next_head(1e-4)
+    means = [trusted_mean(total, sites, tile) for tile in TILES]
+    assert [mean.precise for mean in means] == [False, False, True, False]
+    for tile, mean in zip(TILES, means, strict=True):
+        merged = in_strips(mean.move(following), np.zeros_like(update[tile])) + product(following)[tile]
+        assert size(merged - update[tile]) <= 3e-7 * size(update[tile])
+
+
+def test_an_untrained_tile_moves_only_if_its_head_does():
+    rng = np.random.default_rng(3)
+    head, other = random_head(rng, SHAPE, RANK), random_head(rng, SHAPE, RANK)
+    total = summed([(trained(rng, head, 8, step=0, drift=0), 5)] * 50, head)
+    assert total.next_head(1e-4) is head
+    mean = total.mean(TILES[2])
+    assert mean.move(signed(head, 0, 1, 2)).is_zero
+    moved = mean.move(other).whole(None)
+    assert size(moved - (product(head) - product(other))[TILES[2]]) < 1e-15
+
+
+def test_a_strip_whose_float32_product_is_too_far_off_is_made_again(monkeypatch):
+    rng = np.random.default_rng(4)
+    head = random_head(rng, SHAPE, RANK)
+    sites = any_sites(rng, head, 4, "counts", step=0.5)
+    update, errors = exact_mean(sites, head), []
+    for allowed in (moves.TRUSTED_ERROR, 1e-12):
+        mean = summed(sites, head, None).mean(range(SHAPE[0]))
+        with monkeypatch.context() as patch:
+            patch.setattr(moves, "TRUSTED_ERROR", allowed)
+            patch.setattr(moves, "residual_step", lambda *_: 2.0**-70)
+            errors.append(size(in_strips(mean.move(head), np.zeros(SHAPE)) - update) / size(update))
+    assert errors[1] < 1.01 * mean.error + 1e-12 < errors[0]
+
+
+@pytest.mark.parametrize("count", [4, 300])
+def test_a_tile_has_the_same_bytes_whatever_else_its_node_holds_and_on_any_threads(count):
+    rng = np.random.default_rng(5)
+    head = random_head(rng, SHAPE, RANK)
+    sites = any_sites(rng, head, count, "mixed")
+    following = summed(sites, head, ()).next_head(1e-4)
+    alone = [summed(sites, head, [tile], makes_head=False).mean(tile).move(following).whole(None) for tile in TILES]
+    with ThreadPoolExecutor(4) as tiles, ThreadPoolExecutor(4) as blocks:
+        total = Accumulator(head, 1, tiles=TILES)
+        total.add_all(sites[: count // 2], blocks.map)
+        total.drop(TILES[0])
+        total.add_all(sites[count // 2 :], blocks.map)
+        total.close(sum(weight for _, weight in sites))
+        total = pickle.loads(pickle.dumps(total))
+        together = list(tiles.map(lambda tile: total.mean(tile, blocks.map).move(following).whole(None), TILES[1:]))
+    assert all(map(np.array_equal, together, alone[1:]))
+    assert np.array_equal(product(total.next_head(1e-4)), product(following))
+
+
+def peak_bytes(work):
+    tracemalloc.start()
+    try:
+        work()
+        return tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+
+
+def test_few_sites_need_no_dense_sum():
+    rng, shape = np.random.default_rng(6), (4096, 4096)
+    head, strip = random_head(rng, shape, 16), np.empty((64, 4096))
+    sites = [(trained(rng, head, 16), 1) for _ in range(8)]
+
+    def merge():
+        total = summed(sites, head, None)
+        following = total.next_head(1e-4)
+        total.mean(total.rows).move(following).apply(slice(64), None, strip)
+
+    assert few(*shape) >= 8 * 16
+    assert peak_bytes(merge) < 3 * 4096**2
+
+
+def test_a_head_alone_keeps_to_its_stated_memory():
+    rng, shape = np.random.default_rng(7), (2048, 3000)
+    head = random_head(rng, shape, 64)
+    sites = [counted(rng, head, 64, 3), (trained(rng, head, 64), 3)] * 40
+    assert peak_bytes(lambda: summed(sites, head, ()).next_head(1e-4)) < stack_bytes(*shape, 64)
+
+
+def left_by(following, sites, head):
+    """What a head leaves to the residual, and the least that any could."""
+    target = product(head) + exact_mean(sites, head)
+    best = np.hypot(np.linalg.norm(np.linalg.svdvals(target)[head.rank :]), 2**-8 * size(target))
+    return size(target - product(following)), best
+
+
+@pytest.mark.parametrize("kind", ["floats", "counts", "mixed"])
+@pytest.mark.parametrize("norm", [0, 1])
+@pytest.mark.parametrize("count", [1, 5, 20, 400])
+def test_the_head_from_the_factors_leaves_little_more_than_the_best(kind, norm, count):
+    rng = np.random.default_rng(8)
+    head = random_head(rng, SHAPE, RANK, norm)
+    sites = any_sites(rng, head, count, kind, step=0.3)
+    left, best = left_by(summed(sites, head, ()).next_head(0.0), sites, head)
+    assert left < 1.12 * best
+
+
+@pytest.mark.parametrize("drift", [0.3, 2.0])
+def test_what_many_small_sites_share_goes_into_the_head(drift):
+    rng = np.random.default_rng(9)
+    head = random_head(rng, SHAPE, RANK)
+    common = trained(rng, head, RANK, step=0.5, drift=drift)
+    sites = [(replace(common, b=common.b * np.float32(rng.uniform(0.9, 1.1))), 1) for _ in range(400)]
+    left, best = left_by(summed(sites, head, ()).next_head(0.0), sites, head)
+    assert left < 1.05 * best
+
+
+def test_a_heavy_site_with_a_fresh_adapter_goes_into_the_head_whenever_it_comes():
+    rng = np.random.default_rng(10)
+    head = first_head(*SHAPE, RANK, 0)
+    sites = any_sites(rng, head, 200)
+    sites.insert(100, (trained(rng, first_head(*SHAPE, RANK, 1), RANK, 0.1, start_rank=0), 10**6))
+    left, best = left_by(summed(sites, head, ()).next_head(0.0), sites, head)
+    assert left < 1.05 * best
+
+
+def test_sites_that_rescale_their_components_cannot_inflate_the_head():
+    rng = np.random.default_rng(11)
+    head = random_head(rng, SHAPE, RANK)
+    sites = [(trained(rng, head, RANK, 0.3, gauge=10 ** rng.uniform(-2, 2)), 1) for _ in range(200)]
+    left, _ = left_by(summed(sites, head, ()).next_head(0.0), sites, head)
+    assert left < 1.05 * size(exact_mean(sites, head))
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("count", [1, 100])
+@pytest.mark.parametrize(
+    ("value", "scale", "weight"), [(1e13, 1e4, 10**12), (1e11, 1e4, 10**12), (1e-25, 1e-3, 1), (1e-14, 1, 1)]
+)
+def test_updates_at_the_ends_of_float32_give_a_sound_head_and_exact_tiles(count, value, scale, weight):
+    rng = np.random.default_rng(12)
+    head = first_head(*SHAPE, RANK, 0)
+    b, a = ((value * rng.standard_normal(shape)).astype(np.float32) for shape in [(SHAPE[0], 4), (4, SHAPE[1])])
+    sites = [(Factors(b, a, scale, 0), weight)] * count
+    total, update = summed(sites, head), exact_mean(sites[:1], head)[TILES[2]]
+    following = total.next_head(1e-4)
+    assert_publishable(following, SHAPE, RANK)
+    moved = trusted_mean(total, sites, TILES[2]).move(following).whole(None)
+    assert size(moved + product(Head(following.b[TILES[2]], following.a)) - update) <= 4e-7 * size(update)
