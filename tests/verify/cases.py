@@ -850,3 +850,44 @@ def _(trial):
     trial.begin()
     trial.train(lambda: fit(pulled(as_q8_0(base()))))
     trial.train(lambda: fit(pulled(as_q8_0(base())), 8, True))
+
+
+# Work that missed its round
+
+
+def carried(title, late, then, expected=MERGED, onto=None, **begin):
+    @case(expected, f"carried: {title}")
+    def _(trial):
+        trial.begin(**begin)
+        trial.train(late)
+        trial.miss_round()
+        trial.pull(begin.get("rank", 8) if onto is None else onto, carry="trained")
+        trial.train(then)
+
+
+def as_it_is():
+    shutil.copytree("work/adapter", "trained", dirs_exist_ok=True)
+
+
+def go_on(**options):
+    return lambda: loop(pulled(**options))
+
+
+carried("plain loop", go_on(), go_on())
+carried("Trainer, at another rank", lambda: fit(pulled()), lambda: fit(pulled(), out="next"), onto=4)
+carried("extras", go_on(), go_on(), extras=["model.norm"])
+carried("extras, in bf16", go_on(), lambda: loop(pulled().bfloat16()), extras=["model.norm"])
+carried("GPT-2 with every bias trained", go_on(), go_on(), base="gpt2", extras=["bias"])
+carried("factors on the embedding and the head", go_on(), go_on(), targets=["embed_tokens", "lm_head"])
+carried(
+    "pushed as it is, with extras of bf16",
+    lambda: loop(widened(pulled())),
+    as_it_is,
+    base="bf16",
+    extras=["model.norm"],
+)
+carried("rank 0", lambda: loop(fresh()), go_on(), **AT_RANK_0)
+carried("rank 0, pushed as it is", lambda: loop(fresh()), as_it_is, **AT_RANK_0)
+carried("from rank 0 to rank 8", lambda: loop(fresh()), go_on(), onto=8, **AT_RANK_0)
+carried("on an earlier base", go_on(), go_on(path="stale"), OTHER_BASE)
+carried("the late adapter is resumed instead", go_on(), go_on(adapter="trained"), "stopped: .*trained from version 1")

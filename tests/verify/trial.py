@@ -87,6 +87,16 @@ class Trial:
         self.token = self.admin("add_site", "next")
         self.new_workspace(rank)
 
+    def miss_round(self):
+        def push():
+            site = Site(self.url, self.admin("add_site", "prompt"), "prompt")
+            site.pull(4)
+            loop(pulled(adapter="prompt/adapter", path="prompt/base"), rate=1e-4, out="in time")
+            site.push("in time", 1)
+
+        forked(push)
+        self.admin("close_round", wait=True)
+
     def unpack(self, version, *options):
         """Into `work`, as with curl and tar."""
         url = f"{self.url}/v1/models/{self.model}/versions/{version}/pull.tar?rank=4"

@@ -19,7 +19,7 @@ from exactmerge.checkpoints.omissions import check_nothing_dropped, check_steps
 from exactmerge.checkpoints.options import Options, check_orientation, read_mergeable_options, read_options
 from exactmerge.checkpoints.patterns import Patterns
 from exactmerge.checkpoints.stamp import Stamp, check_start
-from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS, KEY_PREFIX, scale
+from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS, KEY_PREFIX, factor_key, scale
 from exactmerge.checkpoints.tensorfile import TensorFile, read_json
 from exactmerge.checkpoints.whole import whole_factors
 from exactmerge.errors import Refused, quote
@@ -121,6 +121,16 @@ def read_adapter(
     saved = {*pairs, *(names.matrices[key] for key in copies if names.is_whole(key))}
     check_nothing_dropped(options, layout, saved, text_only)
     return Adapter(records, stamped, verdict)
+
+
+def trained_keys(folder: Path, layout: Layout) -> dict[int, list[str]]:
+    """By matrix, the keys under which the model that saved this adapter loads its B and A, or an extra."""
+    pairs, copies = _sort_tensors(TensorFile(checked_weights(folder)), names := Names(layout))
+    found = {at: [factor_key(layout.matrices[at], side, pair.module) for side in "BA"] for at, pair in pairs.items()}
+    for base_key in filter(names.is_whole, copies):
+        own = (key for key in copies[base_key] if ".original_module." not in key)
+        found[names.matrices[base_key]] = [KEY_PREFIX + _clean(key) for key in own]
+    return found
 
 
 def weights_path(folder: Path) -> Path:

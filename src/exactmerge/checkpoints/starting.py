@@ -101,6 +101,10 @@ def adapter_file(
         spec = layout.matrices[matrix]
         for name in (spec.module, (aliases and spec.alias) or spec.module):
             arrays[KEY_PREFIX + name] = values.reshape(shapes[spec.key])
+    return weights_file(arrays)
+
+
+def weights_file(arrays: Mapping[str, Array]) -> list[Buffer]:
     tensors = (Tensor(key, _DTYPE_NAMES[array.dtype], array.shape, ADAPTER_WEIGHTS) for key, array in arrays.items())
     return [header_for(tensors), *map(raw_bytes, arrays.values())]
 

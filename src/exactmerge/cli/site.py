@@ -18,6 +18,7 @@ def register(commands: Commands) -> None:
     pull.add_argument("--targets", type=names, metavar="A,B", help="train only modules whose names end in these")
     pull.add_argument("--wait", action="store_true", help="wait for the version after the last one pulled or pushed")
     pull.add_argument("--timeout", type=duration, metavar="TIME", help="give up waiting after this long")
+    pull.add_argument("--carry", metavar="TRAINED", help="start from this adapter's work too, if it missed its round")
     pull.add_argument("--trust-code", action="store_true", help="take an embedder that comes with Python code")
 
     push = add_command(commands, "push", "upload a trained adapter", _push, connects=True)
@@ -49,7 +50,9 @@ def _pull(args: argparse.Namespace) -> None:
 
     site = open_site(args, args.out)
     site.trust_code = args.trust_code
-    start = site.pull(args.rank, args.alpha, args.rslora, args.targets, wait=args.wait, timeout=args.timeout)
+    start = site.pull(
+        args.rank, args.alpha, args.rslora, args.targets, wait=args.wait, timeout=args.timeout, carry=args.carry
+    )
     result = {
         "model": site.model,
         "version": start.version,
@@ -59,12 +62,19 @@ def _pull(args: argparse.Namespace) -> None:
         "adapter": start.adapter,
         "downloaded_bytes": start.downloaded_bytes,
         "settings": start.settings,
+        "carried": start.carried and {"state": start.carried.state, "reason": start.carried.reason},
     }
     lines = [
         f"Pulled version {start.version} of {site.model} at rank {args.rank} ({size_text(start.downloaded_bytes)}).",
         f"  base     {start.base}",
         f"  adapter  {start.adapter or 'none: start a fresh one'}",
     ]
+    if start.carried and start.carried.state == "late":
+        lines.append(
+            f"  It holds the work in {args.carry}, since {start.carried.reason}. Train on, or push it as it is."
+        )
+    elif start.carried and start.carried.state == "counted":
+        lines.append(f"  Nothing is carried from {args.carry}, since {start.carried.reason}.")
     lines += [f"  The admin's settings: {start.settings}"] if start.settings else []
     show(args, result, "\n".join(lines))
 

@@ -148,6 +148,8 @@ class Latest(Struct, frozen=True):
     # Each version that a restore put the model back to, and when. If those below a version change, it was made anew.
     forks: tuple[tuple[int, float], ...] = ()
     allow_unverified: bool = True  # in force; a cluster before 0.7.0 does not say, and asks for no proof
+    factors: str = ""  # the digest of the adapter that `receipt` is for, however it was coded
+    restored_to: int | None = None  # the version that the last restore put the model back to, even if it is the newest
 
 
 class UploadState(Struct, frozen=True):

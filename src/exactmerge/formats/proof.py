@@ -42,6 +42,7 @@ class Proof(Document, frozen=True):
     borrowed: Marks = ()  # of the first factors, if they were taken out of the base, as PiSSA's are
     base: Annotated[str, Meta(max_length=32)] = ""  # then, of a sample of what was left of it
     training: TrainingId = ""
+    since: Annotated[int, Meta(ge=0)] | None = None  # the version under its oldest step, if work was carried into it
 
 
 @dataclass(frozen=True)

@@ -1,20 +1,22 @@
 """Whether what a site pushes was trained from its pull."""
 
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
-from exactmerge.arithmetic.types import Array, Factors
+from exactmerge.arithmetic.types import FLOATS, Array, Factors
 from exactmerge.checkpoints.adapter import _scaled_factors, _sort_tensors, checked_weights
 from exactmerge.checkpoints.names import Names
 from exactmerge.checkpoints.options import read_options
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import TensorFile
 from exactmerge.errors import Refused
+from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.proof import NOT_CONVERTED, Proof, Trained, Verdict, mark, match
+from exactmerge.formats.proof import NOT_CONVERTED, PROOF_FILE, Casts, Extra, Proof, Trained, Verdict, mark, match
 from exactmerge.verify import proofs
 
 UNSEEN = "the verifier did not see this adapter being trained"
@@ -53,6 +55,41 @@ def declare(records: Sequence[Factors | None], stamp: Stamp, verdict: Verdict, w
     """
     proof = Proof(stamp=stamp.text(), marks=(mark(_by_matrix(records)),), state=verdict.state, reason=verdict.reason)
     proofs.add(replace(proof, training=verdict.training), stamp, work)
+
+
+@np.errstate(over="ignore")
+def declare_carried(
+    factors: Mapping[int, Factors],
+    extras: Mapping[int, Array],
+    stamp: Stamp,
+    verdict: Verdict,
+    since: int,
+    adapter: Path,
+    work: Path,
+) -> None:
+    """A pull has carried work into its `adapter`, which is then like a checkpoint of a run on this pull.
+
+    It inherits the `verdict` on that work, with its training, and may be loaded in any dtype.
+    """
+    dtypes = [FLOATS[name] for name in ("F32", "F16", "BF16")]
+    marks = tuple(
+        mark({at: Factors(it.b.astype(dtype), it.a.astype(dtype), it.scale, 0) for at, it in factors.items()})
+        for dtype in dtypes
+    )
+    proof = Proof(stamp.text(), marks, verdict.state, verdict.reason, training=verdict.training, since=since)
+    ways: list[Casts] = [("F16",), ("BF16",), ()] if extras else [()]
+    for casts in ways:
+        loaded = Verdict("verified", casts=dict.fromkeys(extras, casts)).start_of
+        marked = tuple(Extra(at, (mark({at: loaded(at, values)}),), casts, True) for at, values in extras.items())
+        proofs.add(proof := replace(proof, extras=marked), stamp, work)
+    (adapter / PROOF_FILE).write_bytes(encode(proof))
+
+
+def logged_for(trained: Trained, work: Path) -> tuple[Proof | None, Verdict]:
+    """From whichever of this workspace's pulls. A proof beside an adapter would not show whose training it is."""
+    found = match(trained, proofs.logged(work))
+    unseen = Verdict("unverified", f"{work} has no proof of these values")
+    return min(found, key=_soundness) if found else (None, unseen)
 
 
 def read_trained(folder: Path, layout: Layout) -> Trained:
@@ -95,7 +132,11 @@ def deciding(trained: Trained, stamp: Stamp, known: Sequence[Proof]) -> tuple[Pr
     """Values that one right run has led to are right, whatever else has led to them."""
     known = [proof for proof in known if proof.state == "verified" or proofs.is_of(proof, stamp)]
     found = [(proof, _for_pull(proof, verdict, stamp)) for proof, verdict in reversed(match(trained, known))]
-    return min(found, key=lambda each: ("verified", "wrong", "unverified").index(each[1].state), default=None)
+    return min(found, key=_soundness, default=None)
+
+
+def _soundness(found: tuple[Proof, Verdict]) -> int:
+    return ("verified", "wrong", "unverified").index(found[1].state)
 
 
 def _judge(trained: Trained, stamp: Stamp, known: Sequence[Proof]) -> Verdict | None:

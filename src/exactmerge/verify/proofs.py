@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from exactmerge.checkpoints.stamp import Stamp
@@ -10,6 +10,7 @@ from exactmerge.checkpoints.tensorfile import read_json
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Proof
+from exactmerge.limits import CARRIED_VERSIONS
 
 LOGS = Path(".exactmerge", "proofs")
 
@@ -29,12 +30,12 @@ def add(proof: Proof, stamp: Stamp, work: Path | None) -> None:
 
 def known(stamp: Stamp, work: Path | None) -> list[Proof]:
     """Oldest first. Some may be of other pulls."""
-    logged = []
-    with contextlib.suppress(OSError):
-        for line in _log(work, stamp).read_bytes().splitlines() if work else ():
-            with contextlib.suppress(Refused):  # A crash can cut a line.
-                logged.append(decode(line, Proof, "a proof"))
-    return [*logged, *recent]
+    return [*(_read(_log(work, stamp)) if work else ()), *recent]
+
+
+def logged(work: Path) -> list[Proof]:
+    """Of the runs on this workspace's last few versions."""
+    return [proof for path in sorted((work / LOGS).glob("*.jsonl")) for proof in _read(path)]
 
 
 def beside(adapter: Path) -> list[Proof]:
@@ -58,11 +59,20 @@ def is_of(proof: Proof, stamp: Stamp) -> bool:
     return own == stamp or bool(own and own.manifest == stamp.manifest and own.rank == stamp.rank == 0)
 
 
-def drop_other_logs(work: Path, stamp: Stamp) -> None:
-    for path in (work / LOGS).glob("*.jsonl"):
-        if path != _log(work, stamp):
-            with contextlib.suppress(OSError):  # A trainer in a container may have written it as another user.
+def drop_old_logs(work: Path, stamp: Stamp) -> None:
+    """Those stay whose work may still be carried."""
+    for path in set((work / LOGS).glob("*.jsonl")) - {_log(work, stamp)}:
+        with contextlib.suppress(OSError, Refused):  # A trainer in a container may have written it as another user.
+            own = next((Stamp.parse(proof.stamp) for proof in _read(path)), None)
+            if not (own and own.model_id == stamp.model_id and own.version >= stamp.version - CARRIED_VERSIONS):
                 path.unlink()
+
+
+def _read(log: Path) -> Iterator[Proof]:
+    with contextlib.suppress(OSError), log.open("rb") as lines:
+        for line in lines:
+            with contextlib.suppress(Refused):  # A crash can cut a line.
+                yield decode(line, Proof, "a proof")
 
 
 def _log(work: Path, stamp: Stamp) -> Path:

@@ -53,7 +53,7 @@ def leave(work: Path, folder: Path, layout: Layout, stamp: Stamp) -> None:
         file = TensorFile(path, LONGEST_HEADER_BYTES)
         samples |= {key: sample(file.raw(key)) for key in file.entries if key in keys}
     (folder / PULL_FILE).write_bytes(describe(layout, stamp, samples))
-    proofs.drop_other_logs(work, stamp)
+    proofs.drop_old_logs(work, stamp)
     switch.switch_on(work)
 
 

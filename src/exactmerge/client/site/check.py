@@ -18,7 +18,7 @@ from exactmerge.client.http.download import download
 from exactmerge.client.http.links import proxy_for
 from exactmerge.client.http.trial import TRIAL_BYTES, certificate_of, try_upload
 from exactmerge.client.http.versions import Version, get_latest, get_origin, get_version
-from exactmerge.client.site.history import Sent
+from exactmerge.client.site.fates import name_of
 from exactmerge.client.site.judging import check_records, check_saved_model, read_saved
 from exactmerge.client.site.notes import objection_to_plain
 from exactmerge.client.site.pieces import Pieces
@@ -31,7 +31,7 @@ from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Identity, Latest
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Origin
-from exactmerge.formats.upload import adapter_digest, check_not_wrong, lack_of_proof, largest_upload, record_digest
+from exactmerge.formats.upload import check_not_wrong, lack_of_proof, largest_upload
 from exactmerge.limits import MIB, RECENT_ADAPTERS
 
 SAMPLE_BYTES = 4 * MIB
@@ -151,11 +151,11 @@ def _disk(folder: Path, origin: Origin) -> Finding:
 
 def _check_new(read: Adapter, space: Workspace, site: str, pulled: Unfolded, now: Latest) -> None:
     """What a push learns only as it is sent, as far as the workspace can tell."""
-    factors = adapter_digest(map(record_digest, read.records))
-    space.history(pulled.published.manifest.origin).sending(Sent(factors, site), vouched=False)
+    factors = name_of(read.records)
+    space.pushes.check_own(factors, pulled.origin.model_id, site)
     if now.receipt and now.receipt.round <= pulled.version and read.verdict.state != "verified":
         for pushed in space.pushes.before(now.receipt.round + 1, pulled.origin.model_id, site)[-RECENT_ADAPTERS:]:
-            if pushed.adapter.startswith(f"{factors}."):
+            if pushed.factors == factors:
                 raise Refused(f"it was already pushed in round {pushed.round}; train a new one from the newest pull")
 
 

@@ -3,22 +3,16 @@
 from msgspec import Struct
 from msgspec.structs import replace
 
-from exactmerge.errors import Refused, quote
+from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document
 
 PULLS_KEPT = 64
-SENT_KEPT = 256
 
 
 class Pulled(Struct, frozen=True):
     version: int
     at_ns: int  # when it was first pulled so, by the file system's clock
     rank: int | None = 0  # None if it was only fetched, which leaves `base` as it was
-
-
-class Sent(Struct, frozen=True):
-    factors: str  # the adapter's digest
-    site: str
 
 
 class History(Document, frozen=True):
@@ -28,7 +22,6 @@ class History(Document, frozen=True):
     nodes: tuple[str, ...] = ()  # the lone URL that the site was given, then its spares
     seen_manifest: str | None = None  # of `seen`, since a cluster that was restored gives that number again
     seen_forks: tuple[tuple[int, float], ...] = ()  # that led to `seen`, and outlast the cluster's copy of it
-    sent: tuple[Sent, ...] = ()  # the adapters that were accepted, or may have been
 
     @property
     def last_pulled(self) -> int | None:
@@ -57,19 +50,3 @@ class History(Document, frozen=True):
         if version == self.last_pulled and (rank is None or held == [(version, rank)]):
             return self
         return replace(self.saw(version), pulls=(*self.pulls, Pulled(version, at_ns, rank))[-PULLS_KEPT:])
-
-    def sending(self, adapter: Sent, vouched: bool) -> "History":
-        """Refuses an adapter that went as another site's, unless it is `vouched` for."""
-        if adapter in self.sent:
-            return self
-        if not vouched and (others := [sent.site for sent in self.sent if sent.factors == adapter.factors]):
-            raise Refused(
-                f"this folder has already sent this adapter as site {quote(others[0])}, and as {quote(adapter.site)} "
-                "too it would count twice. Give each site its own folder and its own training. Only if both are "
-                "meant to send it, or the admin has set the first aside, push with --assume-start (assume_start=True)",
-                "duplicate",
-            )
-        return replace(self, sent=(*self.sent, adapter)[-SENT_KEPT:])
-
-    def without(self, adapter: Sent) -> "History":
-        return replace(self, sent=tuple(sent for sent in self.sent if sent != adapter))

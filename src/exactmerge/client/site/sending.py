@@ -13,7 +13,7 @@ from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import in_doubt
 from exactmerge.client.http.uploading import Lost, find_receipt, send_upload
 from exactmerge.client.http.versions import get_latest
-from exactmerge.client.site.history import Sent
+from exactmerge.client.site.fates import RECODED
 from exactmerge.client.site.judging import check_records
 from exactmerge.client.site.notes import objection_to_plain
 from exactmerge.client.site.pushes import Pushed
@@ -30,8 +30,6 @@ from exactmerge.formats.review import Metrics
 from exactmerge.formats.upload import Cover, adapter_name, check_not_wrong, lack_of_proof
 
 log = logging.getLogger(__name__)
-
-RECODED = ("tolerance", "upgrade")  # Refusals of the bytes, and not of the adapter.
 
 
 def _long_past(version: int) -> ExactMergeError:
@@ -89,8 +87,8 @@ class _Offer:
         return self.start.published.manifest.origin
 
     @property
-    def sent(self) -> Sent:
-        return Sent(self.draft.cover.factors, self.draft.cover.site)
+    def pushed(self) -> Pushed:
+        return Pushed(self.saved_as or "", self.start.origin.model_id, self.draft.cover.site, self.round, self.adapter)
 
     @property
     def adapter(self) -> str:
@@ -253,7 +251,8 @@ class Sender:
         raise refusal
 
     def _was_sent(self, offer: _Offer) -> bool:
-        return offer.sent in self._workspace.history(offer.origin).sent
+        pushed = offer.pushed
+        return pushed.site in self._workspace.pushes.senders_of(pushed.factors, pushed.model_id)
 
     def _may_have_left(self, offer: _Offer) -> bool:
         """Early releases noted an upload only by keeping it."""
@@ -261,11 +260,8 @@ class Sender:
 
     def _attempt(self, offer: _Offer, name: str, buffers: Sequence[Buffer], is_repeat: bool) -> Receipt:
         workspace, cover, round = self._workspace, offer.draft.cover, offer.round
-        pushed = Pushed(offer.saved_as or "", offer.start.origin.model_id, cover.site, round, offer.adapter)
         try:
-            workspace.remember(lambda history: history.sending(offer.sent, cover.vouched), offer.origin)
-            if offer.saved_as:
-                workspace.pushes.add(pushed)
+            workspace.pushes.add(offer.pushed, cover.vouched)
             receipt = send_pack(
                 self._client, self._model, round, name, buffers, is_repeat, offer.metrics, offer.adapter
             )
@@ -273,12 +269,9 @@ class Sender:
             workspace.outbox.discard(round, name)
             receipt = self._resend(round)
         except Refused as refusal:
-            # The refusal of a repeat may be another cluster's, or be about this call, while the upload counts.
             if not is_repeat or refusal.code in RECODED:
                 workspace.outbox.discard(round, name)
-            if not is_repeat:
-                workspace.remember(lambda history: history.without(offer.sent), offer.origin)
-                workspace.pushes.remove(pushed)
+            workspace.pushes.note_refusal(offer.pushed, refusal.code, is_repeat)
             raise
         if receipt.upload != name:  # The same adapter is accepted already, in another coding.
             workspace.outbox.discard(round, name)

@@ -1,7 +1,8 @@
 """A site's side of a round: pull a version, push what was trained from it, and wait for the next."""
 
 import contextlib
-from collections.abc import Callable, Mapping, Sequence
+import logging
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
@@ -15,7 +16,9 @@ from exactmerge.client.http.addresses import Urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import PATIENCE_S, route
 from exactmerge.client.http.versions import get_latest
+from exactmerge.client.site.carrying import Carrier
 from exactmerge.client.site.changes import Changes, Each
+from exactmerge.client.site.fates import Fate, Work, decide
 from exactmerge.client.site.folding import Folding, Scaling
 from exactmerge.client.site.judging import check_saved_model, read_saved
 from exactmerge.client.site.notes import checked_metrics, warn_of_new_code
@@ -36,6 +39,8 @@ from exactmerge.formats.upload import Cover, check_shapes
 from exactmerge.verify.judging import judge_factors
 from exactmerge.verify.pulls import leave
 
+log = logging.getLogger(__name__)
+
 T = TypeVar("T")
 
 
@@ -45,10 +50,11 @@ class Start:
 
     version: int
     base: Path
-    adapter: Path | None  # None at rank 0, where the site makes a fresh adapter
+    adapter: Path | None  # None at rank 0, where the site makes a fresh adapter, unless work was carried
     stamp: Stamp
     downloaded_bytes: int = 0
     settings: dict[str, Setting] = field(default_factory=dict, compare=False)  # the admin's, as the pull began
+    carried: Fate | None = None  # of the folder that the pull was given to carry
 
 
 class Site(Client):
@@ -114,8 +120,12 @@ class Site(Client):
         *,
         wait: bool = False,
         timeout: float | str | None = None,
+        carry: str | Path | None = None,
     ) -> Start:
-        """Make `base` and `adapter` in the workspace hold the newest version, ready to train at this rank."""
+        """Make `base` and `adapter` in the workspace hold the newest version, ready to train at this rank.
+
+        `carry` is a folder that was trained from an earlier pull. If it missed its round, its work goes into `adapter`.
+        """
         rank = whole_number(rank, "the rank", 0)
         scaling = Scaling(alpha, bool(rslora))
         scaling.check(rank)
@@ -123,13 +133,19 @@ class Site(Client):
         def fold(version: Unfolded, latest: Latest) -> Start:
             stamp = version.stamp(rank, targets)
             warn_of_new_code(version.layout, self.workspace.base)
+            carrier = Carrier(self.workspace, self.name, self.fate, self._load)
+            fate, late = carrier.judge(Path(carry).expanduser(), version, stamp, latest) if carry else (None, None)
+            if fate and fate.state == "dropped":
+                log.warning("the work in %s is not carried: %s", carry, fate.reason)
             with self.workspace.new_start(stamp) as folder:
                 folding = Folding(folder, self.workspace.base, version.layout, stamp, scaling)
                 downloaded_bytes = self._update(version, latest.kept, folding)
                 folding.finish()
+                if late:
+                    late.put_into(folder, version, stamp, scaling, self.workspace)
                 leave(self.workspace.folder, folder, version.layout, stamp)
-            adapter = self.workspace.adapter if rank else None
-            return Start(version.version, self.workspace.base, adapter, stamp, downloaded_bytes, latest.settings)
+            adapter = self.workspace.adapter if rank or late else None
+            return Start(version.version, self.workspace.base, adapter, stamp, downloaded_bytes, latest.settings, fate)
 
         return self._take(fold, rank, wait, timeout)
 
@@ -230,6 +246,30 @@ class Site(Client):
         verdict = judge_factors(records, stamp, self.workspace.folder)
         return sender.send(cover, records, verdict, version, stamp, metrics, exact)
 
+    def fate(self, work: Work, onto: Stamp) -> Fate:
+        """What of `work` may be carried onto the start `onto`. If this raises Unavailable, keep it and ask again."""
+        return decide(work, onto, self.latest(), self._lineage(onto), self._refused(onto.model_id))
+
+    def _lineage(self, newest: Stamp) -> Iterator[Manifest]:
+        number, digest = newest.version, newest.manifest
+        while digest:
+            try:
+                manifest = self._load(number, digest).published.manifest
+            except Refused as refusal:
+                if refusal.code != "not_found":
+                    raise
+                return
+            yield manifest
+            number, digest = number - 1, manifest.parent or ""
+
+    def _refused(self, model_id: str) -> Iterator[tuple[int, str]]:
+        """The folder has the refusals that it heard of. The ledger has the last few, whether or not they arrived."""
+        yield from self.workspace.pushes.refusals(model_id, self.name)
+        yield from ((refusal.round, refusal.code) for refusal in self.refusals() if refusal.round)
+
+    def _load(self, number: int, manifest: str) -> Unfolded:
+        return Unfolded.load(self, self.workspace.pieces, self.model, number, manifest)
+
     def _watcher(self) -> Watcher:
         """Made for each call. A cycle of references would keep a site's connections open after its last use."""
         return Watcher(self, self.workspace, self.model, self._heard)
@@ -268,7 +308,7 @@ class Site(Client):
                 latest = self.latest()
             while True:
                 try:
-                    version = Unfolded.load(self, self.workspace.pieces, self.model, latest.version, latest.manifest)
+                    version = self._load(latest.version, latest.manifest)
                     if not self.trust_code:
                         consent = "give --trust-code, or trust_code=True to the Site"
                         refuse_unasked_code(version.layout, map(version.file, naming_steps(version.layout)), consent)

@@ -131,7 +131,7 @@ class Workspace:
             files.sync(self._starts)
             with files.freed_afterwards(self.base.glob("*.safetensors")):
                 self._claim_names()
-                self._switch(start, with_adapter=stamp.rank > 0)
+                self._switch(start, with_adapter=(start / ADAPTER).exists())
                 self._sweep()
         except BaseException:
             self._sweep()

@@ -102,6 +102,8 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         metrics=model.entries[call.site].measures.metrics if call.site in model.entries else {},
         exposed=exposure.told_to(model, call.site or ""),
         forks=tuple(fork for fork in model.round.forks if fork[0] < model.version),
+        factors=model.entries[call.site].recent[0] if call.site in model.entries else "",
+        restored_to=model.round.forks[-1][0] if model.round.forks else None,
     )
     if call.response is None:
         return answer

@@ -26,6 +26,7 @@ from exactmerge.verify.trainer.held import Held
 
 DISTURBED = "something other than a step of a torch optimizer has changed the adapter, or the base under it"
 REASON_LETTERS = 1000
+SOUND = Verdict("verified")
 
 verifiers: weakref.WeakSet["Verifier"] = weakref.WeakSet()
 dequantized: weakref.WeakSet[Any] = weakref.WeakSet()  # models, which transformers leaves no sign on
@@ -81,16 +82,17 @@ class Verifier:
         self.prove()
         return functools.partial, (slice,)
 
-    def declare(self, start: Start) -> None:
-        """For this package's own code: the state that it has just put the model in is sound, whatever it is.
+    def declare(self, start: Start, verdict: Verdict = SOUND) -> None:
+        """For this package's own code: the state that it has just put the model in has this verdict, whatever it is.
 
-        `start` serves only if something else sets the adapter afterwards.
+        Work that was carried brings its own. `start` serves only if something else sets the adapter afterwards.
         """
         self._said = self._stopped_for = ""
         with self._harmless():
             held = Held(self._model(), start.layout)  # type: ignore[arg-type]
             extras = tuple(Extra(matrix, held.extra_marks(matrix), (), False) for matrix in held.extras)
-            origin = Proof(stamp=start.stamp.text(), marks=(), state="verified", extras=extras)
+            origin = Proof(stamp=start.stamp.text(), marks=(), state=verdict.state, reason=verdict.reason)
+            origin = replace(origin, extras=extras, training=verdict.training)
             self.run, self._stepped_from = _run_from(start, held, origin), None
             self._declared, self._pulls = (start, next(iter(held.adapted.values())).layer), self._pulls_now()
 

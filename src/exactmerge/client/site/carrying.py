@@ -1,0 +1,153 @@
+"""Carries a saved adapter that missed its round into the next pull."""
+
+import json
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import numpy as np
+
+from exactmerge.arithmetic.carry import Trail, carry, carry_whole
+from exactmerge.arithmetic.head import starting_factors
+from exactmerge.arithmetic.types import Array, Factors
+from exactmerge.checkpoints import starting
+from exactmerge.checkpoints.adapter import stamp_of, trained_keys
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.client.site.fates import Fate, Work
+from exactmerge.client.site.folding import ADAPTER, Scaling
+from exactmerge.client.site.judging import check_records, check_saved_model, read_saved
+from exactmerge.client.site.pushes import saved_digest
+from exactmerge.client.site.unfolded import Unfolded
+from exactmerge.client.site.workspace import Workspace
+from exactmerge.client.workers import in_runs, useful_threads
+from exactmerge.errors import Refused, Unavailable
+from exactmerge.formats.api import Latest
+from exactmerge.formats.layout import Layout
+from exactmerge.formats.proof import Verdict
+from exactmerge.formats.review import asked_epsilon
+from exactmerge.verify import judging
+
+
+@dataclass(frozen=True)
+class Late:
+    """Work that no round has."""
+
+    folder: Path
+    fate: Fate
+    verdict: Verdict
+    factors: dict[int, Trail[Factors]]
+    extras: dict[int, Trail[Array]]
+
+    def put_into(self, start: Path, version: Unfolded, stamp: Stamp, scaling: Scaling, workspace: Workspace) -> None:
+        """The adapter of a pull that is being written becomes a checkpoint of the same trainer, with its proof."""
+        adapter, age = start / ADAPTER, self.fate.age
+
+        def carried(matrix: int) -> Factors:
+            trail = self.factors[matrix]
+            if not stamp.rank:
+                return carry(trail, _zero(trail.now), age)
+            scale = starting.scale(stamp.rank, scaling.alpha_at(stamp.rank), scaling.rslora)
+            return carry(trail, _pulled(version, stamp, matrix, scale), age)
+
+        with in_runs(useful_threads(version.layout)) as spread:
+            factors = dict(zip(self.factors, spread(carried, self.factors), strict=True))
+        extras = {matrix: carry_whole(trail, version.base(matrix), age) for matrix, trail in self.extras.items()}
+        if not stamp.rank:
+            self._write_config(adapter, workspace.base)
+        self._write_weights(adapter, version.layout, factors, extras)
+        judging.declare_carried(factors, extras, stamp, self.verdict, self.fate.since, adapter, workspace.folder)
+
+    def _write_config(self, adapter: Path, base: Path) -> None:
+        config = json.loads((self.folder / starting.ADAPTER_CONFIG).read_bytes())
+        config |= {"base_model_name_or_path": str(base), "revision": None, "init_lora_weights": True}
+        adapter.mkdir()
+        (adapter / starting.ADAPTER_CONFIG).write_text(json.dumps(config | {"inference_mode": False}, indent=2) + "\n")
+
+    def _write_weights(
+        self, adapter: Path, layout: Layout, factors: dict[int, Factors], extras: dict[int, Array]
+    ) -> None:
+        keys, shapes = trained_keys(self.folder, layout), {tensor.key: tensor.shape for tensor in layout.tensors}
+        arrays: dict[str, Array] = {}
+        for matrix, each in factors.items():
+            arrays |= zip(keys[matrix], (each.b, each.a), strict=True)
+        for matrix, values in extras.items():
+            arrays |= dict.fromkeys(keys[matrix], values.reshape(shapes[layout.matrices[matrix].key]))
+        with open(adapter / starting.ADAPTER_WEIGHTS, "wb") as file:
+            file.writelines(starting.weights_file(arrays))
+
+
+@dataclass(frozen=True)
+class Carrier:
+    workspace: Workspace
+    site: str
+    fate: Callable[[Work, Stamp], Fate]
+    load: Callable[[int, str], Unfolded]  # a version, by its number and manifest
+
+    def judge(self, folder: Path, version: Unfolded, onto: Stamp, latest: Latest) -> tuple[Fate, Late | None]:
+        """Before the pull changes anything. Only work that would be carried needs a proof."""
+        layout = version.layout
+        if not folder.is_dir():
+            raise Refused(f"there is no folder {folder} to carry; name the one that the trainer saved")
+        trained = judging.read_trained(folder, layout)
+        proof, verdict = judging.logged_for(trained, self.workspace.folder)
+        stamp = Stamp.parse(proof.stamp) if proof else stamp_of(folder, layout)
+        if stamp is None:
+            raise self._unproven(folder, verdict)
+        since = stamp.version if proof is None or proof.since is None else proof.since
+        pushes = self.workspace.pushes.after(stamp.version, stamp.model_id)
+        saved_as = saved_digest(folder)
+        fate = self.fate(Work(stamp, since, next((it.factors for it in pushes if it.saved_as == saved_as), "")), onto)
+        if fate.state == "unknown":
+            raise Unavailable(
+                f"{fate.reason}, so nothing tells yet whether {folder} counts there. Push it if the round is open, and "
+                "pull with --wait (wait=True)",
+                "unknown",
+            )
+        if fate.state != "late":
+            return fate, None
+        if others := [pushed.site for pushed in pushes if pushed.site != self.site]:
+            return _dropped(fate, f"this folder has since pushed as site {others[0]}, perhaps the same steps"), None
+        if asked_epsilon(latest.settings) is not None:
+            return _dropped(fate, "the admin asks for private uploads, which hold only their planned steps"), None
+        if stamp.version not in latest.kept:
+            return _dropped(fate, f"the cluster no longer keeps version {stamp.version}"), None
+        if verdict.state != "verified":
+            raise self._unproven(folder, verdict)
+        begun, late = self.load(stamp.version, stamp.manifest), Late(folder, fate, verdict, {}, {})
+        self._check(folder, begun, stamp, latest)
+        for matrix, now in trained.items():
+            if not isinstance(now, Factors):
+                began_at = verdict.start_of(matrix, begun.base(matrix)).astype(now.dtype)
+                late.extras[matrix] = Trail(began_at, None, now.reshape(began_at.shape))
+            else:
+                pulled = _pulled(begun, stamp, matrix, now.scale) if stamp.trains(matrix) else _zero(now)
+                late.factors[matrix] = Trail(pulled, None, now)
+        if onto.rank and set(onto.matrices) != {*late.factors, *filter(stamp.trains, stamp.matrices)}:
+            raise Refused(f"{folder} trains other modules than this pull would; name the same ones with --targets")
+        return fate, late
+
+    def _check(self, folder: Path, begun: Unfolded, stamp: Stamp, latest: Latest) -> None:
+        """A late push is turned away before anyone looks at it. What it would have been refused for is not carried."""
+        read = read_saved(folder, self.workspace, begun, stamp, assume_start=True)
+        check_saved_model(folder, self.workspace)
+        check_records(read.records, begun, True, latest.max_update or np.inf)
+
+    def _unproven(self, folder: Path, verdict: Verdict) -> Refused:
+        return Refused(
+            f"{folder} cannot be carried: {verdict.reason}. Only a verified run on a pull of {self.workspace.folder} "
+            "can be, as under `exactmerge run`. Pull without --carry, and train again",
+            "wrong_start" if verdict.state == "wrong" else "unverified",
+        )
+
+
+def _dropped(fate: Fate, reason: str) -> Fate:
+    return replace(fate, state="dropped", reason=reason)
+
+
+def _zero(like: Factors) -> Factors:
+    return replace(like, b=np.zeros_like(like.b))
+
+
+def _pulled(version: Unfolded, stamp: Stamp, matrix: int, scale: float) -> Factors:
+    rank = stamp.start_rank(version.layout, matrix)
+    return Factors(*starting_factors(version.start_of(matrix, rank), stamp.rank, scale, matrix), scale, rank)

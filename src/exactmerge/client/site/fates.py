@@ -1,0 +1,98 @@
+"""What becomes of a site's work when it takes a newer version. No I/O. See journal/carried-once.md.
+
+Work that is carried onto version V can count only in round V + 1, and a round takes one upload of a site. Once V is
+published, the rounds before it are final, and the site's last receipt shows whether any of them has the work. So that
+receipt alone keeps a step from counting twice. All else here can only drop work.
+"""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Literal
+
+from msgspec import Struct
+
+from exactmerge.arithmetic.types import Factors
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.formats.api import Latest, how_set_aside
+from exactmerge.formats.manifest import Manifest
+from exactmerge.formats.upload import adapter_digest, record_digest
+from exactmerge.limits import CARRIED_VERSIONS
+
+RECODED = ("tolerance", "upgrade")  # Refusals of the bytes, and not of the adapter.
+NOT_OF_THE_WORK = ("round_closed", "untrained", *RECODED)
+
+
+class Work(Struct, frozen=True):
+    """Describes some trained values, and must be saved together with them."""
+
+    stamp: Stamp  # of the start that they were trained on
+    since: int  # the version under their oldest step that had not counted by then
+    pushed: str = ""  # the `name_of` the values on their way that were pushed, or may have been
+
+
+@dataclass(frozen=True)
+class Fate:
+    """counted: the pushed values are in the version, and only the steps after them are carried.
+    late: none of the work has counted, or ever can in its own round. All of it is carried.
+    unknown: its round is not published yet.
+    dropped: nothing is carried.
+    """
+
+    state: Literal["counted", "late", "unknown", "dropped"]
+    reason: str
+    age: int  # the versions from the work's start to the new one
+    since: int  # for the `Work` that goes on from the new start
+
+
+def name_of(records: Sequence[Factors | None]) -> str:
+    """The same however the factors are coded, rounded or weighted."""
+    return adapter_digest(map(record_digest, records))
+
+
+def decide(
+    work: Work, onto: Stamp, latest: Latest, lineage: Iterable[Manifest], refusals: Iterable[tuple[int, str]]
+) -> Fate:
+    """`lineage` leads back from `onto` through the kept versions. `refusals` has the round and the code of each.
+
+    Both are read only as far as is needed.
+    """
+    round, age, receipt = work.stamp.version + 1, onto.version - work.stamp.version, latest.receipt
+
+    def dropped(reason: str) -> Fate:
+        return Fate("dropped", reason, age, onto.version)
+
+    if not work.stamp.model_id == onto.model_id == latest.model_id:
+        return dropped("it was trained for another model")
+    if onto.manifest == work.stamp.manifest or latest.version < onto.version:
+        return Fate("unknown", f"round {round} is not published yet", 0, work.since)
+    # A restored ledger may lack the receipt of an upload that its version has.
+    if age < 1 or (latest.restored_to is not None and latest.restored_to >= work.stamp.version):
+        return dropped("the cluster was restored to an earlier state")
+    counted = receipt is not None and receipt.round >= round
+    if receipt and counted:
+        if latest.set_aside:
+            return dropped(f"an admin set aside this site's upload in round {receipt.round}")
+        if receipt.round != round or not work.pushed or latest.factors != work.pushed:
+            return dropped(f"round {receipt.round} has an upload of this site, which may hold the same steps")
+    since = work.stamp.version if counted else work.since
+    if onto.version - since > CARRIED_VERSIONS:
+        return dropped(f"it began on version {since}, and work is carried over {CARRIED_VERSIONS} versions at most")
+    if reason := _break_in(lineage, work.stamp):
+        return dropped(reason)
+    first = round + counted  # of the rounds to which the uncounted steps may have been offered
+    for number, code in refusals if first <= onto.version else ():
+        if number >= first and code not in NOT_OF_THE_WORK:
+            return dropped(f"round {number} refused an upload of this site as {code}")
+    if counted:
+        return Fate("counted", f"it counted in round {round}", age, since)
+    return Fate("late", f"round {round} closed without it", age, since)
+
+
+def _break_in(lineage: Iterable[Manifest], start: Stamp) -> str | None:
+    """None if only ordinary rounds lead from `start` to the first of these."""
+    for manifest in lineage:
+        if manifest.restores is not None:
+            return how_set_aside(manifest.version, manifest.restores)
+        if manifest.version == start.version + 1:
+            return None if manifest.parent == start.manifest else "the cluster was restored to an earlier state"
+    return f"the cluster no longer keeps version {start.version + 1}"

@@ -1,0 +1,280 @@
+"""Work that no round has is carried on, and no step counts twice.
+
+Each step here changes a row of B that no other step does. So a round's update shows which steps it holds.
+"""
+
+import itertools
+import json
+import multiprocessing
+import os
+import secrets
+import shutil
+import signal
+import subprocess
+import sys
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+from safetensors.numpy import load_file, save_file
+
+from exactmerge import Refused, Site, Unavailable
+from exactmerge.arithmetic.carry import Trail, carry
+from exactmerge.client.admin.backup.restoring import restore
+from exactmerge.client.admin.backup.taking import back_up
+from exactmerge.client.site.fates import Work, name_of
+from exactmerge.client.site.judging import read_saved
+from exactmerge.formats.documents import encode
+from exactmerge.formats.proof import PROOF_FILE, Proof, Verdict, mark, new_training
+from exactmerge.limits import CARRIED_VERSIONS
+from exactmerge.verify import proofs
+from exactmerge.verify.judging import declare, read_trained
+from exactmerge.verify.pulls import pull_in
+from tests.client.federation import WEIGHTS, Federation, weights
+
+MODULE = "model.layers.0.self_attn.q_proj"
+
+
+@pytest.fixture
+def federation(cluster, tmp_path, real_default):
+    made = Federation(cluster, tmp_path, max_rank=16)
+    made.advance()
+    made.merged = merged(made)
+    yield made
+    proofs.recent.clear()
+
+
+def merged(federation):
+    return weights(federation.export(dtype="float64"))[f"{MODULE}.weight"]
+
+
+def close(federation):
+    """The steps that the round holds. Another site sends no change, so that it can always close."""
+    other = federation.site("other")
+    other.push(other.pull(4).adapter, 1, assume_start=True)
+    federation.close()
+    before, federation.merged = federation.merged, merged(federation)
+    return np.flatnonzero(np.linalg.norm(federation.merged - before, axis=1) > 3e-6).tolist()
+
+
+def step(site, row, start=None, state="verified"):
+    """One step after the pulled adapter or a saved one, with the proofs that a trainer leaves."""
+    work, start = site.workspace.folder, start or site.workspace.adapter
+    out, pull = shutil.copytree(start, work.parent / secrets.token_hex(4)), pull_in(work)
+    factors = load_file(out / WEIGHTS)
+    factors[f"base_model.model.{MODULE}.lora_B.weight"][row] += 1e-4
+    save_file(factors, out / WEIGHTS)
+    [origin] = proofs.beside(start) or [Proof(pull.stamp.text(), (), state, "of a reason", training=new_training())]
+    proof = msgspec.structs.replace(origin, marks=(mark(read_trained(out, pull.layout)),))
+    proofs.add(proof, pull.stamp, work)
+    (out / PROOF_FILE).write_bytes(encode(proof))
+    return out
+
+
+@pytest.fixture
+def site(federation):
+    site = federation.site()
+    site.pull(4)
+    return site
+
+
+def refusal(call, *arguments, **options):
+    with pytest.raises(Refused) as raised:
+        call(*arguments, **options)
+    return raised.value.code
+
+
+def test_late_work_counts_in_the_next_round_and_never_again(federation, site):
+    late = step(site, 0)
+    assert close(federation) == []
+    assert refusal(site.push, late, 1) == "round_closed"
+    twin = federation.site(folder=shutil.copytree(site.workspace.folder, federation.folder / "twin", symlinks=True))
+    for rank in (4, 8):  # A repeat does not add it again.
+        assert site.pull(rank, carry=late).carried.state == "late"
+    assert site.push(pushed := step(site, 1), 1).unverified is False
+    assert close(federation) == [0, 1]
+    for each, folder, state in ((site, pushed, "counted"), (site, late, "dropped"), (twin, late, "dropped")):
+        assert each.pull(4, carry=folder).carried.state == state
+        assert refusal(each.push, each.workspace.adapter, 1) == "untrained"
+
+
+def test_the_commands_carry_and_push_at_once_without_torch(federation, site):
+    def command(*words):
+        script = "import sys, runpy; sys.modules['torch'] = None; runpy.run_module('exactmerge', run_name='__main__')"
+        login = ["--url", federation.urls[0], "--token", federation.tokens["a"], "--json"]
+        return json.loads(subprocess.check_output([sys.executable, "-c", script, *words, *login]))
+
+    late = step(site, 0)
+    assert close(federation) == close(federation) == []
+    assert command("pull", "--rank", "4", "--out", site.workspace.folder, "--carry", late)["carried"]["state"] == "late"
+    assert command("push", site.workspace.adapter, "--from", site.workspace.folder, "--examples", "1")["round"] == 4
+    assert close(federation) == [0]
+
+
+def test_work_that_is_late_again_and_again_keeps_the_age_of_its_oldest_step(federation, site):
+    states = []
+    for row in range(CARRIED_VERSIONS + 2):
+        late = site.workspace.adapter if row == 1 else step(site, row)
+        close(federation)
+        states.append(site.pull(4, carry=late).carried.state)
+    assert states == ["late"] * CARRIED_VERSIONS + ["dropped", "late"]
+    site.push(site.workspace.adapter, 1)
+    assert close(federation) == [CARRIED_VERSIONS + 1]
+
+
+def test_nothing_is_carried_before_its_round_is_published(site):
+    with pytest.raises(Unavailable, match="round 2 is not published"):
+        site.pull(4, carry=step(site, 0))
+
+
+def excluded(federation, site, folder):
+    site.push(folder, 1)
+    federation.admin.exclude(federation.model, ["a"])
+    close(federation)
+
+
+def discarded(federation, site, folder):
+    federation.admin.discard_round(federation.model, wait=True)
+
+
+def rolled_back(federation, site, folder):
+    close(federation)
+    federation.admin.rollback(federation.model, 0, wait=True)
+    close(federation)
+
+
+def refused(federation, site, folder):
+    federation.admin.set_policy(federation.model, max_update=1e-6)
+    assert refusal(site.push, folder, 1) == "invalid"
+    federation.admin.set_policy(federation.model, max_update=1.0)
+    close(federation)
+
+
+def refused_and_then_late(federation, site, folder):
+    refused(federation, site, folder)
+    assert refusal(site.push, folder, 1) == "round_closed"
+
+
+def refused_unheard(federation, site, folder):
+    refused(federation, site, folder)
+    (site.workspace.folder / ".exactmerge/pushes.json").unlink()
+
+
+def restored(federation, site, folder):
+    close(federation)
+    back_up(admin := federation.admin, federation.folder / "backup")
+    admin.delete_model(federation.model, admin.model_status(federation.model).id)
+    restore(admin, federation.folder / "backup", [federation.model])
+
+
+@pytest.mark.parametrize(
+    ("event", "reason"),
+    [
+        (excluded, "set aside"),
+        (discarded, "discarded"),
+        (rolled_back, "rolled back"),
+        (refused_and_then_late, "refused"),
+        (refused_unheard, "refused"),
+        (restored, "restored"),
+    ],
+)
+def test_anything_but_lateness_drops_the_work_and_the_steps_on_top_of_it(federation, site, event, reason, caplog):
+    stamp, pushed = site.workspace.stamp(), step(site, 0)
+    work = Work(stamp, stamp.version, name_of(read_saved(pushed, site.workspace, site.fetch(), stamp, False).records))
+    on_top = step(site, 1, pushed)
+    event(federation, site, pushed)
+    for folder in (pushed, on_top):
+        start = site.pull(4, carry=folder)
+        for fate in (start.carried, site.fate(work, start.stamp)):
+            assert fate.state == "dropped" and reason in fate.reason and fate.reason in caplog.text
+        assert refusal(site.push, start.adapter, 1) == "untrained"
+
+
+def test_carrying_makes_nothing_verified_that_was_not_and_takes_no_other_sites_work(federation, site):
+    (neighbour := federation.site("b")).pull(4)
+    neighbour.push(theirs := step(neighbour, 0), 1)
+    wrong, unverified, edited = step(site, 1, state="wrong"), step(site, 2, state="unverified"), step(site, 3)
+    shutil.copy(theirs / WEIGHTS, edited)
+    right = step(site, 4)
+    close(federation)
+    codes = [refusal(site.pull, 4, carry=folder) for folder in (wrong, unverified, edited, theirs, wrong / "absent")]
+    assert codes == ["wrong_start", "unverified", "unverified", "unverified", "invalid"]
+    assert refusal(site.pull, 4, targets=["q_proj"], carry=right) == "invalid"
+    assert site.workspace.stamp().version == 1
+    site.pull(4, carry=right)
+    assert refusal(site.push, right, 1, assume_start=True) == "wrong_start"
+
+
+def test_work_that_this_folder_pushed_as_another_site_is_not_carried(federation, site):
+    site.push(pushed := step(site, 0), 1)
+    on_top = step(site, 1, pushed)
+    close(federation)
+    assert federation.site("b", folder="a").pull(4, carry=on_top).carried.state == "dropped"
+
+
+@pytest.mark.parametrize("lost", ["upload", "receipt"])
+def test_a_trainer_that_went_on_after_an_unanswered_push_carries_just_what_did_not_count(federation, site, link, lost):
+    def records_of(folder):
+        return read_saved(folder, site.workspace, site.fetch(), site.workspace.stamp(), True).records
+
+    def rule(direction, data):
+        if (b"PUT " if lost == "upload" else b'"upload":') in data:
+            relay.rule = lambda *_: None
+            return None
+        return data
+
+    stamp, first = site.workspace.stamp(), step(site, 0)
+    begun, pushed, now = map(records_of, (site.workspace.adapter, first, step(site, 1, first)))
+    (relay := link(federation.urls[0])).rule = rule
+    with pytest.raises(Unavailable):
+        federation.site(urls=[relay.url], patience_s=5).push_factors(pushed, 1, stamp)
+    work = msgspec.json.decode(encode(Work(stamp, stamp.version, name_of(pushed))), type=Work)
+    assert site.fate(work, stamp).state == "unknown"
+    counted = close(federation)
+    fate = site.fate(work, onto := site.pull(4).stamp)
+    assert (fate.state, counted) == (("late", []) if lost == "upload" else ("counted", [0]))
+    assert site.fate(Work(stamp, stamp.version), onto).state == ("late" if lost == "upload" else "dropped")
+    trails = map(Trail, begun, pushed if fate.state == "counted" else itertools.repeat(None), now)
+    records = [carry(*pair, fate.age) for pair in zip(trails, records_of(site.workspace.adapter), strict=True)]
+    declare(records, onto, Verdict("verified"))
+    site.push_factors(records, 1, onto)
+    assert counted + close(federation) == [0, 1]
+    assert site.fate(work, replace(onto, model_id="other")).state == "dropped"
+
+
+def carry_and_push(urls, token, folder, late, events):
+    """For a process of its own, which is killed as it is about to change the folder after that many changes."""
+    site, left = Site(urls, token, folder), iter(range(events, 0, -1))
+
+    def count(event, arguments):
+        is_change = event in ("os.rename", "os.symlink", "shutil.rmtree") or (event == "open" and arguments[1] == "a")
+        if is_change and "/pieces/" not in str(arguments[0]) and not next(left, 0):
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    sys.addaudithook(count)
+    site.push(site.pull(4, carry=late).adapter, 1)
+    count("os.rename", [""])  # The receipt has come, and nobody has seen it.
+
+
+@pytest.mark.parametrize("first", [0, 1])
+@pytest.mark.parametrize("repeats", [False, True])
+def test_a_step_counts_exactly_once_wherever_its_carrying_is_killed(federation, site, repeats, first):
+    """The site comes back within the round and `repeats` both commands, or only after the round."""
+    late, rounds = step(site, 0), [close(federation)]
+    for row, events in enumerate(itertools.count(first, 2)):
+        arguments = (federation.urls, federation.tokens["a"], site.workspace.folder, late, events)
+        (process := multiprocessing.get_context("spawn").Process(target=carry_and_push, args=arguments)).start()
+        process.join()
+        if not repeats:
+            rounds.append(close(federation))
+        if (start := site.pull(4, carry=late)).carried.state == "late":
+            site.push(start.adapter, 1)
+        rounds.append(close(federation))
+        assert site.pull(4, carry=late).carried.state == "dropped"
+        assert list(itertools.chain(*rounds)) == list(range(row + 1))
+        if process.exitcode != -signal.SIGKILL:
+            break
+        late = step(site, row + 1)
+        rounds.append(close(federation))
+    assert process.exitcode == 0 and events > 8
