@@ -10,6 +10,7 @@ import argparse
 import math
 import random
 import sysconfig
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from pydoc_data.topics import topics
@@ -45,16 +46,16 @@ def pieces(text: bytes) -> list[Piece]:
     return [Piece(cut, cut, number) for number, cut in enumerate(cuts)]
 
 
-def holders(count: int) -> list[Holder]:
+def holders(count: int, cut: Callable[[bytes], list[Piece]] = pieces, held_out: int = HELD_OUT_PIECES) -> list[Holder]:
     """The largest packages and modules, in the order of their names."""
     texts = {}
     for part in Path(sysconfig.get_path("stdlib")).iterdir():
         if part.name not in NOT_PROSE_OR_CODE:
             files = [part] if part.suffix == ".py" else sorted(part.rglob("*.py"))
             texts[part.stem] = b"".join(file.read_bytes() for file in files)
-    found, kept = [], HELD_OUT_PIECES // count
+    found, kept = [], held_out // count
     for number, name in enumerate(sorted(sorted(texts, key=lambda name: -len(texts[name]))[:count])):
-        own = pieces(b" ".join(word for word in texts[name].split(b" ") if word))  # Indentation is too easy.
+        own = cut(b" ".join(word for word in texts[name].split(b" ") if word))  # Indentation is too easy.
         random.Random(name).shuffle(own)
         found.append(Holder(name, RANKS[number % len(RANKS)], own[kept:], own[:kept]))
     return found
