@@ -3,8 +3,6 @@
 PYTHONPATH=. python journal/code/carrying_rules.py small/ --out tried.jsonl --rules wait share-1 across-1
 """
 
-import os
-import sys
 from dataclasses import replace
 from functools import partial
 
@@ -21,13 +19,8 @@ def dot(one, other):
 def cosine(one, other):
     return dot(one, other) / max(dot(one, one) * dot(other, other), 1e-60) ** 0.5
 
-seen=[]
+
 def fixed(share, trail, onto, age):
-    if trail.counted:
-        w,p,g=work_between(trail.counted, trail.now,1),work_between(trail.begun, trail.counted,1),work_between(trail.begun, onto,1)
-        seen.append((cosine(w,p),cosine(w,g),cosine(p,g),cosine(w,[onto]),(dot(w,w)/dot(p,p))**.5,(dot(w,w)/dot([onto],[onto]))**.5))
-        if len(seen)==14*8*23:
-            print(share,np.array(seen).reshape(23,-1,6).mean(1)[[1,8,22]].round(3).tolist(),flush=True); seen.clear()
     return add_work(onto, *work_between(trail.settled, trail.now, share))
 
 

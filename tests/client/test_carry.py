@@ -92,7 +92,8 @@ def test_late_work_counts_in_the_next_round_and_never_again(federation, site):
     twin = federation.site(folder=shutil.copytree(site.workspace.folder, federation.folder / "twin", symlinks=True))
     for rank in (4, 8):  # A repeat does not add it again.
         assert site.pull(rank, carry=late).carried.state == "late"
-    assert site.push(pushed := step(site, 1), 1).unverified is False
+    pushed = step(site, 1)
+    assert site.push(pushed, 1).unverified is False
     assert close(federation) == [0, 1]
     for each, folder, state in ((site, pushed, "counted"), (site, late, "dropped"), (twin, late, "dropped")):
         assert each.pull(4, carry=folder).carried.state == state

@@ -31,7 +31,7 @@ class Trail(Generic[State]):
 
 def share(age: int) -> float:
     """How much is carried of work that moves on by `age` versions."""
-    return SHARE
+    return SHARE if age else 1.0
 
 
 def carry(trail: Trail[Factors], onto: Factors, age: int) -> Factors:
