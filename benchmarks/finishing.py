@@ -95,6 +95,9 @@ def main():
     _kernels.use(args.set)
     threadpool_limits(1)
     tune_process()
+    for module, names in STAGES.items():
+        for name in names.split():
+            setattr(module, name, timed(name, getattr(module, name)))
     for age in args.age:
         node, site, sizes = zip(*rounds(shape, age, args.dtype, args.rank, args.rounds), strict=True)
         print(

@@ -49,6 +49,7 @@ def for_sites(
     if shared := beside(original, residual, head, last, dtype, matrix, spread):
         return head, residual, shared
     values = residual[:]
+    del residual
     add_product(values, head.b, head.a)
     head = Head(np.zeros_like(head.b), head.a)
     return head, values, _shared(original, values, head, last, dtype, matrix, spread)

@@ -165,24 +165,71 @@ static PyObject *py_pack_values(PyObject *module, PyObject *args) {
     return result;
 }
 
-static PyObject *py_unpack_values(PyObject *module, PyObject *args) {
-    Py_buffer stream, values;
-    if (!PyArg_ParseTuple(args, "y*w*", &stream, &values)) return NULL;
+static bool holds_offsets(const Py_buffer *offsets, size_t values) {
+    return set_shape(&(Model){0}, offsets, 1, run_count(values), sizeof(uint64_t));
+}
+
+static PyObject *py_find_runs(PyObject *module, PyObject *args) {
+    Py_buffer stream, offsets;
+    Py_ssize_t total;
+    if (!PyArg_ParseTuple(args, "y*nw*", &stream, &total, &offsets)) return NULL;
     PyObject *result = NULL;
-    if (holds_doubles(&values)) {
+    if (holds_offsets(&offsets, total)) {
         PyThreadState *thread = PyEval_SaveThread();
-        size_t size = unpack_grid(stream.buf, stream.len, values.buf, values.len / sizeof(double));
+        size_t size = find_runs(stream.buf, stream.len, total, offsets.buf);
         PyEval_RestoreThread(thread);
         result = PyLong_FromSize_t(size);
     }
-    PyBuffer_Release(&stream), PyBuffer_Release(&values);
+    PyBuffer_Release(&stream);
+    PyBuffer_Release(&offsets);
+    return result;
+}
+
+static PyObject *py_unpack_values(PyObject *module, PyObject *args) {
+    Py_buffer stream, offsets, values;
+    if (!PyArg_ParseTuple(args, "y*y*w*", &stream, &offsets, &values)) return NULL;
+    const size_t count = values.len / sizeof(double);
+    PyObject *result = NULL;
+    if (holds_doubles(&values) && holds_offsets(&offsets, count)) {
+        PyThreadState *thread = PyEval_SaveThread();
+        bool fits = unpack_grid(stream.buf, stream.len, offsets.buf, values.buf, count);
+        PyEval_RestoreThread(thread);
+        result = fits ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "Expected the offsets of whole runs.");
+    }
+    PyBuffer_Release(&stream);
+    PyBuffer_Release(&offsets);
+    PyBuffer_Release(&values);
+    return result;
+}
+
+static PyObject *py_unpack_at(PyObject *module, PyObject *args) {
+    Py_buffer stream, offsets, positions, values;
+    Py_ssize_t total;
+    if (!PyArg_ParseTuple(args, "y*y*ny*w*", &stream, &offsets, &total, &positions, &values)) return NULL;
+    const size_t count = values.len / sizeof(double);
+    PyObject *result = NULL;
+    if (holds_doubles(&values) && holds_offsets(&offsets, total) && set_shape(&(Model){0}, &positions, 1, count, 8)) {
+        const uint64_t *at = positions.buf;
+        bool fits = true;
+        PyThreadState *thread = PyEval_SaveThread();
+        for (size_t i = 0; fits && i < count; i++)
+            fits = unpack_one(stream.buf, stream.len, offsets.buf, total, at[i], (double *)values.buf + i);
+        PyEval_RestoreThread(thread);
+        result = fits ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "Expected positions within the runs.");
+    }
+    PyBuffer_Release(&stream);
+    PyBuffer_Release(&offsets);
+    PyBuffer_Release(&positions);
+    PyBuffer_Release(&values);
     return result;
 }
 
 static PyMethodDef methods[] = {
     {"packed_bound", py_packed_bound, METH_O, NULL},
     {"pack_values", py_pack_values, METH_VARARGS, NULL},
+    {"find_runs", py_find_runs, METH_VARARGS, NULL},
     {"unpack_values", py_unpack_values, METH_VARARGS, NULL},
+    {"unpack_at", py_unpack_at, METH_VARARGS, NULL},
     {"encode_moves", py_encode_moves, METH_VARARGS, NULL},
     {"decode_moves", py_decode_moves, METH_VARARGS, NULL},
     {"encode_integers", py_encode_integers, METH_VARARGS, NULL},
