@@ -10,7 +10,10 @@ from pathlib import Path
 import pytest
 
 SOURCE = Path(__file__).parents[2] / "src/exactmerge/arithmetic"
-SETS = re.search(r'target\("(.+?)"', (SOURCE / "integers.h").read_text())[1].split(",")
+
+
+def sets_of(header):
+    return set(re.search(r'target\("(.+?)"', (SOURCE / header).read_text())[1].split(","))
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the kernel is built for x86-64 alone")
@@ -19,8 +22,10 @@ def test_the_integer_kernel_is_available_only_with_every_set_that_it_is_compiled
     build = ["cc", "-shared", "-fPIC", f"-I{sysconfig.get_path('include')}", processor, SOURCE / "_integers.c"]
     subprocess.run([*build, "-o", tmp_path / "_integers.so"], check=True)
 
-    def is_available(hidden):
+    def level(hidden):
         ask = [sys.executable, "-c", "import _integers; print(_integers.IS_AVAILABLE)"]
         return int(subprocess.check_output(ask, cwd=tmp_path, env={"HIDDEN": hidden}))
 
-    assert [hidden for hidden in ("nothing", *SETS) if is_available(hidden)] == ["nothing"]
+    assert level("nothing") == 2
+    assert set(map(level, sets_of("integers_vnni.h") - sets_of("integers.h"))) == {1}
+    assert set(map(level, sets_of("integers.h"))) == {0}

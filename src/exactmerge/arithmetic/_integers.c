@@ -5,10 +5,38 @@
 
 #include "arguments.h"
 
+static int level; /* of the kernel in use */
+
 #ifdef __x86_64__
 #include "integers.h"
+#include "integers_avx2.h"
+#include "integers_linear.h"
+#include "integers_vnni.h"
 
 #define MOST_WORDS 8192 /* No sum of so many products leaves int32. */
+
+typedef struct {
+    Multiply *multiply;
+    Size strip;
+} Kernel;
+
+/* By their level less one. Processors without VNNI have less cache. */
+static const Kernel KERNELS[] = {{multiply_avx2, STRIP / 2}, {multiply_vnni, STRIP}};
+
+/* It asks for each set that a kernel is compiled for, since a hypervisor can hide any one of them. */
+static int best_level(void) {
+    if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("fma")) return 0;
+    if (!__builtin_cpu_supports("avx512f") || !__builtin_cpu_supports("avx512vnni")) return 1;
+    return 2;
+}
+
+static PyObject *use(PyObject *self, PyObject *args) {
+    int wanted;
+    if (!PyArg_ParseTuple(args, "i", &wanted)) return NULL;
+    if (!within(wanted, 1, best_level())) return PyErr_Format(PyExc_ValueError, "this processor has no level %d", wanted);
+    level = wanted;
+    return Py_NewRef(Py_None);
+}
 
 static int are_within(const Py_buffer *numbers, Size low, Size high) {
     const int32_t *values = numbers->buf;
@@ -23,15 +51,29 @@ static int take_classes(Classes *classes, const Py_buffer *ends, const Py_buffer
     classes->sizes = sizes->buf;
     classes->count = ends->len / 4;
     if (!classes->count || sizes->len != ends->len || !are_within(ends, 1, MOST_WORDS)) return 0;
-    for (Size class = 1; class < classes->count; class++)
-        if (classes->ends[class] <= classes->ends[class - 1]) return 0;
+    classes->words = classes->chains = 0;
+    for (Size class = 0; class < classes->count; class++) {
+        const Size words = classes->ends[class] - classes->words;
+        if (words <= 0) return 0;
+        classes->words += words;
+        classes->chains += padded(words, CHAIN_WORDS) / CHAIN_WORDS;
+    }
     return 1;
+}
+
+static PyObject *depths(PyObject *self, PyObject *args) {
+    Py_buffer buffers[2];
+    Classes classes;
+    if (!PyArg_ParseTuple(args, "(y*y*d)", buffers, buffers + 1, &classes.scale)) return NULL;
+    if (!take_classes(&classes, buffers, buffers + 1)) return finish(buffers, 2, 0);
+    release(buffers, 2);
+    return Py_BuildValue("nn", left_depth(&classes), right_depth(&classes));
 }
 
 static int holds_panels(const Py_buffer *left, const Py_buffer *right, const Classes *classes, Size rows, Size columns) {
     return within(rows, 1, LONGEST_SIDE) && within(columns, 1, LONGEST_SIDE) &&
            holds(left, padded(rows, LINE) * left_depth(classes), F32) &&
-           holds(right, padded(columns, PANEL_COLUMNS) * words_of(classes), F32);
+           holds(right, padded(columns, PANEL_COLUMNS) * right_depth(classes), F32);
 }
 
 static PyObject *pack(PyObject *self, PyObject *args) {
@@ -43,14 +85,14 @@ static PyObject *pack(PyObject *self, PyObject *args) {
         return NULL;
     const int fits = take_classes(&classes, buffers + 3, buffers + 4) &&
                      holds_panels(left, right, &classes, rows.length, columns.length) &&
-                     holds(order, 4 * words_of(&classes), F32) &&
+                     holds(order, 4 * classes.words, F32) &&
                      are_within(order, 0, least(b->len / rows.length, a->len / columns.length) - 1);
     if (!fits) return finish(buffers, 7, 0);
     rows.values = b->buf;
     columns.values = a->buf;
     Py_BEGIN_ALLOW_THREADS
     pack_left(&rows, order->buf, &classes, left->buf);
-    pack_right(&columns, order->buf, words_of(&classes), right->buf);
+    pack_right(&columns, order->buf, &classes, right->buf);
     Py_END_ALLOW_THREADS
     return finish(buffers, 7, 1);
 }
@@ -67,8 +109,10 @@ static PyObject *multiply(PyObject *self, PyObject *args) {
                      holds_panels(left, right, &classes, rows, columns) && within(last, 0, rows) &&
                      within(first, 0, last) && first % PANEL_ROWS == 0 && holds(total, rows * columns, F64);
     if (!fits) return finish(buffers, 5, 0);
+    const Product job = {left->buf, right->buf, &classes, first, last, columns, total->buf, keep};
+    const Kernel kernel = KERNELS[level - 1];
     Py_BEGIN_ALLOW_THREADS
-    multiply_integers(left->buf, right->buf, &classes, first, last, columns, total->buf, keep);
+    multiply_integers(&job, kernel.multiply, kernel.strip);
     Py_END_ALLOW_THREADS
     return finish(buffers, 5, 1);
 }
@@ -95,26 +139,23 @@ static PyObject *add_sums(PyObject *self, PyObject *args) {
 }
 
 static PyMethodDef methods[] = {
+    {"use", use, METH_VARARGS, NULL},
+    {"depths", depths, METH_VARARGS, NULL},
     {"pack", pack, METH_VARARGS, NULL},
     {"multiply", multiply, METH_VARARGS, NULL},
     {"add_sums", add_sums, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
-
-/* Each set of TARGET, since a hypervisor can hide any one of them. */
-#define IS_AVAILABLE                                                             \
-    (__builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512bw") &&  \
-     __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl") && \
-     __builtin_cpu_supports("avx512vnni"))
 #else
 #define methods NULL
-#define IS_AVAILABLE 0
+static int best_level(void) { return 0; }
 #endif
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_integers", .m_size = -1, .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__integers(void) {
     PyObject *module = PyModule_Create(&definition);
-    if (module && PyModule_AddIntMacro(module, IS_AVAILABLE) < 0) Py_CLEAR(module);
+    level = best_level();
+    if (module && PyModule_AddIntConstant(module, "IS_AVAILABLE", level) < 0) Py_CLEAR(module);
     return module;
 }

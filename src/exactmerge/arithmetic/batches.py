@@ -186,9 +186,9 @@ class IntegerBatch(Batch):
 
     def product(self) -> Product:
         (rows, columns), (order, classes) = self._shape, _in_classes(self._exponents[: self.depth])
-        words = len(order) // WORD
-        left = aligned((padded(rows, LINE), words + len(classes[0])), np.int32)
-        right = aligned((padded(columns, PANEL_COLUMNS), words), np.int32)
+        left_depth, right_depth = _integers.depths(classes)
+        left = aligned((padded(rows, LINE), left_depth), np.int32)
+        right = aligned((padded(columns, PANEL_COLUMNS), right_depth), np.int32)
         _integers.pack(self._b, rows, self._a, columns, order, classes, left, right)
 
         def multiply(block: range, total: Float64Matrix, keep: bool) -> None:

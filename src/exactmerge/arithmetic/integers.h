@@ -1,13 +1,21 @@
-/* Sums of products of small integers, with AVX-512 VNNI. batches.py says what they are for.
+/* Components of small integers, packed for their products. batches.py says what they are for.
 
-   Components are rows of int8. Four of them make a word, of which the processor multiplies sixteen at once. Components
-   of one class share a power of two, so their products are summed exactly, in int32. */
+   Components are rows of int8, from -127 to 127. Four of them make a word. Components of one class share a power of
+   two, so their products are summed exactly, in int32. A class is cut into chains of a few words, for integers_avx2.h.
+
+   A panel of rows holds, for each class, the word that takes the other side's 128 off again and then its own words. A
+   `LeftChain` for each chain follows. A panel of columns holds its words, and then a `RightChain` for each chain. */
 
 #include <immintrin.h>
 
-#define TARGET __attribute__((target("avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")))
+#define AVX2 __attribute__((target("avx2,fma")))
+#define LOAD(from) _mm256_loadu_si256((const __m256i *)(from))
+#define STORE(to, words) _mm256_storeu_si256((__m256i *)(to), words)
 
-enum { LINE = 64 }; /* int8 values in a cache line */
+enum {
+    LINE = 64, /* int8 values in a cache line */
+    CHAIN_WORDS = 8,
+};
 
 typedef struct {
     const int8_t *values;
@@ -19,22 +27,50 @@ typedef struct {
     const float *sizes;  /* of each class's products, over `scale` */
     Size count;
     double scale;
+    Size words, chains; /* of all classes */
 } Classes;
 
-INLINE Size words_of(const Classes *classes) { return classes->ends[classes->count - 1]; }
+/* A lane is the first or the last two components of each of a chain's words, at one row or column. `squares` bounds
+   the sum of any lane's squares, in each half of the panel. */
+typedef struct {
+    int16_t offsets[PANEL_ROWS][2]; /* -128 times each lane's sum, wrapped around */
+    float squares[2], unused[PANEL_ROWS - 2];
+} __attribute__((may_alias)) LeftChain;
 
-/* A panel of rows has one more word before each class. */
-INLINE Size left_depth(const Classes *classes) { return words_of(classes) + classes->count; }
+typedef struct {
+    float squares[2];
+} __attribute__((may_alias)) RightChain;
 
-INLINE uint64_t first_bits(Size count) { return count >= 64 ? ~0ull : count <= 0 ? 0 : (1ull << count) - 1; }
+typedef float Products[PANEL_ROWS][PANEL_COLUMNS] __attribute__((aligned(64)));
 
-/* Sixteen positions of four components, as words. */
-TARGET INLINE __m512i interleave(const Rows *rows, const int32_t *order, Size first) {
-    const __mmask16 inside = (__mmask16)first_bits(rows->length - first);
-    __m512i words = _mm512_setzero_si512();
+INLINE Size left_depth(const Classes *classes) { return classes->words + classes->count + 2 * classes->chains; }
+
+INLINE Size right_depth(const Classes *classes) {
+    return classes->words + padded(2 * classes->chains, PANEL_COLUMNS) / PANEL_COLUMNS;
+}
+
+INLINE LeftChain *left_chains(const int32_t *panel, const Classes *classes) {
+    return (LeftChain *)(panel + (classes->words + classes->count) * PANEL_ROWS);
+}
+
+INLINE RightChain *right_chains(const int32_t *panel, const Classes *classes) {
+    return (RightChain *)(panel + classes->words * PANEL_COLUMNS);
+}
+
+/* Eight values, of which only `count` are there. The others are zero. */
+AVX2 INLINE __m128i load_eight(const int8_t *values, Size count) {
+    int64_t bytes = 0;
+    if (count >= 8) memcpy(&bytes, values, 8);
+    else if (count > 0) memcpy(&bytes, values, count);
+    return _mm_cvtsi64_si128(bytes);
+}
+
+/* Eight positions of four components, as words. */
+AVX2 INLINE __m256i interleave(const Rows *rows, const int32_t *order, Size first) {
+    __m256i words = _mm256_setzero_si256();
     for (int part = 0; part < 4; part++) {
-        const __m128i bytes = _mm_maskz_loadu_epi8(inside, rows->values + order[part] * rows->length + first);
-        words |= _mm512_slli_epi32(_mm512_cvtepu8_epi32(bytes), 8 * part);
+        const __m128i bytes = load_eight(rows->values + order[part] * rows->length + first, rows->length - first);
+        words |= _mm256_slli_epi32(_mm256_cvtepu8_epi32(bytes), 8 * part);
     }
     return words;
 }
@@ -44,155 +80,139 @@ INLINE void prefetch_word(const Rows *rows, const int32_t *order, Size first) {
     for (int part = 0; part < 4; part++) __builtin_prefetch(rows->values + order[part] * rows->length + first);
 }
 
-/* VNNI takes one side unsigned, so this one gains 128. `out` is (panels, words, PANEL_COLUMNS). */
-TARGET static void pack_right(const Rows *rows, const int32_t *order, Size words, int32_t *out) {
-    const Size width = padded(rows->length, PANEL_COLUMNS);
-    for (Size line = 0; line < width; line += LINE)
-        for (Size word = 0; word < words; word++) {
-            prefetch_word(rows, order + 4 * least(word + 8, words - 1), line);
-            for (Size at = line; at < least(line + LINE, width); at += 16) {
-                int32_t *to = out + (at / PANEL_COLUMNS * words + word) * PANEL_COLUMNS + at % PANEL_COLUMNS;
-                _mm512_storeu_si512(to, interleave(rows, order + 4 * word, at) ^ _mm512_set1_epi8(-128));
+AVX2 INLINE __m256i pair_sums(__m256i words) { return _mm256_maddubs_epi16(_mm256_set1_epi8(1), words); }
+
+/* The sums stop at UINT16_MAX. */
+AVX2 INLINE __m256i add_squares(__m256i squares, __m256i words) {
+    const __m256i sizes = _mm256_abs_epi8(words);
+    return _mm256_adds_epu16(squares, _mm256_maddubs_epi16(sizes, sizes));
+}
+
+AVX2 INLINE float largest_lane(__m128i squares) {
+    const uint16_t largest = (uint16_t)~_mm_cvtsi128_si32(_mm_minpos_epu16(~squares));
+    return largest == UINT16_MAX ? INFINITY : largest;
+}
+
+AVX2 INLINE void describe_right(const int32_t *words, Size count, RightChain *chain) {
+    for (int half = 0; half < 2; half++) {
+        __m256i squares[2] = {0};
+        for (Size word = 0; word < count; word++)
+            for (int part = 0; part < 2; part++) {
+                const __m256i raised = LOAD(words + word * PANEL_COLUMNS + 16 * half + 8 * part);
+                squares[part] = add_squares(squares[part], raised ^ _mm256_set1_epi8(-128));
+            }
+        const __m256i larger = _mm256_max_epu16(squares[0], squares[1]);
+        chain->squares[half] = largest_lane(_mm_max_epu16(_mm256_castsi256_si128(larger), _mm256_extracti128_si256(larger, 1)));
+    }
+}
+
+/* A pair whose sum is over 128 could saturate as it is multiplied, so it counts as infinite. */
+AVX2 INLINE void describe_left(const int32_t *words, Size count, LeftChain *chain) {
+    __m256i squares = _mm256_setzero_si256(), sums = _mm256_setzero_si256();
+    for (Size word = 0; word < count; word++) {
+        const __m256i values = LOAD(words + word * PANEL_ROWS), pairs = pair_sums(values);
+        squares = add_squares(squares, values);
+        squares |= _mm256_cmpgt_epi16(_mm256_abs_epi16(pairs), _mm256_set1_epi16(128));
+        sums = _mm256_add_epi16(sums, pairs);
+    }
+    STORE(chain->offsets, _mm256_mullo_epi16(sums, _mm256_set1_epi16(-128)));
+    chain->squares[0] = largest_lane(_mm256_castsi256_si128(squares));
+    chain->squares[1] = largest_lane(_mm256_extracti128_si256(squares, 1));
+}
+
+/* The processor takes one side unsigned, so this one gains 128. `out` is (panels, right_depth, PANEL_COLUMNS). */
+AVX2 static void pack_right(const Rows *rows, const int32_t *order, const Classes *classes, int32_t *out) {
+    const Size width = padded(rows->length, PANEL_COLUMNS), depth = right_depth(classes);
+    for (Size line = 0; line < width; line += LINE) {
+        const Size line_end = least(line + LINE, width);
+        for (Size word = 0; word < classes->words; word++) {
+            prefetch_word(rows, order + 4 * least(word + 8, classes->words - 1), line);
+            for (Size at = line; at < line_end; at += 8) {
+                int32_t *to = out + (at / PANEL_COLUMNS * depth + word) * PANEL_COLUMNS + at % PANEL_COLUMNS;
+                STORE(to, interleave(rows, order + 4 * word, at) ^ _mm256_set1_epi8(-128));
             }
         }
+        for (Size at = line; at < line_end; at += PANEL_COLUMNS) {
+            const int32_t *panel = out + at * depth;
+            RightChain *chain = right_chains(panel, classes);
+            for (Size class = 0, first = 0; class < classes->count; first = classes->ends[class++])
+                for (Size word = first; word < classes->ends[class]; word += CHAIN_WORDS)
+                    describe_right(panel + word * PANEL_COLUMNS, least(CHAIN_WORDS, classes->ends[class] - word), chain++);
+        }
+    }
 }
 
-TARGET INLINE void store_two_panels(int32_t *to, Size depth, __m512i words) {
-    _mm256_storeu_si256((__m256i *)to, _mm512_castsi512_si256(words));
-    _mm256_storeu_si256((__m256i *)(to + depth * PANEL_ROWS), _mm512_extracti64x4_epi64(words, 1));
+/* All that a panel of rows holds besides its words. */
+AVX2 INLINE void describe_panel(int32_t *panel, const Classes *classes) {
+    LeftChain *chain = left_chains(panel, classes);
+    for (Size class = 0, first = 0; class < classes->count; first = classes->ends[class++]) {
+        const Size count = classes->ends[class] - first;
+        int32_t *words = panel + (first + class + 1) * PANEL_ROWS;
+        __m256i offsets = _mm256_setzero_si256();
+        for (Size word = 0; word < count; word++) {
+            const __m256i pairs = pair_sums(LOAD(words + word * PANEL_ROWS));
+            offsets = _mm256_add_epi32(offsets, _mm256_madd_epi16(pairs, _mm256_set1_epi16(-128)));
+        }
+        STORE(words - PANEL_ROWS, offsets);
+        for (Size word = 0; word < count; word += CHAIN_WORDS)
+            describe_left(words + word * PANEL_ROWS, least(CHAIN_WORDS, count - word), chain++);
+    }
 }
 
-/* The word before each class holds what takes the other side's 128 off again.
-   `out` is (panels of a multiple of LINE rows, left_depth, PANEL_ROWS). */
-TARGET static void pack_left(const Rows *rows, const int32_t *order, const Classes *classes, int32_t *out) {
-    const Size depth = left_depth(classes), words = words_of(classes);
-    for (Size line = 0; line < rows->length; line += LINE)
-        for (Size class = 0, word = 0; class < classes->count; class++) {
-            int32_t *panels = out + line * depth + class * PANEL_ROWS, *offsets = panels + word * PANEL_ROWS;
-            __m512i gains[LINE / 16] = {0};
+/* `out` is (panels of a multiple of LINE rows, left_depth, PANEL_ROWS). */
+AVX2 static void pack_left(const Rows *rows, const int32_t *order, const Classes *classes, int32_t *out) {
+    const Size depth = left_depth(classes);
+    for (Size line = 0; line < rows->length; line += LINE) {
+        for (Size class = 0, word = 0; class < classes->count; class++)
             for (; word < classes->ends[class]; word++) {
-                prefetch_word(rows, order + 4 * least(word + 8, words - 1), line);
-                for (int part = 0; part < LINE / 16; part++) {
-                    const __m512i packed = interleave(rows, order + 4 * word, line + 16 * part);
-                    gains[part] = _mm512_dpbusd_epi32(gains[part], _mm512_set1_epi8(-128), packed);
-                    store_two_panels(panels + 16 * part * depth + (word + 1) * PANEL_ROWS, depth, packed);
-                }
+                prefetch_word(rows, order + 4 * least(word + 8, classes->words - 1), line);
+                for (Size at = line; at < line + LINE; at += PANEL_ROWS)
+                    STORE(out + at * depth + (word + class + 1) * PANEL_ROWS, interleave(rows, order + 4 * word, at));
             }
-            for (int part = 0; part < LINE / 16; part++) {
-                const __m512i offset = _mm512_sub_epi32(_mm512_setzero_si512(), gains[part]);
-                store_two_panels(offsets + 16 * part * depth, depth, offset);
-            }
-        }
-}
-
-/* In assembly, since GCC 12 copies the sums around the intrinsic. */
-#define ADD_PRODUCTS(sum, unsigned_side, signed_side) \
-    __asm__("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(unsigned_side), "v"(signed_side))
-
-/* Classes come smallest first, so the float32 sum of them is rounded about once. */
-TARGET INLINE void integer_tile(const int32_t *left, const int32_t *right, const Classes *classes,
-                                __m512 tile[PANEL_ROWS][2]) {
-    memset(tile, 0, PANEL_ROWS * sizeof *tile);
-    for (Size class = 0, word = 0; class < classes->count; class++) {
-        __m512i sums[PANEL_ROWS][2];
-#pragma GCC unroll 8
-        for (int i = 0; i < PANEL_ROWS; i++) sums[i][0] = sums[i][1] = _mm512_set1_epi32(left[i]);
-        left += PANEL_ROWS;
-        const Size end = classes->ends[class];
-        do {
-            const __m512i low = _mm512_loadu_si512(right), high = _mm512_loadu_si512(right + 16);
-#pragma GCC unroll 8
-            for (int i = 0; i < PANEL_ROWS; i++) {
-                const __m512i factor = _mm512_set1_epi32(left[i]);
-                ADD_PRODUCTS(sums[i][0], low, factor);
-                ADD_PRODUCTS(sums[i][1], high, factor);
-            }
-            left += PANEL_ROWS;
-            right += PANEL_COLUMNS;
-        } while (++word < end);
-        const __m512 size = _mm512_set1_ps(classes->sizes[class]);
-#pragma GCC unroll 16
-        for (int at = 0; at < 2 * PANEL_ROWS; at++) {
-            __m512 *place = &tile[at / 2][at % 2];
-            *place = _mm512_fmadd_ps(_mm512_cvtepi32_ps(sums[at / 2][at % 2]), size, *place);
-        }
+        for (Size at = line; at < line + LINE; at += PANEL_ROWS) describe_panel(out + at * depth, classes);
     }
 }
 
-TARGET INLINE void add_row(const __m512 *products, double scale, Size width, int keep, double *out) {
-    for (int j = 0; j < PANEL_COLUMNS; j += 8) {
-        const __mmask8 inside = (__mmask8)first_bits(width - j);
-        const __m512d product = _mm512_cvtps_pd(_mm256_loadu_ps((const float *)products + j));
-        const __m512d before = _mm512_maskz_loadu_pd(keep ? inside : 0, out + j);
-        _mm512_mask_storeu_pd(out + j, inside, _mm512_fmadd_pd(product, _mm512_set1_pd(scale), before));
-    }
-}
-
-/* Some rows of the product, added to `total` if `keep` and else stored there. */
-TARGET static void multiply_integers(const int32_t *left, const int32_t *right, const Classes *classes, Size first_row,
-                                     Size last_row, Size columns, double *total, int keep) {
-    const Size depth = left_depth(classes), words = words_of(classes);
-    __m512 tile[PANEL_ROWS][2];
-    for (Size first = 0; first < columns; first += STRIP)
-        for (Size row = first_row; row < last_row; row += PANEL_ROWS)
-            for (Size column = first; column < least(first + STRIP, columns); column += PANEL_COLUMNS) {
-                const Size rows = least(PANEL_ROWS, last_row - row);
-                double *out = total + row * columns + column;
-                for (Size i = 0; i < rows; i++) prefetch((char *)(out + i * columns), PANEL_COLUMNS * sizeof *out);
-                /* The next panel of rows, a slice with each tile. */
-                const Size slice = depth * PANEL_ROWS * PANEL_COLUMNS / STRIP;
-                const int32_t *next = left + (row + PANEL_ROWS) * depth + (column - first) / PANEL_COLUMNS * slice;
-                prefetch((const char *)next, slice * sizeof *next);
-                integer_tile(left + row * depth, right + column * words, classes, tile);
-                for (Size i = 0; i < rows; i++)
-                    add_row(tile[i], classes->scale, columns - column, keep, out + i * columns);
-            }
-}
-
-/* What is linear in the components, in float64. Each is added to one row of `drift`, and meets the probes. */
+/* Some rows of a product of packed panels. They are added to `total` if `keep`, and else stored there. */
 typedef struct {
-    Size count;
-    const int32_t *places; /* each component's row of `drift` */
-    const double *weights;
-    double *drift;       /* (rows, length) */
-    double *probes;      /* (PROBES, length) */
-    double *projections; /* (count, PROBES) */
-} Linear;
+    const int32_t *left, *right;
+    const Classes *classes;
+    Size first_row, last_row, columns;
+    double *total;
+    int keep;
+} Product;
 
-/* On the right side the projections gain the components times the probes. On the left, `probes` are their images, and
-   gain the components times the projections. */
-TARGET INLINE void add_linear(const Rows *rows, const Linear *job, int is_left) {
-    for (Size first = 0; first < rows->length; first += STRIP) {
-        const Size width = least(STRIP, rows->length - first);
-        __m512d probes[STRIP / 8][PROBES];
-        for (Size i = 0; i < width; i += 8)
-            for (int p = 0; p < PROBES; p++)
-                probes[i / 8][p] = _mm512_maskz_loadu_pd(first_bits(width - i), job->probes + p * rows->length + first + i);
-        for (Size k = 0; k < job->count; k++) {
-            const int8_t *values = rows->values + k * rows->length + first;
-            double *drift = job->drift + job->places[k] * rows->length + first;
-            double *projections = job->projections + k * PROBES;
-            const __m512d weight = _mm512_set1_pd(job->weights[k]);
-            __m512d sums[PROBES];
-            for (int p = 0; p < PROBES; p++) sums[p] = _mm512_set1_pd(is_left ? projections[p] : 0);
-            prefetch((const char *)values + 4 * rows->length, width);
-            for (Size i = 0; i < width; i += 8) {
-                const __mmask8 inside = (__mmask8)first_bits(width - i);
-                const __m512d value = _mm512_cvtepi64_pd(_mm512_cvtepi8_epi64(_mm_maskz_loadu_epi8(inside, values + i)));
-                const __m512d before = _mm512_maskz_loadu_pd(inside, drift + i);
-                _mm512_mask_storeu_pd(drift + i, inside, _mm512_fmadd_pd(value, weight, before));
-                for (int p = 0; p < PROBES; p++) {
-                    if (is_left) probes[i / 8][p] = _mm512_fmadd_pd(value, sums[p], probes[i / 8][p]);
-                    else sums[p] = _mm512_fmadd_pd(value, probes[i / 8][p], sums[p]);
-                }
-            }
-            for (int p = 0; !is_left && p < PROBES; p++) projections[p] += _mm512_reduce_add_pd(sums[p]);
-        }
-        for (Size i = 0; is_left && i < width; i += 8)
-            for (int p = 0; p < PROBES; p++)
-                _mm512_mask_storeu_pd(job->probes + p * rows->length + first + i, first_bits(width - i), probes[i / 8][p]);
+/* The product of two panels. Classes come smallest first, so the float32 sum of them is rounded about once. */
+typedef void Multiply(const int32_t *left, const int32_t *right, const Classes *classes, Products out);
+
+AVX2 INLINE void add_row(const float *products, double scale, Size width, int keep, double *out) {
+    if (width < PANEL_COLUMNS) {
+        for (Size j = 0; j < width; j++) out[j] = __builtin_fma(products[j], scale, keep ? out[j] : 0);
+        return;
+    }
+    for (int j = 0; j < PANEL_COLUMNS; j += 4) {
+        const __m256d product = _mm256_cvtps_pd(_mm_load_ps(products + j));
+        const __m256d before = keep ? _mm256_loadu_pd(out + j) : _mm256_setzero_pd();
+        _mm256_storeu_pd(out + j, _mm256_fmadd_pd(product, _mm256_set1_pd(scale), before));
     }
 }
 
-TARGET static void add_left(const Rows *rows, const Linear *job) { add_linear(rows, job, 1); }
-TARGET static void add_right(const Rows *rows, const Linear *job) { add_linear(rows, job, 0); }
+/* The panels of `strip` columns stay in the second-level cache. */
+AVX2 static void multiply_integers(const Product *job, Multiply *multiply, Size strip) {
+    const Size depth = left_depth(job->classes), columns = job->columns;
+    const Size slice = depth * PANEL_ROWS * PANEL_COLUMNS / strip;
+    Products products;
+    for (Size first = 0; first < columns; first += strip)
+        for (Size row = job->first_row; row < job->last_row; row += PANEL_ROWS)
+            for (Size column = first; column < least(first + strip, columns); column += PANEL_COLUMNS) {
+                const Size rows = least(PANEL_ROWS, job->last_row - row);
+                double *out = job->total + row * columns + column;
+                for (Size i = 0; i < rows; i++) prefetch((char *)(out + i * columns), PANEL_COLUMNS * sizeof *out);
+                /* The next panel of rows, a slice with each panel of columns. */
+                const int32_t *next = job->left + (row + PANEL_ROWS) * depth + (column - first) / PANEL_COLUMNS * slice;
+                prefetch((const char *)next, slice * sizeof *next);
+                multiply(job->left + row * depth, job->right + column * right_depth(job->classes), job->classes, products);
+                for (Size i = 0; i < rows; i++)
+                    add_row(products[i], job->classes->scale, columns - column, job->keep, out + i * columns);
+            }
+}
