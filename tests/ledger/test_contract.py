@@ -181,7 +181,8 @@ async def test_compaction_ends_only_the_watches_that_need_what_it_forgot(ledger,
     if isinstance(ledger, etcd.EtcdLedger):  # A node leaves it to etcd, which may have other users.
         assert await watch_until(ledger, put - 1, deleted)
         members = request.getfixturevalue("members")
-        assert members.etcdctl(0, "compaction", "--physical", str(put))
+        # It takes seconds if these members have had the very large round.
+        assert members.etcdctl(0, "compaction", "--physical", "--command-timeout=120s", str(put))
     else:
         with pytest.raises(Unavailable):
             await ledger.compact(deleted + 100)

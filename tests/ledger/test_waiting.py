@@ -138,6 +138,11 @@ def fact_at(scene, i):
 
 
 def flip_fact(scene, i, digit="9"):
+    """etcd 3.5 serves its newest writes from memory, until it has saved them and another has come."""
+    return eventually(lambda: scene.etcdctl(i, "put", "another", "write") and serves_flipped(scene, i, digit))
+
+
+def serves_flipped(scene, i, digit):
     with (scene.data(i) / "etcd/member/snap/db").open("r+b") as database:
         for found in re.finditer(b'"examples":.00', database.read()):
             database.seek(found.end() - 3)
