@@ -69,7 +69,7 @@ AVX2 INLINE void add_chain(const int32_t *left, const LeftChain *of_left, const 
     }
 }
 
-AVX2 INLINE void add_class(Quarter sums[4], float size, Products out) {
+AVX2 __attribute__((noinline)) static void add_class(Quarter sums[4], float size, Products out) {
     for (int quarter = 0; quarter < 4; quarter++)
         for (int i = 0; i < HALF_ROWS; i++)
             for (int j = 0; j < 2; j++) {
