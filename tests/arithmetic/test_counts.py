@@ -3,7 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from exactmerge.arithmetic import _integers, accumulate
+from exactmerge.arithmetic import _integers, closing
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.counts import LARGEST_CHANGE, Counts, Units
 from tests.arithmetic import twin
@@ -72,7 +72,7 @@ def test_counts_that_cancel_leave_the_small_site_whole():
 
 @pytest.mark.usefixtures("products")
 def test_the_bytes_do_not_depend_on_runs_or_threads(monkeypatch):
-    monkeypatch.setattr(accumulate, "TASK_ENTRIES", 8 * 130)
+    monkeypatch.setattr(closing, "TASK_ENTRIES", 8 * 130)
     rng = np.random.default_rng(4)
     head = twin.random_head(rng, (100, 130))
     sites = [counted(rng, head, 64, at + 1) if at % 3 else (twin.trained(rng, head, 64), 5) for at in range(90)]

@@ -165,11 +165,11 @@ def test_few_sites_need_no_dense_sum():
     assert peak_bytes(merge) < 3 * 4096**2
 
 
-def test_a_head_alone_keeps_to_its_stated_memory():
+def test_an_open_sum_keeps_to_its_stated_memory():
     rng, shape = np.random.default_rng(7), (2048, 3000)
     head = random_head(rng, shape, 64)
     sites = [counted(rng, head, 64, 3), (trained(rng, head, 64), 3)] * 40
-    assert peak_bytes(lambda: summed(sites, head, ()).next_head(1e-4)) < stack_bytes(*shape, 64)
+    assert 0.7 < (peak_bytes(lambda: summed(sites, head, [range(64)])) - 8 * 64 * 3000) / stack_bytes(*shape, 64) < 1
 
 
 def left_by(following, sites, head):
@@ -207,6 +207,17 @@ def test_a_heavy_site_with_a_fresh_adapter_goes_into_the_head_whenever_it_comes(
     sites.insert(100, (trained(rng, first_head(*SHAPE, RANK, 1), RANK, 0.1, start_rank=0), 10**6))
     left, best = left_by(summed(sites, head, ()).next_head(0.0), sites, head)
     assert left < 1.05 * best
+
+
+def test_what_an_outline_lacks_is_taken_from_the_tiles_at_hand():
+    """Fresh adapters have no mean factors, but each has seen its own projection of one gradient."""
+    rng = np.random.default_rng(13)
+    head, gradient = first_head(*SHAPE, RANK, 0), product(random_head(rng, SHAPE, RANK)).astype(np.float32)
+    sites = [(Factors(gradient @ a.T, a, 1.0, 0), 1) for a in rng.standard_normal((300, 8, SHAPE[1]), np.float32)]
+    (none, best), (some, _), (every, _) = (
+        left_by(summed(sites, head, tiles).next_head(0.0), sites, head) for tiles in ((), TILES[::2], TILES)
+    )
+    assert every < 1.05 * best < some < 0.6 * none
 
 
 def test_sites_that_rescale_their_components_cannot_inflate_the_head():

@@ -1,17 +1,20 @@
 """The head: the leading components of the merged update, which sites go on training."""
 
 import math
+from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from exactmerge.arithmetic.blocks import row_blocks
+from exactmerge.arithmetic.blocks import Spread, row_blocks
 from exactmerge.arithmetic.factored import Factored
 from exactmerge.arithmetic.panels import LEAST_FACTOR, add_product
 from exactmerge.arithmetic.pulled import pulled_b
 from exactmerge.arithmetic.types import BFLOAT16, Array, Float64Matrix, Head
 
 OVERSAMPLING = 8
+TASK_ENTRIES = 1 << 22  # of a dense target. Each task returns as much as 72 of its rows hold.
 # Added to the spectrum of T'T, whose trace is 1. Directions weaker than this, which float32 could not tell from
 # noise, keep their old rows instead of collapsing to zero.
 SHIFT = 1e-6
@@ -25,6 +28,8 @@ PATCH_BITS = 4.0  # that a patch takes for a weight, for each step of the shared
 # The residual has a grid too, which more than halves what must be copied before a publish. Its error is at most this
 # share of the round's own update, a tenth of the promise, and so cannot outgrow that over the rounds.
 GRID_OF_UPDATE = 1e-7
+
+Dense = Sequence[tuple[range, Float64Matrix]]  # some of a matrix's rows
 
 
 class Scale(NamedTuple):
@@ -59,26 +64,34 @@ class Probed(NamedTuple):
     def norm(self, images: Float64Matrix) -> float:
         return float(np.linalg.norm(images)) / math.sqrt(len(self.vectors))
 
+    def without_svd(self, head: Head) -> Head | None:
+        """The next head, if the update is as good as zero or beyond float32's range."""
+        norm = self.norm(self.of_target)
+        if self.norm(self.of_update) <= UNCHANGED * norm < math.inf:
+            return head  # Rounding it anew would only give the sites a patch to fetch.
+        return None if 1 / WIDEST_NORM < norm < WIDEST_NORM else Head(np.zeros_like(head.b), head.a)
 
-@np.errstate(all="ignore")
-def next_head(
-    head: Head, factors: Factored, dense: Float64Matrix | None, probed: Probed, seed: int, shared_step: float
-) -> Head:
-    """The leading components of `factors` plus `dense`, which together are the target or stand in for it."""
-    norm, update_norm = probed.norm(probed.of_target), probed.norm(probed.of_update)
-    if update_norm <= UNCHANGED * norm < math.inf:
-        return head  # Rounding it anew would only give the sites a patch to fetch.
-    if not 1 / WIDEST_NORM < norm < WIDEST_NORM:
-        return Head(np.zeros_like(head.b), head.a)
+
+class Leading(NamedTuple):
+    b: Float64Matrix
+    a: Float64Matrix
+    rest: float  # the norm of what they leave of the target
+
+    def published(self, probed: Probed, shared_step: float) -> Head:
+        norm = math.hypot(np.linalg.norm(self.b), self.rest)
+        return _published(self.b / norm, self.a, norm, Scale(probed.norm(probed.of_update), shared_step))
+
+
+def leading(factors: Factored, dense: Dense, probed: Probed, head: Head, seed: int, spread: Spread) -> Leading | None:
+    """Of `factors` plus `dense`, the target or a stand-in for it. None if they cancel or overflow in float32."""
+    norm = probed.norm(probed.of_target)
     try:
-        b, a = _leading(factors, dense, norm, head.a.astype(np.float64), seed)
+        b, a = _leading(factors, dense, norm, head.a.astype(np.float64), seed, spread)
     except np.linalg.LinAlgError:
-        return head
-    rest = probed.norm(probed.of_target / norm - b @ (a @ probed.vectors.T))
-    if not rest < 2:  # What the sites sent cancels, or overflows, in float32.
-        return head
-    whole = math.hypot(np.linalg.norm(b), rest)
-    return _published(b / whole, a, norm * whole, Scale(update_norm, shared_step))
+        return None
+    b *= norm
+    rest = probed.norm(probed.of_target - b @ (a @ probed.vectors.T))
+    return Leading(b, a, rest) if rest < 2 * norm else None
 
 
 def advance(
@@ -102,7 +115,7 @@ def advance(
 
     norm = add_product(update, head.b, head.a)
     if 1 / WIDEST_NORM < norm < WIDEST_NORM:
-        b, a = _leading(Factored(update.shape), update, norm, head.a.astype(np.float64), seed)
+        b, a = _leading(Factored(update.shape), [(range(len(update)), update)], norm, head.a.astype(np.float64), seed)
         following = _published(b, a, norm, scale)
     else:
         following = Head(np.zeros_like(head.b), head.a)
@@ -131,39 +144,57 @@ def starting_factors(head: Head, rank: int, scale: float, seed: int) -> tuple[Ar
 
 
 def _leading(
-    factors: Factored, dense: Float64Matrix | None, norm: float, old_a: Float64Matrix, seed: int
+    factors: Factored, dense: Dense, norm: float, old_a: Float64Matrix, seed: int, spread: Spread = map
 ) -> tuple[Array, Array]:
     """The leading components of `(factors + dense) / norm`.
 
     A randomized SVD with one power step. It starts from the old head's rows, near which the sites' updates lie.
     """
-    pairs = [(b.astype(np.float32, copy=False), a.astype(np.float32, copy=False)) for b, a in factors.pairs]
-    blocks = [] if dense is None else [(rows, dense[rows]) for rows in row_blocks(dense.shape)]
+    none = np.empty((0, factors.shape[1]), np.float32)
+    right = np.vstack([none, *(a for _, a in factors.pairs)], dtype=np.float32)
+    tasks = list(_tasks(factors, dense))
 
-    def image_of(vectors: Array) -> Array:
-        """Under the factors alone."""
-        image = np.zeros((factors.shape[0], len(vectors)), np.float32)
-        for left, right in pairs:
-            image += left @ (right @ vectors.T)
-        return image
+    @np.errstate(all="ignore")
+    def multiply(task: tuple[slice, Float64Matrix | None], vectors: Array, thin: Array, returns: bool) -> Array:
+        """Some rows' images of the vectors; or what those give through the transpose, but for the right factor."""
+        rows, values = task
+        left = np.hstack(
+            [np.empty((rows.stop - rows.start, 0)), *(b[rows] for b, _ in factors.pairs)], dtype=np.float32
+        )
+        if values is None:
+            return (left @ thin).T @ left if returns else left @ thin
+        block = values.astype(np.float32)
+        image = left @ thin + block @ vectors.T
+        return np.hstack([image.T @ left, image.T @ block]) if returns else image
 
     start = _oversampled(old_a, seed)
-    powered = np.float32(SHIFT) * start
-    start /= norm
-    image = image_of(start) / norm
-    for rows, wide in blocks:
-        block = wide.astype(np.float32)
-        image[rows] += block @ start.T / norm
-        powered += image[rows].T @ block
-    for left, right in pairs:
-        powered += (image.T @ left) @ right
+    scaled: Array = start / norm
+    sums = np.zeros((len(start), sum(right.shape)), np.float32)
+    for part in spread(partial(multiply, vectors=scaled, thin=right @ scaled.T, returns=True), tasks):
+        sums[:, : part.shape[1]] += part
+    sums /= norm
+    powered = np.float32(SHIFT) * start + sums[:, len(right) :] + sums[:, : len(right)] @ right
     basis = _orthonormal(powered.astype(np.float64))
 
     scaled = basis.astype(np.float32) / norm
-    image = image_of(scaled)
-    for rows, wide in blocks:
-        image[rows] += (block if len(blocks) == 1 else wide.astype(np.float32)) @ scaled.T
-    return _strongest(image.astype(np.float64), basis, old_a)
+    images = spread(partial(multiply, vectors=scaled, thin=right @ scaled.T, returns=False), tasks)
+    return _strongest(np.vstack(list(images), dtype=np.float64), basis, old_a)
+
+
+def _tasks(factors: Factored, dense: Dense) -> Iterator[tuple[slice, Float64Matrix | None]]:
+    """All rows in order, in blocks, each with its dense values if it has any."""
+
+    def without_values(first: int, last: int) -> Iterator[tuple[slice, None]]:
+        for block in row_blocks((last - first, factors.depth or 1), 1 << 18):
+            yield slice(first + block.start, first + block.stop), None
+
+    done = 0
+    for rows, values in sorted(dense, key=lambda part: part[0].start):
+        yield from without_values(done, rows.start)
+        for block in row_blocks(values.shape, TASK_ENTRIES):
+            yield slice(rows.start + block.start, rows.start + block.stop), values[block]
+        done = rows.stop
+    yield from without_values(done, factors.shape[0])
 
 
 def _oversampled(old_a: Float64Matrix, seed: int) -> Array:

@@ -7,7 +7,7 @@ import numpy as np
 
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic._kernels import PANEL_COLUMNS, PANEL_ROWS, PROBES
-from exactmerge.arithmetic.batches import Batch, IntegerBatch
+from exactmerge.arithmetic.batches import Batch
 from exactmerge.arithmetic.blocks import Once, Spread, row_blocks
 from exactmerge.arithmetic.factored import Factored, trimmed
 from exactmerge.arithmetic.moves import MOST_CANCELLING, TRUSTED_ERROR, Checked, Move, Turn
@@ -16,6 +16,19 @@ from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 
 # Of its terms' squares. Below it, a squared norm from Gram matrices would have under eight digits.
 LEAST_LEFT = 1e-6
+
+
+class Turns:
+    """The `Turn` to each next head that a matrix's tiles are given. There are two if the first is given up."""
+
+    def __init__(self, head: Head, target: Factored, probes: Float64Matrix) -> None:
+        """`target` is the head plus the update, but for what a tile has in dense form."""
+        self.head, self.target, self._probes = head, target, probes
+        self._made: dict[bytes, Turn] = {}
+
+    def to(self, following: Head) -> Turn:
+        key = following.b.tobytes() + following.a.tobytes()
+        return self._made.setdefault(key, Turn(self.target, following, self._probes))
 
 
 class Update:
@@ -32,7 +45,7 @@ class Update:
         is_stacked: bool,
     ) -> None:
         """If it `is_stacked`, the batches hold every site, and there are no dense sums."""
-        self.head, self.probes, self.is_stacked, self._weight = head, probes, is_stacked, total_weight
+        self.probes, self._weight = probes, total_weight
         shape, head_b, head_a = (len(head.b), head.a.shape[1]), head.b, head.a
         b_change, a_change = shortfall, np.zeros(head_a.shape)
         self._images, self._squares = np.zeros((shape[0], PROBES)), np.zeros(shape[0])
@@ -41,28 +54,17 @@ class Update:
         for sums in (b_change, a_change, self._images):
             sums /= total_weight
         self._squares /= float(total_weight) ** 2
-        self.counted = next((batch.changes for batch in batches if isinstance(batch, IntegerBatch)), None)
         by_b = trimmed(b_change, head_a)
         linear = Factored(shape, [by_b, trimmed(head_b, a_change)])
         self.images = self._images + linear.times(probes)
         stacks = (batch.factors() for batch in batches if is_stacked)
         self._stacked = Factored(shape, ((b.astype(np.float64) / total_weight, a) for b, a in stacks))
         self.factors = linear.plus(self._stacked.pairs)
-        # The head plus the update, but for what a tile has in dense form.
-        self.target = self._stacked.plus(
+        moved = (
             [by_b, trimmed(head_b, head_a.astype(np.float64) + a_change)] if is_stacked else [trimmed(head_b, head_a)]
         )
+        self.turns = Turns(head, self._stacked.plus(moved), probes)
         self._right, self._gram = Once[Array](), Once[Float64Matrix]()
-        self._turns: dict[bytes, Turn] = {}
-
-    def end_checks(self) -> None:
-        """Frees what the dense sums now hold."""
-        if not self.is_stacked:
-            self.factors, self._right = Factored(self.factors.shape), Once()
-
-    def turn(self, following: Head) -> Turn:
-        key = following.b.tobytes() + following.a.tobytes()
-        return self._turns.setdefault(key, Turn(self.target, following, self.probes))
 
     def check_dense(self, rows: range, total: Float64Matrix, in_float64: bool, spread: Spread) -> Checked:
         """Turns the tile's sum of products into its mean, in place."""
@@ -97,7 +99,7 @@ class Update:
 
         square, apart, missed = np.sum(list(spread(measure, row_blocks((len(rows), depth or 1), 1 << 18))), axis=0)
         norm = math.sqrt(square) if square >= LEAST_LEFT * apart else math.nan
-        return Checked(rows, None, norm, math.sqrt(missed), self._terms(rows), False)
+        return Checked(rows, self.factors, norm, math.sqrt(missed), self._terms(rows), False)
 
     @np.errstate(all="ignore")
     def _right_gram(self, block: slice) -> Float64Matrix:
@@ -112,8 +114,8 @@ class Update:
 class Mean:
     """The mean update of one tile."""
 
-    def __init__(self, matrix: Update, checked: Checked, precise: bool) -> None:
-        self._matrix, self._checked, self.norm, self.precise = matrix, checked, checked.norm, precise
+    def __init__(self, turns: Turns, checked: Checked, precise: bool) -> None:
+        self._turns, self._checked, self.norm, self.precise = turns, checked, checked.norm, precise
         self._misses: list[float] = []
         is_close = self.error <= TRUSTED_ERROR and checked.terms <= MOST_CANCELLING * self.norm
         # If not, sum the same sites again with `precise`. Where updates cancel beyond float64's digits, its rounding is
@@ -128,17 +130,16 @@ class Mean:
 
     @property
     def update(self) -> Float64Matrix:
-        """For checks. A merge has no need to form it."""
-        if self._checked.dense is not None:
-            return self._checked.dense
-        factors = self._matrix.factors
+        """With few sites, only this forms it."""
+        if not isinstance(factors := self._checked.update, Factored):
+            return factors
         return factors.left(self._checked.rows) @ factors.right(slice(0, factors.shape[1]))
 
     def move(self, following: Head, spread: Spread = map) -> Move:
         """`following` is the whole matrix's next head. Any head is exact, since the residual takes the rest."""
         rows = slice(self._checked.rows.start, self._checked.rows.stop)
-        is_still = not self.norm and _are_alike(self._matrix.head, following, rows)
-        move = Move(self._checked, None if is_still else self._matrix.turn(following), spread)
+        is_still = not self.norm and _are_alike(self._turns.head, following, rows)
+        move = Move(self._checked, None if is_still else self._turns.to(following), spread)
         self._misses = move.misses
         return move
 

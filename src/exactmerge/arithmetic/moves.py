@@ -78,11 +78,15 @@ class Checked(NamedTuple):
     """A tile's mean update, as far as it was known before its move."""
 
     rows: range
-    dense: Float64Matrix | None  # None if the update is part of the factored target
+    update: Float64Matrix | Factored  # Factors are those of the whole matrix, and part of its turn's target.
     norm: float
     missed: float  # the norm of its error
     terms: float  # the root sum of squares of what was rounded to float32
     in_float64: bool
+
+    @property
+    def dense(self) -> Float64Matrix | None:
+        return None if isinstance(self.update, Factored) else self.update
 
 
 class _Narrow(NamedTuple):

@@ -1,0 +1,117 @@
+"""A matrix's sum once all sites are in. Its tiles and its head are taken from it, in any order and on any threads."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from exactmerge.arithmetic.batches import LINE, Batch, IntegerBatch, Product
+from exactmerge.arithmetic.blocks import Once, Spread, row_blocks
+from exactmerge.arithmetic.factored import Factored
+from exactmerge.arithmetic.head import Probed, leading
+from exactmerge.arithmetic.means import Mean, Update
+from exactmerge.arithmetic.outline import Outline
+from exactmerge.arithmetic.panels import aligned, padded
+from exactmerge.arithmetic.pulled import Pulls
+from exactmerge.arithmetic.types import Float64Matrix, Head
+
+TASK_ENTRIES = 1 << 22  # About 15 ms of work, after which a thread has to wait its turn for the GIL.
+# If an outline lacks less than this share of what its head leaves, the dense sums could shorten a patch by under 1%.
+NEGLIGIBLE = 0.14
+
+
+class TileSum:
+    def __init__(self, rows: range, shape: tuple[int, int]) -> None:
+        self.rows, self._columns = rows, shape[1]
+        # Products are made in whole lines of rows.
+        self._lines = range(shape[0])[rows.start - rows.start % LINE : padded(rows.stop, LINE)]
+        self._total: Float64Matrix | None = None
+        self._mean = Once[Mean]()
+        self.closed: Closed  # from the close until the mean is made, so that the last tile frees the batches
+
+    def tasks(self) -> list[tuple[range, Float64Matrix, bool]]:
+        """The arguments of the calls that add a `Product`."""
+        keep = self._total is not None
+        if self._total is None:
+            self._total = aligned((len(self._lines), self._columns), np.float64)
+        return [
+            (self._lines[rows], self._total[rows], keep) for rows in row_blocks(self._total.shape, TASK_ENTRIES, LINE)
+        ]
+
+    def mean(self, spread: Spread) -> Mean:
+        return self._mean.get(lambda: self._make_mean(spread))
+
+    def _make_mean(self, spread: Spread) -> Mean:
+        closed = self.closed
+        del self.closed  # After an error, no second try can add the last products twice.
+        update = closed.update(spread)
+        if closed.is_stacked:
+            return Mean(update.turns, update.check_stacked(self.rows, spread), closed.precise)
+        multiply(closed.products(), [self], spread)
+        assert self._total is not None
+        total = self._total[self.rows.start - self._lines.start :][: len(self.rows)]
+        return Mean(update.turns, update.check_dense(self.rows, total, closed.in_float64, spread), closed.precise)
+
+
+def multiply(products: Sequence[Product], tiles: Sequence[TileSum], spread: Spread) -> None:
+    def add(task: tuple[range, Float64Matrix, bool]) -> None:
+        rows, total, keep = task
+        for number, product in enumerate(products):
+            product(rows, total, keep or number > 0)
+
+    list(spread(add, [task for tile in tiles for task in tile.tasks()]))
+
+
+@dataclass
+class Closed:
+    head: Head
+    batches: list[Batch]  # with their last sites, which no dense sum has yet
+    pulls: Pulls
+    total_weight: int
+    probes: Float64Matrix
+    is_stacked: bool  # The batches hold every site, and there are no dense sums.
+    in_float64: bool
+    precise: bool
+    _update: Once[Update] = field(default_factory=Once)
+    _products: Once[list[Product]] = field(default_factory=Once)
+
+    def update(self, spread: Spread) -> Update:
+        def make() -> Update:
+            for batch in self.batches:
+                batch.seal(spread)
+            shortfall = self.pulls.shortfall(self.head)
+            return Update(self.head, self.batches, shortfall, self.total_weight, self.probes, self.is_stacked)
+
+        return self._update.get(make)
+
+    def products(self) -> list[Product]:
+        return self._products.get(lambda: [batch.product() for batch in self.batches])
+
+    @np.errstate(all="ignore")
+    def next_head(
+        self, outline: Outline | None, tiles: Sequence[TileSum], seed: int, shared_step: float, spread: Spread
+    ) -> Head:
+        """From the stacked sites, or else from an outline of them, which gives way to the tiles where it lacks much."""
+        head, update = self.head, self.update(spread)
+        of_head = Factored(update.factors.shape, [(head.b, head.a)]).times(self.probes)
+        probed, exact = Probed(self.probes, of_head + update.images, update.images), update.turns.target
+        if settled := probed.without_svd(head):
+            return settled
+        factors, found = exact, None
+        if outline and not self.is_stacked:
+            counted = next((batch.changes for batch in self.batches if isinstance(batch, IntegerBatch)), None)
+            factors = outline.target(self.total_weight, counted, self.probes, probed.of_target)
+            found = leading(factors, [], probed, head, seed, spread)
+            lacking = probed.norm(probed.of_target - factors.times(self.probes.astype(np.float32)))
+            tiles = [] if found and lacking < NEGLIGIBLE * found.rest else tiles
+        if self.is_stacked:
+            found = leading(exact, [], probed, head, seed, spread)
+        elif tiles:
+            dense = list(spread(lambda tile: (tile.rows, tile.mean(spread).update), tiles))
+            held = np.zeros((len(head.b), 1), bool)
+            for tile in tiles:
+                held[tile.rows.start : tile.rows.stop] = True
+            pairs = [(np.where(held, b.astype(np.float32), 0), a) for b, a in exact.pairs]
+            pairs += [] if held.all() else [(np.where(held, 0, b), a) for b, a in factors.pairs]
+            found = leading(Factored(exact.shape, pairs), dense, probed, head, seed, spread) or found
+        return found.published(probed, shared_step) if found else head
