@@ -17,7 +17,7 @@ CONDA := micromamba create --yes --quiet --override-channels --channel conda-for
 SOURCES := pyproject.toml setup.py $(shell find src -name '*.[ch]')
 # Each is a program that the tests run, and its Debian package.
 TEST_PROGRAMS := etcd:etcd-server etcdctl:etcd-client nginx:nginx-light haproxy:haproxy chromium:chromium \
-	nft:nftables ip:iproute2 curl:curl git:git
+	nft:nftables ip:iproute2 curl:curl git:git mkfs.xfs:xfsprogs
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 APT := $(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive \
 	apt-get install -qq -y --no-install-recommends

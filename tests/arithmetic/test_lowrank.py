@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from exactmerge.arithmetic.lowrank import best_factors, distance
+from exactmerge.arithmetic.lowrank import Tiled, best_factors, distance
 
 SIDE = 300
 PLACES = np.arange(SIDE)
@@ -25,9 +25,13 @@ def test_the_error_is_within_half_a_percent_of_the_least(spectrum, rank):
     values, random = SPECTRA[spectrum](rank), np.random.default_rng(rank)
     left, right = (np.linalg.qr(random.standard_normal((side, SIDE))).Q for side in (SIDE, SIDE + 50))
     matrix = (left * values) @ right.T
-    for target in (matrix, matrix.T):
-        b, a = best_factors(target, rank, 0)
+    runs = [slice(0, 7), slice(7, 200), slice(200, SIDE)]
+    for target, tiled in (
+        (matrix, Tiled(runs, SIDE + 50, lambda at: matrix[runs[at]])),
+        (matrix.T, Tiled.of(matrix.T)),
+    ):
+        b, a = best_factors(tiled, rank, 0)
         error = np.linalg.norm(target - b @ a)
         assert len(a) == rank
         assert error <= 1.005 * np.linalg.norm(values[rank:]) + 1e-7 * np.linalg.norm(values)
-        assert distance(target, b, a) == pytest.approx(error, abs=1e-12)
+        assert distance(tiled, b, a) == pytest.approx(error, abs=1e-12)

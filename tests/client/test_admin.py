@@ -131,7 +131,7 @@ def test_an_export_replaces_only_an_untouched_export(federation, monkeypatch):
         raise OSError(28, "No space left on device")
 
     with monkeypatch.context() as patch, pytest.raises(ExactMergeError, match="no space left"):
-        patch.setattr(Export, "_write_matrix", fail)
+        patch.setattr(Export, "write_tile", fail)
         federation.admin.export(federation.model, out)
     assert contents(out) == before
     assert federation.admin.export(federation.model, out).version == 1

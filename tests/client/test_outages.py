@@ -113,7 +113,7 @@ def test_no_piece_or_upload_is_mapped(cluster, tmp_path):
     federation = Federation(cluster, tmp_path, width=1024)
     site = federation.site()
     receipt, version = site.push(federation.train(site.pull(rank=4)), examples=1), site.fetch()
-    base = Rebuilder(site.workspace.pieces, version.layout, version.published).base(0)
+    (base,) = Rebuilder(site.workspace.pieces, version.layout, version.published).bases(version.layout.shards[0])
     upload = site.workspace.outbox.read(1, receipt.upload)
     assert str(site.workspace.folder) not in Path("/proc/self/maps").read_text()
     assert base.nbytes > 1 << 20 and len(upload)

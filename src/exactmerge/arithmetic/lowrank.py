@@ -1,6 +1,10 @@
 """The best approximation of a matrix at a given rank, to well within 1% of its error. See journal/lora-export.md."""
 
+import functools
 import math
+import operator
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -13,18 +17,41 @@ ROUNDING = 1e-14  # of the squared norm: float64 cannot tell a smaller gain from
 SPARE = 16  # directions beyond the rank, at least. They speed it up where the spectrum has no gap there.
 
 
-def best_factors(target: Float64Matrix, rank: int, seed: int) -> tuple[Float64Matrix, Float64Matrix]:
+class Tiled(NamedTuple):
+    """A matrix as runs of its rows, which need not be in memory together."""
+
+    rows: Sequence[slice]
+    columns: int
+    read: Callable[[int], Float64Matrix]  # one run, by its place in `rows`
+    spread: Callable[[Callable[[int], Any], Iterable[int]], Iterable[Any]] = map
+
+    @classmethod
+    def of(cls, whole: Float64Matrix) -> "Tiled":
+        return cls([slice(0, len(whole))], whole.shape[1], lambda _: whole)
+
+    def each(self, visit: Callable[[slice, Float64Matrix], Any]) -> Iterable[Any]:
+        return self.spread(lambda at: visit(self.rows[at], self.read(at)), range(len(self.rows)))
+
+    def times(self, right: Float64Matrix) -> Float64Matrix:
+        return np.vstack(list(self.each(lambda _, tile: tile @ right)))
+
+    def projected(self, left: Float64Matrix) -> Float64Matrix:
+        """`left.T` times the matrix."""
+        return functools.reduce(operator.iadd, self.each(lambda rows, tile: left[rows].T @ tile))  # type: ignore[no-any-return]
+
+
+def best_factors(target: Tiled, rank: int, seed: int) -> tuple[Float64Matrix, Float64Matrix]:
     """`b` (out, rank) and `a` (rank, in), by subspace iteration. Components beyond the matrix's size are zero.
 
     Both get the root of each singular value, so that a server's cast to float16 underflows in neither.
     """
-    rows, columns = target.shape
+    rows, columns = target.rows[-1].stop, target.columns
     width = min(rank + max(rank // 2, SPARE), rows, columns)
     right = np.random.default_rng(seed).standard_normal((columns, width))
-    total = left_out = float(np.vdot(target, target))
+    total = left_out = float(sum(target.each(lambda _, tile: np.vdot(tile, tile))))
     while True:  # It ends, since every further step shrinks `left_out` by a fixed share.
-        left = np.linalg.qr(target @ right).Q
-        right, core = np.linalg.qr((left.T @ target).T)
+        left = np.linalg.qr(target.times(right)).Q
+        right, core = np.linalg.qr(target.projected(left).T)
         u, values, vt = np.linalg.svd(core.T)
         before, left_out = left_out, max(total - float(values[:rank] @ values[:rank]), 0.0)
         if before - left_out <= SETTLED * left_out + ROUNDING * total:
@@ -36,7 +63,11 @@ def best_factors(target: Float64Matrix, rank: int, seed: int) -> tuple[Float64Ma
     return b, a
 
 
-def distance(target: Float64Matrix, b: Array, a: Array) -> float:
+def distance(target: Tiled, b: Array, a: Array) -> float:
     """From `b @ a`, entry by entry: a difference of squared norms would lose a small one."""
     b, a = b.astype(np.float64), a.astype(np.float64)
-    return math.hypot(*(np.linalg.norm(target[rows] - b[rows] @ a) for rows in row_blocks(target.shape)))
+
+    def of_tile(rows: slice, tile: Float64Matrix) -> float:
+        return math.hypot(*(np.linalg.norm(tile[block] - b[rows][block] @ a) for block in row_blocks(tile.shape)))
+
+    return math.hypot(*target.each(of_tile))

@@ -91,18 +91,27 @@ class CheckpointWriter:
         self._stored = {tensor.key: tensor.dtype for tensor in layout.tensors}
         for file in self.plan.files:
             (self.folder / file.name).parent.mkdir(parents=True, exist_ok=True)
-            (self.folder / file.name).touch()
-            os.truncate(self.folder / file.name, file.size)
-            self._write(file.name, 0, file.lead)
+            self._create(file)
+
+    def _create(self, file: PlannedFile) -> None:
+        (self.folder / file.name).touch()
+        os.truncate(self.folder / file.name, file.size)
+        self._write(file.name, 0, file.lead)
 
     def write_matrix(self, matrix: int, values: Array) -> None:
         """`values` is (out, in)."""
         spec = self._layout.matrices[matrix]
         if values.shape != (spec.rows, spec.columns):
             raise ValueError(f"{spec.module} is {spec.rows} x {spec.columns}, not {values.shape}")
-        position = self.plan.positions[spec.key]
-        values = _convert(values, position.dtype, matrix, spec.key)
-        self._write(position.file, position.offset, raw_bytes(transpose(values) if spec.transposed else values))
+        values = _convert(values, self.plan.positions[spec.key].dtype, matrix, spec.key)
+        self.write_rows(spec.key, 0, transpose(values) if spec.transposed else values)
+
+    def write_rows(self, key: str, first: int, rows: Array) -> None:
+        """Some rows of a matrix, just as the file is to have them."""
+        position = self.plan.positions[key]
+        if rows.dtype != FLOATS[position.dtype]:
+            raise ValueError(f"{key} is to be {position.dtype}, not {rows.dtype}")
+        self._write(position.file, position.offset + first * rows[0].nbytes, raw_bytes(rows))
 
     def write_fixed(self, chunk: Chunk, data: Buffer) -> None:
         if len(data) != chunk.size:

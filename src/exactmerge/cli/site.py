@@ -5,6 +5,7 @@ import argparse
 from exactmerge.cli.common import Commands, add_command, assignments, duration, names, open_site, show
 
 WORKSPACE_HELP = "the site's folder (default work)"
+BASE_HELP = "your own copy of the original model, or its name in the hub's cache; what matches is not downloaded"
 
 
 def register(commands: Commands) -> None:
@@ -20,6 +21,7 @@ def register(commands: Commands) -> None:
     pull.add_argument("--timeout", type=duration, metavar="TIME", help="give up waiting after this long")
     pull.add_argument("--carry", metavar="TRAINED", help="start from this adapter's work too, if it missed its round")
     pull.add_argument("--trust-code", action="store_true", help="take an embedder that comes with Python code")
+    pull.add_argument("--base", metavar="FOLDER", help=BASE_HELP)
 
     push = add_command(commands, "push", "upload a trained adapter", _push, connects=True)
     push.add_argument("adapter", help="the folder that PEFT saved")
@@ -49,7 +51,7 @@ def _pull(args: argparse.Namespace) -> None:
     from exactmerge.client.units import size_text
 
     site = open_site(args, args.out)
-    site.trust_code = args.trust_code
+    site.trust_code, site.base = args.trust_code, args.base
     start = site.pull(
         args.rank, args.alpha, args.rslora, args.targets, wait=args.wait, timeout=args.timeout, carry=args.carry
     )

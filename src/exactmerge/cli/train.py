@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from exactmerge.cli.common import Commands, add_command, names, open_site
+from exactmerge.cli.site import BASE_HELP
 from exactmerge.errors import Refused
 
 EXTRAS = {"opacus": "privacy", "dp_accounting": "privacy", "bitsandbytes": "quantize"}
@@ -24,6 +25,7 @@ def register(commands: Commands) -> None:
     add("--ignore", type=names, default=(), metavar="FIELDS", help="JSON fields whose text is not to be trained on")
     add("--held-out", type=Path, metavar="FILE", help="records on which each version's loss is measured and sent")
     add("--dir", type=Path, default=Path("work"), help="this site's folder (default: work)")
+    add("--base", metavar="FOLDER", help=BASE_HELP)
     add("--rounds", type=count, metavar="N", help="stop after taking part in N rounds (default: never stop)")
     add("--until", type=count, metavar="ROUND", help="stop after this round, however often the command is restarted")
     add("--device", help="such as cpu or cuda:1 (default: cuda, if there is a GPU)")
@@ -66,6 +68,7 @@ def run(args: argparse.Namespace) -> None:
         print(json.dumps(result) if args.json else text, flush=True)  # A line for each round, as it ends.
 
     with open_site(args, args.dir) as site:
+        site.base = args.base
         notes, log = logging.StreamHandler(), logging.getLogger("exactmerge.train")
         notes.setFormatter(logging.Formatter("exactmerge: %(message)s"))
         log.addHandler(notes)

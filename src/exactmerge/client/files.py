@@ -16,6 +16,7 @@ from typing import TypeVar
 
 import numpy as np
 
+from exactmerge.arithmetic.types import Empty
 from exactmerge.client.threads import Threads
 from exactmerge.client.units import size_text
 from exactmerge.durable import sync as sync
@@ -101,11 +102,11 @@ def syncing(folder: Path) -> Iterator[None]:
     sync_tree(folder)
 
 
-def read_whole(path: str | Path) -> memoryview:
+def read_whole(path: str | Path, empty: Empty = np.empty) -> memoryview:
     """A copy. Through a map, a bad sector would kill the process where this raises OSError."""
     with open(path, "rb") as file:
-        room = np.empty(os.fstat(file.fileno()).st_size, np.uint8).data
-        return room[: file.readinto(room)].toreadonly()
+        room = empty((os.fstat(file.fileno()).st_size,), np.dtype(np.uint8)).data
+        return room[: file.readinto(room)]
 
 
 def read_document(path: Path, kind: type[D]) -> D | None:

@@ -36,13 +36,14 @@ class Shelf:
             done += os.pwrite(self._file.fileno(), data[done:], offset + done)
         return Shelved(offset, values.shape, values.dtype)
 
-    def take(self, kept: Array | Shelved) -> Array:
+    def take(self, kept: Array | Shelved, rows: slice = slice(None)) -> Array:
         """As often as it is needed."""
         if not isinstance(kept, Shelved):
-            return kept
-        data, done = np.empty(math.prod(kept.shape) * kept.dtype.itemsize, np.uint8), 0
+            return kept[rows]
+        wanted, row_bytes = range(kept.shape[0])[rows], math.prod(kept.shape[1:]) * kept.dtype.itemsize
+        data, offset, done = np.empty(len(wanted) * row_bytes, np.uint8), kept.offset + wanted.start * row_bytes, 0
         while done < len(data):
-            if not (size := os.preadv(self._file.fileno(), [data[done:].data], kept.offset + done)):
+            if not (size := os.preadv(self._file.fileno(), [data[done:].data], offset + done)):
                 raise OSError("a temporary file is shorter than what was written to it")
             done += size
-        return data.view(kept.dtype).reshape(kept.shape)
+        return data.view(kept.dtype).reshape(len(wanted), *kept.shape[1:])

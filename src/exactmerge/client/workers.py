@@ -28,7 +28,7 @@ R = TypeVar("R")
 
 
 class Scratch(threading.local):
-    """Memory that each thread uses for one matrix after another. Fresh pages cost more than the work done in them."""
+    """Memory that each thread uses for one tile after another. Fresh pages cost more than the work done in them."""
 
     def __init__(self) -> None:
         self._held: dict[np.dtype[Any], Array] = {}
@@ -55,6 +55,11 @@ def useful_threads(layout: Layout) -> int:
     return max(LEAST_THREADS, entries // (len(layout.matrices) * ENTRIES_PER_THREAD))
 
 
+def shard_threads(layout: Layout, per_core: int = 1) -> int:
+    """For work that holds a shard's base, its grids and what is made of them."""
+    return min(useful_threads(layout), jobs_at_once(4 * max(map(layout.base_bytes, layout.shards)), per_core))
+
+
 @contextlib.contextmanager
 def in_runs(most: int = RUN_THREADS) -> Iterator[Callable[..., Iterable[Any]]]:
     """A `map` on threads that hands them runs of items, since handing one over can cost more than its work."""
@@ -78,3 +83,25 @@ async def workers(bytes_per_job: int, most: int = sys.maxsize, per_core: int = 1
         yield pool
     finally:
         await asyncio.to_thread(pool.shutdown, cancel_futures=True)
+
+
+class Budget:
+    """Lets up to `most` tasks go ahead, in turn, while their memory fits. One that never fits goes alone."""
+
+    def __init__(self, most: int) -> None:
+        self._whole = self._left = memory_bytes()
+        self._least, self._turn, self._freed = self._whole // most, asyncio.Lock(), asyncio.Event()
+
+    @contextlib.asynccontextmanager
+    async def claim(self, size: int) -> AsyncIterator[None]:
+        size = min(max(size, self._least), self._whole)
+        async with self._turn:
+            while size > self._left:
+                self._freed.clear()
+                await self._freed.wait()
+            self._left -= size
+        try:
+            yield
+        finally:
+            self._left += size
+            self._freed.set()

@@ -147,7 +147,7 @@ class LiveModel:
         if quantized_bits(weight):
             return quantize(weight, as_tensor(values))
         if DTYPES[weight.dtype] != values.dtype and weight.dtype.itemsize <= values.dtype.itemsize:
-            values = narrow(values, DTYPES[weight.dtype], len(self._layout.matrices) + matrix)
+            values = narrow(values, DTYPES[weight.dtype], len(self._layout.tiles) + matrix)
         return values, None
 
     def set_base(self, matrix: int, values: Array, scales: Any = None) -> None:

@@ -4,10 +4,9 @@ import asyncio
 import contextlib
 import os
 import shutil
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Sequence
-from functools import partial
+from collections.abc import Iterator
 from pathlib import Path
+from typing import cast
 
 import numpy as np
 
@@ -16,21 +15,20 @@ from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.casting import sparing
 from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.writer import WIDER, CheckpointWriter, dtype_name, plan
+from exactmerge.checkpoints.writer import WIDER, dtype_name, plan
 from exactmerge.client import files
 from exactmerge.client.admin.lora import LoraWriter
-from exactmerge.client.blas import one_blas_thread
+from exactmerge.client.admin.reading import Exact, Spread, read_into, shard_spans
 from exactmerge.client.files import Listing
-from exactmerge.client.http.download import Progress, Span, download
+from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.versions import Version, fixed_spans, get_version
 from exactmerge.client.site.folding import ADAPTER, BASE, AdapterWriter, Scaling
-from exactmerge.client.site.rebuilding import as_head, as_matrix
-from exactmerge.client.workers import workers
+from exactmerge.client.tiles import TileWriter, head_of
 from exactmerge.durable import exists
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import Document, decode, encode
-from exactmerge.formats.layout import Matrix, dtype_in
+from exactmerge.formats.layout import dtype_in
 from exactmerge.formats.manifest import Manifest, Origin
 from exactmerge.formats.pack import Buffer
 
@@ -102,58 +100,19 @@ async def last_merged(transport: Transport, version: Version) -> Manifest:
     return manifest
 
 
-async def _fetch(
-    transport: Transport,
-    spans: Sequence[Span],
-    write_fixed: Callable[[int, Buffer], None],
-    write_matrix: Callable[[int, dict[str, Buffer]], None],
-    job_bytes: int,
-    progress: Progress | None,
-) -> None:
-    """Writes on threads. A matrix is written once all its pieces are there, and gets them by their kinds."""
-    needed = Counter(span.item for span in spans if span.kind != "fixed")
-    arrived: defaultdict[int, dict[str, Buffer]] = defaultdict(dict)
-    loop = asyncio.get_running_loop()
-
-    async def receive(span: Span, buffers: list[Buffer]) -> None:
-        if span.kind == "fixed":
-            return await loop.run_in_executor(pool, write_fixed, span.item, buffers.pop())
-        arrived[span.item][span.kind] = buffers.pop()
-        if len(arrived[span.item]) == needed[span.item]:
-            await loop.run_in_executor(pool, write_matrix, span.item, arrived.pop(span.item))
-
-    with one_blas_thread():
-        async with workers(job_bytes) as pool:
-            await download(transport, spans, receive, progress=progress, whole=True)
-
-
-def _residual(data: Buffer, spec: Matrix) -> Array | None:
-    return np.frombuffer(data).reshape(spec.rows, spec.columns) if data else None
-
-
 class LoraExport:
     """Fetches none of the original weights but those that are trained whole."""
 
     def __init__(self, origin: Origin, first: Version, version: Version, writer: LoraWriter) -> None:
-        self._layout, self._writer, self._chunks = origin.layout, writer, origin.layout.fixed_chunks()
-        self._spans = [span for span in fixed_spans(origin) if self._chunks[span.item].kind == "file"]
-        for matrix, spec in enumerate(self._layout.matrices):
-            self._spans += [version.spans("head")[matrix], version.spans("residual")[matrix]]
-            self._spans += [first.spans("base")[matrix]] if spec.whole else []
+        self._layout, self._writer, chunks = origin.layout, writer, origin.layout.fixed_chunks()
+        self._spans = [span for span in fixed_spans(origin) if chunks[span.item].kind == "file"]
+        self._spans += shard_spans(self._layout, first, version, lambda matrix: self._layout.matrices[matrix].whole)
         self.download_bytes = sum(span.size for span in self._spans)
 
     async def write(self, transport: Transport, folder: Path, final: Path, progress: Progress | None) -> None:
         files.need_space(final.parent, self._writer.size, "the export")
-        self._writer.begin(folder)
-        await _fetch(transport, self._spans, self._write_fixed, self._write_matrix, self._writer.job_bytes, progress)
-
-    def _write_fixed(self, chunk: int, data: Buffer) -> None:
-        self._writer.write_fixed(self._chunks[chunk], data)
-
-    def _write_matrix(self, matrix: int, pieces: dict[str, Buffer]) -> None:
-        spec, head = self._layout.matrices[matrix], as_head(pieces["head"], self._layout, matrix)
-        original = as_matrix(pieces["base"], spec) if spec.whole else None
-        self._writer.write_matrix(matrix, head, _residual(pieces["residual"], spec), original)
+        self._writer.begin(folder, final.parent)
+        await read_into(self._writer, transport, self._layout, self._spans, progress)
 
 
 class Export:
@@ -163,33 +122,33 @@ class Export:
         everything = tuple(select(self._layout, None))
         stamp = Stamp(origin.model_id, version.number, version.digest, self._layout.max_rank, everything)
         self._adapter = AdapterWriter(self._layout, stamp, Scaling()) if adapter else None
-        matrices = zip(version.spans("head"), first.spans("base"), version.spans("residual"), strict=True)
-        self._spans = [*fixed_spans(origin), *(span for spans in matrices for span in spans)]
+        self._spans = [*fixed_spans(origin), *shard_spans(self._layout, first, version, lambda _: True)]
         self.download_bytes = sum(span.size for span in self._spans)
+        self.job_bytes = 20 * max(shard.weights for shard in self._layout.shards)
 
     async def write(self, transport: Transport, folder: Path, final: Path, progress: Progress | None) -> None:
         size = sum(file.size for file in plan(self._layout, self._dtype).files)
         files.need_space(final.parent, size + (self._adapter.size if self._adapter else 0), "the export")
-        writer = CheckpointWriter(folder / BASE if self._adapter else folder, self._layout, self._dtype)
-
-        def write_fixed(chunk: int, data: Buffer) -> None:
-            writer.write_fixed(self._chunks[chunk], data)
-
-        job_bytes = 20 * max(spec.rows * spec.columns for spec in self._layout.matrices)
-        await _fetch(transport, self._spans, write_fixed, partial(self._write_matrix, writer), job_bytes, progress)
-        writer.close(sync=False)
+        self._writer = TileWriter(folder / BASE if self._adapter else folder, self._layout, self._dtype, final.parent)
+        await read_into(self, transport, self._layout, self._spans, progress)
+        self._writer.close(sync=False)
         if self._adapter:
             # Servers such as vLLM refuse an adapter that names layers which their model lacks.
             await asyncio.to_thread(self._adapter.write, folder / ADAPTER, final / BASE, aliases=False)
 
-    def _write_matrix(self, writer: CheckpointWriter, matrix: int, pieces: dict[str, Buffer]) -> None:
-        spec = self._layout.matrices[matrix]
-        values, head = as_matrix(pieces["base"], spec), as_head(pieces["head"], self._layout, matrix)
+    def write_fixed(self, chunk: int, data: Buffer) -> None:
+        self._writer.write_fixed(self._chunks[chunk], data)
+
+    def write_tile(self, exact: Exact) -> None:
+        tile, head = exact.tile, head_of(exact.head, exact.tile)
+        spec = self._layout.matrices[tile.matrix]
         in_base = Head(np.zeros_like(head.b), head.a) if self._adapter and not spec.whole else head
-        residual = _residual(pieces["residual"], spec)
         dtype = FLOATS[dtype_in(spec, self._dtype)]
         with in_range(spec.module, dtype, WIDER):
-            values = merged(values, residual, in_base, dtype, matrix)
-        writer.write_matrix(matrix, values)
+            values = merged(cast(Array, exact.original), exact.residual, in_base, dtype, tile.number)
+        self._writer.write_tile(tile, values)
         if self._adapter:
-            self._adapter.add(matrix, head, values)
+            self._adapter.add(tile.matrix, exact.head, values, tile.rows.start)
+
+    def end_matrix(self, matrix: int, spread: Spread) -> None:
+        pass

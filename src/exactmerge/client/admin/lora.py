@@ -11,13 +11,16 @@ import numpy as np
 from exactmerge.arithmetic import lowrank
 from exactmerge.arithmetic.panels import add_product
 from exactmerge.arithmetic.rounding import in_range
-from exactmerge.arithmetic.types import FLOATS, Array, Head, raw_bytes
+from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.casting import sparing
 from exactmerge.checkpoints.tensorfile import header_for
 from exactmerge.checkpoints.writer import WIDER
-from exactmerge.formats.layout import ITEM_BYTES, Chunk, Layout, Matrix, Tensor
+from exactmerge.client.admin.reading import Exact, Spread
+from exactmerge.client.tiles import Gathered, Gathering
+from exactmerge.formats.layout import ITEM_BYTES, Layout, Matrix, Tensor
 from exactmerge.formats.pack import Buffer
+from exactmerge.formats.shards import Tile
 
 MOST_RANK = 1024
 # The config and tokenizer, which a task changes. Beside the adapter, a config would pass for a whole model's.
@@ -25,7 +28,7 @@ CONFIGS = "config"
 
 
 class LoraWriter:
-    """Takes the matrices in any order and from any thread, and keeps none of them."""
+    """Takes the tiles in any order and from any thread, and keeps them only until their matrix is whole."""
 
     def __init__(self, layout: Layout, rank: int, dtype: str | None) -> None:
         self._layout, self.rank, self._dtype = layout, rank, dtype or "F32"
@@ -36,10 +39,11 @@ class LoraWriter:
         self._header = header_for(in_file)
         *offsets, end = accumulate((tensor.size for tensor in in_file), initial=len(self._header))
         self._offsets = {tensor.key: offset for tensor, offset in zip(in_file, offsets, strict=True)}
-        self._errors, self._changes = [0.0] * len(layout.matrices), [0.0] * len(layout.matrices)
+        self._errors, self._changes = [0.0] * len(layout.tiles), [0.0] * len(layout.tiles)
+        self._whole: dict[int, Gathered] = {}
         self.size = end + sum(file.size for file in layout.files)
         self.job_bytes = max(
-            8 * spec.rows * spec.columns + 64 * rank * (spec.rows + spec.columns) for spec in layout.matrices
+            12 * shard.weights + 64 * rank * sum(shard.tiles[0].shape) for shard in layout.shards if shard.tiles
         )
 
     def _tensors_of(self, spec: Matrix) -> list[Tensor]:
@@ -56,8 +60,9 @@ class LoraWriter:
         dtype = "F32" if spec.whole and self._dtype in spec.not_in else self._dtype
         return [Tensor(key, dtype, shape, starting.ADAPTER_WEIGHTS) for key, shape in shapes.items()]
 
-    def begin(self, folder: Path) -> None:
+    def begin(self, folder: Path, scratch: Path) -> None:
         self._folder, layout = folder, self._layout
+        self._chunks, self._gathering = layout.fixed_chunks(), Gathering(layout, scratch)
         config = starting.lora_config(layout, self._adapted, self.rank, self.rank, rslora=False)
         # A folder's bare name could lead PEFT to another model of that name on the hub.
         config["base_model_name_or_path"] = layout.source if layout.revision else None
@@ -67,26 +72,47 @@ class LoraWriter:
         for file in layout.files:
             _write(folder / CONFIGS / file.name, 0)
 
-    def write_fixed(self, chunk: Chunk, data: Buffer) -> None:
-        _write(self._folder / CONFIGS / chunk.name, chunk.offset, data)
+    def write_fixed(self, chunk: int, data: Buffer) -> None:
+        _write(self._folder / CONFIGS / self._chunks[chunk].name, self._chunks[chunk].offset, data)
 
-    def write_matrix(self, matrix: int, head: Head, residual: Array | None, original: Array | None) -> None:
-        """Only a tensor that is trained whole needs its `original`. The residual is overwritten."""
-        spec, first = self._layout.matrices[matrix], self._tensors[matrix][0]
+    def write_tile(self, exact: Exact) -> None:
+        """Only a tensor that is trained whole needs its original. The residual is overwritten."""
+        tile, head, residual, original = exact
+        change = np.zeros(tile.shape) if residual is None else np.require(residual, requirements=["W", "A"])
+        self._changes[tile.number] = add_product(change, head.b[tile.slice], head.a)
+        if self._layout.matrices[tile.matrix].whole and original is not None:
+            (stored,) = self._store(tile, values := change + original)
+            self._errors[tile.number] = float(np.linalg.norm(values - stored.astype(np.float64)))
+        elif len(self._layout.tiles_of(tile.matrix)) == 1:
+            self._approximate(tile, lowrank.Tiled.of(change))
+        elif whole := self._gathering.add(tile, change):
+            self._whole[tile.matrix] = whole
+
+    def end_matrix(self, matrix: int, spread: Spread) -> None:
+        if whole := self._whole.pop(matrix, None):
+            tiles = self._layout.tiles_of(matrix)
+            rows = [tile.slice for tile in tiles]
+            with whole.file:
+                self._approximate(
+                    tiles[0], lowrank.Tiled(rows, tiles[0].columns, lambda at: whole.take(tiles[at]), spread)
+                )
+
+    def _approximate(self, first: Tile, change: lowrank.Tiled) -> None:
+        stored = self._store(first, *lowrank.best_factors(change, self.rank, first.matrix))
+        # Of the values as they are stored, so the figure holds in any dtype.
+        self._errors[first.number] = lowrank.distance(change, *stored)
+
+    def _store(self, tile: Tile, *exact: Array) -> list[Array]:
+        """A matrix's two factors, for its first tile, or any tile of a tensor that is trained whole."""
+        first = self._tensors[tile.matrix][0]
         dtype = FLOATS[first.dtype]
-        change = np.zeros((spec.rows, spec.columns)) if residual is None else np.require(residual, requirements="W")
-        self._changes[matrix] = add_product(change, head.b, head.a)
-        exact = lowrank.best_factors(change, self.rank, matrix) if original is None else (change + original,)
-        with in_range(spec.module, dtype, WIDER), np.errstate(over="ignore"):
+        with in_range(self._layout.matrices[tile.matrix].module, dtype, WIDER), np.errstate(over="ignore"):
             stored = [values.astype(dtype) for values in exact]
             if not all(np.isfinite(values).all() for values in stored):
                 raise OverflowError
-        # Of the values as they are stored, so the figure holds in any dtype.
-        if original is None:
-            self._errors[matrix] = lowrank.distance(change, *stored)
-        else:
-            self._errors[matrix] = float(np.linalg.norm(exact[0] - stored[0].astype(np.float64)))
-        _write(self._folder / starting.ADAPTER_WEIGHTS, self._offsets[first.key], *map(raw_bytes, stored))
+        offset = self._offsets[first.key] + tile.rows.start * tile.columns * dtype.itemsize
+        _write(self._folder / starting.ADAPTER_WEIGHTS, offset, *map(raw_bytes, stored))
+        return stored
 
     @property
     def left_out(self) -> float:
@@ -94,7 +120,10 @@ class LoraWriter:
         return math.hypot(*self._errors) / (math.hypot(*self._changes) or 1.0)
 
     def summary(self) -> str:
-        shares = [error / (change or 1.0) for error, change in zip(self._errors, self._changes, strict=True)]
+        def norm(by_tile: list[float], matrix: int) -> float:
+            return math.hypot(*(by_tile[tile.number] for tile in self._layout.tiles_of(matrix)))
+
+        shares = [norm(self._errors, at) / (norm(self._changes, at) or 1.0) for at in range(len(self._tensors))]
         worst = self._layout.matrices[shares.index(max(shares))].module
         return f"{100 * self.left_out:.3g}% of the change, in Frobenius norm" + (
             f"; at most {100 * max(shares):.3g}%, in `{worst}`" if self.left_out else ""

@@ -1,6 +1,6 @@
-"""Decides how each matrix gets from what a workspace has to a version's head and grid. No I/O."""
+"""Decides how each shard gets from what a workspace has to a version's heads and grids. No I/O."""
 
-from collections.abc import Sequence, Set
+from collections.abc import Container, Sequence, Set
 from typing import NamedTuple
 
 from exactmerge.client.http.download import Span
@@ -23,13 +23,17 @@ class Way(NamedTuple):
 
 
 class Ways(NamedTuple):
-    base: Span
-    head: Way
+    """Each is None if the shard has no such piece."""
+
+    base: Span | None
+    head: Way | None
     grid: Way | None
 
     @property
     def spans(self) -> tuple[Span, ...]:
-        return self.base, *self.head.spans, *(self.grid.spans if self.grid else ())
+        return *([self.base] if self.base else ()), *(
+            span for way in (self.head, self.grid) if way for span in way.spans
+        )
 
 
 class Plan(NamedTuple):
@@ -40,25 +44,25 @@ class Plan(NamedTuple):
 def plan(chain: Sequence[Version], have: Set[str], served: Set[int]) -> Plan:
     """`chain` is the wanted version, then its parent, and so on. Only versions in `served` can still be fetched."""
     held = {_series(name) for name in have}
-    found = [ways_of(matrix, chain, have, served) for matrix in range(len(chain[0].manifest.matrices))]
+    found = [ways_of(shard, chain, have, served) for shard in range(len(chain[0].manifest.shards))]
     return Plan([ways for ways, _ in found], any(held & open_ended for _, open_ended in found))
 
 
-def ways_of(matrix: int, chain: Sequence[Version], have: Set[str], served: Set[int]) -> tuple[Ways, set[str]]:
+def ways_of(shard: int, chain: Sequence[Version], have: Container[str], served: Set[int]) -> tuple[Ways, set[str]]:
     """And the series of pieces in which an older one than the chain shows would be a cheaper source."""
     open_ended: set[str] = set()
 
     def cheapest(kind: Kind, patch_kind: Kind, states: list[str]) -> Way:
         """Each version's patch leads to its state from the state before it."""
-        whole, steps, cost = chain[0].spans(kind)[matrix], list[Span](), 0
+        whole, steps, cost = chain[0].spans(kind)[shard], list[Span](), 0
         price = 0 if name_of(whole) in have else whole.size
         for age, state in enumerate(states):
             if state in have:
                 return Way(state, tuple(reversed(steps)))
-            if name_of(served_whole := chain[age].spans(kind)[matrix]) in have:
+            if name_of(served_whole := chain[age].spans(kind)[shard]) in have:
                 return Way(served_whole, tuple(reversed(steps)))
             if states[age + 1 : age + 2] != [state]:
-                patch = chain[age].spans(patch_kind)[matrix]
+                patch = chain[age].spans(patch_kind)[shard]
                 steps.append(patch := trace_of(patch) if name_of(trace_of(patch)) in have else patch)
                 if name_of(patch) not in have:
                     cost += patch.size if patch.size and chain[age].number in served else price + 1
@@ -67,10 +71,12 @@ def ways_of(matrix: int, chain: Sequence[Version], have: Set[str], served: Set[i
         open_ended.update(map(_series, (states[0], name_of(whole))))
         return Way(whole)
 
-    head = cheapest("head", "head_patch", [name_of(version.spans("head")[matrix]) for version in chain])
-    results = [version.manifest.matrices[matrix] for version in chain]
-    grid = cheapest("grid", "patch", [cells_name(matrix, each) for each in results]) if results[0].grid.size else None
-    return Ways(chain[0].spans("base")[matrix], head, grid), open_ended
+    results = [version.manifest.shards[shard] for version in chain]
+    heads, cells = [name_of(each.spans("head")[shard]) for each in chain], [cells_name(shard, each) for each in results]
+    base = chain[0].spans("base")[shard] if results[0].base.size else None
+    head = cheapest("head", "head_patch", heads) if results[0].head.size else None
+    grid = cheapest("grid", "patch", cells) if results[0].grid.size else None
+    return Ways(base, head, grid), open_ended
 
 
 def _series(name: str) -> str:

@@ -2,22 +2,27 @@
 
 import json
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+
+from exactmerge.arithmetic.grid import Shared
 from exactmerge.arithmetic.head import starting_factors
-from exactmerge.arithmetic.rounding import start
 from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.writer import CheckpointWriter
 from exactmerge.client.files import uncache
-from exactmerge.client.site.rebuilding import Rebuilt
+from exactmerge.client.http.download import Span
+from exactmerge.client.site.inheriting import InheritingWriter, with_fixed_apart
+from exactmerge.client.site.rebuilding import Rebuilder, Rebuilt
+from exactmerge.client.tiles import fold
 from exactmerge.client.workers import Scratch
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer
+from exactmerge.formats.shards import Shard, Tile
 
 BASE, ADAPTER = "base", "adapter"
 SCALES = (1e-6, 1e6)
@@ -51,11 +56,12 @@ class AdapterWriter:
         self.size = 4 * stamp.rank * sum(layout.matrices[i].rows + layout.matrices[i].columns for i in stamp.matrices)
         self.size += sum(layout.matrices[matrix].size for matrix in self._saved_whole)
 
-    def add(self, matrix: int, head: Head, values: Array) -> None:
-        """`values` is the matrix as the base beside this adapter has it."""
+    def add(self, matrix: int, head: Head, values: Array, first: int = 0) -> None:
+        """`values` are the matrix's rows from `first` on, as the base beside this adapter has them."""
         if matrix in self._saved_whole:
-            self._whole[matrix] = values.copy()
-        if self._stamp.trains(matrix):
+            room = np.empty((self._layout.matrices[matrix].rows, values.shape[1]), values.dtype)
+            self._whole.setdefault(matrix, room)[first : first + len(values)] = values
+        if first == 0 and self._stamp.trains(matrix):
             scale = starting.scale(self._stamp.rank, self._alpha, self._rslora)
             self._factors[matrix] = starting_factors(head, self._stamp.rank, scale, matrix)
 
@@ -68,28 +74,44 @@ class AdapterWriter:
 
 
 class Folding:
-    """The output of a pull. `base` is where the base will be, and where the last one is until then."""
+    """The output of a pull. `base` is where the base will be, and where the last one is until then.
 
-    def __init__(self, folder: Path, base: Path, layout: Layout, stamp: Stamp, scaling: Scaling) -> None:
+    `last` are the files of that which can be taken over.
+    """
+
+    def __init__(
+        self, folder: Path, base: Path, layout: Layout, stamp: Stamp, scaling: Scaling, last: Collection[Path] = ()
+    ) -> None:
+        self.layout = with_fixed_apart(layout)  # which says where the start has each tensor
         self._folder, self._base, self._layout, self._stamp = folder, base, layout, stamp
         self._chunks, self._scratch = layout.fixed_chunks(), Scratch()
-        self._writer = CheckpointWriter(folder / BASE, layout, layout.site_dtype)
+        self._writer = InheritingWriter(folder / BASE, self.layout, base.parent, last)
         self._adapter = AdapterWriter(layout, stamp, scaling) if stamp.rank else None
         self.size = sum(file.size for file in self._writer.plan.files) + (self._adapter.size if self._adapter else 0)
 
-    def matrix(self, matrix: int, rebuilt: Rebuilt) -> None:
-        head, dtype = rebuilt.head, FLOATS[self._layout.start_dtype(matrix)]
-        start_rank, module = self._stamp.start_rank(self._layout, matrix), self._layout.matrices[matrix].module
-        values = start(rebuilt.shared, head, start_rank, dtype, matrix, module, self._scratch.empty)
-        # The new matrix gets the old one's pages, so the cache holds one start and keeps the original weights.
-        position = self._writer.plan.positions[self._layout.matrices[matrix].key]
-        uncache(self._base / position.file, position.offset, values.nbytes)
-        self._writer.write_matrix(matrix, values)
-        if self._adapter:
-            self._adapter.add(matrix, head, values)
+    def held_bytes(self, shard: Shard) -> int:
+        return 0
 
-    def fixed(self, chunk: int, read: Callable[[], Buffer]) -> None:
-        self._writer.write_fixed(self._chunks[chunk], read())
+    def needs_grids(self, shard: Shard) -> bool:
+        return True
+
+    def shard(self, shard: Shard, heads: Mapping[int, Head], grids: Sequence[Rebuilt], rebuilder: Rebuilder) -> None:
+        for tile, base, (grid, _) in zip(shard.tiles, rebuilder.bases(shard), grids, strict=True):
+            self._tile(tile, Shared(base, grid), heads[tile.matrix])
+
+    def _tile(self, tile: Tile, shared: Shared, head: Head) -> None:
+        values = self._scratch.empty(tile.shape, FLOATS[self._layout.start_dtype(tile.matrix)])
+        fold(self._layout, tile, shared, head, self._stamp.start_rank(self._layout, tile.matrix), values)
+        # The new tile gets the old one's pages, so the cache holds one start and keeps the original weights.
+        position = self._writer.plan.positions[self._layout.matrices[tile.matrix].key]
+        uncache(self._base / position.file, position.offset + tile.rows.start * values[0].nbytes, values.nbytes)
+        self._writer.write_tile(tile, values)
+        if self._adapter:
+            self._adapter.add(tile.matrix, head, values, tile.rows.start)
+
+    def fixed(self, span: Span, read: Callable[[], Buffer]) -> None:
+        if not self._writer.holds(self._chunks[span.item], span.hash):
+            self._writer.write_fixed(self._chunks[span.item], read())
 
     def finish(self) -> None:
         self._writer.close(sync=False)

@@ -1,4 +1,4 @@
-"""A workspace's own copy of the original weights, the grids, their patches and the heads: one file for each piece.
+"""A workspace's own copy of the original weights, the grids, their patches and the heads: a file for each piece.
 
 A file's name holds its hash and it is checked whenever it is used. So nothing here is synced, no index can
 disagree with the files, and a pull that was cut finds what it had already fetched. Only short patches
@@ -10,6 +10,9 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
+import numpy as np
+
+from exactmerge.arithmetic.types import Empty
 from exactmerge.client.files import read_whole, write_whole
 from exactmerge.client.http.download import Span
 from exactmerge.client.http.versions import Version
@@ -18,7 +21,7 @@ from exactmerge.formats.manifest import Result
 from exactmerge.formats.pack import Buffer, digest
 from exactmerge.limits import MIB
 
-TRACE = "trace"
+TRACE, CELLS = "trace", "cells"
 PATCHES = ("patch", "head_patch")
 SHORT_BYTES = MIB // 8  # of a patch
 MOST_HELD = 512  # short patches
@@ -33,9 +36,9 @@ def trace_of(patch: Span) -> Span:
     return patch._replace(kind=TRACE)
 
 
-def cells_name(matrix: int, result: Result) -> str:
-    """Of the matrix's grid in its plain form."""
-    return f"cells.{matrix}.{result.grid_hash}"
+def cells_name(shard: int, result: Result) -> str:
+    """Of the bundle of the shard's grids in their plain form."""
+    return f"{CELLS}.{shard}.{result.grid_hash}"
 
 
 def manifest_name(version: Version | str) -> str:
@@ -62,12 +65,15 @@ class Pieces:
     def names(self) -> set[str]:
         return {*os.listdir(self.folder), *self._held.copy()}
 
-    def read(self, name: str, check: bool = True) -> memoryview:
-        """A copy in memory, to be read only. A damaged file is deleted."""
+    def __contains__(self, name: object) -> bool:
+        return name in self._held or os.path.exists(f"{self.folder}/{name}")
+
+    def read(self, name: str, check: bool = True, empty: Empty = np.empty) -> memoryview:
+        """A copy in memory that `empty` gives. A damaged file is deleted."""
         if (held := self._held.get(name)) is not None:
             return memoryview(held)
         try:
-            data = read_whole(f"{self.folder}/{name}")
+            data = read_whole(f"{self.folder}/{name}", empty)
         except OSError as error:
             self.discard([name])
             raise Damaged(f"cannot read {self.folder / name}: {error}") from error
@@ -76,12 +82,12 @@ class Pieces:
             raise Damaged(f"{self.folder / name} does not match its hash")
         return data
 
-    def discard_damaged(self, item: int) -> None:
-        """Check all of one matrix's pieces. A trace has no hash of its own, so only its use can show damage."""
-        for path in self.folder.glob(f"*.{item}.*"):
-            if not path.name.startswith(TRACE):
+    def discard_damaged(self, spans: Iterable[Span]) -> None:
+        """A trace has no hash of its own, so only its use can show damage."""
+        for span in spans:
+            if span.kind != TRACE:
                 with contextlib.suppress(Damaged):
-                    self.read(path.name)
+                    self.read(name_of(span))
 
     def hold(self, span: Span, buffers: Iterable[Buffer]) -> bool:
         """Keep a piece that has been checked in memory, if it is a short patch and there is room."""

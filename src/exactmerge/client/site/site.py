@@ -70,11 +70,13 @@ class Site(Client):
         patience_s: float = PATIENCE_S,
         progress: bool | None = None,
         trust_code: bool = False,
+        base: str | Path | None = None,
     ) -> None:
         super().__init__(url, token, ca=ca, patience_s=patience_s, progress=progress)
         self._names = named_in(token.strip())
         self.workspace = Workspace(folder)
         self.trust_code = trust_code  # of an embedder, which a library may run unasked
+        self.base = base  # the site's own copy of the original checkpoint: a folder, or a name in the hub's cache
         self._heard = Heard()
         with contextlib.suppress(OSError):  # The first call says what is wrong with the folder.
             self.transport.nodes.learn(list(self.workspace.history().nodes))
@@ -138,12 +140,13 @@ class Site(Client):
             if fate and fate.state == "dropped":
                 log.warning("the work in %s is not carried: %s", carry, fate.reason)
             with self.workspace.new_start(stamp) as folder:
-                folding = Folding(folder, self.workspace.base, version.layout, stamp, scaling)
+                last = self.workspace.untouched_base(stamp.model_id)
+                folding = Folding(folder, self.workspace.base, version.layout, stamp, scaling, last)
                 downloaded_bytes = self._update(version, latest.kept, folding)
                 folding.finish()
                 if late:
                     late.put_into(folder, version, stamp, scaling, self.workspace)
-                leave(self.workspace.folder, folder, version.layout, stamp)
+                leave(self.workspace.folder, folder, folding.layout, stamp)
             adapter = self.workspace.adapter if rank or late else None
             return Start(version.version, self.workspace.base, adapter, stamp, downloaded_bytes, latest.settings, fate)
 
@@ -324,6 +327,6 @@ class Site(Client):
 
     def _update(self, version: Unfolded, kept: Sequence[int], output: Output | None) -> int:
         pull = Pull(self.transport, self.workspace.pieces, version.origin, version.published, output)
-        self.run(pull.run(kept, self.progress_bar))
+        self.run(pull.run(kept, self.progress_bar, self.base))
         pull.tidy()
         return pull.downloaded_bytes

@@ -1,43 +1,63 @@
 """A version as its pieces, for a trainer that keeps the model in memory."""
 
 import contextlib
-from collections.abc import Sequence
+import threading
+from collections.abc import Callable, Sequence
 from functools import cached_property
 from pathlib import Path
+from typing import Any, TypeVar, cast
 
 import numpy as np
 
 from exactmerge.arithmetic.grid import Grid, Shared
-from exactmerge.arithmetic.rounding import start
-from exactmerge.arithmetic.types import FLOATS, Array, Head
+from exactmerge.arithmetic.types import FLOATS, Array, Empty, Head
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.writer import CheckpointWriter
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import Span, download
 from exactmerge.client.http.versions import Version, fixed_spans
 from exactmerge.client.site.catchup import ways_of
 from exactmerge.client.site.pieces import Pieces, name_of
 from exactmerge.client.site.pulling import load_origin, load_version
-from exactmerge.client.site.rebuilding import Rebuilder, as_head, as_matrix
+from exactmerge.client.site.rebuilding import Rebuilder
+from exactmerge.client.tiles import TileWriter, fold
 from exactmerge.client.units import whole_number
-from exactmerge.codec.head import decode_head
-from exactmerge.codec.patch import decode_grid
+from exactmerge.client.workers import Scratch, in_runs, shard_threads
+from exactmerge.codec.shard import bases_in, grids_in, head_in
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.manifest import Origin
 from exactmerge.formats.pack import Buffer
+from exactmerge.formats.shards import Shard, Tile
+
+T = TypeVar("T")
+
+
+class _LastShard(threading.local):
+    """What each thread last read of a group, whose matrices are mostly asked for one after another."""
+
+    def __init__(self) -> None:
+        self._by_kind: dict[str, tuple[int, Any]] = {}
+
+    def get(self, kind: str, shard: Shard, read: Callable[[Shard], T]) -> T:
+        number, found = self._by_kind.pop(kind, (None, None))
+        if number != shard.number:
+            found = read(shard)
+        if len(shard.tiles) > 1:
+            self._by_kind[kind] = shard.number, found
+        return cast(T, found)
 
 
 class Unfolded:
     """The merged weights of matrix `i` are `base(i)` plus the product of `head(i)`. Matrices are (out, in).
 
-    Each call reads from the workspace and checks the hash. What is missing or damaged there is fetched again.
+    It reads from the workspace and checks the hashes. What is missing or damaged there is fetched again.
     """
 
     def __init__(self, client: Client, pieces: Pieces, origin: Origin, version: Version) -> None:
         self._client, self._pieces = client, pieces
         self.origin, self.layout, self.published = origin, origin.layout, version
         self.version = version.number
+        self._last, self._room = _LastShard(), Scratch()
 
     @classmethod
     def load(cls, client: Client, pieces: Pieces, model: str, number: int, manifest: str) -> "Unfolded":
@@ -53,39 +73,61 @@ class Unfolded:
         return Stamp(self.origin.model_id, self.version, self.published.digest, rank, matrices)
 
     def changed_since(self, earlier: "Unfolded | None") -> list[int]:
-        """The matrices whose shared base differs."""
+        """The matrices whose shared base differs, and those that share a shard with one."""
+        shards = map(self.layout.shards.__getitem__, self.shards_changed_since(earlier))
+        return sorted({tile.matrix for shard in shards for tile in shard.tiles})
+
+    def shards_changed_since(self, earlier: "Unfolded | None") -> list[int]:
         if earlier is None or earlier.origin.model_id != self.origin.model_id:
-            return list(range(len(self.layout.matrices)))
-        pairs = enumerate(zip(earlier.published.manifest.matrices, self.published.manifest.matrices, strict=True))
-        return [matrix for matrix, (old, new) in pairs if (old.base, old.grid_hash) != (new.base, new.grid_hash)]
+            return list(range(len(self.layout.shards)))
+        pairs = enumerate(zip(earlier.published.manifest.shards, self.published.manifest.shards, strict=True))
+        return [shard for shard, (old, new) in pairs if (old.base, old.grid_hash) != (new.base, new.grid_hash)]
 
     def base(self, matrix: int) -> Array:
         """The shared base, in the dtype that sites get."""
-        return self._start(matrix, None, 0)
+        return self.assemble(matrix, self.grid)
 
     def head(self, matrix: int) -> Head:
-        return as_head(self._read(self.published.spans("head")[matrix]), self.layout, matrix)
+        return head_in(self._heads(matrix), self.layout.head_shard(matrix), matrix)
 
     def start_of(self, matrix: int, rank: int) -> Head:
         """The first components of a head, at their share of its cost."""
-        spec, data = self.layout.matrices[matrix], self._read(self.published.spans("head")[matrix])
-        return decode_head(data, spec.rows, spec.columns, self.layout.head_rank(matrix), rank)
+        return head_in(self._heads(matrix), self.layout.head_shard(matrix), matrix, rank)
 
     def folded(self, matrix: int, stamp: Stamp) -> Array:
         """The matrix as a pull with this stamp writes it."""
-        return self._start(matrix, self.head(matrix), stamp.start_rank(self.layout, matrix))
+        return self.assemble(matrix, self.grid, self.head(matrix), stamp.start_rank(self.layout, matrix))
 
-    def _start(self, matrix: int, head: Head | None, start_rank: int) -> Array:
-        spec, dtype = self.layout.matrices[matrix], FLOATS[self.layout.start_dtype(matrix)]
-        shared = Shared(as_matrix(self._read(self.published.spans("base")[matrix]), spec), self._grid(matrix))
-        return start(shared, head, start_rank, dtype, matrix, spec.module)
+    def assemble(
+        self, matrix: int, grid: Callable[[Tile], Grid | None], head: Head | None = None, start_rank: int = 0
+    ) -> Array:
+        spec = self.layout.matrices[matrix]
+        whole = np.empty((spec.rows, spec.columns), FLOATS[self.layout.start_dtype(matrix)])
+        for tile in self.layout.tiles_of(matrix):
+            fold(self.layout, tile, Shared(self.dense(tile), grid(tile)), head, start_rank, whole[tile.slice])
+        return whole
 
-    def _grid(self, matrix: int) -> Grid | None:
-        spec, whole = self.layout.matrices[matrix], self.published.spans("grid")[matrix]
+    def dense(self, tile: Tile) -> Array:
+        """What the tile's grid is added to. The thread's next call may overwrite it."""
+        shard = self.layout.shards[tile.shard]
+        return self._last.get("base", shard, self._bases)[tile.number - shard.tiles[0].number]
+
+    def grid(self, tile: Tile) -> Grid | None:
+        shard = self.layout.shards[tile.shard]
+        return self._last.get("grid", shard, self._grids)[tile.number - shard.tiles[0].number]
+
+    def _heads(self, matrix: int) -> Buffer:
+        spans = self.published.spans("head")
+        return self._last.get("head", self.layout.head_shard(matrix), lambda shard: self._read(spans[shard.number]))
+
+    def _bases(self, shard: Shard) -> list[Array]:
+        return bases_in(self._read(self.published.spans("base")[shard.number], self._room.empty), shard)
+
+    def _grids(self, shard: Shard) -> list[Grid | None]:
         with contextlib.suppress(Damaged):
-            way = ways_of(matrix, self._chain, self._pieces.names(), set())[0].grid
-            return Rebuilder(self._pieces, self.layout, self.published).grid(matrix, way)[0]
-        return decode_grid(self._read(whole), spec.rows, spec.columns, matrix)
+            way = ways_of(shard.number, self._chain, self._pieces, set())[0].grid
+            return [tile.grid for tile in Rebuilder(self._pieces, self.layout, self.published).grids(shard, way)]
+        return grids_in(self._read(self.published.spans("grid")[shard.number]), shard)
 
     @cached_property
     def _chain(self) -> list[Version]:
@@ -109,16 +151,24 @@ class Unfolded:
 
     def write_base(self, folder: Path, stamp: Stamp | None = None) -> None:
         """The shared base as a checkpoint: with no part of the head in it, or as a pull with this stamp writes it."""
-        writer = CheckpointWriter(folder, self.layout, self.layout.site_dtype)
-        for chunk, span in zip(self.layout.fixed_chunks(), fixed_spans(self.origin), strict=True):
-            writer.write_fixed(chunk, self._read(span))
-        for matrix in range(len(self.layout.matrices)):
-            writer.write_matrix(matrix, self.folded(matrix, stamp) if stamp else self.base(matrix))
+        layout, chunks, room = self.layout, self.layout.fixed_chunks(), Scratch()
+        writer = TileWriter(folder, layout, layout.site_dtype, self._pieces.folder)
+
+        def write_matrix(matrix: int) -> None:
+            head, start_rank = (self.head(matrix), stamp.start_rank(layout, matrix)) if stamp else (None, 0)
+            for tile in layout.tiles_of(matrix):
+                values = room.empty(tile.shape, FLOATS[layout.start_dtype(matrix)])
+                fold(layout, tile, Shared(self.dense(tile), self.grid(tile)), head, start_rank, values)
+                writer.write_tile(tile, values)
+
+        with in_runs(shard_threads(layout)) as spread:
+            spread(lambda span: writer.write_fixed(chunks[span.item], self._read(span)), fixed_spans(self.origin))
+            spread(write_matrix, range(len(layout.matrices)))
         writer.close(sync=False)
 
-    def _read(self, span: Span) -> Buffer:
+    def _read(self, span: Span, empty: Empty = np.empty) -> Buffer:
         with contextlib.suppress(Damaged):
-            return self._pieces.read(name_of(span))
+            return self._pieces.read(name_of(span), empty=empty)
         data = bytearray()
 
         async def receive(_: Span, buffers: list[Buffer]) -> None:

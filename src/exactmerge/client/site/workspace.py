@@ -6,7 +6,7 @@
     .exactmerge/history.ORIGIN.json           of each other model that the folder was used for
     set-aside/NAME/                           files that the user put under base or adapter
 
-A start's files are never written again, so a trainer that has mapped them keeps what it loaded.
+A start's weights never change, so a trainer that has mapped its files keeps what it loaded.
 """
 
 import contextlib
@@ -100,6 +100,13 @@ class Workspace:
     def stamp(self) -> Stamp | None:
         """Of what `base` and `adapter` now hold."""
         return record.stamp if (record := self._record()) else None
+
+    def untouched_base(self, model_id: str) -> list[Path]:
+        """The files of `base` that are as a pull of this model left them."""
+        if not (record := self._record()) or record.stamp.model_id != model_id:
+            return []
+        found = files.listing(self._current / BASE).items()
+        return [self._current / BASE / name for name, state in found if record.files.get(f"{BASE}/{name}") == state]
 
     def _record(self) -> StartRecord | None:
         return files.read_document(self._current / RECORD, StartRecord)

@@ -1,0 +1,88 @@
+"""A pull writes again only what can have changed."""
+
+import json
+import os
+import shutil
+import subprocess
+
+import psutil
+import pytest
+from safetensors.numpy import load_file, save_file
+
+from exactmerge.client.site import inheriting
+from exactmerge.verify.pulls import pull_in
+from exactmerge.verify.starts import start_of
+from tests.client import federation as federating
+from tests.client.federation import Federation, contents, make_base
+
+FIXED, INDEX = "model-fixed-00001.safetensors", "model.safetensors.index.json"
+
+
+@pytest.fixture
+def in_two_files(cluster, tmp_path, monkeypatch):
+    def make(folder, width):
+        tensors = load_file(make_base(folder, width) / "model.safetensors")
+        (folder / "model.safetensors").unlink()
+        files = {key: f"model-{int('layers.1' in key)}.safetensors" for key in tensors}
+        for name in set(files.values()):
+            save_file({key: tensors[key] for key in tensors if files[key] == name}, folder / name)
+        (folder / INDEX).write_text(json.dumps({"weight_map": files}))
+        return folder
+
+    monkeypatch.setattr(federating, "make_base", make)
+    monkeypatch.setattr(inheriting, "OWN_FILE_BYTES", 1000)
+    return Federation(cluster, tmp_path, max_rank=8)
+
+
+def test_fixed_tensors_are_written_once(in_two_files):
+    site = in_two_files.site()
+    first = (site.pull(rank=4).base / FIXED).stat()
+    in_two_files.advance()
+    base = site.pull(rank=2).base
+    assert os.path.samestat(first, (base / FIXED).stat()) and (base / FIXED).stat().st_mtime_ns == first.st_mtime_ns
+    assert contents(base) == contents(in_two_files.site(folder="new").pull(rank=2).base)
+    index, seen = json.loads((base / INDEX).read_text())["weight_map"], start_of(pull_in(site.workspace.folder))
+    assert index.keys() == json.loads((in_two_files.base / INDEX).read_text())["weight_map"].keys()
+    assert all(load_file(base / name)[key].tobytes() == seen.stored(key).tobytes() for key, name in index.items())
+    assert not (site.workspace.folder / "set-aside").exists()
+
+
+@pytest.mark.parametrize("by", ["the user", "the disk"])
+def test_a_fixed_tensor_that_was_changed_is_put_right(in_two_files, by):
+    site = in_two_files.site()
+    path = site.pull(rank=4).base / FIXED
+    right, status = path.read_bytes(), path.stat()
+    path.write_bytes(wrong := right[:-9] + b"123456789")
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns + (by == "the user") * 10**9))
+    site.pull(rank=4)
+    assert path.read_bytes() == right
+    if by == "the user":
+        assert [path.read_bytes() for path in site.workspace.folder.glob("set-aside/*/base/*")] == [wrong]
+
+
+@pytest.fixture
+def xfs(tmp_path):
+    if os.geteuid() or not shutil.which("mkfs.xfs"):
+        pytest.skip("needs root and xfsprogs")
+    image, folder = tmp_path / "image", tmp_path / "xfs"
+    folder.mkdir()
+    subprocess.run(["mkfs.xfs", "-q", "-d", f"file,name={image},size=320m"], check=True)
+    if subprocess.run(["mount", "-o", "loop", image, folder]).returncode:
+        pytest.skip("cannot mount XFS")
+    yield folder
+    subprocess.run(["umount", "-l", folder], check=True)
+
+
+def test_with_reflinks_only_matrices_that_changed_are_written(cluster, tmp_path, xfs):
+    federation = Federation(cluster, tmp_path, width=1024, max_rank=8)
+    site, other = federation.site(folder="xfs/work"), federation.site("other")
+    with open(site.pull(rank=0).base / "model.safetensors", "rb") as last:
+        before = last.read()
+        other.push(federation.train(None, 0.02, fresh_rank=4), 1, other.pull(rank=0))  # a third of the weights
+        federation.close()
+        site.fetch()
+        written = psutil.Process().io_counters().write_chars
+        base = site.pull(rank=0).base
+        assert psutil.Process().io_counters().write_chars - written < 0.6 * len(before)
+        assert contents(base) == contents(other.pull(rank=0).base) and contents(base)["model.safetensors"] != before
+        assert os.pread(last.fileno(), len(before), 0) == before
