@@ -47,3 +47,36 @@ With real training of SmolLM2-135M (21 matrices, five rounds, rates of 2e-4 to 3
 - The benchmark's oracle rounded with a weight of 1, and reported errors of 4%. The weight is now part of what is sent.
 - We meant to decode counts to float32 factors everywhere. The head can be a thousand times the change, so that rounding alone would have broken promise 4. Audits and oracles
   get float64. The gateway judges in float32, and a limit on A's unit keeps an update from hiding in the last bits.
+
+## Without VNNI
+
+Many cloud machines have only AVX2. On one, the national slice's sums ended 155 s after its last upload, since counts were merged as floats.
+AVX2 multiplies 32 pairs of bytes in one instruction, but adds neighbours in 16 bits, and saturates.
+
+`code/avx2_ports.c` gives the limit of each mix of instructions on one core of an AMD EPYC (Zen 3), where float32 peaks at 102 Gop/s:
+
+| Way | Instructions for 32 products | Limit, Gop/s | Verdict |
+|---|---|---|---|
+| int16 | 4 | 163 | Not built: twice the panels' bytes |
+| One side of 7 bits, widened at once | 3 | 198 | Not built: sites would have to round more coarsely, which costs bytes on every link |
+| Signs moved to one side, widened at once | 4.5 | about 145 | Exact for all counts. It is the slow path |
+| **Eight words summed in 16 bits, then widened** | 2.25 | 290 | The fast path |
+
+The fast path needs a proof that 16 products fit 16 bits. Counts are scaled by their peak, so normal ones have a spread of about 26. Packing notes the
+largest sum of squares in each half of a panel, and Cauchy-Schwarz then decides with one multiplication for 2,048 products. The sums may wrap on the way,
+so the unsigned side's offset of 128 costs nothing. Both kernels read the same panels and give the same bytes, so unlike processors now agree on these products.
+
+`code/integer_rates.py`, in Gop/s a thread with packing and the float64 sum, at 3072 x 5376 and 18 classes. Each is the middle of three runs on 32 vCPUs that share cores in pairs:
+
+| | BLAS float32 | Spread 15 | 26 | 33 | 70 |
+|---|---|---|---|---|---|
+| One thread | 96 | 188 | 176 | 129 | 100 |
+| 32 threads | 71 | 114 | 120 | 100 | 70 |
+| The same with chains of 4 words | 66 | 106 | 98 | 87 | 61 |
+| Of 6 | 66 | 113 | 108 | 93 | 63 |
+| Of 12 | 70 | 128 | 126 | 72 | 67 |
+
+So the gain is 1.7 to 2 times, and nothing for counts that are all near their peak. We had guessed 3.5, from counting ports. The core starts only 5.1 pairs of
+a multiplication and an addition in a nanosecond, not 6.4, and classes, packing and the float64 sum take about an eighth more. The rest is not explained. It is not memory:
+with both panels in the first-level cache the rate was 168 to 202, and other strips, prefetches and unrollings all stayed within the noise.
+A prototype's 2.3 to 2.5 times, with 7 bits, is above that mix's limit on this processor.

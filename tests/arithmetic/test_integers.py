@@ -42,9 +42,10 @@ def test_counts_of_any_spread_multiply_exactly(spread, words):
 
 
 @pytest.mark.parametrize("sign", [1, -1])
-def test_a_chain_whose_sum_is_at_the_end_of_16_bits_is_exact(sign):
-    """A lane has sixteen products, and 32 x 64 x 16 is 2^15. Each half of a panel has one size."""
-    b, a = (np.tile(np.repeat(np.arange(128), half), (32, 1)) for half in (4, 16))
+@pytest.mark.parametrize("words", [4, 8])
+def test_a_chain_whose_sum_is_at_the_end_of_16_bits_is_exact(sign, words):
+    """A lane has two products in each word, and 64 x 64 x 8 is 2^15. Each half of a panel has one size."""
+    b, a = (np.tile(np.repeat(np.arange(128), half), (4 * words, 1)) for half in (4, 16))
     check_exact(counts(sign * b), counts(a))
 
 
