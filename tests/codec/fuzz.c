@@ -68,6 +68,7 @@ static void make_cells(const Case *test, uint8_t *values) {
 
 int LLVMFuzzerInitialize(int *count, char ***arguments) {
     fill_log_table();
+    prepare_moves();
     return 0;
 }
 

@@ -243,5 +243,6 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_entropy", .m
 
 PyMODINIT_FUNC PyInit__entropy(void) {
     fill_log_table();
+    prepare_moves();
     return PyModule_Create(&definition);
 }

@@ -32,8 +32,7 @@ static void split_integers(const Model *model, Span span, uint8_t *symbols, Writ
     split_values(((const Integers *)model)->values + span.first, span, symbols, raw);
 }
 
-WIDE void join_integers(const Model *model, Span span, const uint8_t *symbols, Reader *raw) {
-    int32_t *restrict values = ((const Integers *)model)->values + span.first;
+WIDE void join_values(int32_t *restrict values, Span span, const uint8_t *symbols, Reader *raw) {
     uint8_t all = 0;
     for (size_t i = 0; i < span.count; i++) values[i] = unzigzag(symbols[i]), all |= symbols[i];
     for (size_t i = 0; all >= DIRECT && i < span.count; i++) {
@@ -41,6 +40,10 @@ WIDE void join_integers(const Model *model, Span span, const uint8_t *symbols, R
         int raw_bits = MIN((symbols[i] - DIRECT) / 4 + 5, 29);
         values[i] = unzigzag((4u + symbols[i] % 4) << raw_bits | get_bits(raw, raw_bits));
     }
+}
+
+static void join_integers(const Model *model, Span span, const uint8_t *symbols, Reader *raw) {
+    join_values(((const Integers *)model)->values + span.first, span, symbols, raw);
 }
 
 static Integers integers_of(const uint8_t *contexts, int32_t *values, size_t count) {
