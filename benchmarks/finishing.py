@@ -17,13 +17,18 @@ from exactmerge.arithmetic import _kernels, starts
 from exactmerge.arithmetic.grid import Shared
 from exactmerge.arithmetic.rounding import fold_tail
 from exactmerge.arithmetic.types import BFLOAT16, Head
-from exactmerge.codec import finishing
+from exactmerge.codec import _entropy, finishing
 from exactmerge.codec.patch import decode_grid, follow_patch, plain_grid
 from exactmerge.formats.pack import digest
 from exactmerge.server.node.tuning import tune_process
 
 WEIGHT_RMS, HEAD_RMS, RESIDUAL_RMS, RESIDUAL_STEP = 0.02, 5e-4, 1e-5, 2.0**-39
-STAGES = {starts: "survey place by_sample fold_errors", finishing: "encode_patch encode_grid digest"}
+STAGES = {
+    _entropy: "unpack_values pack_values",
+    _kernels: "survey place",
+    starts: "by_sample fold_errors",
+    finishing: "encode_patch encode_grid digest",
+}
 spent = Counter()
 
 
@@ -66,7 +71,7 @@ def rounds(shape, age, dtype, rank, count):
             original, pieces.get("residual", b""), last, move, head, dtype, 0
         )
         whole = spent.pop("all") + spent["decode_grid"]
-        spent["unpack, pack and the rest"] = whole - spent.total()
+        spent["the rest"] = whole - spent.total()
         timed("digest", digest)(*pieces.values())
         del spent["move"]
         node = dict(spent)

@@ -2,11 +2,13 @@
 
 import math
 from dataclasses import replace
+from itertools import pairwise
 
 import numpy as np
 import pytest
 
 from exactmerge.arithmetic import sampling, starts
+from exactmerge.arithmetic._kernels import LOT
 from exactmerge.arithmetic.grid import Shared, place, survey, typical_step
 from exactmerge.arithmetic.rounding import fold_errors, fold_tail
 from exactmerge.arithmetic.sampling import Sample, by_sample, is_mean_below
@@ -61,13 +63,17 @@ def test_each_entry_is_drawn_by_its_bound_and_no_term_is_larger(kind, steps_move
     original, residual, head = hostile(kind, (6, 300), 1 if kind == "normal" else 9, dtype, steps_moved)
     surveyed = survey(original, residual, head, dtype)
     sample = Sample(original, residual, head, place(residual, surveyed.steps, None, MATRIX)[0], dtype, MATRIX)
-    edges, end = np.append(0, sample.bounds_of_lots(slice(0, 6)).cumsum()), 0.0
-    for entry in range(original.size):
-        positions, bounds = sample.pick(edges, np.array([end + 1e-13 * edges[-1]]))
-        assert positions[0] == entry
-        assert np.abs(sample.terms(positions, bounds, surveyed.has_head, np.ones(head.rank + 1))).max() <= 1
-        end += bounds[0]
-    assert end == pytest.approx(edges[-1], rel=1e-12, abs=0)
+    edges = np.append(0, sample.bounds_of_lots(slice(0, 6)).cumsum())
+    lots = [
+        range(row + first, row + min(first + LOT, 300)) for row in range(0, 1800, 300) for first in range(0, 300, LOT)
+    ]
+    for lot, (point, end) in zip(lots, pairwise(edges), strict=True):
+        for entry in lot:
+            positions, bounds = sample.pick(edges, np.array([point + 1e-13 * edges[-1]]))
+            assert positions[0] == entry
+            assert np.abs(sample.terms(positions, bounds, surveyed.has_head, np.ones(head.rank + 1))).max() <= 1
+            point += bounds[0]
+        assert point == pytest.approx(end, rel=1e-6, abs=0)
 
 
 def both_checks(original, residual, head, dtype, coarser=1.0):

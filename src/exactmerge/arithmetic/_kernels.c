@@ -10,6 +10,8 @@
 #define SET portable
 #define TARGET
 #define LANES 2
+#define LARGER(a, b) ((Doubles)(((Longs)(a) & ((a) > (b))) | ((Longs)(b) & ~((a) > (b)))))
+#define FROM_INTS(v) __builtin_convertvector(v, Doubles)
 #define WIDEN(v) __builtin_convertvector(v, Doubles)
 #ifdef __aarch64__
 #include <arm_neon.h>
@@ -33,6 +35,8 @@
 #define FMA _mm256_fmadd_ps
 #define WIDE_FMA _mm256_fmadd_pd
 #define WIDEN _mm256_cvtps_pd
+#define LARGER _mm256_max_pd
+#define FROM_INTS(v) _mm256_cvtepi32_pd((__m128i)(v))
 #include "loops.h"
 
 #define SET avx512
@@ -42,6 +46,8 @@
 #define FMA _mm512_fmadd_ps
 #define WIDE_FMA _mm512_fmadd_pd
 #define WIDEN _mm512_cvtps_pd
+#define LARGER _mm512_max_pd
+#define FROM_INTS(v) _mm512_cvtepi32_pd((__m256i)(v))
 #include "loops.h"
 #endif
 
@@ -289,48 +295,47 @@ static PyObject *place(PyObject *self, PyObject *args) {
     return Py_BuildValue("nidd", found.moves, found.extent, found.plain, found.centred);
 }
 
-/* A grid, and then the tuple (base, kind, rows' reach, columns' reach, unit, least normal). */
-#define BOUNDING "(y*y*y*p)(y*iy*y*dd)"
-#define BOUNDING_INTO(grid, job, kind, buffers) \
-    GRID_INTO(grid, buffers), &buffers[3], &kind, &buffers[4], &buffers[5], &job.unit, &job.least_normal
+#define BOUNDING "(y*y*iy*y*ffff)"
+#define BOUNDING_INTO(job, kind, buffers) \
+    &buffers[0], &buffers[1], &kind, &buffers[2], &buffers[3], &job.scale, &job.unit, &job.least_power, &job.most_missed
 
 /* Returns the number of lots, or 0 if the arrays do not fit each other. */
-static Size take_bounding(Grid *grid, Bounding *job, int kind, const Py_buffer *buffers) {
-    const Size rows = buffers[4].len / sizeof(double), columns = buffers[5].len / sizeof(double);
-    if (!take_grid(grid, buffers, rows, columns, 0) || !holds(buffers + 3, rows * columns, kind)) return 0;
-    job->base = buffers[3].buf;
+static Size take_bounding(Bounding *job, int kind, const Py_buffer *buffers) {
+    job->base = buffers[1].buf;
     job->kind = kind;
-    job->row_reach = buffers[4].buf;
-    job->column_reach = buffers[5].buf;
-    return rows * padded(columns, LOT) / LOT;
+    job->by_row = buffers[2].buf;
+    job->by_column = buffers[3].buf;
+    job->rows = buffers[2].len / (2 * sizeof(float));
+    job->columns = buffers[3].len / (2 * sizeof(float));
+    if (!take_cells(&job->cells, buffers[0].buf, buffers[0].len, job->rows * job->columns)) return 0;
+    if (!holds(buffers + 1, job->rows * job->columns, kind)) return 0;
+    return job->rows * padded(job->columns, LOT) / LOT;
 }
 
 static PyObject *bound_lots(PyObject *self, PyObject *args) {
-    Py_buffer buffers[7], *sums = buffers + 6;
-    Grid grid;
+    Py_buffer buffers[5], *sums = buffers + 4;
     Bounding job;
     int kind;
-    if (!PyArg_ParseTuple(args, BOUNDING "w*", BOUNDING_INTO(grid, job, kind, buffers), sums)) return NULL;
-    const Size lots = take_bounding(&grid, &job, kind, buffers);
-    if (!lots || !holds(sums, lots, F64)) return finish(buffers, 7, 0);
+    if (!PyArg_ParseTuple(args, BOUNDING "w*", BOUNDING_INTO(job, kind, buffers), sums)) return NULL;
+    const Size lots = take_bounding(&job, kind, buffers);
+    if (!lots || !holds(sums, lots, F64)) return finish(buffers, 5, 0);
     Py_BEGIN_ALLOW_THREADS
-    kernels->bound_lots(&grid, &job, buffers[4].len / sizeof(double), sums->buf);
+    kernels->bound_lots(&job, sums->buf);
     Py_END_ALLOW_THREADS
-    return finish(buffers, 7, 1);
+    return finish(buffers, 5, 1);
 }
 
 static PyObject *pick(PyObject *self, PyObject *args) {
-    Py_buffer buffers[8], *places = buffers + 6, *sizes = buffers + 7;
-    Grid grid;
+    Py_buffer buffers[6], *places = buffers + 4, *sizes = buffers + 5;
     Bounding job;
     int kind;
-    if (!PyArg_ParseTuple(args, BOUNDING "w*w*", BOUNDING_INTO(grid, job, kind, buffers), places, sizes)) return NULL;
-    const Size lots = take_bounding(&grid, &job, kind, buffers);
-    if (!lots || places->len != sizes->len || !are_all_below(places, lots)) return finish(buffers, 8, 0);
+    if (!PyArg_ParseTuple(args, BOUNDING "w*w*", BOUNDING_INTO(job, kind, buffers), places, sizes)) return NULL;
+    const Size lots = take_bounding(&job, kind, buffers);
+    if (!lots || places->len != sizes->len || !are_all_below(places, lots)) return finish(buffers, 6, 0);
     Py_BEGIN_ALLOW_THREADS
-    kernels->pick(&grid, &job, places->buf, sizes->buf, sizes->len / sizeof(double));
+    kernels->pick(&job, places->buf, sizes->buf, sizes->len / sizeof(double));
     Py_END_ALLOW_THREADS
-    return finish(buffers, 8, 1);
+    return finish(buffers, 6, 1);
 }
 
 static PyObject *sample(PyObject *self, PyObject *args) {

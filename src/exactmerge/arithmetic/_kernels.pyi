@@ -5,7 +5,8 @@ PANEL_ROWS: int
 PANEL_COLUMNS: int
 PROBES: int
 LOT: int
-Bounding = tuple[Array, int, Array, Array, float, float]  # base, kind, rows' reach, columns', unit, least normal
+# cells, base, kind, rows' steps and reaches, columns', scale, unit, least power, most missed
+Bounding = tuple[Array, Array, int, Array, Array, float, float, float, float]
 Grid = tuple[Array | None, Array | None, Array | None, bool]  # cells, row steps, column steps, centred
 # panels, position, (head's b in panels, its a, its rank, NEAR), drift, probes, images, b, a, kind, rank, start rank,
 # scale, weight
@@ -48,8 +49,8 @@ def survey(
 def place(
     grid: Grid, residual: Array, old: Array | None, matrix: int, first: int, /
 ) -> tuple[int, int, float, float]: ...
-def bound_lots(grid: Grid, bounding: Bounding, sums: Array, /) -> None: ...
-def pick(grid: Grid, bounding: Bounding, places: Array, sizes: Array, /) -> None: ...
+def bound_lots(bounding: Bounding, sums: Array, /) -> None: ...
+def pick(bounding: Bounding, places: Array, sizes: Array, /) -> None: ...
 def sample(
     grid: Grid,
     weights: tuple[Array, int, Array, Array],  # base, kind, head's b, its a transposed

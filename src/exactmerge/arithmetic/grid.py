@@ -8,7 +8,6 @@
 
 import math
 from dataclasses import dataclass, replace
-from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -18,7 +17,7 @@ from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.panels import KINDS, head_panels
 from exactmerge.arithmetic.strips import Residual, strips
-from exactmerge.arithmetic.types import Array, Head
+from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 
 CELLS: tuple[np.dtype[Any], ...] = tuple(map(np.dtype, (np.int8, np.int16, np.int32)))
 FRESH = 7  # the bits of a cell that age
@@ -134,22 +133,46 @@ def _scales(roots: Array, length: int) -> Array:
     return scales.astype(np.int8)
 
 
-def place(residual: Residual, steps: Steps, old: Array | None, matrix: int, spread: Spread = map) -> tuple[Grid, float]:
-    """The grid and its squared error. If no count has moved, the cells are the old array itself."""
-    width, (by_row, by_column) = CELLS[0] if old is None else old.dtype, steps.by_line()
+class Placing:
+    """Puts a residual on steps. As a `Residual` it places each strip that is read, so a survey can share its pass."""
 
-    def of_strip(cells: Array, rows: slice) -> tuple[int, int, float, float]:
-        grid, values = (cells[rows], by_row[rows], by_column, False), np.ascontiguousarray(residual[rows])
-        return _kernels.place(grid, values, None if old is None else old[rows], matrix, rows.start * len(by_column))
+    def __init__(self, residual: Residual, steps: Steps, old: Array | None, matrix: int) -> None:
+        self.shape, self.take = residual.shape, residual.take
+        self._residual, self._steps, self._lines, self._old, self._matrix = (
+            residual,
+            steps,
+            steps.by_line(),
+            old,
+            matrix,
+        )
+        self._cells = np.empty(self.shape, CELLS[0] if old is None else old.dtype)
+        self._found: dict[int, tuple[int, int, float, float]] = {}  # by the strip's first row
 
-    while True:
-        cells = np.empty(residual.shape, width)
-        found = np.array(list(spread(partial(of_strip, cells), strips(cells.shape))))
+    def __getitem__(self, rows: slice, /) -> Float64Matrix:
+        values, (by_row, by_column) = np.ascontiguousarray(self._residual[rows]), self._lines
+        grid, old = (self._cells[rows], by_row[rows], by_column, False), None if self._old is None else self._old[rows]
+        if rows.start not in self._found:
+            self._found[rows.start] = _kernels.place(grid, values, old, self._matrix, rows.start * len(by_column))
+        return values
+
+    def finish(self, spread: Spread = map) -> tuple[Grid, float]:
+        """The grid and its squared error. If no count has moved, the cells are the old array itself."""
+        left = [rows for rows in strips(self.shape) if rows.start not in self._found]
+        list(spread(lambda rows: len(self[rows]), left))
+        found = np.array([self._found[first] for first in sorted(self._found)])
         (moves, _, plain, centred), extent = found.sum(axis=0).tolist(), found[:, 1].max()
-        if extent <= np.iinfo(width).max:
-            return Grid(steps, cells if moves or old is None else old, centred < plain), min(plain, centred)
-        del cells
-        width = next(wider for wider in CELLS if extent <= np.iinfo(wider).max)
+        if extent <= np.iinfo(self._cells.dtype).max or plain == math.inf:
+            cells = self._cells if moves or self._old is None else self._old
+            return Grid(self._steps, cells, centred < plain), min(plain, centred)
+        del self._cells
+        self._cells = np.empty(self.shape, next(wider for wider in CELLS if extent <= np.iinfo(wider).max))
+        self._found.clear()
+        return self.finish(spread)
+
+
+def place(residual: Residual, steps: Steps, old: Array | None, matrix: int, spread: Spread = map) -> tuple[Grid, float]:
+    """The error is infinite if a cell cannot hold its count."""
+    return Placing(residual, steps, old, matrix).finish(spread)
 
 
 def age(cells: Array, versions: int, out: Array) -> None:

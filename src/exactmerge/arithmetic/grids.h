@@ -127,69 +127,140 @@ TARGET static void OWN(judge)(const Panels *head, int precise, const Grid *grid,
         for (Size row = 0; row < head->rows; row += PANEL_ROWS) OWN(judge_strip)(head, precise, grid, job, row, first);
 }
 
-/* Sums are kept for each position in a strip, since the compiler may not reorder a sum of floats. */
+/* The compiler may not reorder a sum of floats, so each sum has this many parts, whatever the instruction set. */
+#define PARTS 8
+#define VECTORS (PARTS / LANES)
+
+TARGET INLINE double OWN(sum_of_parts)(const Doubles parts[VECTORS]) {
+    double sum = 0;
+    for (int i = 0; i < PARTS; i++) sum += parts[i / LANES][i % LANES];
+    return sum;
+}
+
+/* Adds the squares and fourth powers of the values' powers, and sets their magnitudes' roots to within 4%. */
+TARGET INLINE void OWN(survey_line)(const double *values, int count, double least_normal, Doubles sums[2][VECTORS],
+                                    float *restrict roots, const AnyDouble *next) {
+    Doubles squares[VECTORS] = {0}, fourths[VECTORS] = {0};
+    for (int first = 0; first + PARTS <= count; first += PARTS)
+        for (int part = 0; part < VECTORS; part++) {
+            if (!part) __builtin_prefetch(next + first);
+            const Longs exponents = AT(Longs, values + first + part * LANES) & 0x7ffll << 52;
+            const Doubles powers = LARGER((Doubles)exponents, least_normal - (Doubles){0}), square = powers * powers;
+            squares[part] += square;
+            fourths[part] += square * square;
+        }
+    for (int part = 0; part < VECTORS; part++) {
+        sums[0][part] += squares[part];
+        sums[1][part] += fourths[part];
+    }
+    for (int i = count / PARTS * PARTS; i < count; i++) {
+        const double power = power_of(values[i], least_normal);
+        sums[0][0][0] += power * power;
+        sums[1][0][0] += power * power * (power * power);
+    }
+    for (int i = 0; i < count; i++) roots[i] = float_of((bits_of_float(fabsf((float)values[i])) >> 1) + 0x1fbd1df5);
+}
+
 TARGET static void OWN(survey)(const Panels *head, Survey *job) {
-    double product[PANEL_ROWS * STRIP] __attribute__((aligned(64))), wide[STRIP], squares[STRIP] = {0},
-                                                                                  fourths[STRIP] = {0};
-    const Size columns = head->columns;
-    const double least_normal = job->least_normal;
-    for (Size row = 0; row < head->rows; row += PANEL_ROWS) {
-        const Size rows = least(PANEL_ROWS, head->rows - row);
-        float roots[PANEL_ROWS][STRIP] = {{0}};
+    double product[PANEL_ROWS * STRIP] __attribute__((aligned(64))), merged[STRIP] __attribute__((aligned(64)));
+    float roots[STRIP] __attribute__((aligned(64)));
+    Doubles sums[2][VECTORS] = {0};
+    /* With no head, the rows are read one after the other, which the processor foresees. */
+    const Size columns = head->columns, height = head->capacity ? PANEL_ROWS : 1;
+    for (Size row = 0; row < head->rows; row += height) {
+        const Size rows = least(height, head->rows - row);
+        float by_row[PANEL_ROWS][PANEL_COLUMNS] = {{0}};
         for (Size first = 0; first < columns; first += STRIP) {
             const int count = (int)least(STRIP, columns - first);
             float *restrict by_column = job->by_column + first;
-            OWN(head_strip)(head, 0, 0, row, first, product);
+            if (head->capacity) OWN(head_strip)(head, 0, 0, row, first, product);
             for (Size line = 0; line < rows; line++) {
-                const Size entry = (row + line) * columns + first;
+                const Size entry = (row + line) * columns + first, bytes = ITEM_BYTES[job->kind];
                 const AnyDouble *restrict residual = (const AnyDouble *)job->residual + entry;
-                OWN(widen)(job->original + entry * ITEM_BYTES[job->kind], job->kind, count, wide);
-                prefetch((const char *)(residual + STRIP), STRIP * sizeof(double));
-                for (int i = 0; i < count; i++) {
-                    double size = fabs(wide[i] + residual[i] + product[line * STRIP + i]);
-                    double power = power_of(size, least_normal);
-                    squares[i] += power * power, fourths[i] += power * power * (power * power);
-                    float root = float_of((bits_of_float((float)size) >> 1) + 0x1fbd1df5); /* Within 4%. */
-                    roots[line][i] += root, by_column[i] += root;
-                }
+                prefetch(job->original + (entry + 2 * STRIP) * bytes, STRIP * bytes);
+                OWN(widen)(job->original + entry * bytes, job->kind, count, merged);
+                for (int i = 0; i < count; i++) merged[i] += residual[i];
+                if (head->capacity)
+                    for (int i = 0; i < count; i++) merged[i] += product[line * STRIP + i];
+                OWN(survey_line)(merged, count, job->least_normal, sums, roots, residual + 2 * STRIP);
+                for (int i = 0; i < count; i++) by_column[i] += roots[i];
+                for (int i = count; i % PANEL_COLUMNS; i++) roots[i] = 0;
+                for (int i = 0; i < count; i += PANEL_COLUMNS)
+                    for (int j = 0; j < PANEL_COLUMNS; j += 2 * LANES)
+                        AT(Floats, by_row[line] + j) += AT(Floats, roots + i + j);
             }
         }
         for (Size line = 0; line < rows; line++)
-            for (int i = 0; i < STRIP; i++) job->by_row[row + line] += roots[line][i];
+            for (int i = 0; i < PANEL_COLUMNS; i++) job->by_row[row + line] += by_row[line][i];
     }
-    for (int i = 0; i < STRIP; i++) job->squares += squares[i], job->fourths += fourths[i];
+    job->squares = OWN(sum_of_parts)(sums[0]);
+    job->fourths = OWN(sum_of_parts)(sums[1]);
+}
+
+/* Sets the counts of a multiple of PARTS values, and adds the squared errors of the two readings. Returns whether
+   every count is in range. */
+TARGET INLINE int OWN(count_steps)(const AnyDouble *values, const double *steps, double row_step, uint32_t key, int count,
+                                   Doubles errors[2][VECTORS], int32_t *restrict counts) {
+    const double lift = 0x1.8p52 + MOST_COUNT; /* A sum with this has a whole number in its low bits. */
+    int64_t wholes[STRIP] __attribute__((aligned(64)));
+    Doubles plain[VECTORS] = {0}, centred[VECTORS] = {0};
+    Longs seen = {0};
+    for (int i = 0; i < count; i++, key = dither_from(key, 1)) counts[i] = grid_dither_bits(key, 0);
+    for (int first = 0; first < count; first += PARTS)
+        for (int part = 0; part < VECTORS; part++) {
+            const Size i = (Size)first + part * LANES;
+            if (!part) __builtin_prefetch(values + i + 2 * STRIP);
+            const Doubles value = AT(Doubles, values + i), step = row_step * AT(Doubles, steps + i);
+            const Doubles dither = FROM_INTS(AT(HalfInts, counts + i)) * 0x1p-31;
+            const Doubles position = value / step + dither, nearest = position + lift;
+            const Longs lifted = (Longs)nearest + (nearest - lift > position);
+            seen |= AT(Longs, wholes + i) = lifted ^ (int64_t)bits_of_double(0x1.8p52);
+            const Doubles missed = ((Doubles)lifted - lift) * step - value, shifted = missed + (0.5 - dither) * step;
+            plain[part] += missed * missed;
+            centred[part] += shifted * shifted;
+        }
+    for (int part = 0; part < VECTORS; part++) {
+        errors[0][part] += plain[part];
+        errors[1][part] += centred[part];
+    }
+    for (int i = 0; i < count; i++) counts[i] = (int32_t)((uint32_t)wholes[i] - MOST_COUNT);
+    uint64_t all = 0;
+    for (int lane = 0; lane < LANES; lane++) all |= seen[lane];
+    return all < 2 * MOST_COUNT;
 }
 
 TARGET static void OWN(place)(const char *residual, Size rows, Cells old, const Grid *grid, Placing *found) {
-    double plain[STRIP] = {0}, centred[STRIP] = {0};
-    int32_t cells[STRIP], counts[STRIP], extent = 0;
-    const uint32_t key = grid->key;
+    int32_t cells[STRIP] __attribute__((aligned(64))), counts[STRIP] __attribute__((aligned(64)));
+    double last_values[STRIP], last_steps[STRIP];
+    Doubles errors[2][VECTORS] = {0};
+    int32_t extent = 0, is_in_range = 1;
     for (Size row = 0; row < rows; row++)
         for (Size first = 0; first < grid->columns; first += STRIP) {
-            const int count = (int)least(STRIP, grid->columns - first);
+            const unsigned count = (unsigned)least(STRIP, grid->columns - first), length = padded(count, PARTS);
             const Size entry = row * grid->columns + first;
-            const AnyDouble *restrict values = (const AnyDouble *)residual + entry;
-            const double *restrict steps = grid->column_steps + first, row_step = grid->row_steps[row];
-            prefetch((const char *)(values + 2 * STRIP), STRIP * sizeof(double));
-            for (int i = 0; i < count; i++) {
-                double step = row_step * steps[i], dither = grid_dither(key, (uint32_t)entry + i);
-                double position = values[i] / step + dither, lifted = position + 0x1.8p52;
-                /* A count beyond the range wraps, and so shows as a huge error. */
-                int32_t whole = (int32_t)bits_of_double(lifted) - (lifted - 0x1.8p52 > position);
-                counts[i] = whole = count_of((int32_t)((uint32_t)whole << HISTORY_BITS));
-                double missed = whole * step - values[i], shifted = missed + (0.5 - dither) * step;
-                plain[i] += missed * missed, centred[i] += shifted * shifted;
+            const AnyDouble *values = (const AnyDouble *)residual + entry;
+            const double *steps = grid->column_steps + first, row_step = grid->row_steps[row];
+            if (count < length) { /* Zeros on steps whose square is zero add no error. */
+                for (unsigned i = 0; i < length; i++) last_values[i] = i < count ? values[i] : 0;
+                for (unsigned i = 0; i < length; i++) last_steps[i] = i < count ? steps[i] : 0x1p-600 / row_step;
+                values = last_values;
+                steps = last_steps;
             }
+            const uint32_t key = dither_from(grid->key, (uint32_t)entry);
+            is_in_range &= OWN(count_steps)(values, steps, row_step, key, length, errors, counts);
+            if (old.values) prefetch((const char *)old.values + (entry + 4 * STRIP) * old.width, STRIP * old.width);
             load_cells(old, entry, count, cells);
             int32_t moves = 0;
-            for (int i = 0; i < count; i++) {
-                int32_t before = count_of(cells[i]), moved = -(counts[i] != before);
+            for (unsigned i = 0; i < count; i++) {
+                const int32_t before = count_of(cells[i]), moved = -(counts[i] != before);
                 cells[i] = (moved_to(counts[i], counts[i] < before) & moved) | (aged(cells[i]) & ~moved);
-                moves -= moved, extent |= cells[i] ^ cells[i] >> 31;
+                moves -= moved;
+                extent |= cells[i] ^ cells[i] >> 31;
             }
             store_cells(grid->cells, entry, count, cells);
             found->moves += moves;
         }
     found->extent = extent;
-    for (int i = 0; i < STRIP; i++) found->plain += plain[i], found->centred += centred[i];
+    found->plain = is_in_range ? OWN(sum_of_parts)(errors[0]) : INFINITY;
+    found->centred = is_in_range ? OWN(sum_of_parts)(errors[1]) : INFINITY;
 }

@@ -32,6 +32,8 @@ enum {
     RUN = 512,
     /* Entries of one row whose bounds are kept as one sum. A draw finds its lot, and works those out again. */
     LOT = 128,
+    /* A cell counts from minus this to one less than this. */
+    MOST_COUNT = 1 << (31 - HISTORY_BITS),
     /* Rows by which prefetching runs ahead. */
     AHEAD = 4 * PANEL_ROWS,
     /* Of the factors, taken at a time for their Gram matrices. */
@@ -124,12 +126,16 @@ typedef struct {
     double squares;    /* of the merged weights' powers */
 } Judging;
 
-/* What bounds an entry of a start at every rank. The head adds at most its row's reach times its column's. */
+/* What bounds an entry of a start at every rank. All sizes but the base's are multiplied by `scale` already. */
 typedef struct {
+    Cells cells;
     const char *base;
     Kind kind;
-    const double *row_reach, *column_reach;
-    double unit, least_normal; /* of the starts' kind; the unit is that of 1 */
+    Size rows, columns;
+    /* (rows, 2) and (2, columns): steps and reaches. An entry's are its row's times its column's. */
+    const float *by_row, *by_column;
+    float scale, unit, least_power; /* The unit is that of 1 in the starts' kind. */
+    float most_missed;              /* by the grid, in steps */
 } Bounding;
 
 /* Some entries of the starts of every rank. */
@@ -152,7 +158,7 @@ typedef struct {
 typedef struct {
     Size moves;
     int32_t extent;        /* has the bit length of the largest cell, without its sign */
-    double plain, centred; /* the squared error of each way to read the grid */
+    double plain, centred; /* the squared error of each way to read the grid; infinite if a count is out of range */
 } Placing;
 
 typedef struct {
@@ -169,8 +175,8 @@ typedef struct {
     void (*judge)(const Panels *head, int precise, const Grid *grid, Judging *job);
     void (*survey)(const Panels *head, Survey *job);
     void (*place)(const char *residual, Size rows, Cells old, const Grid *grid, Placing *found);
-    void (*bound_lots)(const Grid *grid, const Bounding *job, Size rows, double *sums);
-    void (*pick)(const Grid *grid, const Bounding *job, int64_t *places, double *sizes, Size count);
+    void (*bound_lots)(const Bounding *job, double *sums);
+    void (*pick)(const Bounding *job, int64_t *places, double *sizes, Size count);
     void (*sample)(const Grid *grid, Sampling *job);
 } Kernels;
 
@@ -198,7 +204,8 @@ INLINE double power_of(double value, double least_normal) {
 }
 
 /* Strictly between 0 and 1, so that a residual of zero has a count of zero. */
-INLINE double grid_dither(uint32_t key, uint32_t entry) { return (int32_t)(dither_at(key, entry) >> 1 | 1) * 0x1p-31; }
+INLINE int32_t grid_dither_bits(uint32_t key, uint32_t entry) { return (int32_t)(dither_at(key, entry) >> 1 | 1); }
+INLINE double grid_dither(uint32_t key, uint32_t entry) { return grid_dither_bits(key, entry) * 0x1p-31; }
 
 INLINE float from_bfloat16(uint16_t code) { return float_of((uint32_t)code << 16); }
 

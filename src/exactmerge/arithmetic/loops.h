@@ -3,7 +3,8 @@
    SET          its name                     TARGET     the attribute that enables it
    LANES        float64 values in a vector   TILE_ROWS  rows of the product that its registers hold
    FMA(a, b, c) a * b + c on Floats          WIDE_FMA   the same on Doubles
-   WIDEN(v)     HalfFloats to Doubles
+   WIDEN(v)     HalfFloats to Doubles        FROM_INTS  HalfInts to Doubles
+   LARGER(a, b) of Doubles, lane by lane
 */
 
 #define JOIN_(name, set) name##_##set
@@ -14,11 +15,15 @@
 #define Doubles OWN(Doubles_)
 #define Floats OWN(Floats_)
 #define HalfFloats OWN(HalfFloats_)
+#define HalfInts OWN(HalfInts_)
+#define Longs OWN(Longs_)
 #define AT(Vector, address) (*(Vector *)(address))
 
 typedef double Doubles __attribute__((vector_size(8 * LANES), aligned(1), may_alias));
 typedef float Floats __attribute__((vector_size(8 * LANES), aligned(1), may_alias));
 typedef float HalfFloats __attribute__((vector_size(4 * LANES), aligned(1), may_alias));
+typedef int32_t HalfInts __attribute__((vector_size(4 * LANES), aligned(1), may_alias));
+typedef int64_t Longs __attribute__((vector_size(8 * LANES), aligned(1), may_alias));
 
 TARGET INLINE double OWN(sum_of)(Doubles vector) {
     double sum = 0;
@@ -129,3 +134,5 @@ static const Kernels OWN(kernels) = {
 #undef FMA
 #undef WIDE_FMA
 #undef WIDEN
+#undef LARGER
+#undef FROM_INTS

@@ -38,11 +38,11 @@ def narrow(values: Array, dtype: np.dtype[Any], matrix: int, first: int = 0) -> 
     return _round(values, None, np.empty(values.shape, dtype), matrix, first)
 
 
-def dense_base(original: Array, residual: Float64Matrix | None, matrix: int) -> Array:
+def dense_base(original: Array, residual: Float64Matrix | None, matrix: int, first: int = 0) -> Array:
     """The original weights plus the residual, in the original's dtype, for a residual that no grid can hold."""
     out = np.empty(original.shape, original.dtype)
     try:
-        return _round(original, residual, out, matrix)
+        return _round(original, residual, out, matrix, first)
     except OverflowError:  # The round must still be published, so `start` is left to refuse these.
         out[np.abs(out) == finfo(out.dtype).max] = np.inf  # type: ignore[no-untyped-call]
         return out

@@ -1,53 +1,76 @@
 /* A random sample of the entries of every rank's start. sampling.py has the argument. Part of loops.h. */
 
+TARGET INLINE void OWN(magnitudes)(const char *restrict values, Kind kind, int count, float *restrict out) {
+    if (kind == BF16) {
+        for (int i = 0; i < count; i++) out[i] = from_bfloat16(((const AnyU16 *)values)[i] & 0x7fff);
+    } else if (kind == F16) {
+        for (int i = 0; i < count; i++) out[i] = from_float16(((const AnyU16 *)values)[i] & 0x7fff);
+    } else if (kind == F32) {
+        for (int i = 0; i < count; i++) out[i] = fabsf(float_of(((const AnyU32 *)values)[i]));
+    } else {
+        for (int i = 0; i < count; i++) out[i] = fabsf((float)((const AnyDouble *)values)[i]);
+    }
+}
+
 /* For each entry of a lot, no less than the size of its term at any rank. The rest of the lot gets zeros. */
-TARGET INLINE void OWN(bound_lot)(const Grid *grid, const Bounding *job, Size row, Size first, int count,
-                                  double *restrict bounds) {
+TARGET INLINE void OWN(bound_entries)(const Bounding *job, Size row, Size first, int count, float *restrict bounds) {
     int32_t cells[LOT];
-    const Size entry = row * grid->columns + first;
-    const double *restrict steps = grid->column_steps + first, *restrict reaches = job->column_reach + first;
-    const double row_step = grid->row_steps[row] * (1 + 0x1p-10), row_reach = job->row_reach[row] * (1 + 0x1p-10);
-    const double least_normal = job->least_normal, most_missed = grid->centred ? 0.5 : 1.0;
-    const double unit = 1.25 * job->unit; /* The quarter covers the rounding of the sums, the tail's above all. */
-    OWN(widen)(job->base + entry * ITEM_BYTES[job->kind], job->kind, count, bounds);
-    load_cells(grid->cells, entry, count, cells);
+    const Size entry = row * job->columns + first;
+    const float *restrict steps = job->by_column + first, *restrict reaches = steps + job->columns;
+    const float more = 1 + 0x1p-10f; /* than float32 loses, here and in a site's sum of the tail */
+    const float row_step = job->by_row[2 * row] * more, row_reach = job->by_row[2 * row + 1] * more;
+    const float scale = job->scale * more, most_missed = job->most_missed;
+    const float unit = 1.25f * job->unit; /* The quarter covers the rounding of the sums, the tail's above all. */
+    const int32_t least_power = bits_of_float(job->least_power);
+    OWN(magnitudes)(job->base + entry * ITEM_BYTES[job->kind], job->kind, count, bounds);
+    load_cells(job->cells, entry, (unsigned)count, cells);
     for (int i = 0; i < count; i++) {
-        const double step = row_step * steps[i];
-        const double size = fabs(bounds[i]) + (abs(count_of(cells[i])) + 1) * step + row_reach * reaches[i];
-        const double rounding = unit * power_of(size, least_normal);
+        const float step = row_step * steps[i];
+        const float size = bounds[i] * scale + (abs(count_of(cells[i])) + 1) * step + row_reach * reaches[i];
+        const int32_t power = bits_of_float(size) & 0xff << 23;
+        const float rounding = unit * float_of(power > least_power ? power : least_power);
         bounds[i] = 2 * rounding * (most_missed * step + rounding);
     }
     for (int i = count; i < LOT; i++) bounds[i] = 0;
 }
 
-TARGET static void OWN(bound_lots)(const Grid *grid, const Bounding *job, Size rows, double *sums) {
-    double bounds[LOT] __attribute__((aligned(64)));
-    for (Size row = 0; row < rows; row++)
-        for (Size first = 0; first < grid->columns; first += LOT) {
-            const Size left = grid->columns - first;
-            if (left >= LOT) {
-                OWN(bound_lot)(grid, job, row, first, LOT, bounds);
-            } else {
-                OWN(bound_lot)(grid, job, row, first, (int)left, bounds);
-            }
-            Doubles parts[4] = {0};
-            for (int i = 0; i < LOT; i += 4 * LANES)
-                for (int part = 0; part < 4; part++) parts[part] += AT(Doubles, bounds + i + part * LANES);
-            *sums++ = OWN(sum_of)(parts[0] + parts[1] + parts[2] + parts[3]);
+TARGET INLINE void OWN(bound_lot)(const Bounding *job, Size row, Size first, float *bounds) {
+    if (job->columns - first >= LOT) {
+        OWN(bound_entries)(job, row, first, LOT, bounds);
+    } else {
+        OWN(bound_entries)(job, row, first, (job->columns - first) & (LOT - 1), bounds);
+    }
+}
+
+TARGET INLINE void OWN(fetch_lot)(const Bounding *job, Size entry) {
+    prefetch(job->base + entry * ITEM_BYTES[job->kind], LOT * ITEM_BYTES[job->kind]);
+    prefetch((const char *)job->cells.values + entry * job->cells.width, LOT * job->cells.width);
+}
+
+TARGET static void OWN(bound_lots)(const Bounding *job, double *sums) {
+    float bounds[LOT] __attribute__((aligned(64)));
+    for (Size row = 0; row < job->rows; row++)
+        for (Size first = 0; first < job->columns; first += LOT) {
+            OWN(fetch_lot)(job, row * job->columns + first + 8 * LOT);
+            OWN(bound_lot)(job, row, first, bounds);
+            Floats sum = {0};
+            for (int i = 0; i < LOT; i += 4 * LANES) sum += AT(Floats, bounds + i) + AT(Floats, bounds + i + 2 * LANES);
+            *sums++ = OWN(sum_of)(WIDEN(((HalfFloats *)&sum)[0] + ((HalfFloats *)&sum)[1]));
         }
 }
 
 /* Replaces each lot by the entry that lies so far into the lot's bounds, and that distance by the entry's bound. */
-TARGET static void OWN(pick)(const Grid *grid, const Bounding *job, int64_t *places, double *sizes, Size count) {
-    double bounds[LOT] __attribute__((aligned(64)));
-    const Size lots_in_row = padded(grid->columns, LOT) / LOT;
+TARGET static void OWN(pick)(const Bounding *job, int64_t *places, double *sizes, Size count) {
+    float bounds[LOT] __attribute__((aligned(64)));
+    const Size lots_in_row = padded(job->columns, LOT) / LOT;
     for (Size i = 0; i < count; i++) {
         const Size row = places[i] / lots_in_row, first = places[i] % lots_in_row * LOT;
-        const int length = (int)least(LOT, grid->columns - first);
-        OWN(bound_lot)(grid, job, row, first, length, bounds);
+        const Size later = places[least(i + 4, count - 1)], last = least(LOT, job->columns - first) - 1;
+        OWN(fetch_lot)(job, later / lots_in_row * job->columns + later % lots_in_row * LOT);
+        OWN(bound_lot)(job, row, first, bounds);
         int at = 0;
-        for (double left = sizes[i]; at < length - 1 && left >= bounds[at]; at++) left -= bounds[at];
-        places[i] = row * grid->columns + first + at;
+        for (double left = sizes[i]; at < last && left >= bounds[at]; at++) left -= bounds[at];
+        places[i] = row * job->columns + first + at;
         sizes[i] = bounds[at];
     }
 }
@@ -123,6 +146,11 @@ TARGET INLINE void OWN(sample_entry)(const Grid *grid, Sampling *job, Size entry
 }
 
 TARGET static void OWN(sample)(const Grid *grid, Sampling *job) {
-    for (Size i = 0; i < job->count; i++)
+    for (Size i = 0; i < job->count; i++) {
+        const Size later = job->positions[least(i + 2, job->count - 1)];
+        __builtin_prefetch(job->base + later * ITEM_BYTES[job->kind]);
+        __builtin_prefetch((const char *)grid->cells.values + later * grid->cells.width);
+        prefetch((const char *)(job->a + later % grid->columns * job->ranks), 2 * job->ranks);
         OWN(sample_entry)(grid, job, job->positions[i], job->residuals[i], job->bounds[i]);
+    }
 }

@@ -14,18 +14,18 @@ import numpy as np
 from ml_dtypes import finfo
 
 from exactmerge.arithmetic import _kernels
-from exactmerge.arithmetic.blocks import Spread
+from exactmerge.arithmetic.blocks import Spread, row_blocks
 from exactmerge.arithmetic.grid import Grid, Survey
 from exactmerge.arithmetic.panels import KINDS, LEAST_FACTOR
-from exactmerge.arithmetic.strips import Residual, strips
+from exactmerge.arithmetic.strips import Residual
 from exactmerge.arithmetic.types import Array, Head
 
 STAKES = np.array([0.01, 0.03, 0.06, 0.12, 0.2, 0.3, 0.45, 0.6, 0.75, 0.9])[:, None]
 EVIDENCE = math.log(2.0**128 * len(STAKES))  # A false claim gets so much with a chance of 2^-128.
 FIRST_DRAW, LARGEST_DRAW = 1024, 1 << 16
 ENTRIES_A_DRAW = 8  # A sample this thick takes about a third as long as the full check.
-LARGEST_REACH = 2.0**126  # of a tail, which is summed in float32
-WRAPPED_STEPS = 2.0**26  # A count that has overflowed is further off than this. Any other is within a step.
+LARGEST_SIZE = 2.0**126  # that float32 holds with room to spare
+LEAST_POWER = 2.0**-20  # in steps. It keeps a bound within float32's normal numbers.
 
 
 class Sample:
@@ -36,24 +36,25 @@ class Sample:
         self._base, self._residual, self._grid, self._matrix = np.ascontiguousarray(base), residual, grid, matrix
         self._units, self._kind = (float(info.eps), float(info.smallest_normal)), KINDS[dtype]
         self._head = np.ascontiguousarray(head.b), np.ascontiguousarray(head.a.view(np.uint16).T)
-        self._reach = _reach(head)
-
-    @property
-    def has_bounds(self) -> bool:
-        return math.prod(float(line.max()) for line in self._reach) < LARGEST_REACH
+        # The bounds are made in float32, so their sizes are in steps, which lie near the middle of its range.
+        self._scale, reach, steps = 2.0 ** -math.frexp(grid.steps.size)[1], _reach(head), grid.steps.by_line()
+        self.has_bounds = max(reach[0].max(), self._scale, 1 / self._scale) < LARGEST_SIZE
+        with np.errstate(over="ignore"):  # which makes the bounds infinite
+            self._by_row = (np.column_stack([steps[0], reach[0]]) * self._scale).astype(np.float32)
+        self._by_column = np.array([steps[1], reach[1]], np.float32)
 
     def bounds_of_lots(self, rows: slice) -> Array:
         """Their sum over each lot, which is a short run of entries in one row."""
         sums = np.empty((rows.stop - rows.start) * math.ceil(self._base.shape[1] / _kernels.LOT))
-        _kernels.bound_lots(self._grid.for_kernels(rows), self._bounding(rows), sums)
-        return sums
+        _kernels.bound_lots(self._bounding(rows), sums)
+        return sums / self._scale**2
 
     def pick(self, edges: Array, points: Array) -> tuple[Array, Array]:
         """The entries at these points, and their bounds, when all bounds lie end to end. Lots begin at the edges."""
         places = np.searchsorted(edges[1:-1], points, "right")
-        sizes = points - edges[places]
-        _kernels.pick(self._grid.for_kernels(), self._bounding(slice(None)), places, sizes)
-        return places, sizes
+        sizes = (points - edges[places]) * self._scale**2
+        _kernels.pick(self._bounding(slice(None)), places, sizes)
+        return places, sizes / self._scale**2
 
     def terms(self, positions: Array, bounds: Array, surveyed_head: bool, shares: Array) -> Array:
         """For each rank, the sum of these entries' terms over their bounds, and the sum of the squares of that."""
@@ -63,7 +64,9 @@ class Sample:
         return sums
 
     def _bounding(self, rows: slice) -> "_kernels.Bounding":
-        return self._base[rows], KINDS[self._base.dtype], self._reach[0][rows], self._reach[1], *self._units
+        weights, (unit, least) = (self._grid.cells[rows], self._base[rows], KINDS[self._base.dtype]), self._units
+        sizes = self._scale, unit, max(least * self._scale, LEAST_POWER), 0.5 if self._grid.centred else 1.0
+        return *weights, self._by_row[rows], self._by_column, *sizes
 
 
 def _reach(head: Head) -> tuple[Array, Array]:
@@ -72,7 +75,9 @@ def _reach(head: Head) -> tuple[Array, Array]:
     if any(((factor < LEAST_FACTOR**2) & (factor > 0)).any() for factor in (b, a)):
         return np.full(len(b), np.inf), np.ones(a.shape[1])  # A site passes over those, which no bound here allows for.
     balance = np.sqrt((a.sum(axis=1) + LEAST_FACTOR**2) / (b.sum(axis=0) + LEAST_FACTOR**2))
-    return np.sqrt(b @ balance), np.sqrt((1 / balance) @ a)
+    by_row, by_column = np.sqrt(b @ balance), np.sqrt((1 / balance) @ a)
+    largest = by_column.max() or 1.0
+    return by_row * largest, np.maximum(by_column / largest, LEAST_FACTOR)
 
 
 def by_sample(
@@ -91,14 +96,13 @@ def by_sample(
     The draws are secret and new in every call. The answer is still that of the full check, so the bytes are too.
     """
     (grid, error), most = placed, base.size // ENTRIES_A_DRAW
-    finest = math.prod(float(line.min()) for line in grid.steps.by_line())
     shares = 1 - allowances / math.sqrt(surveyed.squares)
-    if most < FIRST_DRAW or dtype.itemsize > 4 or not (error < (WRAPPED_STEPS * finest) ** 2 and shares.min() > 0):
+    if most < FIRST_DRAW or dtype.itemsize > 4 or not (math.isfinite(error) and shares.min() > 0):
         return None
     sample = Sample(base, residual, head, grid, dtype, matrix)
     if not sample.has_bounds:
         return None
-    edges = np.concatenate([[0.0], *spread(sample.bounds_of_lots, strips(base.shape))]).cumsum()
+    edges = np.concatenate([[0.0], *spread(sample.bounds_of_lots, row_blocks(base.shape, 1 << 22))]).cumsum()
     if not math.isfinite(edges[-1]):
         return None
     room = (shares**2 * surveyed.squares - error) / edges[-1]  # The promise holds while the mean draw is within this.
@@ -124,7 +128,7 @@ def is_mean_below(limits: Array, count: int, sums: Array, squares: Array) -> Arr
     Were it not, the product of `1 + stake * (limit - draw)` would be a fair or losing bet. By Ville's inequality, such
     a bet ever multiplies by x with a chance of at most 1 / x, however often it is looked at.
     """
-    limits = limits - 1e-6  # for the rounding of all the sums in float64
+    limits = limits - 1e-5  # A lot's sum in float32 makes the chances of its entries a little uneven.
     largest_loss = np.maximum(1 - limits, 1)
     gains = (count * limits - sums) / largest_loss
     squared_gains = (count * limits**2 - 2 * limits * sums + squares) / largest_loss**2

@@ -5,16 +5,15 @@ of the merged weights, which are smaller wherever the head cancels the rest.
 """
 
 import math
-from collections.abc import Iterator
 from dataclasses import replace
 from typing import Any, TypeVar
 
 import numpy as np
 from ml_dtypes import finfo
 
-from exactmerge.arithmetic.blocks import Spread, row_blocks
+from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.bounds import norm
-from exactmerge.arithmetic.grid import Grid, Shared, Steps, place, survey
+from exactmerge.arithmetic.grid import Grid, Placing, Shared, Steps, place, survey
 from exactmerge.arithmetic.panels import add_product
 from exactmerge.arithmetic.rounding import dense_base, fold_errors
 from exactmerge.arithmetic.sampling import by_sample
@@ -25,7 +24,6 @@ OUTGROWN = 2.0  # how much finer than it need be a grid may get
 REFINEMENTS, REFINEMENTS_OF_FEW = 3, 12  # halvings of the steps
 LARGEST_HEAD = 8.0  # times the merged weights, or half that. Beyond that, `survey` loses them in the head's rounding.
 MOST_STEPS = 2**27 - 2
-SMALL_BLOCK_ENTRIES = 1 << 14  # whose float64 temporaries need no place in the memory plan
 FEW = 0.3  # The `chance` of about 200 entries of one size, from which a start's error scatters widely.
 FLOAT32_ROUNDING = 2.0**-24  # of a pulled adapter's B, once it is divided by the site's scale
 
@@ -81,18 +79,37 @@ def _shared(
     """A residual of more steps than a cell can count goes into a base of its own, and the grid holds the remainder."""
     if grid := share(original, residual, head, last, dtype, matrix, spread):
         return Shared(original, grid)
-    remainder = np.empty(original.shape)
-    for rows in strips(original.shape):
-        remainder[rows] = residual[rows]
-    base = dense_base(original, remainder, matrix)
-    if not np.isfinite(base).all():
-        return Shared(base)
-    remainder += original
-    for rows in row_blocks(base.shape, SMALL_BLOCK_ENTRIES):
+    base = np.empty(original.shape, original.dtype)
+
+    def of_strip(rows: slice) -> bool:
+        values = residual[rows]
+        base[rows] = dense_base(original[rows], values, matrix, rows.start * base.shape[1])
+        if not np.isfinite(base[rows]).all():
+            return False
         # A weight that was rounded up from far below the least float16 would leave a remainder of too many steps.
-        base[rows][np.abs(base[rows].astype(np.float64)) > 2 * np.abs(remainder[rows])] = 0
-    remainder -= base
-    return Shared(base, share(base, remainder, head, None, dtype, matrix, spread, last_resort=True))
+        base[rows][np.abs(base[rows]) > 2 * np.abs(values + original[rows])] = 0
+        return True
+
+    if not all(list(spread(of_strip, strips(base.shape)))):
+        return Shared(base)
+    return Shared(
+        base, share(base, _Remainder(original, residual, base), head, None, dtype, matrix, spread, last_resort=True)
+    )
+
+
+class _Remainder:
+    """What a dense base leaves of a residual."""
+
+    def __init__(self, original: Array, residual: Residual, base: Array) -> None:
+        self.shape, self._original, self._residual, self._base = base.shape, original, residual, base
+
+    def __getitem__(self, rows: slice, /) -> Float64Matrix:
+        values: Float64Matrix = self._residual[rows] + self._original[rows] - self._base[rows]
+        return values
+
+    def take(self, positions: Array, /) -> Array:
+        values: Array = self._residual.take(positions) + self._original.take(positions) - self._base.take(positions)
+        return values
 
 
 def share(
@@ -114,34 +131,37 @@ def share(
     if not head.b.any():
         head = Head(head.b[:, :0], head.a[:0])  # Every rank then has the same start.
     allowed = allowances(head)
-    squares, chance, limit, best, *_ = surveyed = survey(original, residual, head, dtype, float(allowed[-1]), spread)
-    if float(finfo(dtype).eps) * norm(head.b) > LARGEST_HEAD * math.sqrt(squares):  # type: ignore[no-untyped-call]
+    placing = last and Placing(residual, last.steps, last.cells, matrix)
+    surveyed = survey(original, placing or residual, head, dtype, float(allowed[-1]), spread)
+    if float(finfo(dtype).eps) * norm(head.b) > LARGEST_HEAD * math.sqrt(surveyed.squares):  # type: ignore[no-untyped-call]
         return None
-    tries = list(_steps_to_try(best, last, REFINEMENTS_OF_FEW if chance > FEW else REFINEMENTS))
-    if last_resort and (finest := float(max(residual[:].max(), -residual[:].min())) / MOST_STEPS):
-        tries.append((Steps(finest, np.zeros_like(best.row_scales), np.zeros_like(best.column_scales)), None))
 
-    def are_within_a_unit(grid: Grid, error: float) -> bool:
-        """By a sample of their entries, or in doubt by making each of them."""
+    def keeps_promise(grid: Grid, error: float) -> bool:
+        """By a sample of the starts' entries, or in doubt by making each of them."""
+        if not error <= surveyed.limit:
+            return False
         answer = by_sample(original, residual, head, (grid, error), surveyed, allowed, dtype, matrix, spread)
         if answer is not None:
             return answer
         errors, unit = fold_errors(original, grid, residual, head, dtype, matrix, spread)
         return bool((errors + allowed).max() <= unit)
 
-    for steps, old in tries:
-        grid, error = place(residual, steps, old, matrix, spread)
-        if error <= limit and are_within_a_unit(grid, error):
+    best = surveyed.steps
+    if last and placing and best.size < OUTGROWN * last.steps.size and keeps_promise(*placing.finish(spread)):
+        return placing.finish()[0]
+    del placing  # before the next grid takes as much memory
+    for halvings in range(REFINEMENTS_OF_FEW if surveyed.chance > FEW else REFINEMENTS):
+        steps = replace(best, size=math.ldexp(best.size, -halvings))
+        grid, error = place(residual, steps, None, matrix, spread)
+        if keeps_promise(grid, error):
             return grid
-        del grid  # before the next takes as much memory
-    return place(residual, *tries[-1], matrix, spread)[0] if last_resort and not head.b.any() else None
-
-
-def _steps_to_try(best: Steps, last: Grid | None, refinements: int) -> Iterator[tuple[Steps, Array | None]]:
-    if last and best.size < OUTGROWN * last.steps.size:
-        yield last.steps, last.cells
-    for halvings in range(refinements):
-        yield replace(best, size=math.ldexp(best.size, -halvings)), None
+        del grid
+    if not last_resort:
+        return None
+    if finest := max(spread(lambda rows: float(np.abs(residual[rows]).max()), strips(original.shape))) / MOST_STEPS:
+        steps = Steps(finest, np.zeros_like(best.row_scales), np.zeros_like(best.column_scales))
+    grid, error = place(residual, steps, None, matrix, spread)
+    return grid if not head.rank or keeps_promise(grid, error) else None
 
 
 def allowances(head: Head) -> Array:

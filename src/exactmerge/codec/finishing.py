@@ -1,6 +1,5 @@
 """One tile of a version: from its last residual and grid, and the round's move, to the pieces that are stored."""
 
-import math
 import operator
 from collections.abc import Callable
 from functools import partial
@@ -10,11 +9,12 @@ import numpy as np
 
 from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.grid import Grid, Shared
-from exactmerge.arithmetic.starts import beside, for_sites
+from exactmerge.arithmetic.panels import add_product
+from exactmerge.arithmetic.starts import beside
 from exactmerge.arithmetic.strips import strips
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head, raw_bytes
 from exactmerge.codec.patch import encode_grid, encode_patch, plain_grid
-from exactmerge.codec.residual import Packed, encode_residual, join_strips, open_residual, pack_strip
+from exactmerge.codec.residual import Packing, open_residual
 from exactmerge.formats.manifest import Kind
 from exactmerge.formats.pack import Buffer, digest
 
@@ -46,7 +46,7 @@ def finish_tile(
     """None if no grid keeps promise 6 with this head. That never happens with a `b` of zero."""
     if not len(residual) and (not move or move.is_zero):
         return Finished({}, "")
-    moved = _moved(residual, move, original.shape, spread)
+    moved = _moved(residual, move, original.shape)
     shared = beside(original, moved, head, last, dtype, dither, spread)
     return shared and _coded(original, moved, shared, last, dither, spread)
 
@@ -64,39 +64,49 @@ def finish_matrix(
     """For a matrix that is one tile, and so can give up its head by itself."""
     if not len(residual) and (not move or move.is_zero):
         return head, Finished({}, "")
-    head, moved, shared = for_sites(
-        original, _moved(residual, move, original.shape, spread), head, last, dtype, dither, spread
-    )
+    moved = _moved(residual, move, original.shape)
+    while not (shared := beside(original, moved, head, last, dtype, dither, spread)):  # at most once
+        moved, head = _with_head(moved, head), Head(np.zeros_like(head.b), head.a)
     return head, _coded(original, moved, shared, last, dither, spread)
 
 
 def work_bytes(rows: int, columns: int, head_rank: int, item_bytes: int) -> int:
     """The most memory that finishing takes beside its arguments. `item_bytes` is of the original or the starts.
 
-    That is with a dense base, for which the residual is unpacked whole. A usual round takes under a third of it.
+    That is for a residual that does not pack, with the widest cells or a dense base.
+    A usual round in bfloat16 takes about 6 bytes a weight.
     """
-    return (20 + 3 * item_bytes) * rows * columns + 40 * head_rank * (rows + columns)
+    strip = strips((rows, columns))[0].stop * columns
+    return (8 + 4 * item_bytes) * rows * columns + 32 * strip + 40 * head_rank * (rows + columns)
 
 
-def _moved(stored: Buffer, move: Move | None, shape: tuple[int, ...], spread: Spread) -> Packed:
+def _moved(stored: Buffer, move: Move | None, shape: tuple[int, ...]) -> Packing:
     old = open_residual(stored, shape) if len(stored) else None
 
-    def of_strip(rows: slice) -> Array:
+    def of_strip(rows: slice) -> Float64Matrix:
         values = (
             np.zeros((rows.stop - rows.start, shape[1])) if old is None else np.require(old[rows], requirements="O")
         )
         if move and not move.is_zero:
             move.apply(rows, values, values)
-        return pack_strip(values)
+        return values
 
-    return Packed(join_strips(list(spread(of_strip, strips(shape))), math.prod(shape)), shape)
+    return Packing(shape, of_strip)
+
+
+def _with_head(residual: Packing, head: Head) -> Packing:
+    def of_strip(rows: slice) -> Float64Matrix:
+        add_product(values := residual[rows], head.b[rows], head.a)
+        return values
+
+    return Packing(residual.shape, of_strip)
 
 
 def _coded(
-    original: Array, residual: Packed | Float64Matrix, shared: Shared, last: Grid | None, dither: int, spread: Spread
+    original: Array, residual: Packing, shared: Shared, last: Grid | None, dither: int, spread: Spread
 ) -> Finished:
     base, grid = shared
-    pieces: dict[Kind, Buffer] = {"residual": encode_residual(residual)}
+    pieces: dict[Kind, Buffer] = {"residual": residual.stored()}
     if base is not original:
         pieces["base"] = raw_bytes(base)
     if not grid:
@@ -104,7 +114,8 @@ def _coded(
     jobs: list[Callable[[], Any]] = [partial(encode_grid, grid, dither), partial(digest, *plain_grid(grid))]
     if last and grid.steps is last.steps:
         jobs.append(partial(encode_patch, last, grid, dither))
-    pieces["grid"], grid_hash, *patch = spread(operator.call, jobs)
+    # Wide cells mostly move, and two coders of so many moves would not fit in `work_bytes`.
+    pieces["grid"], grid_hash, *patch = (spread if grid.cells.itemsize == 1 else map)(operator.call, jobs)
     if patch:
         pieces["patch"] = patch[0]
     return Finished(pieces, grid_hash)

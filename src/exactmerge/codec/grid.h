@@ -5,6 +5,7 @@
 enum {
     GRID_RUN = 1024,     /* values that share a step and a width */
     GRID_RUN_HEADER = 3, /* the width, and the step's exponent as a float64 holds it */
+    GRID_AHEAD = 8192, /* bytes by which prefetching runs ahead */
     GRID_WIDEST = 52,
     GRID_PLAIN = 64, /* the width of a run that is stored as it is */
     GRID_SLACK = 8,  /* bytes at the end, so that every number can be reached by one wide load or store */
@@ -27,8 +28,10 @@ static uint8_t *put_run_header(uint8_t *out, int width, int exponent) {
 }
 
 /* Eight numbers fill `width` bytes. With a constant width, every shift and address in these two is a constant. */
-INLINE void put_eights(const uint64_t *restrict numbers, size_t count, const int width, uint8_t *restrict out) {
+INLINE void put_eights(const uint64_t *restrict numbers, size_t count, const int width, uint8_t *restrict out,
+                       const double *next) {
     for (size_t first = 0; first < count; first += 8, out += width) {
+        __builtin_prefetch(next + first);
         uint64_t word = 0;
 #pragma GCC unroll 8
         for (int i = 0; i < 8; i++) {
@@ -49,8 +52,11 @@ INLINE uint64_t bits_at(const uint8_t *stream, size_t bit) {
 }
 
 /* Each number still has its neighbours' bits above it. */
-INLINE void get_eights(const uint8_t *restrict stream, size_t count, const int width, uint64_t *restrict numbers) {
+INLINE void get_eights(const uint8_t *restrict stream, size_t count, const int width, uint64_t *restrict numbers,
+                       double *next) {
     for (size_t first = 0; first < count; first += 8, stream += width) {
+        __builtin_prefetch(next + first, 1);
+        __builtin_prefetch((const void *)((uintptr_t)stream + GRID_AHEAD));
 #pragma GCC unroll 8
         for (int i = 0; i < 8; i++) numbers[first + i] = bits_at(stream, i * width);
     }
@@ -61,14 +67,14 @@ INLINE void get_eights(const uint8_t *restrict stream, size_t count, const int w
 #define EACH_WIDTH(CASE) \
     TWELVE_WIDTHS(CASE, 0) TWELVE_WIDTHS(CASE, 12) TWELVE_WIDTHS(CASE, 24) TWELVE_WIDTHS(CASE, 36) FOUR_WIDTHS(CASE, 48)
 
-/* Both take a multiple of eight numbers. */
-static void put_numbers(const uint64_t *numbers, size_t count, int width, uint8_t *out) {
-#define PUT(each) case each: put_eights(numbers, count, each, out); break;
+/* Both take a multiple of eight numbers, and meanwhile fetch as many values that their caller needs next. */
+static void put_numbers(const uint64_t *numbers, size_t count, int width, uint8_t *out, const double *next) {
+#define PUT(each) case each: put_eights(numbers, count, each, out, next); break;
     switch (width) { EACH_WIDTH(PUT) }
 }
 
-static void get_numbers(const uint8_t *stream, size_t count, int width, uint64_t *numbers) {
-#define GET(each) case each: get_eights(stream, count, each, numbers); break;
+static void get_numbers(const uint8_t *stream, size_t count, int width, uint64_t *numbers, double *next) {
+#define GET(each) case each: get_eights(stream, count, each, numbers, next); break;
     switch (width) { EACH_WIDTH(GET) }
 }
 
@@ -93,7 +99,7 @@ WIDE uint8_t *pack_run(const double *values, size_t count, uint8_t *out) {
     for (size_t i = 0; i < count; i++) numbers[i] = (numbers[i] + (1ull << 51)) >> unused;
     for (size_t i = count; i % 8; i++) numbers[i] = 0;
     out = put_run_header(out, width, finest + unused);
-    put_numbers(numbers, (count + 7) / 8 * 8, width, out);
+    put_numbers(numbers, (count + 7) / 8 * 8, width, out, values + count);
     return out + run_bytes(count, width);
 }
 
@@ -135,7 +141,7 @@ WIDE void unpack_run(const Run run, double *restrict values) {
         memset(values, 0, 8 * run.count);
     } else {
         uint64_t numbers[GRID_RUN];
-        get_numbers(run.numbers, run.count / 8 * 8, run.width, numbers);
+        get_numbers(run.numbers, run.count / 8 * 8, run.width, numbers, values);
         for (size_t i = run.count / 8 * 8; i < run.count; i++) numbers[i] = bits_at(run.numbers, i * run.width);
         for (size_t i = 0; i < run.count; i++) values[i] = value_from(numbers[i], run.width, run.step);
     }

@@ -210,13 +210,15 @@ static void count_contexts(const Stretch *at, uint32_t totals[8][CONTEXTS + 16])
 /* Sets every cell's flag and context, and writes how likely a move is in each context. */
 static void fit_flags(Moves *moves, uint8_t *contexts, Writer *fields) {
     uint32_t totals[8][CONTEXTS + 16] = {{0}}, moved[8][CONTEXTS + 16] = {{0}};
+    /* With no old cells, a context follows from the dither alone, so the first million tell how common each is. */
+    const size_t counted = moves->old.values ? moves->entries : MIN(moves->entries, 512 * BLOCK);
     for (size_t first = 0; first < moves->entries; first += BLOCK) {
         const Stretch at = stretch_at(moves, first, contexts + first);
         fetch_next_stretch(moves->old, first);
         loops_for(&at)->classify(&at);
         loops_for(&at)->flag(&at, moves->new);
         fetch_next_stretch(moves->new, first);
-        count_contexts(&at, totals);
+        if (first < counted) count_contexts(&at, totals);
         keep_contexts(moves, &at);
     }
     count_contexts(&(Stretch){.count = moves->count, .contexts = moves->contexts}, moved);
@@ -227,6 +229,7 @@ static void fit_flags(Moves *moves, uint8_t *contexts, Writer *fields) {
             total += totals[part][context];
             moving += moved[part][context];
         }
+        total = MAX(total * moves->entries / counted, moving);
         const int32_t root = total ? (int32_t)rounded_root((uint32_t)(moving * SLOTS / total)) : last;
         moves->roots[context] = CLAMP(root, 1, LARGEST_ROOT);
         put_number(fields, zigzag(moves->roots[context] - last));

@@ -2,10 +2,14 @@
 
 import math
 import struct
+import threading
+from collections import deque
+from collections.abc import Callable
 
 import numpy as np
 
-from exactmerge.arithmetic.strips import PACKED_RUN
+from exactmerge.arithmetic.blocks import Once
+from exactmerge.arithmetic.strips import PACKED_RUN, strips
 from exactmerge.arithmetic.types import Array, Float64Matrix, raw_bytes
 from exactmerge.codec import _entropy
 from exactmerge.codec.framing import bits_of, split_header
@@ -46,31 +50,73 @@ class Packed:
         _entropy.unpack_at(self._stream, self._offsets, math.prod(self.shape), positions, values)
         return values
 
-
-def pack_strip(values: Float64Matrix) -> Array:
-    """The runs of one of `strips`."""
-    out = np.empty(_entropy.packed_bound(values.size), np.uint8)
-    out.resize(_entropy.pack_values(bits_of(values), out) - _SLACK, refcheck=False)
-    return out
+    def bytes_before(self, row: int) -> int:
+        return int(self._offsets[row * self.shape[1] // PACKED_RUN]) if row < self.shape[0] else len(self.data)
 
 
-def join_strips(packed: list[Array], entries: int) -> memoryview:
-    size = _HEADER.size + sum(map(len, packed))
-    header, padding = np.frombuffer(_HEADER.pack(VERSION), np.uint8), _padded(size + _SLACK, entries) - size
-    return np.concatenate([header, *packed, np.zeros(padding, np.uint8)]).data
+class Packing:
+    """A residual that is packed as its strips are first read, on any threads. `make` gives each strip once."""
+
+    def __init__(self, shape: tuple[int, ...], make: Callable[[slice], Float64Matrix]) -> None:
+        self.shape, self._make, self._packed = shape, make, Once[Packed]()
+        # What it does not use of this is never touched, and is given back.
+        self._out = np.empty(
+            _padded(_HEADER.size + _entropy.packed_bound(math.prod(shape)), math.prod(shape)), np.uint8
+        )
+        self._size, self._next_row, self._lock = _HEADER.size, 0, threading.Lock()
+        self._early: dict[
+            int, tuple[int, Array]
+        ] = {}  # by their first rows: the strips that were ready before their turn
+
+    def __getitem__(self, rows: slice, /) -> Float64Matrix:
+        """Every strip is read before any is read again."""
+        if self._next_row == self.shape[0]:
+            return self._packed.get(self._close)[rows]
+        values = self._make(rows)
+        if rows.start == self._next_row:  # No other strip can be added until this one is.
+            self._size += _entropy.pack_values(bits_of(values), self._out[self._size :]) - _SLACK
+            runs = np.empty(0, np.uint8)
+        else:
+            runs = np.empty(_entropy.packed_bound(values.size), np.uint8)
+            runs.resize(_entropy.pack_values(bits_of(values), runs) - _SLACK, refcheck=False)
+        with self._lock:
+            self._early[rows.start], row = (rows.stop, runs), self._next_row
+            while row in self._early:
+                row, runs = self._early.pop(row)
+                self._out[self._size :][: len(runs)] = runs
+                self._size += len(runs)
+            self._next_row = row
+        return values
+
+    def take(self, positions: Array, /) -> Array:
+        return self._packed.get(self._close).take(positions)
+
+    def stored(self) -> Buffer:
+        """Packed only if that is shorter than plain, so a reader can tell which by the size. It is not read again."""
+        packed, row_bytes = self._packed.get(self._close), 8 * self.shape[1]
+        if len(packed.data) < self.shape[0] * row_bytes:
+            return packed.data
+        # The plain values take the packed ones' memory, as soon as those have been read.
+        plain = self._out[: self.shape[0] * row_bytes].view(np.float64).reshape(self.shape)
+        waiting = deque[tuple[slice, Float64Matrix]]()
+        for rows in strips(self.shape):
+            waiting.append((rows, packed[rows]))
+            while waiting and waiting[0][0].stop * row_bytes <= packed.bytes_before(rows.stop):
+                plain.__setitem__(*waiting.popleft())
+        return raw_bytes(plain)
+
+    def _close(self) -> Packed:
+        del self._make
+        self._out.resize(_padded(self._size + _SLACK, math.prod(self.shape)), refcheck=False)
+        self._out[0], self._out[self._size :] = VERSION, 0
+        return Packed(self._out.data, self.shape)
 
 
-def pack_residual(residual: Float64Matrix) -> memoryview | None:
-    """None unless that is shorter than the plain values, so a reader can tell the two apart by their size."""
-    packed = join_strips([pack_strip(residual)], residual.size)
-    return packed if len(packed) < residual.nbytes else None
-
-
-def encode_residual(residual: Packed | Float64Matrix) -> Buffer:
-    """The bytes that are stored."""
-    if not isinstance(residual, Packed):
-        return pack_residual(residual) or raw_bytes(residual)
-    return residual.data if len(residual.data) < 8 * math.prod(residual.shape) else raw_bytes(residual[:])
+def pack_residual(residual: Float64Matrix) -> Buffer | None:
+    """None unless that is shorter than the plain values."""
+    packing = Packing(residual.shape, residual.__getitem__)
+    packing[0 : len(residual)]
+    return stored if len(stored := packing.stored()) < residual.nbytes else None
 
 
 def unpack_residual(data: Buffer, entries: int) -> Array:
