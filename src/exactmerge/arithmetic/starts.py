@@ -83,7 +83,7 @@ def _shared(
 
     def of_strip(rows: slice) -> bool:
         values = residual[rows]
-        base[rows] = dense_base(original[rows], values, matrix, rows.start * base.shape[1])
+        base[rows] = dense_base(original[rows], values, matrix, rows.start * original.shape[1])
         if not np.isfinite(base[rows]).all():
             return False
         # A weight that was rounded up from far below the least float16 would leave a remainder of too many steps.

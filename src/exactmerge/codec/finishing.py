@@ -76,7 +76,7 @@ def work_bytes(rows: int, columns: int, head_rank: int, item_bytes: int) -> int:
     That is for a residual that does not pack, with the widest cells or a dense base.
     A usual round in bfloat16 takes about 6 bytes a weight.
     """
-    strip = strips((rows, columns))[0].stop * columns
+    strip: int = strips((rows, columns))[0].stop * columns
     return (8 + 4 * item_bytes) * rows * columns + 32 * strip + 40 * head_rank * (rows + columns)
 
 
