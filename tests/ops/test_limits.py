@@ -43,7 +43,8 @@ def test_what_is_past_a_limit_is_refused_before_its_body_is_sent(federation):
     path, pack = packed_upload(federation, "a", fresh_factors(layout_of(federation)))
     many_parts = struct.pack("<4sIQ", b"EMPK", 1, 1 << 40)
     for expected, data in (
-        (413, head("POST", "/v1/models", admin, f"Content-Length: {limits.JSON_BYTES + 1}")),
+        (413, head("POST", "/v1/models", admin, f"Content-Length: {limits.LAYOUT_BYTES + 1}")),
+        (413, head("POST", f"{model}/sites", admin, f"Content-Length: {limits.JSON_BYTES + 1}")),
         (413, head("POST", "/v1/restore/models", admin, huge)),
         (413, head("PUT", path, site, huge)),
         (413, head("POST", f"{model}/adapters?examples=1", site, huge)),

@@ -17,7 +17,7 @@ from exactmerge.formats.layout import Layout
 
 PREFIX = "exactmerge."
 PATTERN = re.compile(
-    r"exactmerge\.([\w-]{1,64})\.v(\d{1,18})\.r(\d{1,3})\.t(\d{1,4})-([1-9]\d{0,3})-([0-9a-f]{1,1024})\.(\w{1,64})"
+    r"exactmerge\.([\w-]{1,64})\.v(\d{1,18})\.r(\d{1,3})\.t(\d{1,5})-([1-9]\d{0,4})-([0-9a-f]{1,16384})\.(\w{1,64})"
     r"(?:\.s(\d{1,9}(?:\.\d{1,12})?(?:e[+-]\d\d)?))?",
     re.ASCII,
 )

@@ -1,6 +1,7 @@
 """What a model consists of. Fixed when the model is created."""
 
 import math
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import groupby
 from typing import Annotated, ClassVar, Literal
@@ -14,6 +15,7 @@ from exactmerge.formats.documents import Document
 from exactmerge.formats.shards import LEAST_SHARDS, TILE_WEIGHTS, Shape, Shard, Tile, shards_of, tile_count
 
 CHUNK_BYTES = 16 * limits.MIB
+CHUNKS_IN_A_BLOB = 128  # The ledger lists their hashes while the model is being created.
 WHOLE_COLUMNS = limits.RANK // 2
 PACKED_BITS = {"F4": 4, "F6_E2M3": 6, "F6_E3M2": 6}  # Such a tensor is only carried along, as bytes.
 ITEM_BYTES = {
@@ -33,6 +35,18 @@ Key = Annotated[str, Meta(min_length=1, max_length=512)]
 _VISIBLE = r"[A-Za-z0-9_][A-Za-z0-9_. +-]{0,127}"
 FILE_PATH = rf"^({_VISIBLE}/){{0,3}}{_VISIBLE}\Z"
 FileName = Annotated[str, Meta(pattern=rf"^{_VISIBLE}\Z")]
+
+
+def runs_within(sizes: Sequence[int], most_bytes: int, most_items: int) -> Iterator[range]:
+    """Consecutive items. One that is too large has a run of its own."""
+    first = held = 0
+    for at, size in enumerate(sizes):
+        if at > first and (at - first == most_items or held + size > most_bytes):
+            yield range(first, at)
+            first, held = at, 0
+        held += size
+    if sizes:
+        yield range(first, len(sizes))
 
 
 def bits_of(dtype: str, shape: tuple[int, ...]) -> int:
@@ -101,9 +115,12 @@ def dtype_in(item: Tensor | Matrix, wanted: str | None) -> str:
 
 
 class Chunk(Struct, frozen=True):
-    """A run of bytes within one tensor or one file of the checkpoint, or a shard's tiles, named after the first."""
+    """A run of bytes within one tensor or one file of the checkpoint.
 
-    kind: Literal["tensor", "file", "shard"]
+    Or several of them end to end, named after the first: the tiles of a "shard", or a run of "fixed" chunks.
+    """
+
+    kind: Literal["tensor", "file", "shard", "fixed"]
     name: str
     offset: int
     size: int
@@ -194,6 +211,10 @@ class Layout(Document, frozen=True, dict=True):
 
     def fixed_chunks(self) -> list[Chunk]:
         """Everything that no round changes, cut small enough to hold in memory."""
+        return self._fixed_chunks
+
+    @cached_property
+    def _fixed_chunks(self) -> list[Chunk]:
         trained = {matrix.key for matrix in self.matrices}
         wholes = [Chunk("tensor", tensor.key, 0, tensor.size) for tensor in self.tensors if tensor.key not in trained]
         wholes += [Chunk("file", file.name, 0, file.size) for file in self.files]
@@ -203,11 +224,29 @@ class Layout(Document, frozen=True, dict=True):
             for offset in range(0, whole.size, CHUNK_BYTES)
         ]
 
+    @cached_property
+    def fixed_runs(self) -> list[range]:
+        """The fixed chunks that share each blob."""
+        sizes = [chunk.size for chunk in self._fixed_chunks]
+        return list(runs_within(sizes, CHUNK_BYTES, CHUNKS_IN_A_BLOB if self.is_sharded else 1))
+
+    def fixed_in(self, chunk: int) -> list[Chunk]:
+        """What one of `chunks()` consists of, if it is no shard."""
+        return [self._fixed_chunks[at] for at in self.fixed_runs[chunk - len(self.shards)]]
+
     def chunks(self) -> list[Chunk]:
-        """What creating the model uploads: each shard's tiles, as the checkpoint orders them, then the fixed chunks."""
-        kind: Literal["shard", "tensor"] = "shard" if self.is_sharded else "tensor"
-        firsts = ((self.matrices[shard.matrices.start], shard) for shard in self.shards)
-        return [Chunk(kind, spec.key, 0, self.base_bytes(shard)) for spec, shard in firsts] + self.fixed_chunks()
+        """What creating the model uploads: each shard's tiles, as the checkpoint orders them, then each fixed run."""
+        return self._chunks
+
+    @cached_property
+    def _chunks(self) -> list[Chunk]:
+        fixed = self._fixed_chunks
+        if not self.is_sharded:
+            return [Chunk("tensor", matrix.key, 0, matrix.size) for matrix in self.matrices] + fixed
+        return [
+            *(Chunk("shard", self.matrices[one.matrices.start].key, 0, self.base_bytes(one)) for one in self.shards),
+            *(Chunk("fixed", fixed[run.start].name, 0, sum(fixed[at].size for at in run)) for run in self.fixed_runs),
+        ]
 
     def check(self) -> None:
         tensors = {tensor.key: tensor for tensor in self.tensors}

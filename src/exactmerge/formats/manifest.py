@@ -69,11 +69,12 @@ class Result(Struct, frozen=True):
         return sum(self.piece(kind).size for kind in self.update)
 
 
-class Fixed(Struct, frozen=True):
+class Fixed(Struct, frozen=True, omit_defaults=True):
     """One of `Layout.fixed_chunks()`. Version 0's file `fixed` is these, end to end."""
 
     blob: str
     piece: Piece
+    part: int = 0  # of that blob
 
 
 class Origin(Document, frozen=True):

@@ -25,7 +25,7 @@ Buffer = bytes | bytearray | memoryview
 MAGIC = b"EMPK"
 PREFIX = struct.Struct("<4sIQ")
 ROW = struct.Struct("<Q32s")
-MOST_PARTS = limits.MATRICES + 1
+MOST_PARTS = limits.SHARDS + 1
 SMALL_BYTES = 16 << 10
 HELD_BYTES = 2047  # the most that blake3 hashes without letting go of the interpreter
 

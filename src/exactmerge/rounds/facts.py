@@ -40,7 +40,7 @@ from msgspec import Struct
 from exactmerge.flow.capacity import Capacity
 from exactmerge.formats.charges import Charge
 from exactmerge.formats.documents import Document, encode
-from exactmerge.formats.manifest import Fixed, Result
+from exactmerge.formats.manifest import Fixed, Piece, Result
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import Measures, Refusal
 
@@ -205,12 +205,18 @@ class Recorded(Struct, frozen=True):
     fixed: Fixed | None = None
     norm: float = 0.0  # of its first tile's base, in round 0
     further_norms: tuple[float, ...] = ()  # of its other tiles'
+    further_fixed: tuple[Piece, ...] = ()  # the other parts of the blob that `fixed` begins
     replaces: str = ""  # the hash of a head that a tile has given up
 
     @property
     def blob(self) -> str:
         stored = self.result or self.fixed
         return stored.blob if stored else ""
+
+    @property
+    def all_fixed(self) -> list[Fixed]:
+        pieces = (self.fixed.piece, *self.further_fixed) if self.fixed else ()
+        return [Fixed(self.blob, piece, part) for part, piece in enumerate(pieces)]
 
 
 class Version(Struct, frozen=True):

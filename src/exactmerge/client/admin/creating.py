@@ -20,7 +20,7 @@ from exactmerge.client.http.transport import Transport, route
 from exactmerge.client.http.uploading import Body
 from exactmerge.errors import ExactMergeError, Refused, quote
 from exactmerge.formats.api import Draft, Identity, ModelStatus, NewModel, NewPolicy
-from exactmerge.formats.layout import Chunk, Layout
+from exactmerge.formats.layout import Chunk, Layout, runs_within
 from exactmerge.formats.pack import Buffer, digest
 from exactmerge.limits import MIB
 
@@ -90,13 +90,7 @@ def with_source(layout: Layout, folder: Path) -> Layout:
 
 def batches(chunks: Sequence[Chunk], most: int) -> Iterator[range]:
     """The numbers of the chunks that share each request. A request costs a node more than a few megabytes do."""
-    first = size = 0
-    for number, chunk in enumerate(chunks):
-        if number > first and (number - first == most or size + chunk.size > BATCH_BYTES):
-            yield range(first, number)
-            first, size = number, 0
-        size += chunk.size
-    yield range(first, len(chunks))
+    return runs_within([chunk.size for chunk in chunks], BATCH_BYTES, most)
 
 
 async def create_model(
@@ -122,7 +116,7 @@ async def create_model(
     def read(number: int) -> list[Buffer]:
         if number < len(layout.shards):
             return checkpoint.read_shard(layout, layout.shards[number])
-        return [checkpoint.read(draft.chunks[number])]
+        return list(map(checkpoint.read, layout.fixed_in(number)))
 
     def prepare(numbers: range) -> tuple[Body, str]:
         buffers = [buffer for number in numbers for buffer in read(number)]

@@ -18,7 +18,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import CHUNK_BYTES, Chunk, Layout, dtype_in
 from exactmerge.formats.manifest import Fixed, Piece
 from exactmerge.formats.names import check_name
-from exactmerge.formats.pack import Buffer, Header, digest
+from exactmerge.formats.pack import Buffer, Header, cut, digest
 from exactmerge.formats.shards import Shard
 from exactmerge.rounds import admin, placement, rules
 from exactmerge.rounds.facts import Placed, Recorded
@@ -52,7 +52,7 @@ class ChunkQuery(DraftQuery):
 @routes.add("POST", "/v1/models", Access.ADMIN, query=ChangeQuery, body=NewModel, answer=Draft)
 async def create_model(call: Call) -> Draft:
     """Begin a model. Then PUT each chunk that the answer lists, and POST to `ready`."""
-    new, mirror = await call.json(NewModel), call.services.mirror
+    new, mirror = await call.json(NewModel, limits.LAYOUT_BYTES), call.services.mirror
     check_name(new.name, "model")
     new.layout.check()
     admin.check_policy(new.policy)
@@ -84,11 +84,14 @@ def _check_pullable(layout: Layout, key: str, data: Buffer) -> None:
         converted(data, tensor.dtype, pulled, key, "create the model with a wider site_dtype")
 
 
-def _prepare_fixed(layout: Layout, chunk: Chunk, data: Buffer, inputs: str, node: str) -> Prepared:
-    if chunk.kind == "tensor":
-        _check_pullable(layout, chunk.name, data)
-    header = Header.of([data])
-    return Recorded(inputs, node, fixed=Fixed(header.name, Piece(len(data), header.hash_of(0)))), header, [data]
+def _prepare_fixed(layout: Layout, chunks: list[Chunk], data: Buffer, inputs: str, node: str) -> Prepared:
+    parts: list[Buffer] = [*cut(data, [chunk.size for chunk in chunks])]
+    for chunk, part in zip(chunks, parts, strict=True):
+        if chunk.kind == "tensor":
+            _check_pullable(layout, chunk.name, part)
+    header = Header.of(parts)
+    first, *further = (Piece(size, header.hash_of(at)) for at, size in enumerate(header.sizes))
+    return Recorded(inputs, node, fixed=Fixed(header.name, first), further_fixed=tuple(further)), header, parts
 
 
 def _prepare_shard(layout: Layout, shard: Shard, data: Buffer, inputs: str, node: str) -> Prepared:
@@ -127,10 +130,9 @@ async def put_chunk(call: Call) -> None:
     model = _draft(call)
     layout, numbers = await services.catalog.layout(model), range(first, first + asked.count)
     chunks = layout.chunks()
-    sizes = [chunk.size for chunk in chunks]
-    if numbers.stop > len(sizes):
-        raise Refused(f"the model has only {len(sizes)} chunks", "not_found")
-    offsets = list(accumulate(sizes[first : numbers.stop], initial=0))
+    if numbers.stop > len(chunks):
+        raise Refused(f"the model has only {len(chunks)} chunks", "not_found")
+    offsets = list(accumulate((chunk.size for chunk in chunks[first : numbers.stop]), initial=0))
     if asked.count > 1 and offsets[-1] > CHUNK_BYTES:
         raise Refused(f"chunks that share a request may have {CHUNK_BYTES} bytes in all", "too_large")
 
@@ -155,7 +157,7 @@ async def put_chunk(call: Call) -> None:
         return [
             _prepare_shard(layout, layout.shards[number], part, inputs, node)
             if number < len(layout.shards)
-            else _prepare_fixed(layout, chunks[number], part, inputs, node)
+            else _prepare_fixed(layout, layout.fixed_in(number), part, inputs, node)
             for number, part in parts.items()
         ]
 

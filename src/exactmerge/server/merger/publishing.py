@@ -39,7 +39,7 @@ def _documents(
     receipts, shards = model.receipts, tuple(recorded.result for recorded in results if recorded.result)
     parts = [encode(receipts)]
     if origin is None:
-        fixed = tuple(recorded.fixed for recorded in results if recorded.fixed)
+        fixed = tuple(each for recorded in results for each in recorded.all_fixed)
         parts.append(encode(Origin(model.name, model.round.model_id, layout, _norms(layout, results), fixed)))
     manifest = Manifest(
         format=Manifest.NEWEST if layout.is_sharded else 2,

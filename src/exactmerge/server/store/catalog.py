@@ -204,7 +204,7 @@ class Catalog:
         return results, (await self.manifest(model, 0)).shards if kind == "base" else results
 
     async def fixed_addresses(self, model: Model) -> list[Address]:
-        return [Address(model.blob(fixed.blob, 0), 0, fixed.piece.size) for fixed in (await self.origin(model)).fixed]
+        return [Address(model.blob(one.blob, 0), one.part, one.piece.size) for one in (await self.origin(model)).fixed]
 
     async def _address(self, model: Model, version: int, shard: int, kind: Kind) -> Address:
         results, firsts = await self._results(model, version, kind)
