@@ -29,7 +29,7 @@ def sizes(federation, version, kind):
     with federation.site("sizes") as site:
         manifest = site.fetch().published.manifest
     assert manifest.version == version
-    return sum(result.piece(kind).size for result in manifest.matrices)
+    return sum(result.piece(kind).size for result in manifest.shards)
 
 
 @pytest.mark.parametrize(
@@ -81,8 +81,8 @@ def test_a_site_that_follows_fetches_patches_and_seldom_writes_a_large_grid(clus
             version = site.fetch(since=version, each=each)
         start, manifest = site.pull(rank=8), site.fetch().published.manifest
         if not number % 2:
-            assert start.downloaded_bytes == sum(result.update_bytes for result in manifest.matrices)
-            assert {result.update for result in manifest.matrices} == {("head_patch", "patch")}
+            assert start.downloaded_bytes == sum(result.update_bytes for result in manifest.shards)
+            assert {result.update for result in manifest.shards} == {("head_patch", "patch")}
             version = site.fetch(since=version, each=each)
         found = weights(start.base)
         assert all(np.array_equal(found[spec.key], bases[at]) for at, spec in enumerate(version.layout.matrices))

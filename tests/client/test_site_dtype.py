@@ -34,7 +34,7 @@ def test_sites_get_bfloat16_and_the_merge_stays_exact(cluster, tmp_path, capsys,
                 site.push(train(site.pull(rank=2), tmp_path / "trained", (number, seed)), examples=1)
             admin.close_round(name, wait=True)
         admin.export(name, tmp_path / "export", dtype="float64")
-        exports[name], results = weights(tmp_path / "export"), sites[0].fetch().published.manifest.matrices
+        exports[name], results = weights(tmp_path / "export"), sites[0].fetch().published.manifest.shards
         patch_bytes[name] = sum(result.patch.size for result in results)
         assert audit(admin, name).verdict == "passed"
     assert patch_bytes[name] < patch_bytes[f"own-{dtype}"] / 2
@@ -73,5 +73,5 @@ def test_a_site_follows_through_new_steps_and_a_new_base(cluster, tmp_path):
         admin.export("erased", tmp_path / "export", dtype="float64")
         assert units_off(weights(start.base)[spec.key], weights(tmp_path / "export")[spec.key], np.float32) <= 1
         assert audit(admin, "erased").verdict == "passed"
-        updates.append(version.published.manifest.matrices[0].update[1:])
+        updates.append(version.published.manifest.shards[0].update[1:])
     assert updates == [("grid",), ("patch",), ("grid",), ("base", "grid"), ("base", "grid")]

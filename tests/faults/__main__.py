@@ -71,13 +71,15 @@ def load(args: argparse.Namespace) -> bool:
 
 def one_schedule(args: argparse.Namespace) -> bool:
     if args.lasting:
-        record, counts = schedule.lasting(args.dir, args.seed, args.long_side)
+        record, counts = schedule.lasting(args.dir, args.seed, args.long_side, args.shards)
     elif args.rejoining:
-        record, counts = schedule.rejoining(args.dir, args.seed, args.long_side)
+        record, counts = schedule.rejoining(args.dir, args.seed, args.long_side, args.shards)
     elif args.alone:
-        record, counts = schedule.alone(args.dir, args.seed, args.long_side)
+        record, counts = schedule.alone(args.dir, args.seed, args.long_side, args.shards)
     else:
-        record, counts = schedule.combined(args.dir, args.seed, args.faults, args.long_side, ADMINS * args.admins)
+        record, counts = schedule.combined(
+            args.dir, args.seed, args.faults, args.long_side, ADMINS * args.admins, args.shards
+        )
     return report(record, args.dir, **counts)
 
 
@@ -87,7 +89,7 @@ def schedules(args: argparse.Namespace) -> bool:
     def run(seed: int) -> tuple[bool, dict]:
         (folder := args.dir / f"seed{seed}").mkdir()
         options = [f"--dir={folder}", f"--seed={seed}", f"--faults={args.faults}", f"--long-side={args.long_side}"]
-        flags = [f"--{flag}" for flag in ("lasting", "rejoining", "alone", "admins") if getattr(args, flag)]
+        flags = [f"--{flag}" for flag in ("lasting", "rejoining", "alone", "admins", "shards") if getattr(args, flag)]
         command = isolated(["one-schedule", *options, *flags])
         with (folder / "schedule.log").open("w") as log:
             passed = subprocess.run(command, stdout=log, stderr=log, cwd=ROOT).returncode == 0
@@ -113,7 +115,7 @@ def tell_stories(args: argparse.Namespace) -> bool:
 
 def rounds(args: argparse.Namespace) -> bool:
     """Run many rounds with churn and crashes, and plot them in DIR/rounds.png."""
-    record, samples, crashes = soak.run(args.dir, args.seed, args.rounds)
+    record, samples, crashes = soak.run(args.dir, args.seed, args.rounds, args.shards)
     soak.plot(record, samples, args.dir / "rounds.png")
     return report(record, args.dir, crashes=crashes, growth=soak.growth(samples))
 
@@ -143,12 +145,14 @@ def main() -> int:
         loading.add_argument(f"--{name}", default=default, required=name != "ca" and not default)
     loading.add_argument("--resend", action="store_true", help="let sites send lost uploads again")
     shared = {"seed": 0, "faults": 42, "long_side": 64}
+    in_shards = {"action": "store_true", "help": "cut some matrices into tiles, and group others"}
     for command in (add(schedules, **shared, seeds=1, parallel=1), add(one_schedule, **shared)):
         command.add_argument("--lasting", action="store_true", help="single faults that rounds must go on under")
         command.add_argument("--rejoining", action="store_true", help="second faults while a ledger member rejoins")
         command.add_argument("--alone", action="store_true", help="one by one, the faults that others can forestall")
         command.add_argument("--admins", action="store_true", help="make admins' changes, backups and restores too")
-    add(rounds, seed=0, rounds=500)
+        command.add_argument("--shards", **in_shards)
+    add(rounds, seed=0, rounds=500).add_argument("--shards", **in_shards)
     add(tell_stories).add_argument("names", nargs="*", help=f"by default all: {', '.join(stories.STORIES)}")
     add(check)
     args = parser.parse_args()

@@ -168,7 +168,7 @@ def _forward(record: Record) -> Iterator[Violation]:
 def _downloads(record: Record) -> Iterator[Violation]:
     for download in record.downloads:
         if download.version < len(record.versions):
-            results = record.versions[download.version].manifest.matrices
+            results = record.versions[download.version].manifest.shards
             if download.hashes != tuple(result.piece(download.kind).hash for result in results):
                 yield Violation("wrong download", f"{download.kind} of {download.version} by {download.client}")
 

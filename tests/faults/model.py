@@ -3,6 +3,7 @@
 import json
 import math
 import shutil
+from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,8 +15,7 @@ from safetensors.numpy import load_file, save_file
 
 from exactmerge.arithmetic.grid import Shared
 from exactmerge.arithmetic.rounding import fold_tail
-from exactmerge.client.site.rebuilding import as_matrix
-from exactmerge.codec.patch import decode_grid
+from exactmerge.codec.shard import bases_in, grids_in
 from exactmerge.errors import Damaged
 from tests.faults.record import Weights
 
@@ -125,15 +125,15 @@ class Adapter:
 
 def shared_hashes(layout, manifest, files) -> frozenset[str]:
     """Of each matrix's shared base, from a version's whole files, with no patch and no workspace."""
-    found, left = set(), dict(files)
-    for matrix, (spec, result) in enumerate(zip(layout.matrices, manifest.matrices, strict=True)):
+    found, left = defaultdict(list), dict(files)
+    for shard, result in zip(layout.shards, manifest.shards, strict=True):
         pieces = {kind: data[: result.piece(kind).size] for kind, data in left.items()}
         left = {kind: data[result.piece(kind).size :] for kind, data in left.items()}
         named = {kind: result.piece(kind).hash for kind in pieces if result.piece(kind).size}
         if any(blake3(pieces[kind]).hexdigest() != hash for kind, hash in named.items()):
             continue  # Only what the manifest names is published, so a site that holds these bytes is reported.
-        base = as_matrix(pieces["base"], spec)
         with suppress(Damaged):  # Then no site's base will match, and the weights are still checked.
-            grid = decode_grid(pieces["grid"], *base.shape, matrix) if pieces["grid"] else None
-            found.add(hash_of(fold_tail(Shared(base, grid), None, 0, base.dtype, matrix)))
-    return frozenset(found)
+            shared = map(Shared, bases_in(pieces["base"], shard), grids_in(pieces["grid"], shard))
+            for tile, each in zip(shard.tiles, shared, strict=True):
+                found[tile.matrix].append(fold_tail(each, None, 0, each.base.dtype, tile.number))
+    return frozenset(hash_of(*tiles) for tiles in found.values())

@@ -43,11 +43,11 @@ def episodes(seed: int, faults: int) -> Iterator[list[str]]:
         del dealt[:size]
 
 
-def combined(folder: Path, seed: int, faults: int, long_side: int, admins: tuple[str, ...]) -> Outcome:
+def combined(folder: Path, seed: int, faults: int, long_side: int, admins: tuple[str, ...], shards: bool) -> Outcome:
     """Several faults at once, often more than a round can go on under. It must go on once they are healed."""
     rng = random.Random(seed)
     injected: Counter[str] = Counter()
-    with _under_load(folder, seed, rng, long_side, admins) as (load, nemesis):
+    with _under_load(folder, seed, rng, long_side, admins, shards) as (load, nemesis):
         well = load.expect_round()
         for server in nemesis.cluster.servers:
             nemesis.remember_disk(server)
@@ -84,10 +84,10 @@ def _make_up(load: Workload, nemesis: Nemesis) -> bool:
     return load.expect_round()
 
 
-def alone(folder: Path, seed: int, long_side: int) -> Outcome:
+def alone(folder: Path, seed: int, long_side: int, shards: bool) -> Outcome:
     """Each conditional fault on a whole cluster, where it must find something to act on."""
     injected: Counter[str] = Counter()
-    with _under_load(folder, seed, random.Random(seed), long_side) as (load, nemesis):
+    with _under_load(folder, seed, random.Random(seed), long_side, shards=shards) as (load, nemesis):
         cluster, well = nemesis.cluster, load.expect_round()
         for kind in CONDITIONAL:
             if not well:
@@ -106,10 +106,10 @@ def alone(folder: Path, seed: int, long_side: int) -> Outcome:
     return _outcome(nemesis, injected)
 
 
-def lasting(folder: Path, seed: int, long_side: int) -> Outcome:
+def lasting(folder: Path, seed: int, long_side: int, shards: bool) -> Outcome:
     """One machine fails at a time, and is healed only once a whole round has been made in spite of it."""
     injected: Counter[str] = Counter()
-    with _under_load(folder, seed, random.Random(seed), long_side) as (load, nemesis):
+    with _under_load(folder, seed, random.Random(seed), long_side, shards=shards) as (load, nemesis):
         well = load.expect_round()
         for kind, fault in nemesis.tolerable().items():
             if not well:
@@ -125,10 +125,10 @@ def lasting(folder: Path, seed: int, long_side: int) -> Outcome:
     return _outcome(nemesis, injected)
 
 
-def rejoining(folder: Path, seed: int, long_side: int) -> Outcome:
+def rejoining(folder: Path, seed: int, long_side: int, shards: bool) -> Outcome:
     """A member loses its data, and a second fault strikes before it votes again."""
     rng, injected = random.Random(seed), Counter[str]()
-    with _under_load(folder, seed, rng, long_side) as (load, nemesis):
+    with _under_load(folder, seed, rng, long_side, shards=shards) as (load, nemesis):
         cluster, well, joiner = nemesis.cluster, load.expect_round(), nemesis.harm_member()
         for kind, fault in nemesis.second_faults(joiner).items():
             if not well:
@@ -153,7 +153,7 @@ def rejoining(folder: Path, seed: int, long_side: int) -> Outcome:
 
 @contextmanager
 def _under_load(
-    folder: Path, seed: int, rng: random.Random, long_side: int, admins: tuple[str, ...] = ()
+    folder: Path, seed: int, rng: random.Random, long_side: int, admins: tuple[str, ...] = (), shards: bool = False
 ) -> Iterator[tuple[Workload, Nemesis]]:
     cluster = Cluster(folder, nodes=rng.choice([3, 4, 5]), own_groups=True)
     links = Network(server.endpoint.group for server in cluster.servers)
@@ -162,6 +162,7 @@ def _under_load(
     # Rounds close by command, by count and by deadline, whichever comes first.
     policy = {"close_at": 6, "round_every_s": 4.0}
     shape = Shape(seed, resend=rng.random() < 0.5, long_side=long_side, think_s=0.5, policy=policy, admins=admins)
+    shape = shape.in_shards() if shards else shape
     with cluster, Workload(Target(cluster.urls, cluster.token), folder / "clients", shape) as load:
         nemesis = Nemesis(cluster, links, load.record, rng)
         yield load, nemesis

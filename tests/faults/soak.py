@@ -31,10 +31,10 @@ class Sample(NamedTuple):
     etcd: float  # the part of a member's database that is in use, history included
 
 
-def run(folder: Path, seed: int, rounds: int) -> tuple[Record, list[Sample], int]:
+def run(folder: Path, seed: int, rounds: int, shards: bool) -> tuple[Record, list[Sample], int]:
     rng, samples, crashes = random.Random(seed), [], 0
     shape = Shape(seed, layers=1, think_s=0.05, last_round=rounds)
-    cluster = Cluster(folder, nodes=4)
+    shape, cluster = shape.in_shards() if shards else shape, Cluster(folder, nodes=4)
     with cluster, Workload(Target(cluster.urls, cluster.token), folder / "clients", shape) as load:
         survivor, *mortal = cluster.nodes
 
@@ -88,7 +88,7 @@ def _files(folder: Path) -> list[Path]:
 
 def _compare_replicas(cluster: Cluster, record: Record) -> None:
     """Every copy on every disk matches its hash, and the last version has all three."""
-    needed = {result.blob for result in record.versions[-1].manifest.matrices}
+    needed = {result.blob for result in record.versions[-1].manifest.shards}
 
     def faults() -> list[str]:
         copies = [blob for node in cluster.nodes for blob in node.blobs()]

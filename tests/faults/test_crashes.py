@@ -1,5 +1,7 @@
 """A crash just before and just after each durable step loses nothing and doubles nothing."""
 
+from itertools import product
+
 import pytest
 
 from tests.drivers.programs import wait_until
@@ -9,11 +11,14 @@ from tests.faults.launcher import STEPS
 from tests.faults.nemesis import repeating
 from tests.faults.workload import DEADLINE_S, Shape, Target, Workload
 
+MERGE_STEPS = [step for step in STEPS if step.endswith(("result", "record"))]
 
-@pytest.mark.parametrize("step", STEPS)
-def test_a_crash_at_a_step_keeps_every_promise(tmp_path, step):
+
+@pytest.mark.parametrize(("step", "shards"), [*product(STEPS, [False]), *product(MERGE_STEPS, [True])])
+def test_a_crash_at_a_step_keeps_every_promise(tmp_path, step, shards):
     """The first node to reach the step dies there, and so does any other that reaches it within a moment."""
     shape = Shape(seed=STEPS.index(step), sites=4, layers=1, think_s=0.05, policy={"keep_uploads": 0})
+    shape = shape.in_shards() if shards else shape
     with Cluster(tmp_path) as cluster, Workload(Target(cluster.urls, cluster.token), tmp_path, shape) as load:
         assert wait_until(lambda: load.newest >= 1, DEADLINE_S)
         for node in cluster.nodes:

@@ -37,6 +37,12 @@ def test_admins_changes_keep_their_promises_under_every_kind_of_fault(tmp_path):
     assert summary["restores"]
 
 
+def test_tiles_and_groups_survive_every_kind_of_fault_and_admins_changes(tmp_path):
+    summary = passed(tmp_path, "--seed=4", f"--faults={len(FAULTS)}", "--admins", "--shards")
+    assert summary["patches"]
+    assert set(summary["faults"]) >= set(FAULTS) - set(CONDITIONAL)
+
+
 def test_faults_aimed_at_changes_and_backups_break_no_promise(tmp_path):
     assert passed(tmp_path, command="tell-stories") == {name: [] for name in STORIES}
 

@@ -88,6 +88,12 @@ class Shape:
     pause_s: float = 0.3  # the longest between a reader's requests
     has_twin: bool = True  # One site runs twice, and races with itself.
     readers: int | None = None  # by default one for each node
+    tile_weights: int | None = None  # By default each matrix is a shard, so that the nodes have as many as there are.
+
+    def in_shards(self) -> "Shape":
+        """Each layer's narrow matrix is cut into three tiles, and some of the others share a shard."""
+        long_side = max(self.long_side, self.width * (self.width + 8) // 2)
+        return replace(self, layers=max(1, self.layers), long_side=long_side, tile_weights=4 * long_side)
 
 
 class Workload:
@@ -115,7 +121,8 @@ class Workload:
         """Make the model and its sites. Returns their tokens."""
         shape, admin = self.shape, self.admin(DEADLINE_S)
         policy = {"min_sites": MIN_SITES, "keep_versions": self.record.keep_versions, "max_update": 1.0} | shape.policy
-        admin.create_model(shape.model, base=self.folder / "base", max_rank=model.MAX_RANK, **policy)
+        sizes = {"tile_weights": shape.tile_weights, "group_weights": shape.tile_weights or 0}
+        admin.create_model(shape.model, base=self.folder / "base", max_rank=model.MAX_RANK, **sizes, **policy)
         self.tokens = admin.add_sites(shape.model, [f"site{n}" for n in range(shape.sites)])
         return dict(self.tokens)
 
@@ -342,7 +349,7 @@ class Workload:
         def download() -> Download:
             manifest = self.get(url, f"versions/{version}/manifest")
             data = self.get(url, f"versions/{version}/{kind}")
-            sizes = [result.piece(kind).size for result in json.decode(manifest, type=Manifest).matrices]
+            sizes = [result.piece(kind).size for result in json.decode(manifest, type=Manifest).shards]
             cuts = [*accumulate(sizes[:-1], initial=0), len(data)]
             return Download(name, version, digest(manifest), kind, tuple(digest(data[a:b]) for a, b in pairwise(cuts)))
 

@@ -5,10 +5,10 @@ import json
 import numpy as np
 
 from exactmerge.client.http.versions import get_origin, get_version
-from exactmerge.client.site.rebuilding import as_head
+from exactmerge.codec.shard import heads_in
 from exactmerge.codec.upload import read_record
 from exactmerge.formats.pack import Header
-from exactmerge.formats.upload import parse_record
+from exactmerge.formats.upload import parse_record, records_in
 
 
 def read_uploads(load, receipts, event):
@@ -17,14 +17,16 @@ def read_uploads(load, receipts, event):
     before = admin.run(get_version(admin.transport, load.model, number - 1))
     layout = admin.run(get_origin(admin.transport, before.manifest)).layout
     data = line.ask(f"{load.path}/versions/{number - 1}/head")
-    heads = [as_head(data[s.offset : s.offset + s.size], layout, s.item) for s in before.spans("head")]
-    parts = list(range(1, len(heads) + 1))
+    pieces = [(data[s.offset : s.offset + s.size], layout.shards[s.item]) for s in before.spans("head") if s.size]
+    heads = [head for piece in pieces for head in heads_in(*piece)]
+    parts = list(range(1, len(layout.parts) + 1))
     event.update(tensors={}, int8=0)
     for receipt in receipts:
         path = f"{load.path}/rounds/{number}/uploads/{receipt['upload']}/pack?parts={','.join(map(str, parts))}"
         pack = memoryview(line.ask(path))
         header, found = Header.parse(pack, receipt["upload"]), event["tensors"].setdefault(receipt["examples"], {})
-        for matrix, record in enumerate(header.split(pack[len(header.raw) :], parts)):
+        bundles = enumerate(header.split(pack[len(header.raw) :], parts), 1)
+        for matrix, record in (each for part, one in bundles for each in records_in(one, layout, part).items()):
             spec = layout.matrices[matrix]
             if spec.kind != "whole" and (factors := read_record(record, layout, matrix, heads[matrix])):
                 found[spec.key] = factors.scale * factors.b.astype(np.float64), factors.a.astype(np.float64)

@@ -73,10 +73,10 @@ def fresh_factors(layout, seed=0, rank=2):
     return [Factors(small(spec.rows, rank), small(rank, spec.columns), 1.0, 0) for spec in layout.matrices]
 
 
-def packed_upload(federation, site, records):
+def packed_upload(federation, site, records, layout=None):
     """The path and the body of an upload to the open round."""
     latest = federation.admin.latest(federation.model)
-    header, buffers = upload_buffers(Cover(site, latest.version, latest.manifest, 10, True), records)
+    header, buffers = upload_buffers(Cover(site, latest.version, latest.manifest, 10, True), records, layout=layout)
     return f"/v1/models/{federation.model}/rounds/{latest.version + 1}/uploads/{header.name}", b"".join(buffers)
 
 

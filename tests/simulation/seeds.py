@@ -94,7 +94,11 @@ def add_nodes(cluster: Cluster, rng: random.Random, is_large: bool) -> None:
 
 
 def combined(
-    cluster: Cluster, bug: str | None = None, faults: Sequence[str] = (), admins: Sequence[str] = ()
+    cluster: Cluster,
+    bug: str | None = None,
+    faults: Sequence[str] = (),
+    admins: Sequence[str] = (),
+    shards: bool = False,
 ) -> Outcome:
     """One or two episodes of two to four faults at once, and sometimes one that lasts. Then rounds must go on.
 
@@ -105,7 +109,8 @@ def combined(
         getattr(patches, bug)()
     is_large = rng.random() < LARGE_SHARE
     add_nodes(cluster, rng, is_large)
-    say(str(shape := draw_shape(rng, cluster.world.seed, admins)))
+    shape = draw_shape(rng, cluster.world.seed, admins)
+    say(str(shape := shape.in_shards() if shards else shape))
     with SimulatedWorkload(cluster, shape) as load:
         nemesis = Nemesis(cluster, load, rng)
         load.until(lambda: load.newest, rng.uniform(0, 4))

@@ -11,10 +11,11 @@ PROCESSES = 2
 MOST_SEEDS = 100  # to find a planted bug. Any change to the nodes changes which seed does.
 
 
-@pytest.mark.parametrize("first", [0, 20, 40])
+@pytest.mark.parametrize(("first", "shards"), [(0, False), (20, False), (40, False), (60, True)])
 @pytest.mark.long
-def test_seeds_of_combined_faults_keep_every_promise(first):
-    outcomes = list(simulate_each((Run(combined, seed=seed) for seed in range(first, first + 20)), PROCESSES))
+def test_seeds_of_combined_faults_keep_every_promise(first, shards):
+    runs = (Run(combined, (None, (), (), shards), seed) for seed in range(first, first + 20))
+    outcomes = list(simulate_each(runs, PROCESSES))
     assert {outcome.seed: outcome.violations for outcome in outcomes if outcome.violations} == {}
     assert sum((outcome.counts for outcome in outcomes), Counter())["versions"] >= 60
 

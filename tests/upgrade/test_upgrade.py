@@ -100,7 +100,7 @@ def go_on(cluster, model, folder):
             sites[name].push(train(start, folder / "trained", (version, number)), EXAMPLES[name])
         admin.close_round(model, wait=True, timeout=120)
     version = sites["b"].fetch().published
-    assert {result.update for result in version.manifest.matrices} == {("head_patch", "patch")}
+    assert {result.update for result in version.manifest.shards} == {("head_patch", "patch")}
 
     admin.rollback(model, 2)
     assert sites["a"].wait(after=6, timeout=120) == 7

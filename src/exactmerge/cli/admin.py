@@ -99,6 +99,12 @@ def _register_models(commands: Commands) -> None:
         metavar="DTYPE",
         help="of what sites pull (by default the checkpoint's); bfloat16 is the cheapest",
     )
+    create.add_argument(
+        "--tile-weights",
+        type=int,
+        metavar="N",
+        help="the most weights in a shard (default 2**24); 0 makes a model that sites before 0.7.0 can pull",
+    )
     for parser in (
         create,
         add_model_command(commands, "policy", "show or change the rules of a model's rounds", _policy),
@@ -149,6 +155,7 @@ def _create(args: argparse.Namespace) -> None:
         args.targets,
         max_rank=args.max_rank,
         site_dtype=args.site_dtype,
+        tile_weights=args.tile_weights,
         **head,
         **_given_policy(args),
     )

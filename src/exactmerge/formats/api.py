@@ -39,6 +39,7 @@ class Identity(Struct, frozen=True):
     time: float
     revision: int = 0  # of the ledger; an admin's change names it, and so cannot take effect after a later one
     asks_for_proof: bool = False  # of a push's start, unless a policy says otherwise; no cluster before 0.7.0 does
+    layout_format: int = 1  # the newest that the cluster reads
 
 
 class Policy(Struct, frozen=True):

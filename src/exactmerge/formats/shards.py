@@ -74,7 +74,8 @@ def tile_count(shape: Shape, tile_weights: int) -> int:
 def _cuts(shape: Shape, tile_weights: int) -> list[range]:
     count = tile_count(shape, tile_weights)
     unit = STRIP_ROWS if shape.rows >= count * STRIP_ROWS else 1
-    starts = [unit * (shape.rows // unit * at // count) for at in range(count)]
+    strips = -(-shape.rows // unit)
+    starts = [unit * (strips * at // count) for at in range(count)]
     return [range(*ends) for ends in pairwise([*starts, shape.rows])]
 
 

@@ -286,7 +286,7 @@ def record(view: View, name: str, number: int, recorded: Recorded, placed: Place
     model = view.model(name, unfinished=True)
     if placed.blob != model.blob(recorded.blob):
         return None
-    gives_up = recorded.replaces and against(model, number) == Against(number, recorded.replaces)
+    gives_up = recorded.replaces and not model.held and against(model, number) == Against(number, recorded.replaces)
     if has_result(view, model, number) and not gives_up:
         return None
     if model.round.open or recorded.inputs != model.inputs:

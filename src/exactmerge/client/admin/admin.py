@@ -187,12 +187,14 @@ class Admin(Client):
         `extras` are modules that sites train whole, or "bias" for every bias. `task` gives the model that task's head
         for these `labels`, names or a number, and makes it an extra.
         `site_dtype` is the dtype of what sites pull, by default the checkpoint's.
+        Matrices over `tile_weights` are cut, and neighbours share a shard up to `group_weights`. With a `tile_weights`
+        of 0 neither happens, and sites of releases before 0.7.0 can take part.
         `policy` takes the fields of `Policy`, and `round_every` in seconds or as text such as "20m".
         `allow_unverified` is by default whether the environment has EXACTMERGE_ALLOW_UNVERIFIED=1.
         """
         # These load numpy, which most admin commands can start without.
         from exactmerge.checkpoints.base import Checkpoint
-        from exactmerge.client.admin.creating import base_folder, create_model, served_in, with_source
+        from exactmerge.client.admin.creating import base_folder, create_model, in_shards, served_in, with_source
         from exactmerge.client.site.unfolded import target_list
 
         check_name(name, "model")
@@ -200,11 +202,15 @@ class Admin(Client):
             policy["allow_unverified"] = os.environ.get(ALLOW_UNVERIFIED) == "1"
         rules = api.NewPolicy(**_policy_fields(policy))
         max_rank = whole_number(max_rank, "max_rank", 1, limits.RANK)
+        sizes = [
+            None if value is None else whole_number(value, option, 0, limits.MATRIX_ENTRIES)
+            for option, value in (("tile_weights", tile_weights), ("group_weights", group_weights))
+        ]
         checkpoint = Checkpoint(base_folder(base), task, target_list(labels) if isinstance(labels, str) else labels)
         layout = checkpoint.layout(target_list(targets), max_rank, extras or ())
         layout = with_source(served_in(layout, site_dtype), checkpoint.folder)
         if (tile_weights, group_weights) != (None, None):
-            layout = layout.sharded(tile_weights, group_weights)
+            layout = self.run(in_shards(self.transport, layout, *sizes))
         for sentence in checkpoint.skipped(target_list(targets)):
             log.warning("%s", sentence)
         with self.progress_bar("upload", sum(chunk.size for chunk in layout.chunks())) as bar:

@@ -88,6 +88,16 @@ def with_source(layout: Layout, folder: Path) -> Layout:
     return replace(layout, source=os.fsencode(Path(os.path.abspath(folder)).name).decode(errors="replace"))
 
 
+async def in_shards(
+    transport: Transport, layout: Layout, tile_weights: int | None, group_weights: int | None
+) -> Layout:
+    """A cluster of an earlier release keeps one whole matrix in each shard."""
+    if tile_weights == 0 or (await transport.get(route("me"), Identity)).layout_format < Layout.NEWEST:
+        return layout
+    (layout := layout.sharded(tile_weights, group_weights)).check()
+    return layout
+
+
 def batches(chunks: Sequence[Chunk], most: int) -> Iterator[range]:
     """The numbers of the chunks that share each request. A request costs a node more than a few megabytes do."""
     return runs_within([chunk.size for chunk in chunks], BATCH_BYTES, most)

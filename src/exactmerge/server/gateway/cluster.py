@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Action, ClusterStatus, Identity, Usage
+from exactmerge.formats.layout import Layout
 from exactmerge.formats.names import named_in
 from exactmerge.rounds import admin, status, zones
 from exactmerge.rounds.intents import shown_revision
@@ -47,7 +48,7 @@ async def me(call: Call) -> Identity:
     if call.site and (name := named_in(call.token)):
         return Identity("site", *name, host.wall(), asks_for_proof=True)
     revision = shown_revision(call.services.view, call.revision)
-    return Identity("admin", None, None, host.wall(), revision, asks_for_proof=True)
+    return Identity("admin", None, None, host.wall(), revision, asks_for_proof=True, layout_format=Layout.NEWEST)
 
 
 @routes.add("GET", "/v1/status", Access.ADMIN, answer=ClusterStatus, current=False)
