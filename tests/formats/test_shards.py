@@ -62,8 +62,13 @@ def test_every_row_and_head_is_in_exactly_one_shard_of_about_the_size_asked_for(
 
 def test_grouping_leaves_a_small_model_enough_shards_and_no_group_too_many_matrices():
     assert len(layout_of(*[(64, 64)] * 24).sharded().shards) == 24
-    assert len(layout_of(*[(64, 64)] * 4096).sharded().shards) == LEAST_SHARDS
+    assert len(layout_of(*[(32, 32)] * 4096).sharded().shards) == LEAST_SHARDS
     assert max(map(len, layout_of(*[(8, 8)] * limits.MATRICES).sharded().parts)) == GROUP_MATRICES
+
+
+def test_a_group_of_thin_matrices_has_no_more_rows_and_columns_than_one_large_matrix():
+    layout = layout_of(*[(8, 4096)] * 256).sharded(None, 1 << 24)
+    assert max(map(len, layout.parts)) * (8 + 4096) <= 8192 + 28672
 
 
 def test_a_mixture_of_experts_costs_no_chunk_for_each_tensor():

@@ -8,6 +8,8 @@ from typing import NamedTuple
 TILE_WEIGHTS = 1 << 24
 LEAST_SHARDS = 64  # that grouping leaves a small model, so that it still keeps several nodes' cores busy
 GROUP_MATRICES = 256  # Each has a cost of its own, however few its weights.
+# Stacked factors take memory for each row and column. A group may have one for so many weights, or this many in all.
+WEIGHTS_A_LINE, FEW_LINES = 512, 4096
 STRIP_ROWS = 64  # The products work on so many rows at once.
 
 
@@ -80,13 +82,14 @@ def _cuts(shape: Shape, tile_weights: int) -> list[range]:
 
 
 def _runs(shapes: Sequence[Shape], group_weights: int) -> Iterator[range]:
-    first = held = 0
+    first = weights = lines = 0
+    most_lines = max(FEW_LINES, group_weights // WEIGHTS_A_LINE)
     for matrix, (rows, columns, _, dtype, _) in enumerate(shapes):
-        is_full = held + rows * columns > group_weights or matrix - first == GROUP_MATRICES
+        weights, lines = weights + rows * columns, lines + rows + columns
+        is_full = weights > group_weights or lines > most_lines or matrix - first == GROUP_MATRICES
         if matrix > first and (is_full or dtype != shapes[first].dtype):
             yield range(first, matrix)
-            first, held = matrix, 0
-        held += rows * columns
+            first, weights, lines = matrix, rows * columns, rows + columns
     yield range(first, len(shapes))
 
 
