@@ -15,10 +15,10 @@ from threadpoolctl import threadpool_limits
 
 from exactmerge.arithmetic import _kernels, starts
 from exactmerge.arithmetic.grid import Shared
-from exactmerge.arithmetic.rounding import fold_tail
+from exactmerge.arithmetic.rounding import fold_tail, start_at
 from exactmerge.arithmetic.types import BFLOAT16, Head
 from exactmerge.codec import _entropy, finishing
-from exactmerge.codec.patch import decode_grid, follow_patch, plain_grid
+from exactmerge.codec.patch import decode_grid, encode_trace, follow_patch, follow_traces, plain_grid
 from exactmerge.formats.pack import digest
 from exactmerge.server.node.tuning import tune_process
 
@@ -78,7 +78,10 @@ def rounds(shape, age, dtype, rank, count):
         if number:
             spent.clear()
             cells, start = last.cells.copy(), original.copy()
-            grid = timed("follow_patch", follow_patch)(last, pieces["patch"], 0, lambda *_, out=cells: out).grid
+            patched = timed("follow_patch", follow_patch)(last, pieces["patch"], 0, lambda *_, out=cells: out)
+            trace = timed("encode_trace", encode_trace)(patched)
+            grid = timed("follow_traces", follow_traces)(last, [trace], lambda *_, out=cells: out).grid
+            timed("start_at", start_at)(Shared(original, grid), patched.moved, dtype, 0, "")
             assert timed("digest", digest)(*plain_grid(grid)) == grid_hash
             for start_rank in (rank // 4, rank):
                 timed(f"start of rank {start_rank}", fold_tail)(

@@ -23,6 +23,12 @@ CELL_INLINE int32_t count_of(int32_t cell) { return cell >> HISTORY_BITS; }
 CELL_INLINE int32_t aged(int32_t cell) { return cell - ((cell & FRESH) > 1); }
 CELL_INLINE int32_t moved_to(uint32_t count, int down) { return (int32_t)(count << HISTORY_BITS | down * DOWN | FRESH); }
 
+/* What `aged` takes off a cell in so many versions, by the cell's low byte. */
+CELL_INLINE uint8_t ageing(uint8_t cell, uint8_t versions) {
+    const uint8_t fresh = cell & FRESH, spare = (fresh > 1 ? fresh : 1) - 1;
+    return spare < versions ? spare : versions;
+}
+
 CELL_INLINE void load_cells(Cells cells, size_t first, size_t count, int32_t *restrict out) {
     if (!cells.values) {
         for (size_t i = 0; i < count; i++) out[i] = 0;

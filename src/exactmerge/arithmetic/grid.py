@@ -21,7 +21,6 @@ from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 
 CELLS: tuple[np.dtype[Any], ...] = tuple(map(np.dtype, (np.int8, np.int16, np.int32)))
 FRESH = 7  # the bits of a cell that age
-AGED_AT_ONCE = 1 << 18  # cells
 SCALES = (-16, 12)  # in quarter octaves
 SHORTEST_LINE = 32  # The size of a shorter row or column is mostly chance.
 
@@ -173,19 +172,3 @@ class Placing:
 def place(residual: Residual, steps: Steps, old: Array | None, matrix: int, spread: Spread = map) -> tuple[Grid, float]:
     """The error is infinite if a cell cannot hold its count."""
     return Placing(residual, steps, old, matrix).finish(spread)
-
-
-def age(cells: Array, versions: int, out: Array) -> None:
-    """What so many versions do to cells whose counts stay. `out` may be the cells themselves."""
-    cells, out = cells.reshape(-1), out.reshape(-1)
-    # Arrays, since numpy is several times slower with a scalar.
-    mask, least, most = (
-        np.full(min(cells.size, AGED_AT_ONCE), each, cells.dtype) for each in (FRESH, 1, min(versions + 1, FRESH))
-    )
-    for first in range(0, cells.size, AGED_AT_ONCE):
-        part = cells[first : first + AGED_AT_ONCE]
-        falls: Array = part & mask[: len(part)]
-        np.minimum(falls, most[: len(part)], out=falls)
-        np.maximum(falls, least[: len(part)], out=falls)
-        falls -= least[: len(part)]
-        np.subtract(part, falls, out=out[first : first + AGED_AT_ONCE], casting="unsafe")

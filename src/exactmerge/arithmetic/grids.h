@@ -36,19 +36,92 @@ TARGET INLINE void OWN(add_grid)(const Grid *grid, Size row, Size first, int cou
     }
 }
 
-TARGET static int OWN(fold)(const Panels *tail, int precise, const Grid *grid, const Narrowing *job) {
-    double product[PANEL_ROWS * STRIP] __attribute__((aligned(64)));
-    const Size columns = tail->columns;
+/* Grid and tail are added in float32, and the sum is rounded from both ends of what that can have missed. If the two
+   agree for every entry, as they do in 24 lines of 25, then `narrow` would give the same. Returns whether they did. */
+TARGET INLINE int OWN(fold_bfloat16)(const Grid *grid, const Narrowing *job, const float *restrict tail,
+                                     const float *restrict steps, Size row, Size first, const int centred) {
+    int32_t cells[STRIP] __attribute__((aligned(64)));
+    const Size entry = row * grid->columns + first;
+    const AnyU16 *restrict base = (const AnyU16 *)job->values + entry;
+    AnyU16 *restrict out = (AnyU16 *)job->out + entry;
+    const float row_step = grid->cells.values ? (float)grid->row_steps[row] : 0;
+    uint32_t grid_key = dither_from(grid->key, (uint32_t)entry), key = dither_from(job->key, (uint32_t)entry);
+    uint32_t differences = 0, largest = 0;
+    prefetch((const char *)(base + STRIP), STRIP * sizeof *base);
+    prefetch((const char *)(out + STRIP), STRIP * sizeof *out);
+    if (grid->cells.values)
+        prefetch((char *)grid->cells.values + (entry + STRIP) * grid->cells.width, STRIP * grid->cells.width);
+    load_cells(grid->cells, entry, STRIP, cells);
+    float weights[STRIP] __attribute__((aligned(64)));
+    for (int i = 0; i < STRIP; i++) weights[i] = from_bfloat16(base[i]);
+    for (int i = 0; i < STRIP; i++, grid_key = dither_from(grid_key, 1), key = dither_from(key, 1)) {
+        const float step = row_step * steps[i];
+        float count = (float)count_of(cells[i]);
+        if (centred) count -= (int32_t)(dither_at(grid_key, 0) ^ 1u << 31) * 0x1p-32f;
+        const float on_grid = count * step, sum = weights[i] + (tail[i] + on_grid);
+        /* The grid's value is rounded seven times, the tail once and the sum twice. The last term is for underflow. */
+        const float doubt = 0x1p-21f * (fabsf(on_grid) + step) + 0x1.1p-23f * (fabsf(tail[i]) + fabsf(sum)) + 0x1p-110f;
+        const uint32_t noise = dither_at(key, 0) >> 16;
+        const uint32_t low = bits_of_float(fabsf(sum) - doubt), high = bits_of_float(fabsf(sum) + doubt);
+        differences |= (low + noise) ^ (high + noise);
+        largest = largest > high ? largest : high;
+        cells[i] = (int32_t)((high + noise) | (bits_of_float(sum) & 1u << 31));
+    }
+    for (int i = 0; i < STRIP; i++) out[i] = (uint16_t)((uint32_t)cells[i] >> 16);
+    return !(differences >> 16) && largest < bits_of_float(0x1p127f);
+}
+
+/* One row of a strip, whose tail is in `change`. Returns whether a value was clipped. */
+TARGET static int OWN(fold_line)(const Grid *grid, const Narrowing *job, Size row, Size first, double *change) {
+    const int count = (int)least(STRIP, grid->columns - first);
+    if (grid->cells.values) OWN(add_grid)(grid, row, first, count, change);
+    return OWN(narrow)(job, (char *)change, row * grid->columns + first, count);
+}
+
+/* One panel of rows by one full strip of columns, from bfloat16 to bfloat16. */
+TARGET static int OWN(fold_in_float32)(const Panels *tail, const Grid *grid, const Narrowing *job, Size row, Size first) {
+    float lines[PANEL_ROWS][STRIP] __attribute__((aligned(64))), steps[STRIP] __attribute__((aligned(64))) = {0};
+    float tile[PANEL_ROWS][PANEL_COLUMNS] __attribute__((aligned(64)));
+    const Size depth = tail->capacity;
+    for (Size column = 0; depth && column < STRIP; column += PANEL_COLUMNS) {
+        OWN(tile)((float *)tail->left + row * depth, (float *)tail->right + (first + column) * depth, depth, tile);
+        for (int i = 0; i < PANEL_ROWS; i++)
+            for (int j = 0; j < PANEL_COLUMNS; j += 2 * LANES) AT(Floats, lines[i] + column + j) = AT(Floats, tile[i] + j);
+    }
+    if (!depth) memset(lines[0], 0, sizeof lines[0]);
+    if (grid->cells.values)
+        for (int i = 0; i < STRIP; i++) steps[i] = (float)grid->column_steps[first + i];
     int clipped = 0;
-    for (Size row = 0; row < tail->rows; row += PANEL_ROWS)
-        for (Size first = 0; first < columns; first += STRIP) {
-            const int count = (int)least(STRIP, columns - first);
-            OWN(head_strip)(tail, 0, precise, row, first, product);
-            for (Size i = 0; i < least(PANEL_ROWS, tail->rows - row); i++) {
-                if (grid->cells.values) OWN(add_grid)(grid, row + i, first, count, product + i * STRIP);
-                clipped |= OWN(narrow)(job, (char *)(product + i * STRIP), (row + i) * columns + first, count);
-            }
-        }
+    for (Size i = 0; i < least(PANEL_ROWS, tail->rows - row); i++) {
+        const float *line = lines[depth ? i : 0];
+        if (grid->centred && OWN(fold_bfloat16)(grid, job, line, steps, row + i, first, 1)) continue;
+        if (!grid->centred && OWN(fold_bfloat16)(grid, job, line, steps, row + i, first, 0)) continue;
+        double change[STRIP] __attribute__((aligned(64)));
+        OWN(widen)((const char *)line, F32, STRIP, change);
+        clipped |= OWN(fold_line)(grid, job, row + i, first, change);
+    }
+    return clipped;
+}
+
+TARGET static int OWN(fold_strip)(const Panels *tail, int precise, const Grid *grid, const Narrowing *job, Size row,
+                                  Size first) {
+    if (job->kind == BF16 && job->out_kind == BF16 && first + STRIP <= tail->columns)
+        return OWN(fold_in_float32)(tail, grid, job, row, first);
+    double product[PANEL_ROWS * STRIP] __attribute__((aligned(64)));
+    int clipped = 0;
+    OWN(head_strip)(tail, 0, precise, row, first, product);
+    for (Size i = 0; i < least(PANEL_ROWS, tail->rows - row); i++)
+        clipped |= OWN(fold_line)(grid, job, row + i, first, product + i * STRIP);
+    return clipped;
+}
+
+TARGET static int OWN(fold)(const Panels *tail, int precise, const Grid *grid, const Narrowing *job) {
+    const Size band = 8 * STRIP; /* of columns, whose part of the right factor stays in the second-level cache */
+    int clipped = 0;
+    for (Size left = 0; left < tail->columns; left += band)
+        for (Size row = 0; row < tail->rows; row += PANEL_ROWS)
+            for (Size first = left; first < least(left + band, tail->columns); first += STRIP)
+                clipped |= OWN(fold_strip)(tail, precise, grid, job, row, first);
     return clipped;
 }
 

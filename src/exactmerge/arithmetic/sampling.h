@@ -99,6 +99,22 @@ TARGET INLINE void OWN(wide_tails)(const double *terms, Size ranks, double *tail
     }
 }
 
+/* What `dithered` gives, as float64, if every sum is normal in the starts' kind and far from its end. Returns whether
+   that held. */
+TARGET INLINE int OWN(round_normal)(const Sampling *job, double base, const double *restrict changes, Size count,
+                                    uint32_t noise, double *restrict rounded) {
+    const int cut = (int)(bits_of_double(job->unit) >> 52) - 1023 + 52;
+    const uint64_t added = (uint64_t)noise << 32 >> (64 - cut), kept = -(1ull << cut);
+    const uint64_t low = bits_of_double(job->least_normal), high = bits_of_double(BEYOND[job->out_kind] / 2);
+    uint64_t outside = 0;
+    for (Size i = 0; i < count; i++) {
+        const uint64_t sum = bits_of_double(base + changes[i]), size = sum & INT64_MAX;
+        outside |= (size - low) | (high - size);
+        rounded[i] = double_of((sum + added) & kept);
+    }
+    return !(outside >> 63);
+}
+
 /* Replaces each change by the base plus that change, rounded as in `fold`. */
 TARGET INLINE void OWN(round_each)(double base, double *restrict changes, Size count, uint32_t noise, Kind kind) {
     if (kind == BF16) {
@@ -128,8 +144,10 @@ TARGET INLINE void OWN(sample_entry)(const Grid *grid, Sampling *job, Size entry
     OWN(tails)(terms, ranks, changes);
     const double surveyed = base + residual + (job->surveyed_head ? changes[0] : 0);
     if (job->out_kind == F32) OWN(wide_tails)(wide_terms, ranks, changes);
-    for (Size k = 0; k < starts; k++) rounded[k] = changes[k] += on_grid;
-    OWN(round_each)(base, rounded, starts, dither_at(job->key, (uint32_t)entry), job->out_kind);
+    for (Size k = 0; k < starts; k++) changes[k] += on_grid;
+    const uint32_t noise = dither_at(job->key, (uint32_t)entry);
+    if (!OWN(round_normal)(job, base, changes, starts, noise, rounded))
+        OWN(round_each)(base, memcpy(rounded, changes, starts * sizeof *rounded), starts, noise, job->out_kind);
 
     const double unit = job->unit * power_of(merged, job->least_normal);
     const double guess = job->unit * power_of(surveyed, job->least_normal);

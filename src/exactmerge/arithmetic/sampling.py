@@ -23,7 +23,8 @@ from exactmerge.arithmetic.types import Array, Head
 STAKES = np.array([0.01, 0.03, 0.06, 0.12, 0.2, 0.3, 0.45, 0.6, 0.75, 0.9])[:, None]
 EVIDENCE = math.log(2.0**128 * len(STAKES))  # A false claim gets so much with a chance of 2^-128.
 FIRST_DRAW, LARGEST_DRAW = 1024, 1 << 16
-ENTRIES_A_DRAW = 8  # A sample this thick takes about a third as long as the full check.
+FEWEST_DRAWS = 4096  # that are likely to settle anything
+ENTRIES_A_DRAW = 5  # A sample this thick takes over half as long as the full check.
 LARGEST_SIZE = 2.0**126  # that float32 holds with room to spare
 LEAST_POWER = 2.0**-20  # in steps. It keeps a bound within float32's normal numbers.
 
@@ -97,7 +98,7 @@ def by_sample(
     """
     (grid, error), most = placed, base.size // ENTRIES_A_DRAW
     shares = 1 - allowances / math.sqrt(surveyed.squares)
-    if most < FIRST_DRAW or dtype.itemsize > 4 or not (math.isfinite(error) and shares.min() > 0):
+    if most < FEWEST_DRAWS or dtype.itemsize > 4 or not (math.isfinite(error) and shares.min() > 0):
         return None
     sample = Sample(base, residual, head, grid, dtype, matrix)
     if not sample.has_bounds:
@@ -107,7 +108,7 @@ def by_sample(
         return None
     room = (shares**2 * surveyed.squares - error) / edges[-1]  # The promise holds while the mean draw is within this.
     drawn, totals = 0, np.zeros((2, len(shares)))
-    while (count := min(max(drawn // 2, FIRST_DRAW), LARGEST_DRAW, most - drawn)) > 0:
+    while (count := min(max(drawn // 5, FIRST_DRAW), LARGEST_DRAW, most - drawn)) > 0:
         totals += sample.terms(*sample.pick(edges, _uniform(count) * edges[-1]), surveyed.has_head, shares)
         drawn += count
         if is_mean_below(room, drawn, totals[0], totals[1]).all():

@@ -4,7 +4,7 @@
 
 #include "factor.h"
 #include "grid.h"
-#include "moves.h"
+#include "traces.h"
 
 #define MOST_ENTRIES ((Py_ssize_t)1 << 30) /* Counts are 32 bits wide. */
 
@@ -74,6 +74,76 @@ static PyObject *py_decode_moves(PyObject *module, PyObject *args) {
         free_moves(&moves);
     }
     PyBuffer_Release(&flags), PyBuffer_Release(&values), PyBuffer_Release(&old), PyBuffer_Release(&new);
+    return result;
+}
+
+static PyObject *py_age(PyObject *module, PyObject *args) {
+    Py_buffer old, new;
+    Py_ssize_t entries, versions;
+    Moves moves;
+    if (!PyArg_ParseTuple(args, "y*w*nn", &old, &new, &entries, &versions)) return NULL;
+    const bool fits = set_cells(&moves, &old, &new, entries, 0);
+    PyThreadState *thread = PyEval_SaveThread();
+    for (Py_ssize_t first = 0; fits && first < entries; first += BLOCK) {
+        fetch_next_stretch(moves.old, first);
+        age_cells(moves.old, moves.new, first, MIN(BLOCK, entries - first), MIN(versions, FRESH));
+    }
+    PyEval_RestoreThread(thread);
+    PyBuffer_Release(&old);
+    PyBuffer_Release(&new);
+    return fits ? Py_NewRef(Py_None) : NULL;
+}
+
+static bool holds_positions(const Py_buffer *positions, Py_ssize_t entries) {
+    const int64_t *at = positions->buf;
+    if (!set_shape(&(Model){0}, positions, 1, positions->len / sizeof *at, sizeof *at)) return false;
+    bool fits = true;
+    for (size_t i = 0; i < positions->len / sizeof *at; i++) fits &= (uint64_t)at[i] < (uint64_t)entries;
+    if (!fits) PyErr_SetString(PyExc_ValueError, "Expected positions within the array.");
+    return fits;
+}
+
+static PyObject *traced(Cells cells, const int64_t *positions, size_t count) {
+    uint8_t *out = malloc(trace_bound(count, cells.width));
+    if (!out) return PyErr_NoMemory();
+    PyThreadState *thread = PyEval_SaveThread();
+    const size_t size = write_trace(cells, positions, count, out);
+    PyEval_RestoreThread(thread);
+    PyObject *result = PyBytes_FromStringAndSize((char *)out, size);
+    free(out);
+    return result;
+}
+
+static PyObject *py_write_trace(PyObject *module, PyObject *args) {
+    Py_buffer cells, positions;
+    Py_ssize_t entries;
+    Moves moves;
+    if (!PyArg_ParseTuple(args, "y*ny*", &cells, &entries, &positions)) return NULL;
+    PyObject *result = NULL;
+    if (set_cells(&moves, &cells, &cells, entries, 0) && holds_positions(&positions, entries))
+        result = traced(moves.new, positions.buf, positions.len / sizeof(int64_t));
+    PyBuffer_Release(&cells);
+    PyBuffer_Release(&positions);
+    return result;
+}
+
+static PyObject *py_follow_trace(PyObject *module, PyObject *args) {
+    Py_buffer body, cells, positions;
+    Py_ssize_t entries;
+    int width, ageing;
+    Moves moves;
+    if (!PyArg_ParseTuple(args, "y*iiw*nw*", &body, &width, &ageing, &cells, &entries, &positions)) return NULL;
+    const Trace trace = {body.buf, body.len, positions.len / sizeof(int64_t), width, ageing};
+    PyObject *result = NULL;
+    if (set_cells(&moves, &cells, &cells, entries, 0) && set_shape(&(Model){0}, &positions, 1, trace.count, 8)) {
+        PyThreadState *thread = PyEval_SaveThread();
+        bool whole = (width == 1 || width == 2 || width == 4) && follow_trace(trace, moves.new, entries, positions.buf);
+        PyEval_RestoreThread(thread);
+        result = PyBool_FromLong(whole);
+    }
+    PyBuffer_Release(&body);
+    PyBuffer_Release(&cells);
+    PyBuffer_Release(&positions);
     return result;
 }
 
@@ -232,6 +302,9 @@ static PyMethodDef methods[] = {
     {"unpack_at", py_unpack_at, METH_VARARGS, NULL},
     {"encode_moves", py_encode_moves, METH_VARARGS, NULL},
     {"decode_moves", py_decode_moves, METH_VARARGS, NULL},
+    {"age", py_age, METH_VARARGS, NULL},
+    {"write_trace", py_write_trace, METH_VARARGS, NULL},
+    {"follow_trace", py_follow_trace, METH_VARARGS, NULL},
     {"encode_integers", py_encode_integers, METH_VARARGS, NULL},
     {"decode_integers", py_decode_integers, METH_VARARGS, NULL},
     {"encode_factor", py_encode_factor, METH_VARARGS, NULL},

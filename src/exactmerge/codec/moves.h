@@ -181,20 +181,21 @@ WIDE void make_moves(const Model *model, Span span, const uint8_t *symbols, Read
     scatter_cells(moves->new, positions, span.count, values);
 }
 
-/* At most a block. The new cells may be the old ones themselves. */
-WIDE void age_cells(Cells old, Cells new, size_t first, size_t count) {
-    if (!old.values) return (void)memset((char *)new.values + first * new.width, 0, count * new.width);
-    if (old.width == 1 && new.width == 1) {
-        const int8_t *from = (const int8_t *)old.values + first;
-        int8_t *to = (int8_t *)new.values + first;
+/* What so many versions do to at most a block of cells whose counts stay. The new may be the old themselves. */
+WIDE void age_cells(Cells old, Cells new, size_t first, size_t count, uint8_t versions) {
+    if (!old.values) {
+        memset((char *)new.values + first * new.width, 0, count * new.width);
+    } else if (old.width == 1 && new.width == 1) {
+        const uint8_t *from = (const uint8_t *)old.values + first;
+        uint8_t *to = (uint8_t *)new.values + first;
 #pragma GCC ivdep
-        for (size_t i = 0; i < count; i++) to[i] = (int8_t)aged(from[i]);
-        return;
+        for (size_t i = 0; i < count; i++) to[i] = from[i] - ageing(from[i], versions);
+    } else {
+        int32_t cells[BLOCK];
+        load_cells(old, first, count, cells);
+        for (size_t i = 0; i < count; i++) cells[i] -= ageing((uint8_t)cells[i], versions);
+        store_cells(new, first, count, cells);
     }
-    int32_t cells[BLOCK];
-    load_cells(old, first, count, cells);
-    for (size_t i = 0; i < count; i++) cells[i] = aged(cells[i]);
-    store_cells(new, first, count, cells);
 }
 
 /* Eight tables, or each count would wait for the last. */
@@ -319,7 +320,7 @@ static bool pop_moves(Moves *moves, Reader *reader, size_t size, size_t count) {
         if (at.count % FLAG_LANES && at.flags[at.count / FLAG_LANES] >> at.count % FLAG_LANES) return false;
         keep_contexts(moves, &at);
         if (moves->count > count) return false;
-        age_cells(moves->old, moves->new, first, at.count);
+        age_cells(moves->old, moves->new, first, at.count, 1);
     }
     /* A whole stream is used up exactly, and leaves the states where the encoder began. */
     bool whole = words.used == words.size && moves->count == count;

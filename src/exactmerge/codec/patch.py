@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactmerge.arithmetic.grid import CELLS, FRESH, SCALES, Grid, Steps, age
+from exactmerge.arithmetic.grid import CELLS, FRESH, SCALES, Grid, Steps
 from exactmerge.arithmetic.types import Array, Empty, raw_bytes
 from exactmerge.codec import _entropy
 from exactmerge.codec.framing import split_header
@@ -35,8 +35,8 @@ class Patched(NamedTuple):
 class _Trace(NamedTuple):
     width: int
     centred: bool
-    moved: Array
-    cells: Array  # that those now have
+    moves: int
+    body: memoryview
 
 
 def encode_patch(old: Grid, new: Grid, matrix: int) -> bytes:
@@ -59,53 +59,46 @@ def follow_patch(old: Grid, patch: Buffer, matrix: int, empty: Empty = np.empty)
 def encode_trace(patched: Patched) -> bytes:
     """A patch as a site keeps it: nearly four times as long, and ten times as quick to apply, since it is not coded."""
     grid, moved = patched
-    gaps = np.diff(moved.astype(np.uint32), prepend=np.uint32(0))
-    lists = grid.cells.reshape(-1).take(moved), np.minimum(gaps, _LONG_GAP).astype(np.uint8), gaps[gaps >= _LONG_GAP]
-    body = b"".join(map(raw_bytes, lists))
+    body = _entropy.write_trace(grid.cells, grid.cells.size, moved) if len(moved) else b""
     return _TRACE.pack(TRACE_VERSION, grid.cells.itemsize, grid.centred, len(moved), zlib.crc32(body)) + body
 
 
 def follow_traces(old: Grid, traces: Sequence[Buffer], empty: Empty = np.empty) -> Patched:
-    """One or more, oldest first, in one pass over the cells. `moved` is that of the last."""
+    """One or more, oldest first. `moved` is that of the last."""
     read = [_read_trace(trace, old.cells.size) for trace in traces]
-    cells, moving = old.cells, [trace for trace in read if len(trace.moved)]
+    cells, moving, moved = old.cells, [trace for trace in read if trace.moves], np.empty(0, np.intp)
     if moving:
         cells = empty(old.cells.shape, _WIDTHS[moving[-1].width])
-        age(old.cells, len(moving), cells)
+        _entropy.age(old.cells, cells, cells.size, len(moving))
     for number, trace in enumerate(moving, 1):
         # A cell that has just moved is as fresh as can be.
-        cells.reshape(-1)[trace.moved] = trace.cells - min(len(moving) - number, FRESH - 1)
-    return Patched(Grid(old.steps, cells, read[-1].centred), read[-1].moved)
+        moved, ageing = np.empty(trace.moves, np.intp), min(len(moving) - number, FRESH - 1)
+        if not _entropy.follow_trace(trace.body, trace.width, ageing, cells, cells.size, moved):
+            raise Damaged(_BAD_TRACE)
+    return Patched(Grid(old.steps, cells, read[-1].centred), moved[: read[-1].moves])
 
 
 def _read_trace(trace: Buffer, entries: int) -> _Trace:
-    is_coded = bytes(trace[:1]) == bytes([VERSION])
-    width, centred, gaps, cells = _coded_lists(trace, entries) if is_coded else _plain_lists(trace)
-    moved = np.cumsum(gaps, out=gaps)
-    if len(moved) and moved[-1] >= entries:
-        raise Damaged(_BAD_TRACE)
-    return _Trace(width, centred, moved, cells)
-
-
-def _plain_lists(trace: Buffer) -> tuple[int, bool, Array, Array]:
+    if bytes(trace[:1]) == bytes([VERSION]):
+        return _read_coded_trace(trace, entries)
     (width, centred, count, checksum), body = split_header(trace, _TRACE, TRACE_VERSION, "trace")
-    if width not in _WIDTHS or zlib.crc32(body) != checksum or len(body) < count * (width + 1):
+    if (
+        width not in _WIDTHS
+        or zlib.crc32(body) != checksum
+        or not count * (width + 1) <= len(body) <= count * (width + 5)
+    ):
         raise Damaged(_BAD_TRACE)
-    short, rest = np.frombuffer(body, np.uint8, count, count * width), body[count * (width + 1) :]
-    gaps, long = short.astype(np.intp), np.flatnonzero(short == _LONG_GAP)
-    if len(rest) != 4 * len(long):
-        raise Damaged(_BAD_TRACE)
-    gaps[long] = np.frombuffer(rest, np.uint32)
-    return width, bool(centred), gaps, np.frombuffer(body, _WIDTHS[width], count)
+    return _Trace(width, bool(centred), count, body)
 
 
-def _coded_lists(trace: Buffer, entries: int) -> tuple[int, bool, Array, Array]:
+def _read_coded_trace(trace: Buffer, entries: int) -> _Trace:
     """As release 0.4.0 left them in a workspace. The header is a patch's, but ends in the number of moves."""
     (width, centred, count), stream = split_header(trace, _PATCH, VERSION, "trace")
     if width not in _WIDTHS or count > entries:
         raise Damaged(_BAD_TRACE)
     gaps, cells = decode_integers(stream, _sides(count, count), "trace").reshape(2, count) if count else ((), ())
-    return width, bool(centred), np.array(gaps, np.uint32).astype(np.intp), np.array(cells).astype(_WIDTHS[width])
+    lists = np.array(cells).astype(_WIDTHS[width]), np.full(count, _LONG_GAP, np.uint8), np.array(gaps, np.uint32)
+    return _Trace(width, bool(centred), count, memoryview(b"".join(map(raw_bytes, lists))))
 
 
 def encode_grid(grid: Grid, matrix: int) -> bytes:
