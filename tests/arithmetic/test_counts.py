@@ -73,6 +73,7 @@ def test_counts_that_cancel_leave_the_small_site_whole():
 @pytest.mark.usefixtures("products")
 def test_the_bytes_do_not_depend_on_runs_or_threads(monkeypatch):
     monkeypatch.setattr(closing, "TASK_ENTRIES", 8 * 130)
+    monkeypatch.setattr(closing, "TASK_ROWS", 64)
     rng = np.random.default_rng(4)
     head = twin.random_head(rng, (100, 130))
     sites = [counted(rng, head, 64, at + 1) if at % 3 else (twin.trained(rng, head, 64), 5) for at in range(90)]

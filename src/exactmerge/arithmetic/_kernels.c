@@ -92,7 +92,7 @@ static PyObject *squares(PyObject *self, PyObject *args) {
 typedef struct {
     Py_buffer buffers[4];
     Movement movement;
-    double square, apart, first_rows, b_squares, a_squares;
+    Squares found;
     int lacks_memory;
 } Measuring;
 
@@ -125,9 +125,7 @@ static void measure_one(void *given) {
     float *scratch = aligned_alloc(64, (2 * width + GRAM_COLUMNS + 16) * width * sizeof(float));
     measuring->lacks_memory = !scratch;
     if (!scratch) return;
-    measuring->b_squares = kernels->squares(job->b, job->kind, job->rows * job->rank);
-    measuring->a_squares = kernels->squares(job->a, job->kind, job->rank * job->columns);
-    measuring->square = kernels->update_square(job, scratch, &measuring->apart, &measuring->first_rows);
+    kernels->measure(job, scratch, &measuring->found);
     free(scratch);
 }
 
@@ -136,7 +134,7 @@ static void release_measuring(void *job) { release(((Measuring *)job)->buffers, 
 static PyObject *measured(const void *given) {
     const Measuring *job = given;
     if (job->lacks_memory) return PyErr_NoMemory();
-    return Py_BuildValue("ddddd", job->b_squares, job->a_squares, job->first_rows, job->square, job->apart);
+    return Py_BuildValue("ddddd", job->found.b, job->found.a, job->found.first_rows, job->found.update, job->found.terms);
 }
 
 static PyObject *measure(PyObject *self, PyObject *jobs) {
@@ -476,24 +474,45 @@ static PyObject *add_product(PyObject *self, PyObject *args) {
     return PyFloat_FromDouble(sum);
 }
 
-static PyObject *add_probed(PyObject *self, PyObject *args) {
-    Py_buffer buffers[7], *update = buffers + 2, *residual = buffers + 3, *out = buffers + 4, *probes = buffers + 5,
-                          *images = buffers + 6;
-    Panels factors;
-    double scale, step;
-    if (!PyArg_ParseTuple(args, PANELS "dz*z*w*dy*w*", PANELS_INTO(factors, buffers), &scale, update, residual, out, &step,
-                          probes, images))
-        return NULL;
-    const int fits = take_panels(&factors, buffers, buffers + 1, F32) && factors.capacity > 0 &&
-                     holds(out, factors.rows * factors.columns, F64) && (!update->buf || update->len == out->len) &&
-                     (!residual->buf || residual->len == out->len) && holds(images, factors.rows * PROBES, F64) &&
-                     holds(probes, PROBES * padded(factors.columns, PANEL_COLUMNS), F64);
+/* The buffers are the two panels, the update, the residual, the output, the probes and their images. */
+static PyObject *probe(Py_buffer *buffers, Panels *factors, Probing *job) {
+    const Py_buffer *update = buffers + 2, *residual = buffers + 3, *out = buffers + 4;
+    const int fits = take_panels(factors, buffers, buffers + 1, F32) && holds(out, factors->rows * factors->columns, F64) &&
+                     (!update->buf || update->len == out->len) && (!residual->buf || residual->len == out->len) &&
+                     holds(buffers + 5, PROBES * padded(factors->columns, PANEL_COLUMNS), F64) &&
+                     holds(buffers + 6, factors->rows * PROBES, F64);
     if (!fits) return finish(buffers, 7, 0);
-    const Probing job = {update->buf, residual->buf, out->buf, scale, step, probes->buf, images->buf};
+    job->update = update->buf;
+    job->residual = residual->buf;
+    job->out = out->buf;
+    job->probes = buffers[5].buf;
+    job->images = buffers[6].buf;
+    double squares;
     Py_BEGIN_ALLOW_THREADS
-    kernels->add_probed(&factors, &job);
+    squares = kernels->probe(factors, job);
     Py_END_ALLOW_THREADS
-    return finish(buffers, 7, 1);
+    release(buffers, 7);
+    return PyFloat_FromDouble(squares);
+}
+
+static PyObject *add_probed(PyObject *self, PyObject *args) {
+    Py_buffer buffers[7];
+    Panels factors;
+    Probing job = {.moves = 1};
+    if (!PyArg_ParseTuple(args, PANELS "dz*z*w*dy*w*", PANELS_INTO(factors, buffers), &job.scale, buffers + 2, buffers + 3,
+                          buffers + 4, &job.step, buffers + 5, buffers + 6))
+        return NULL;
+    return probe(buffers, &factors, &job);
+}
+
+static PyObject *measure_sum(PyObject *self, PyObject *args) {
+    Py_buffer buffers[7] = {0};
+    Panels factors;
+    Probing job = {0};
+    if (!PyArg_ParseTuple(args, PANELS "dw*y*w*", PANELS_INTO(factors, buffers), &job.scale, buffers + 4, buffers + 5,
+                          buffers + 6))
+        return NULL;
+    return probe(buffers, &factors, &job);
 }
 
 static PyObject *instruction_sets(PyObject *self, PyObject *unused) {
@@ -531,6 +550,7 @@ static PyMethodDef methods[] = {
     {"stack", stack, METH_O, NULL},
     {"multiply", multiply, METH_VARARGS, NULL},
     {"add_product", add_product, METH_VARARGS, NULL},
+    {"measure_sum", measure_sum, METH_VARARGS, NULL},
     {"add_probed", add_probed, METH_VARARGS, NULL},
     {"instruction_sets", instruction_sets, METH_NOARGS, NULL},
     {"use", use, METH_VARARGS, NULL},

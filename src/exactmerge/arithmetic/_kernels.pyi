@@ -4,6 +4,7 @@ from exactmerge.arithmetic.types import Array
 PANEL_ROWS: int
 PANEL_COLUMNS: int
 PROBES: int
+STRIP: int
 LOT: int
 # cells, base, kind, rows' steps and reaches, columns', scale, unit, least power, most missed
 Bounding = tuple[Array, Array, int, Array, Array, float, float, float, float]
@@ -74,7 +75,15 @@ def add_probed(
     probes: Array,
     images: Array,
     /,
-) -> None: ...
+) -> float:
+    """Set `out` to `update + residual + scale * product`, in multiples of `step` unless that is 0.
+
+    `images` gains those of the probes under the product.
+    """
+
+def measure_sum(factors: Panels, scale: float, total: Array, probes: Array, images: Array, /) -> float:
+    """Scale `total`, and return the squares of its sum with the product. `images` gains the probes' under `total`."""
+
 def instruction_sets() -> list[str]:
     """Those that this processor has. The last is the fastest, and is in use from the start."""
 

@@ -18,6 +18,7 @@ from exactmerge.arithmetic.batches import (
     Float64Batch,
     IntegerBatch,
 )
+from exactmerge.arithmetic.batches import few as few
 from exactmerge.arithmetic.blocks import Once, Spread
 from exactmerge.arithmetic.closing import Closed, TileSum, multiply
 from exactmerge.arithmetic.counts import Counts
@@ -32,17 +33,13 @@ THIN = 16
 Site = tuple[Factors | Counts, int]  # with its weight
 
 
-def few(rows: int, columns: int) -> int:
-    """Up to so many components stay stacked, and the matrix's tiles then have no dense sums."""
-    return min(FLOAT_COMPONENTS, rows * columns // (4 * (rows + columns)))
-
-
 def stack_bytes(rows: int, columns: int, head_rank: int, is_dense: bool = True) -> int:
     """What an accumulator takes beside its tiles' dense sums, which it has once its components are more than `few`."""
     if min(rows, columns) <= THIN:
         return 8 * (FLOAT_COMPONENTS + head_rank + PROBES) * (rows + columns)
-    floats = 4 * FLOAT_COMPONENTS + 8 * (head_rank + PROBES)
-    integers = (5 * INTEGER_COMPONENTS // 2 if is_dense else FLOAT_COMPONENTS) + 8 * (head_rank + PROBES)  # and packed
+    stacked = max(FLOAT_COMPONENTS, few(rows, columns))
+    floats = 4 * stacked + 8 * (head_rank + PROBES)
+    integers = (5 * INTEGER_COMPONENTS // 2 if is_dense else stacked) + 8 * (head_rank + PROBES)  # and packed
     return (floats + integers + 4 * (KEPT_COMPONENTS + head_rank)) * (rows + columns)
 
 

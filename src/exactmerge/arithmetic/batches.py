@@ -29,6 +29,11 @@ LINE = 64  # rows that are packed together
 Product = Callable[[range, Float64Matrix, bool], None]
 
 
+def few(rows: int, columns: int) -> int:
+    """Up to so many components stay stacked, and the matrix's tiles then have no dense sums."""
+    return min(2 * FLOAT_COMPONENTS, rows * columns // (4 * (rows + columns)))
+
+
 class Batch(ABC):
     capacity: int
     depth: int  # components stacked
@@ -68,7 +73,7 @@ class Float32Batch(Batch):
     def __init__(self, head: Head, probes: Float64Matrix) -> None:
         rows, columns = len(head.b), head.a.shape[1]
         width = padded(columns, PANEL_COLUMNS)
-        self.capacity, self.depth, self._head = FLOAT_COMPONENTS, 0, head
+        self.capacity, self.depth, self._head = max(FLOAT_COMPONENTS, few(rows, columns)), 0, head
         self._panels = empty_panels(rows, columns, self.capacity)
         self._start = (in_panels(head.b, PANEL_ROWS), head.a, head.rank, NEAR)
         self._drift = aligned((head.rank, width), np.float64)

@@ -16,6 +16,7 @@ from exactmerge.arithmetic.pulled import Pulls
 from exactmerge.arithmetic.types import Float64Matrix, Head
 
 TASK_ENTRIES = 1 << 22  # About 15 ms of work, after which a thread has to wait its turn for the GIL.
+TASK_ROWS = 4 * LINE  # Fewer would wait for the right factor to come from memory.
 # If an outline lacks less than this share of what its head leaves, the dense sums could shorten a patch by under 1%.
 NEGLIGIBLE = 0.14
 
@@ -35,7 +36,8 @@ class TileSum:
         if self._total is None:
             self._total = aligned((len(self._lines), self._columns), np.float64)
         return [
-            (self._lines[rows], self._total[rows], keep) for rows in row_blocks(self._total.shape, TASK_ENTRIES, LINE)
+            (self._lines[rows], self._total[rows], keep)
+            for rows in row_blocks(self._total.shape, TASK_ENTRIES, TASK_ROWS)
         ]
 
     def mean(self, spread: Spread) -> Mean:
@@ -50,7 +52,7 @@ class TileSum:
         multiply(closed.products(), [self], spread)
         assert self._total is not None
         total = self._total[self.rows.start - self._lines.start :][: len(self.rows)]
-        return Mean(update.turns, update.check_dense(self.rows, total, closed.in_float64, spread), closed.precise)
+        return Mean(update.turns, update.check_dense(self.rows, total, spread), closed.precise)
 
 
 def multiply(products: Sequence[Product], tiles: Sequence[TileSum], spread: Spread) -> None:
@@ -80,7 +82,9 @@ class Closed:
             for batch in self.batches:
                 batch.seal(spread)
             shortfall = self.pulls.shortfall(self.head)
-            return Update(self.head, self.batches, shortfall, self.total_weight, self.probes, self.is_stacked)
+            return Update(
+                self.head, self.batches, shortfall, self.total_weight, self.probes, self.is_stacked, self.in_float64
+            )
 
         return self._update.get(make)
 
@@ -107,7 +111,7 @@ class Closed:
         if self.is_stacked:
             found = leading(exact, [], probed, head, seed, spread)
         elif tiles:
-            dense = list(spread(lambda tile: (tile.rows, tile.mean(spread).update), tiles))
+            dense = list(spread(lambda tile: (tile.rows, tile.mean(spread).dense), tiles))
             held = np.zeros((len(head.b), 1), bool)
             for tile in tiles:
                 held[tile.rows.start : tile.rows.stop] = True

@@ -12,25 +12,44 @@ TARGET INLINE void OWN(as_floats)(const char *restrict values, Kind kind, Size c
     }
 }
 
-/* Adds the outer products of `count` rows of [s B - HB | HB] to the upper triangle of `gram`. */
-TARGET static void OWN(add_left_gram)(const Movement *job, Size first, Size count, float *block, float *gram) {
-    const Size rank = job->rank, used = rank + job->start_rank, width = padded(used, PANEL_COLUMNS);
-    const Size shared = least(rank, job->start_rank);
+/* `count` rows of [s B - HB | HB]. Where it is used, the kind and the common ranks are constants. */
+TARGET INLINE void OWN(fill_left)(const Movement *job, Kind kind, Size rank, Size start_rank, Size first, Size count,
+                                  float *block) {
+    const Size width = padded(rank + start_rank, PANEL_COLUMNS), shared = least(rank, start_rank);
     const float scale = (float)job->scale;
     for (Size i = 0; i < count; i++) {
         float *restrict row = block + i * width, *restrict head = row + rank;
-        OWN(as_floats)(job->b + (first + i) * rank * ITEM_BYTES[job->kind], job->kind, rank, row);
-        OWN(as_floats)(job->head_b + (first + i) * job->head_rank * ITEM_BYTES[BF16], BF16, job->start_rank, head);
+        const char *b = job->b + (first + i) * rank * ITEM_BYTES[kind];
+        const char *head_b = job->head_b + (first + i) * job->head_rank * ITEM_BYTES[BF16];
+        prefetch(b + GRAM_ROWS * rank * ITEM_BYTES[kind], rank * ITEM_BYTES[kind]);
+        prefetch(head_b + GRAM_ROWS * job->head_rank * ITEM_BYTES[BF16], start_rank * ITEM_BYTES[BF16]);
+        OWN(as_floats)(b, kind, rank, row);
+        OWN(as_floats)(head_b, BF16, start_rank, head);
         for (Size j = 0; j < shared; j++) row[j] = scale * row[j] - head[j];
         for (Size j = shared; j < rank; j++) row[j] *= scale;
     }
+}
+
+/* Adds the outer products of `count` such rows to the upper triangle of `gram`. */
+TARGET static void OWN(add_left_gram)(const Movement *job, Size first, Size count, float *block, float *gram) {
+    const Size rank = job->rank, used = rank + job->start_rank, width = padded(used, PANEL_COLUMNS);
+    const Size usual = job->kind == F32 && job->start_rank == rank ? rank : 0;
+    if (usual == 4) OWN(fill_left)(job, F32, 4, 4, first, count, block);
+    else if (usual == 8) OWN(fill_left)(job, F32, 8, 8, first, count, block);
+    else if (usual == 16) OWN(fill_left)(job, F32, 16, 16, first, count, block);
+    else OWN(fill_left)(job, job->kind, rank, job->start_rank, first, count, block);
     for (Size j = 0; j < used; j += TILE_ROWS)
         for (Size k = j - j % (4 * LANES); k < used; k += 4 * LANES) {
-            Floats sums[TILE_ROWS][2] = {0};
-            for (const float *row = block; row < block + count * width; row += width)
+            Floats sums[TILE_ROWS][2];
+            for (int t = 0; t < TILE_ROWS; t++) sums[t][0] = sums[t][1] = (Floats){0};
+            const float *row = block;
+#pragma GCC unroll 4
+            do {
                 for (int t = 0; t < TILE_ROWS; t++)
                     for (int part = 0; part < 2; part++)
-                        sums[t][part] = FMA(row[j + t] - (Floats){0}, ((Floats *)(row + k))[part], sums[t][part]);
+                        sums[t][part] = OWN(accumulate)(sums[t][part], row[j + t] - (Floats){0}, ((Floats *)(row + k))[part]);
+            } while ((row += width) < block + count * width);
+#pragma GCC unroll 8
             for (int t = 0; t < TILE_ROWS; t++)
                 for (int part = 0; part < 2; part++) ((Floats *)(gram + (j + t) * width + k))[part] += sums[t][part];
         }
@@ -68,23 +87,29 @@ TARGET static void OWN(add_right_gram)(const Movement *job, Size first, Size cou
         }
 }
 
-/* Returns the squared norm, and in `apart` the sum of its components' own squares. `first_rows` gains the squared
-   distance of those rows of A from their start. */
-TARGET static double OWN(update_square)(const Movement *job, float *scratch, double *apart, double *first_rows) {
+/* `found` is zeroed. */
+TARGET static void OWN(measure)(const Movement *job, float *scratch, Squares *found) {
     const Size used = job->rank + job->start_rank, width = padded(used, PANEL_COLUMNS);
     float *left = scratch, *right = left + width * width, *block = right + width * width;
     memset(scratch, 0, (2 * width + GRAM_ROWS) * width * sizeof(float));
-    for (Size row = 0; row < job->rows; row += GRAM_ROWS)
-        OWN(add_left_gram)(job, row, least(GRAM_ROWS, job->rows - row), block, left);
-    for (Size column = 0; column < job->columns; column += GRAM_COLUMNS)
-        OWN(add_right_gram)(job, column, least(GRAM_COLUMNS, job->columns - column), block, right);
+    const Size item_bytes = ITEM_BYTES[job->kind];
+    for (Size row = 0; row < job->rows; row += GRAM_ROWS) {
+        const Size count = least(GRAM_ROWS, job->rows - row);
+        OWN(add_left_gram)(job, row, count, block, left);
+        found->b += OWN(squares)(job->b + row * job->rank * item_bytes, job->kind, count * job->rank);
+    }
+    for (Size column = 0; column < job->columns; column += GRAM_COLUMNS) {
+        const Size count = least(GRAM_COLUMNS, job->columns - column);
+        OWN(add_right_gram)(job, column, count, block, right);
+        for (Size j = 0; j < job->rank; j++)
+            found->a += OWN(squares)(job->a + (j * job->columns + column) * item_bytes, job->kind, count);
+    }
     double across = 0;
-    *apart = 0;
     for (Size j = 0; j < used; j++) {
-        *apart += (double)left[j * width + j] * right[j * width + j];
+        found->terms += (double)left[j * width + j] * right[j * width + j];
         for (Size k = j + 1; k < used; k++) across += (double)left[j * width + k] * right[j * width + k];
     }
     for (Size j = 0; j < least(job->first_rows, least(job->rank, job->start_rank)); j++)
-        *first_rows += right[(job->rank + j) * (width + 1)];
-    return *apart + 2 * across;
+        found->first_rows += right[(job->rank + j) * (width + 1)];
+    found->update = found->terms + 2 * across;
 }

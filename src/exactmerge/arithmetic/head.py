@@ -248,6 +248,8 @@ def _cheapest_error(rest: float, values: int, weights: int, shared_step: float) 
 def _on_grid(factor: Float64Matrix, steps: Array | float) -> Array:
     """Multiples of the powers of two nearest to the steps. The codec finds such a grid by itself."""
     powers = np.exp2(np.rint(np.log2(steps)))
-    rounded: Array = (np.rint(factor / powers) * powers + 0.0).astype(np.float32)  # No -0, which would cost a bit.
-    rounded[np.abs(rounded) < LEAST_FACTOR] = 0  # A site's fold would pass over it, so the residual takes it.
+    counts = factor * (1 / powers)
+    rounded: Array = np.multiply(np.rint(counts, out=counts), powers, out=counts).astype(np.float32)
+    rounded *= np.abs(rounded) >= LEAST_FACTOR  # A site's fold would pass over less, so the residual takes it.
+    rounded += 0.0  # No -0, which would cost a bit.
     return rounded.astype(BFLOAT16, order="C")

@@ -28,6 +28,10 @@ enum {
     CHAIN = 64,
     /* Columns worked on together: their part of the right factor stays in the second-level cache. */
     STRIP = 256,
+    /* Rows of a strip whose float32 products are kept until they are probed. */
+    BAND = 64,
+    /* A band's tiles share the fetching of the next panel of columns. */
+    AHEAD_FLOATS = PANEL_COLUMNS * PANEL_ROWS / BAND,
     /* Values widened to float64 at a time: they stay in the first-level cache. */
     RUN = 512,
     /* Entries of one row whose bounds are kept as one sum. A draw finds its lot, and works those out again. */
@@ -69,13 +73,14 @@ typedef struct {
     double *scratch;      /* zeroed: 2 * padded columns + rank * (2 + PROBES + PANEL_ROWS) */
 } Site;
 
-/* out = update + residual + scale * product, rounded to multiples of `step`, which is a power of two or else 0. */
+/* See `add_probed` and `measure_sum` in _kernels.pyi. */
 typedef struct {
+    int moves;
     const AnyDouble *update, *residual; /* Each may be NULL, or `out` itself. */
     AnyDouble *out;
     double scale, step;
-    const AnyDouble *probes; /* (PROBES, padded columns) */
-    AnyDouble *images;       /* (rows, PROBES): gains the product times the probes */
+    const AnyDouble *probes; /* (column panels, PROBES, PANEL_COLUMNS) */
+    AnyDouble *images;       /* (rows, PROBES) */
 } Probing;
 
 /* One site's factors and the head that they started from, which is bfloat16. All may be unaligned. */
@@ -86,6 +91,11 @@ typedef struct {
     Size first_rows; /* of A, whose distance from their start is wanted */
     double scale;
 } Movement;
+
+/* The fields of `Movement` in movement.py. */
+typedef struct {
+    double b, a, first_rows, update, terms;
+} Squares;
 
 typedef struct {
     const char *values;
@@ -164,12 +174,12 @@ typedef struct {
 typedef struct {
     const char *name;
     double (*squares)(const char *values, Kind kind, Size count);
-    double (*update_square)(const Movement *job, float *scratch, double *apart, double *first_rows);
+    void (*measure)(const Movement *job, float *scratch, Squares *found);
     int (*narrow)(const Narrowing *job, const char *change, Size first, Size count);
     void (*stack)(const Panels *panels, const Site *site);
     void (*multiply)(const Panels *panels, Size depth, Size first_row, Size last_row, double *total, int keep);
     double (*add_product)(const Panels *factors, double *total, double scale, const char *plus, double step);
-    void (*add_probed)(const Panels *factors, const Probing *job);
+    double (*probe)(const Panels *factors, const Probing *job);
     int (*fold)(const Panels *tail, int precise, const Grid *grid, const Narrowing *job);
     int (*fold_at)(const Grid *grid, const Narrowing *job, const int64_t *positions, Size count);
     void (*judge)(const Panels *head, int precise, const Grid *grid, Judging *job);

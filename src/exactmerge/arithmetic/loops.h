@@ -114,16 +114,18 @@ TARGET static int OWN(narrow)(const Narrowing *job, const char *change, Size fir
     return OWN(narrow_run)(job, change, first, count);
 }
 
-#include "grams.h"
 #include "products.h"
+
+#include "grams.h"
+#include "probed.h"
 #include "stacking.h"
 
 #include "grids.h"
 #include "sampling.h"
 
 static const Kernels OWN(kernels) = {
-    QUOTE(SET),       OWN(squares), OWN(update_square), OWN(narrow), OWN(stack), OWN(multiply),
-    OWN(add_product), OWN(add_probed), OWN(fold),    OWN(fold_at), OWN(judge), OWN(survey), OWN(place),
+    QUOTE(SET),       OWN(squares), OWN(measure), OWN(narrow), OWN(stack), OWN(multiply),
+    OWN(add_product), OWN(probe), OWN(fold),    OWN(fold_at), OWN(judge), OWN(survey), OWN(place),
     OWN(bound_lots),  OWN(pick),    OWN(sample),
 };
 

@@ -4,17 +4,18 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import DTypeLike
 
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic._kernels import PANEL_COLUMNS, PANEL_ROWS, PROBES
 from exactmerge.arithmetic.batches import Batch
 from exactmerge.arithmetic.blocks import Once, Spread, row_blocks
 from exactmerge.arithmetic.factored import Factored, trimmed
-from exactmerge.arithmetic.moves import MOST_CANCELLING, TRUSTED_ERROR, Checked, Move, Turn
+from exactmerge.arithmetic.moves import MOST_CANCELLING, TRUSTED_ERROR, Checked, Move, Turn, is_worth_splitting
 from exactmerge.arithmetic.panels import Panels, in_panels
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 
-# Of its terms' squares. Below it, a squared norm from Gram matrices would have under eight digits.
+# Of its terms' squares. Below it, so much cancels that the norm itself is in doubt.
 LEAST_LEFT = 1e-6
 
 
@@ -24,11 +25,18 @@ class Turns:
     def __init__(self, head: Head, target: Factored, probes: Float64Matrix) -> None:
         """`target` is the head plus the update, but for what a tile has in dense form."""
         self.head, self.target, self._probes = head, target, probes
-        self._made: dict[bytes, Turn] = {}
+        self._made: list[Turn] = []
 
     def to(self, following: Head) -> Turn:
-        key = following.b.tobytes() + following.a.tobytes()
-        return self._made.setdefault(key, Turn(self.target, following, self._probes))
+        def is_it(turn: Turn) -> bool:
+            pairs = (turn.following.b, following.b), (turn.following.a, following.a)
+            return all(
+                one is other or np.array_equal(one.view(np.uint16), other.view(np.uint16)) for one, other in pairs
+            )
+
+        if not any(map(is_it, self._made)):
+            self._made.append(Turn(self.target, following, self._probes))
+        return next(filter(is_it, self._made))  # If two threads have added it, both take the first.
 
 
 class Update:
@@ -43,9 +51,11 @@ class Update:
         total_weight: int,
         probes: Float64Matrix,
         is_stacked: bool,
+        in_float64: bool,
     ) -> None:
         """If it `is_stacked`, the batches hold every site, and there are no dense sums."""
         self.probes, self._weight = probes, total_weight
+        self._probe_panels = in_panels(probes.T, PANEL_COLUMNS, np.float64)
         shape, head_b, head_a = (len(head.b), head.a.shape[1]), head.b, head.a
         b_change, a_change = shortfall, np.zeros(head_a.shape)
         self._images, self._squares = np.zeros((shape[0], PROBES)), np.zeros(shape[0])
@@ -60,28 +70,50 @@ class Update:
         stacks = (batch.factors() for batch in batches if is_stacked)
         self._stacked = Factored(shape, ((b.astype(np.float64) / total_weight, a) for b, a in stacks))
         self.factors = linear.plus(self._stacked.pairs)
+        self._in_float64, self._is_folded = in_float64, not is_stacked and (in_float64 or not is_worth_splitting(head))
         moved = (
-            [by_b, trimmed(head_b, head_a.astype(np.float64) + a_change)] if is_stacked else [trimmed(head_b, head_a)]
+            [trimmed(head_b, head_a)]
+            if self._is_folded
+            else [by_b, trimmed(head_b, head_a.astype(np.float64) + a_change)]
         )
         self.turns = Turns(head, self._stacked.plus(moved), probes)
-        self._right, self._gram = Once[Array](), Once[Float64Matrix]()
+        self._right, self._gram = Once[tuple[Array, Array]](), Once[Float64Matrix]()
 
-    def check_dense(self, rows: range, total: Float64Matrix, in_float64: bool, spread: Spread) -> Checked:
-        """Turns the tile's sum of products into its mean, in place."""
-        columns = total.shape[1]
-        right = self._right.get(lambda: in_panels(self.factors.right(slice(0, columns)).T, PANEL_COLUMNS, np.float64))
+    def check_dense(self, rows: range, total: Float64Matrix, spread: Spread) -> Checked:
+        """Turns the tile's sum of products into their mean, in place."""
+        check = self._fold if self._is_folded else self._measure
 
         @np.errstate(all="ignore")
-        def finish(block: slice) -> tuple[float, float]:
+        def finish(block: slice) -> tuple[float, float, float]:
             own = slice(rows.start + block.start, rows.start + block.stop)
-            missed = np.linalg.norm(total[block] @ self.probes.T / self._weight - self._images[own]) / math.sqrt(PROBES)
-            left = in_panels(self.factors.left(own) * self._weight, PANEL_ROWS, np.float64)
-            panels = Panels(left, right, len(total[block]), columns, self.factors.depth)
-            return math.sqrt(_kernels.add_product(panels, total[block], 1 / self._weight, None, 0.0)), float(missed)
+            misses = -self._images[own]
+            return *check(self.factors.left(own), total[block], misses), float(np.vdot(misses, misses)) / PROBES
 
-        blocks = row_blocks(total.shape, unit=64)
-        norm, missed = (math.hypot(*part) for part in zip(*spread(finish, blocks), strict=True))
-        return Checked(rows, total, norm, missed, self._terms(rows), in_float64)
+        sums = np.sum(list(spread(finish, row_blocks(total.shape, unit=64))), axis=0)
+        return self._checked(rows, Factored(self.factors.shape) if self._is_folded else self.factors, total, *sums)
+
+    def _fold(self, left: Float64Matrix, total: Float64Matrix, images: Float64Matrix) -> tuple[float, float]:
+        """Adds the linear terms too, in float64."""
+        images += total @ self.probes.T / self._weight
+        panels, _ = self._panels(left * self._weight, np.float64)
+        return _kernels.add_product(panels, total, 1 / self._weight, None, 0.0), 0.0
+
+    def _measure(self, left: Float64Matrix, total: Float64Matrix, images: Float64Matrix) -> tuple[float, float]:
+        """Leaves the linear terms to the move, where most of them cancels. Float32 is enough for the norm."""
+        panels, squares = self._panels(left, np.float32)
+        square = _kernels.measure_sum(panels, 1 / self._weight, total, self._probe_panels, images)
+        return square, float(np.einsum("ij,ij->j", left, left) @ squares)
+
+    def _panels(self, left: Float64Matrix, dtype: DTypeLike) -> tuple[Panels, Array]:
+        """With the squared norms of the right factor's rows."""
+        columns = self.factors.shape[1]
+
+        def make() -> tuple[Array, Array]:
+            right = self.factors.right(slice(0, columns))
+            return in_panels(right.T, PANEL_COLUMNS, dtype), np.einsum("ij,ij->i", right, right)
+
+        right, squares = self._right.get(make)
+        return Panels(in_panels(left, PANEL_ROWS, dtype), right, len(left), columns, self.factors.depth), squares
 
     @np.errstate(all="ignore")
     def check_stacked(self, rows: range, spread: Spread) -> Checked:
@@ -97,9 +129,8 @@ class Update:
             misses = left[:, stacked] @ right[stacked, depth:] - self._images[own]
             return products.sum(), products.trace(), np.vdot(misses, misses) / PROBES
 
-        square, apart, missed = np.sum(list(spread(measure, row_blocks((len(rows), depth or 1), 1 << 18))), axis=0)
-        norm = math.sqrt(square) if square >= LEAST_LEFT * apart else math.nan
-        return Checked(rows, self.factors, norm, math.sqrt(missed), self._terms(rows), False)
+        sums = np.sum(list(spread(measure, row_blocks((len(rows), depth or 1), 1 << 18))), axis=0)
+        return self._checked(rows, self.factors, None, *sums)
 
     @np.errstate(all="ignore")
     def _right_gram(self, block: slice) -> Float64Matrix:
@@ -107,8 +138,13 @@ class Update:
         right = self.factors.right(block)
         return np.hstack([right @ right.T, right @ self.probes[:, block].T])
 
-    def _terms(self, rows: range) -> float:
-        return math.sqrt(self._squares[rows.start : rows.stop].sum())
+    def _checked(
+        self, rows: range, factors: Factored, dense: Float64Matrix | None, square: float, apart: float, missed: float
+    ) -> Checked:
+        """From the squares of the mean, of the factors' components each by itself, and of the error."""
+        norm = math.sqrt(square) if square >= LEAST_LEFT * apart else math.nan
+        terms = math.sqrt(self._squares[rows.start : rows.stop].sum())
+        return Checked(rows, factors, dense, norm, math.sqrt(missed), terms, self._in_float64)
 
 
 class Mean:
@@ -116,6 +152,7 @@ class Mean:
 
     def __init__(self, turns: Turns, checked: Checked, precise: bool) -> None:
         self._turns, self._checked, self.norm, self.precise = turns, checked, checked.norm, precise
+        self.dense = checked.dense
         self._misses: list[float] = []
         is_close = self.error <= TRUSTED_ERROR and checked.terms <= MOST_CANCELLING * self.norm
         # If not, sum the same sites again with `precise`. Where updates cancel beyond float64's digits, its rounding is
@@ -130,10 +167,9 @@ class Mean:
 
     @property
     def update(self) -> Float64Matrix:
-        """With few sites, only this forms it."""
-        if not isinstance(factors := self._checked.update, Factored):
-            return factors
-        return factors.left(self._checked.rows) @ factors.right(slice(0, factors.shape[1]))
+        """For checks. A merge has no need to form it."""
+        rows, factors, dense = self._checked[:3]
+        return factors.left(rows) @ factors.right(slice(0, factors.shape[1])) + (0.0 if dense is None else dense)
 
     def move(self, following: Head, spread: Spread = map) -> Move:
         """`following` is the whole matrix's next head. Any head is exact, since the residual takes the rest."""

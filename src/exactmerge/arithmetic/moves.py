@@ -23,7 +23,11 @@ TRUSTED_ERROR = 3e-7
 # The probes can all but miss an error of low rank. It comes of terms that cancel, so their size is checked as well,
 # in root sum of squares against the sum's norm.
 MOST_CANCELLING = 3.0
-SPLITTING_COST = 8  # Splitting the rows pays from this many times the head's rank, in weights for each row and column.
+SPLITTING_COST = 8  # Float32 pays from this many weights for each of the head's values.
+
+
+def is_worth_splitting(head: Head) -> bool:
+    return len(head.b) * len(head.a.T) >= SPLITTING_COST * (head.b.size + head.a.size)
 
 
 class _Split(NamedTuple):
@@ -40,7 +44,8 @@ class Turn:
 
     def __init__(self, target: Factored, following: Head, probes: Float64Matrix) -> None:
         self.target, self.following = target, following
-        self.probes = np.pad(probes, ((0, 0), (0, -target.shape[1] % PANEL_COLUMNS)))
+        self.whole = target.plus([(-following.b, following.a)])
+        self._probes, self.probes = probes, in_panels(probes.T, PANEL_COLUMNS, np.float64)
         self._split, self._wide = Once[_Split](), Once[Array]()
 
     def split(self, spread: Spread) -> _Split:
@@ -49,15 +54,19 @@ class Turn:
     def _make_split(self, spread: Spread) -> _Split:
         target, a, blocks = self.target, self.following.a.astype(np.float64), self.target.column_blocks()
         # Any shares would be exact. These leave the least.
-        shares = sum(spread(lambda block: target.right(block) @ a[:, block].T, blocks)) @ np.linalg.pinv(a @ a.T)
+        narrow = a.astype(np.float32)
+        dots = spread(lambda pair: pair[1].astype(np.float32, copy=False) @ narrow.T, target.pairs)
+        shares = np.vstack([np.empty((0, len(a))), *dots]) @ np.linalg.pinv(a @ a.T, hermitian=True)
         count = padded(target.shape[1], PANEL_COLUMNS) // PANEL_COLUMNS
         panels = aligned((count, target.depth + len(a), PANEL_COLUMNS), np.float32)
 
+        @np.errstate(all="ignore")
         def fill(block: slice) -> Float64Matrix:
-            right = np.vstack([target.right(block) - shares @ a[:, block], a[:, block]])
+            right = self.whole.right(block)
+            right[: target.depth] -= shares @ a[:, block]
             own = in_panels(right.T, PANEL_COLUMNS)
             panels[block.start // PANEL_COLUMNS :][: len(own)] = own
-            return np.column_stack([np.einsum("ij,ij->i", right, right), right @ self.probes[:, block].T])
+            return np.column_stack([np.einsum("ij,ij->i", right, right), right @ self._probes[:, block].T])
 
         sums = np.sum(list(spread(fill, blocks)), axis=0)
         return _Split(shares, panels, sums[:, 0].copy(), sums[:, 1:].copy())
@@ -65,28 +74,21 @@ class Turn:
     def wide_panels(self, rows: slice) -> Panels:
         """The move's own factors, in float64."""
         columns = self.target.shape[1]
-
-        def right() -> Array:
-            stacked = np.vstack([self.target.right(slice(0, columns)), self.following.a], dtype=np.float64)
-            return in_panels(stacked.T, PANEL_COLUMNS, np.float64)
-
-        left = np.hstack([self.target.left(rows), -self.following.b[rows].astype(np.float64)])
-        return Panels(in_panels(left, PANEL_ROWS, np.float64), self._wide.get(right), len(left), columns, left.shape[1])
+        right = self._wide.get(lambda: in_panels(self.whole.right(slice(0, columns)).T, PANEL_COLUMNS, np.float64))
+        left = self.whole.left(rows)
+        return Panels(in_panels(left, PANEL_ROWS, np.float64), right, len(left), columns, self.whole.depth)
 
 
 class Checked(NamedTuple):
     """A tile's mean update, as far as it was known before its move."""
 
     rows: range
-    update: Float64Matrix | Factored  # Factors are those of the whole matrix, and part of its turn's target.
+    factors: Factored  # of the whole matrix. They are part of its turn's target.
+    dense: Float64Matrix | None  # the rest
     norm: float
     missed: float  # the norm of its error
     terms: float  # the root sum of squares of what was rounded to float32
     in_float64: bool
-
-    @property
-    def dense(self) -> Float64Matrix | None:
-        return None if isinstance(self.update, Factored) else self.update
 
 
 class _Narrow(NamedTuple):
@@ -109,8 +111,8 @@ class Move:
 
     @np.errstate(all="ignore")
     def _in_float32(self, turn: Turn, spread: Spread) -> _Narrow | None:
-        mean, (rows, columns) = self._mean, turn.target.shape
-        if mean.in_float64 or not self.step or rows * columns < SPLITTING_COST * turn.following.rank * (rows + columns):
+        mean = self._mean
+        if mean.in_float64 or not self.step or not is_worth_splitting(turn.following):
             return None
         split, unit = turn.split(spread), 2.0 ** math.frexp(mean.norm)[1]
         left = np.empty((len(mean.rows), len(split.squares)), np.float32)
@@ -119,8 +121,8 @@ class Move:
         @np.errstate(all="ignore")
         def fill(block: slice) -> None:
             own = slice(mean.rows.start + block.start, mean.rows.start + block.stop)
-            wide = turn.target.left(own)
-            wide = np.hstack([wide, wide @ split.shares - turn.following.b[own].astype(np.float64)])
+            wide, depth = turn.whole.left(own), turn.target.depth
+            wide[:, depth:] += wide[:, :depth] @ split.shares
             wide /= unit
             left[block], images[block] = wide, wide @ split.projections
             squares[block] = np.square(wide, out=wide) @ split.squares

@@ -2,36 +2,60 @@
 
    BLAS would need a temporary as large as the result, and a second pass to add that to a float64 sum or round it. */
 
-/* The product of two panels. Every entry is summed in the same order, whatever the instruction set. */
-TARGET INLINE void OWN(tile_at)(const float *left, const float *right, Size depth, float *tile, Size stride) {
-    for (int row = 0; row < PANEL_ROWS; row += TILE_ROWS)
-        for (int column = 0; column < PANEL_COLUMNS; column += 4 * LANES)
-            for (Size first = 0; first < depth; first += CHAIN) {
-                Floats sums[TILE_ROWS][2];
-                for (int i = 0; i < TILE_ROWS; i++) sums[i][0] = sums[i][1] = (Floats){0};
-                const Size last = least(first + CHAIN, depth);
-                Size k = first;
+/* In assembly on x86-64, since GCC 12 copies and spills the sums of an unrolled loop around the intrinsic. */
+TARGET INLINE Floats OWN(accumulate)(Floats sum, Floats one, Floats other) {
+#if LANES > 2
+    __asm__("vfmadd231ps %2, %1, %0" : "+v"(sum) : "v"(one), "v"(other));
+    return sum;
+#else
+    return FMA(one, other, sum);
+#endif
+}
+
+/* Some rows of a tile by some vectors of its columns. Both counts are constants, so the sums stay in registers. */
+TARGET INLINE void OWN(block)(const float *left, const float *right, Size depth, float *tile, Size stride, const int rows,
+                              const int vectors, const float *ahead) {
+    for (Size first = 0; first < depth; first += CHAIN) {
+        Floats sums[PANEL_ROWS][4];
+        for (int i = 0; i < rows; i++)
+            for (int v = 0; v < vectors; v++) sums[i][v] = (Floats){0};
+        const Size last = least(first + CHAIN, depth);
+        Size k = first;
 #pragma GCC unroll 4
-                do {
-                    Floats low = AT(Floats, right + k * PANEL_COLUMNS + column);
-                    Floats high = AT(Floats, right + k * PANEL_COLUMNS + column + 2 * LANES);
-                    for (int i = 0; i < TILE_ROWS; i++) {
-                        Floats factor = left[k * PANEL_ROWS + row + i] - (Floats){0};
-                        sums[i][0] = FMA(factor, low, sums[i][0]);
-                        sums[i][1] = FMA(factor, high, sums[i][1]);
-                    }
-                } while (++k < last);
-                for (int i = 0; i < TILE_ROWS; i++)
-                    for (int half = 0; half < 2; half++) {
-                        Floats *place = (Floats *)(tile + (row + i) * stride + column + half * 2 * LANES);
-                        if (first) sums[i][half] += *place;
-                        *place = sums[i][half];
-                    }
+        do {
+            if (ahead) __builtin_prefetch(ahead + k * AHEAD_FLOATS, 0, 2);
+            for (int i = 0; i < rows; i++) {
+                const Floats factor = left[k * PANEL_ROWS + i] - (Floats){0};
+                for (int v = 0; v < vectors; v++)
+                    sums[i][v] = OWN(accumulate)(sums[i][v], factor, AT(Floats, right + k * PANEL_COLUMNS + v * 2 * LANES));
             }
+        } while (++k < last);
+#pragma GCC unroll 8
+        for (int i = 0; i < rows; i++)
+#pragma GCC unroll 4
+            for (int v = 0; v < vectors; v++) {
+                Floats *place = (Floats *)(tile + i * stride + v * 2 * LANES);
+                if (first) sums[i][v] += *place;
+                *place = sums[i][v];
+            }
+    }
+}
+
+/* The product of two panels. Every entry is summed in the same order, whatever the instruction set.
+   Unless `ahead` is NULL, it fetches AHEAD_FLOATS from there for each component. */
+TARGET INLINE void OWN(tile_at)(const float *left, const float *right, Size depth, float *tile, Size stride,
+                                const float *ahead) {
+    /* AVX2 has the registers for twelve sums, and eight would barely cover the time that each takes. */
+    const int rows = LANES == 4 ? 6 : TILE_ROWS;
+    for (int row = 0; row + rows <= PANEL_ROWS; row += rows)
+        for (int column = 0; column < PANEL_COLUMNS; column += 4 * LANES)
+            OWN(block)(left + row, right + column, depth, tile + row * stride + column, stride, rows, 2,
+                       LANES == 4 ? NULL : ahead);
+    if (LANES == 4) OWN(block)(left + rows, right, depth, tile + rows * stride, stride, 2, 4, ahead);
 }
 
 TARGET INLINE void OWN(tile)(const float *left, const float *right, Size depth, float tile[PANEL_ROWS][PANEL_COLUMNS]) {
-    OWN(tile_at)(left, right, depth, (float *)tile, PANEL_COLUMNS);
+    OWN(tile_at)(left, right, depth, (float *)tile, PANEL_COLUMNS, NULL);
 }
 
 /* One panel of rows by one strip of columns, added to `out` if `keep` and else stored there. */
@@ -69,46 +93,6 @@ TARGET static void OWN(multiply)(const Panels *panels, Size depth, Size first_ro
     for (Size first = 0; first < columns; first += STRIP)
         for (Size row = first_row; row < last_row; row += PANEL_ROWS)
             OWN(strip)(panels, depth, row, first, total + row * columns + first, columns, keep);
-}
-
-TARGET INLINE void OWN(add_probed_line)(const Probing *job, const float *product, Size row, Size first, Size columns) {
-    const Size width = least(STRIP, columns - first), stride = padded(columns, PANEL_COLUMNS), at = row * columns + first;
-    const AnyDouble *update = job->update ? job->update + at : ZEROS;
-    const AnyDouble *residual = job->residual ? job->residual + at : ZEROS;
-    const AnyDouble *probes = job->probes + first;
-    const double scale = job->scale, lift = 0x1.8p52 * job->step; /* A sum with this has its last place at `step`. */
-    AnyDouble *out = job->out + at;
-    Doubles sums[PROBES] = {0};
-    for (Size j = 0; j < width; j += LANES) {
-        const Doubles value = WIDEN(AT(HalfFloats, product + j));
-        for (int p = 0; p < PROBES; p++) sums[p] = WIDE_FMA(value, AT(Doubles, probes + p * stride + j), sums[p]);
-        if (j + LANES > width) break;
-        AT(Doubles, out + j) = value * scale + AT(Doubles, update + j) + AT(Doubles, residual + j) + lift - lift;
-    }
-    for (Size j = width - width % LANES; j < width; j++) out[j] = product[j] * scale + update[j] + residual[j] + lift - lift;
-    for (int p = 0; p < PROBES; p++) job->images[row * PROBES + p] += OWN(sum_of)(sums[p]);
-}
-
-TARGET static void OWN(add_probed)(const Panels *factors, const Probing *job) {
-    const Size columns = factors->columns, depth = factors->capacity, height = padded(factors->rows, PANEL_ROWS);
-    const float *left = factors->left, *right = factors->right;
-    float lines[PANEL_ROWS][STRIP] __attribute__((aligned(64)));
-    for (Size first = 0; first < columns; first += STRIP)
-        for (Size row = 0; row < factors->rows; row += PANEL_ROWS) {
-            const Size rows = least(PANEL_ROWS, factors->rows - row);
-            for (Size column = first; column < least(first + STRIP, columns); column += PANEL_COLUMNS) {
-                /* The next strip of the right factor, a slice with each tile. */
-                const float *next = right + (column + STRIP) * depth + depth * row / height * PANEL_COLUMNS;
-                for (Size k = 0; k * height < depth * PANEL_ROWS * PANEL_COLUMNS; k += 16) __builtin_prefetch(next + k, 0, 2);
-                for (Size i = 0; i < rows; i++) {
-                    const Size at = (row + i) * columns + column;
-                    prefetch((const char *)(job->out + at), PANEL_COLUMNS * sizeof(double));
-                    if (job->update) prefetch((const char *)(job->update + at), PANEL_COLUMNS * sizeof(double));
-                }
-                OWN(tile_at)(left + row * depth, right + column * depth, depth, &lines[0][column - first], STRIP);
-            }
-            for (Size i = 0; i < rows; i++) OWN(add_probed_line)(job, lines[i], row + i, first, columns);
-        }
 }
 
 /* Like `tile`, for float64 panels. */
