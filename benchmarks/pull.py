@@ -1,16 +1,18 @@
 """Times a real site: its first pull, then one new version at a time.
 
-    python -m benchmarks.pull --dir /scratch --matrices 224 --cores 4 --mbit 100
+    python -m benchmarks.pull --dir /scratch --model 27b --layers 4 --cores 8 --mbit 100
 
-The first site is the `exactmerge pull` command. The second is a process that keeps the weights in memory and updates
-them through `Site.fetch`, as a Learner does. The versions come from a plain server in this process, so that only the
-site needs disk: 3.5 times the model. Its matrices differ only in their dither, which a site cannot take advantage of.
-After the first pull, --mbit and --round-trip-ms make it pace and delay its answers. That shows gaps between requests,
-but not TCP's own behaviour.
+--sites names who takes the versions: the `pull` command, a process that keeps the weights in arrays and uses `fetch`,
+a `learner` on the CPU, or the commands `export` and `export --lora 64` (`lora`), which take only the last. The versions
+come from a plain server in this process, so that only the site needs disk: 3.5 times the model. Tiles of one shape
+differ only in their dither, which a site cannot take advantage of. After the first pull, --mbit and --round-trip-ms
+make the server pace and delay its answers. That shows gaps between requests, but not TCP's own behaviour.
 """
 
 import argparse
 import asyncio
+import contextlib
+import functools
 import math
 import multiprocessing
 import os
@@ -26,62 +28,81 @@ from pathlib import Path
 import numpy as np
 from aiohttp import web
 
-from benchmarks.codec import bench_updates
+from benchmarks.finishing import HEAD_RMS, RESIDUAL_STEP, WEIGHT_RMS, Adding
 from exactmerge import Site
-from exactmerge.arithmetic.bounds import norm
-from exactmerge.arithmetic.grid import typical_step
-from exactmerge.arithmetic.head import Scale, advance, first_head
-from exactmerge.arithmetic.starts import share
-from exactmerge.arithmetic.types import BFLOAT16
-from exactmerge.codec.head import encode_head
-from exactmerge.codec.head_patch import encode_head_patch
-from exactmerge.codec.patch import encode_grid, encode_patch, plain_grid
+from exactmerge.arithmetic.types import BFLOAT16, Head
+from exactmerge.bench.shapes import GEMMA_27B, LLAMA_8B, LLAMA_70B, squares
+from exactmerge.client.tiles import head_of
+from exactmerge.codec.finishing import finish_tile
+from exactmerge.codec.shard import grid_of
 from exactmerge.formats.api import Latest
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout, Matrix, Tensor
-from exactmerge.formats.manifest import EMPTY, Manifest, Origin, Piece, Result
+from exactmerge.formats.manifest import KINDS, Manifest, Origin
 from exactmerge.formats.names import new_site_token
 from exactmerge.formats.pack import digest
+from exactmerge.server.merger import packing
 
-SHARD_MATRICES = 56
-BLOCK_BYTES = 1 << 18
+LAYERS = {
+    "squares": squares(7, 4096),
+    "8b": LLAMA_8B[0],
+    "27b": GEMMA_27B[0],
+    "70b": LLAMA_70B[0],
+    "experts": ((768, 2048), (768, 2048), (2048, 768)) * 128,  # of Qwen3-30B-A3B
+}
+FILE_BYTES, BLOCK_BYTES, HEAD_RANK = 5 * 10**9, 1 << 18, 64
 TOKEN = new_site_token("m", "s")
 
 
-def make_layout(matrices, width):
-    specs = [
-        Matrix(f"layers.{i}.proj.weight", f"layers.{i}.proj", "linear", "BF16", width, width) for i in range(matrices)
-    ]
-    files = [f"model-{i // SHARD_MATRICES}.safetensors" for i in range(matrices)]
+def make_layout(shapes):
+    specs = [Matrix(f"layers.{i}.weight", f"layers.{i}", "linear", "BF16", *shape) for i, shape in enumerate(shapes)]
+    files = [f"model-{end // FILE_BYTES}.safetensors" for end in np.cumsum([spec.size for spec in specs])]
     tensors = [Tensor(spec.key, "BF16", spec.stored_shape, file) for spec, file in zip(specs, files, strict=True)]
-    return Layout(tensors=tuple(tensors), files=(), matrices=tuple(specs))
+    return Layout(tensors=tuple(tensors), files=(), matrices=tuple(specs)).sharded()
 
 
-def make_versions(args):
-    """For each version and matrix: its result, and its pieces. The first has had one round already."""
-    original = (0.02 * np.random.default_rng(0).standard_normal((args.width, args.width))).astype(BFLOAT16)
-    update, rounds = bench_updates(args.width, 40, args.rms), []
-    head, residual, base = first_head(args.width, args.width, 64, 0), None, original.tobytes()
-    for number in range(1, args.repeats + 2):
-        mean, last = update(number, head), head
-        scale = Scale(norm(mean), typical_step(norm(original), original.size, BFLOAT16))
-        head, residual = advance(head, residual, mean, number, scale=scale)
-        rounds.append((head, residual, {"head": encode_head(head), "head_patch": encode_head_patch(last, head)}))
-    fixed = {"blob": "", "base": Piece(len(base), digest(base)), "residual": EMPTY, "patch": EMPTY, "head_norm": 1.0}
+@functools.cache
+def make_heads(rows, columns, count):
+    """Each version's, and its code. Their values are on a grid and move by a few steps, as real ones do."""
+    random, heads = np.random.default_rng(0), []
+    sizes = [(HEAD_RMS * (columns / HEAD_RANK) ** 0.5, (rows, HEAD_RANK)), (columns**-0.5, (HEAD_RANK, columns))]
+    factors = [(2.0 ** round(math.log2(rms / 32)), random.normal(0, 32, shape)) for rms, shape in sizes]
+    for _ in range(count):
+        factors = [(step, np.rint(counts + random.normal(0, 2.5, counts.shape)) + 0.0) for step, counts in factors]
+        head = Head(*((step * counts).astype(BFLOAT16) for step, counts in factors))
+        heads.append((head, packing.coded_head(head, heads[-1][0] if heads else None)))
+    return heads
 
-    def history(matrix):
-        last, found = None, []
-        for head, residual, heads in rounds:
-            grid = share(original, residual, head, last, BFLOAT16, matrix)
-            pieces = {**heads, "grid": encode_grid(grid, matrix)}
-            pieces |= {"patch": encode_patch(last, grid, matrix)} if last else {}
-            listed = fixed | {kind: Piece(len(data), digest(data)) for kind, data in pieces.items()}
-            found.append((Result(**listed, grid_hash=digest(*plain_grid(grid))), pieces | {"base": base}))
-            last = grid
+
+def make_versions(layout, args):
+    """For each version and shard: its result, and its pieces. The first has had --age rounds already."""
+    random, count, most = np.random.default_rng(0), args.repeats + 1, max(tile.weights for tile in layout.tiles)
+    weights = (WEIGHT_RMS * random.standard_normal(most)).astype(BFLOAT16)
+    noise = np.rint(random.standard_normal(most + count) * (args.rms / RESIDUAL_STEP)) * RESIDUAL_STEP
+    moves, shared = [noise * round(args.age**0.5), *(noise[number:] for number in range(1, count))], {}
+    heads = [make_heads(spec.rows, spec.columns, count) for spec in layout.matrices]
+
+    def tile_history(tile):
+        original, pieces = weights[: tile.weights].reshape(tile.shape), {"grid": b"", "residual": b""}
+        for move, (head, _) in zip(moves, heads[tile.matrix], strict=True):
+            before = original, pieces["residual"], grid_of(pieces["grid"], tile)
+            move = Adding(move[: tile.weights].reshape(tile.shape))
+            pieces, grid_hash = finish_tile(*before, move, head_of(head, tile), BFLOAT16, tile.number)
+            yield packing.CodedTile(original, grid_hash=grid_hash, **pieces)
+
+    def history(shard):
+        tiles, found = [list(tile_history(tile)) for tile in shard.tiles], []
+        first = packing.pack_first([], [tile[0].base for tile in tiles])
+        for number in range(count):
+            coded = [heads[matrix][number][1] for matrix in shard.heads], [tile[number] for tile in tiles]
+            made = packing.pack(*coded, first.result, first.result)
+            pieces = dict(zip(KINDS, made.parts, strict=True)) | {"base": first.parts[KINDS.index("base")]}
+            once = {kind: shared.setdefault(made.result.piece(kind), data) for kind, data in pieces.items()}
+            found.append((made.result, once))
         return found
 
-    with ThreadPoolExecutor() as pool:
-        return list(zip(*pool.map(history, range(args.matrices)), strict=True))
+    with ThreadPoolExecutor(args.cores) as pool:
+        return list(zip(*pool.map(history, layout.shards), strict=True))
 
 
 class Server:
@@ -89,17 +110,17 @@ class Server:
         self.version = 0
         self.mbit, self.round_trip_s = args.mbit, args.round_trip_ms / 1000
         self.link_free_at = self.last_byte_at = 0.0
-        self.versions = make_versions(args)
-        layout = make_layout(args.matrices, args.width)
+        layout = make_layout(LAYERS[args.model] * args.layers)
+        self.versions = make_versions(layout, args)
         self.origin = encode(Origin(model="m", model_id="0" * 16, layout=layout, norms=(), fixed=()))
         self.manifests = []
-        for version, matrices in enumerate(self.versions):
+        for version, shards in enumerate(self.versions):
             manifest = Manifest(
                 model="m",
                 version=version,
                 origin=digest(self.origin),
                 parent=digest(self.manifests[-1]) if version else None,
-                matrices=tuple(result for result, _ in matrices),
+                shards=tuple(result for result, _ in shards),
             )
             self.manifests.append(encode(manifest))
 
@@ -135,12 +156,45 @@ class Server:
             await asyncio.sleep(self.link_free_at - time.monotonic())
 
 
-def pull(url, folder, args):
+def command(url, *words):
     """Returns what it used."""
     before = resource.getrusage(resource.RUSAGE_CHILDREN)
-    command = [sys.executable, "-m", "exactmerge", "pull", "--url", url, "--token", TOKEN, "--rank", str(args.rank)]
-    subprocess.run([*command, "--out", folder], check=True, stdout=subprocess.DEVNULL)
+    words = [sys.executable, "-m", "exactmerge", *words, "--url", url, "--token", TOKEN]
+    subprocess.run(words, check=True, stdout=subprocess.DEVNULL)
     return before, resource.getrusage(resource.RUSAGE_CHILDREN)
+
+
+def pull(url, folder, args):
+    return command(url, "pull", "--rank", str(args.rank), "--out", folder)
+
+
+def export(url, folder, args):
+    return command(url, "export", "m", "--out", folder / "out")
+
+
+def lora(url, folder, args):
+    return command(url, "export", "m", "--out", folder / "out", "--lora", "64")
+
+
+def learner(url, folder, args, state={}):  # noqa: B006
+    import torch
+    from safetensors.torch import load_file
+
+    from exactmerge.train import Learner
+
+    def load(files):
+        shapes = LAYERS[args.model] * args.layers
+        layers = (torch.nn.Linear(columns, rows, bias=False, device="meta") for rows, columns in shapes)
+        model = torch.nn.ModuleDict({"layers": torch.nn.ModuleList(layers)})
+        for path in files.glob("*.safetensors"):
+            model.load_state_dict(load_file(path), strict=False, assign=True)
+        return model
+
+    before = resource.getrusage(resource.RUSAGE_SELF)
+    if not state:
+        state["learner"] = Learner(Site(url, TOKEN, folder, progress=False), args.rank, load=load)
+    state["learner"].load_newest()
+    return before, resource.getrusage(resource.RUSAGE_SELF)
 
 
 def fetch(url, folder, args, state={}):  # noqa: B006
@@ -155,10 +209,13 @@ def fetch(url, folder, args, state={}):  # noqa: B006
     return before, resource.getrusage(resource.RUSAGE_SELF)
 
 
+SITES = {action.__name__: action for action in (pull, fetch, learner, export, lora)}
+
+
 async def follow(site, action, server, url, args):
     lags = []
     with tempfile.TemporaryDirectory(dir=args.dir) as folder:
-        for server.version in range(args.repeats + 1):
+        for server.version in range(args.repeats if action in (export, lora) else 0, args.repeats + 1):
             os.sync()
             await asyncio.sleep(args.pause)
             began = time.monotonic()
@@ -174,18 +231,20 @@ async def follow(site, action, server, url, args):
                 f"{512e-6 * (after.ru_oublock - before.ru_oublock):.0f} MB written",
                 flush=True,
             )
-    print(f"ready after the last byte: median {statistics.median(lags[1:]):.2f} s, worst {max(lags[1:]):.2f} s")
+    if lags[1:]:
+        print(f"ready after the last byte: median {statistics.median(lags[1:]):.2f} s, worst {max(lags[1:]):.2f} s")
 
 
 async def main(args):
     cores = sorted(os.sched_getaffinity(0))[-args.cores :]
     # Started before this process grows, since a child's peak memory includes that of its parent.
-    with multiprocessing.Pool(1, os.sched_setaffinity, (0, cores)) as site:
+    with contextlib.ExitStack() as stack:
+        sites = [stack.enter_context(multiprocessing.Pool(1, os.sched_setaffinity, (0, cores))) for _ in args.sites]
         server = Server(args)
         runner = web.ServerRunner(web.Server(server.answer, access_log=None))
         await runner.setup()
         await web.TCPSite(runner, "127.0.0.1", 0).start()
-        for action in map({"pull": pull, "fetch": fetch}.get, args.sites):
+        for site, action in zip(sites, map(SITES.get, args.sites), strict=True):
             await follow(site, action, server, f"http://127.0.0.1:{runner.addresses[0][1]}", args)
         await runner.cleanup()
 
@@ -193,9 +252,10 @@ async def main(args):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--dir", help="for the site's workspace")
-    parser.add_argument("--sites", nargs="+", choices=["pull", "fetch"], default=["pull", "fetch"])
-    parser.add_argument("--matrices", type=int, default=28)
-    parser.add_argument("--width", type=int, default=4096)
+    parser.add_argument("--sites", nargs="+", choices=SITES, default=["pull", "fetch"])
+    parser.add_argument("--model", choices=LAYERS, default="squares", help="whose shapes the layers have")
+    parser.add_argument("--layers", type=int, default=4)
+    parser.add_argument("--age", type=int, default=1, help="rounds that the first version has had")
     parser.add_argument("--rms", type=float, default=1e-5, help="of each round's residual, on weights of 0.02")
     parser.add_argument("--rank", type=int, default=16)
     parser.add_argument("--cores", type=int, default=4)
