@@ -13,7 +13,7 @@ import numpy as np
 from ml_dtypes import finfo
 
 from exactmerge.arithmetic import _kernels
-from exactmerge.arithmetic.blocks import Spread, row_blocks
+from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.grid import Grid, Shared
 from exactmerge.arithmetic.panels import KINDS, Panels, empty_panels, head_panels
 from exactmerge.arithmetic.strips import Residual, strips
@@ -114,11 +114,11 @@ def start_at(shared: Shared, positions: Array, dtype: np.dtype[Any], matrix: int
     return out
 
 
-def merged(original: Array, residual: Float64Matrix | None, head: Head, dtype: np.dtype[Any], matrix: int) -> Array:
+def merged(original: Array, residual: Residual | None, head: Head, dtype: np.dtype[Any], matrix: int) -> Array:
     """The original weights plus the residual and the head, summed in float64 and rounded once."""
     out = np.empty(original.shape, dtype)
     b, a = head.b.astype(np.float64), head.a.astype(np.float64)
-    for rows in row_blocks(original.shape):
+    for rows in strips(original.shape):
         change = b[rows] @ a
         if residual is not None:
             change += residual[rows]

@@ -8,8 +8,6 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import cast
 
-import numpy as np
-
 from exactmerge.arithmetic.rounding import in_range, merged
 from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.base import select
@@ -142,7 +140,7 @@ class Export:
     def write_tile(self, exact: Exact) -> None:
         tile, head = exact.tile, head_of(exact.head, exact.tile)
         spec = self._layout.matrices[tile.matrix]
-        in_base = Head(np.zeros_like(head.b), head.a) if self._adapter and not spec.whole else head
+        in_base = Head(head.b[:, :0], head.a[:0]) if self._adapter and not spec.whole else head
         dtype = FLOATS[dtype_in(spec, self._dtype)]
         with in_range(spec.module, dtype, WIDER):
             values = merged(cast(Array, exact.original), exact.residual, in_base, dtype, tile.number)

@@ -76,9 +76,9 @@ class LoraWriter:
         _write(self._folder / CONFIGS / self._chunks[chunk].name, self._chunks[chunk].offset, data)
 
     def write_tile(self, exact: Exact) -> None:
-        """Only a tensor that is trained whole needs its original. The residual is overwritten."""
+        """Only a tensor that is trained whole needs its original."""
         tile, head, residual, original = exact
-        change = np.zeros(tile.shape) if residual is None else np.require(residual, requirements=["W", "A"])
+        change = np.zeros(tile.shape) if residual is None else np.require(residual[:], requirements="O")
         self._changes[tile.number] = add_product(change, head.b[tile.slice], head.a)
         if self._layout.matrices[tile.matrix].whole and original is not None:
             (stored,) = self._store(tile, values := change + original)

@@ -7,13 +7,17 @@ from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Executor
 from typing import Any, NamedTuple, Protocol
 
-from exactmerge.arithmetic.types import Array, Float64Matrix, Head
+import numpy as np
+
+from exactmerge.arithmetic.strips import Residual
+from exactmerge.arithmetic.types import Array, Head
 from exactmerge.client.blas import one_blas_thread
 from exactmerge.client.http.download import LANES, Progress, Span, download
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.versions import Version
-from exactmerge.client.workers import jobs_at_once, useful_threads, workers
-from exactmerge.codec.shard import bases_in, by_tile, heads_in, residual_of
+from exactmerge.client.workers import Scratch, jobs_at_once, useful_threads, workers
+from exactmerge.codec.residual import open_residual
+from exactmerge.codec.shard import bases_in, by_tile, heads_in
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard, Tile
@@ -23,11 +27,11 @@ Spread = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
 
 
 class Exact(NamedTuple):
-    """The merged weights of a tile are the sum of these."""
+    """The merged weights of a tile are the sum of these. The thread's next tile may take their memory."""
 
     tile: Tile
     head: Head  # of its whole matrix
-    residual: Float64Matrix | None
+    residual: Residual | None
     original: Array | None  # if it was asked for
 
 
@@ -75,25 +79,26 @@ class _Reader:
     def __init__(self, layout: Layout, spans: Sequence[Span], sink: Sink, threads: _Threads) -> None:
         self._layout, self._sink, (self._pool, self._enders, self._free) = layout, sink, threads
         self._missing = Counter(span.item for span in spans if span.kind != "fixed")
-        self._pieces: defaultdict[int, dict[str, Buffer]] = defaultdict(dict)
+        self._pieces: defaultdict[int, dict[str, list[Buffer]]] = defaultdict(dict)
         # The rest is by part: a group of matrices, or one that is cut.
         self._heads: dict[int, _Heads] = {}
         self._waiting: defaultdict[int, list[Shard]] = defaultdict(list)
         self._begun: defaultdict[int, list[asyncio.Future[None]]] = defaultdict(list)
         for shard in layout.shards:
             self._waiting[shard.part] += [shard] if shard.tiles else []
+        self._rooms = {"base": Scratch(), "residual": Scratch()}
         self.jobs: set[asyncio.Future[None]] = set()
 
     async def receive(self, span: Span, buffers: list[Buffer]) -> None:
         if span.kind == "fixed":
-            await self._begin(self._sink.write_fixed, span.item, buffers.pop())
+            await self._begin(lambda: self._sink.write_fixed(span.item, self._joined("base", buffers)))
             return
         shard = self._layout.shards[span.item]
         self._missing[span.item] -= 1
         if span.kind == "head":
-            self._heads[shard.part] = _Heads(buffers.pop(), shard)
+            self._heads[shard.part] = _Heads(b"".join(buffers), shard)
         else:
-            self._pieces[span.item][span.kind] = buffers.pop()
+            self._pieces[span.item][span.kind] = buffers
         if shard.part in self._heads:
             await self._begin_arrived(shard.part)
 
@@ -124,11 +129,19 @@ class _Reader:
         job.add_done_callback(lambda _: self._free.release())
         return job
 
-    def _write(self, shard: Shard, heads: _Heads, pieces: dict[str, Buffer]) -> None:
-        originals = bases_in(pieces["base"], shard) if "base" in pieces else None
-        for at, (item, tile) in enumerate(by_tile(pieces.get("residual", b""), shard)):
-            original = originals[at] if originals else None
-            self._sink.write_tile(Exact(tile, heads.of(tile.matrix), residual_of(item, tile), original))
+    def _write(self, shard: Shard, heads: _Heads, pieces: dict[str, list[Buffer]]) -> None:
+        data = {kind: self._joined(kind, buffers) for kind, buffers in pieces.items()}
+        originals = bases_in(data["base"], shard) if "base" in data else None
+        for at, (item, tile) in enumerate(by_tile(data.get("residual", b""), shard)):
+            residual = open_residual(item, tile.shape) if len(item) else None
+            self._sink.write_tile(Exact(tile, heads.of(tile.matrix), residual, originals[at] if originals else None))
+
+    def _joined(self, kind: str, buffers: list[Buffer]) -> Buffer:
+        """On the job's thread, since the one that receives sets the pace. It empties the list."""
+        room = self._rooms[kind].empty((sum(map(len, buffers)),), np.dtype(np.uint8))
+        np.concatenate([np.frombuffer(buffer, np.uint8) for buffer in buffers], out=room)
+        buffers.clear()
+        return room.data
 
 
 async def read_into(
@@ -140,7 +153,7 @@ async def read_into(
         async with workers(sink.job_bytes, threads) as pool, workers(1, LANES) as enders:
             reader = _Reader(layout, spans, sink, _Threads(pool, enders, asyncio.Semaphore(threads)))
             try:
-                await download(transport, spans, reader.receive, progress=progress, whole=True)
+                await download(transport, spans, reader.receive, progress=progress)
                 await asyncio.gather(*reader.jobs)
             finally:
                 for job in reader.jobs:
