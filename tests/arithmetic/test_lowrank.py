@@ -35,3 +35,12 @@ def test_the_error_is_within_half_a_percent_of_the_least(spectrum, rank):
         assert len(a) == rank
         assert error <= 1.005 * np.linalg.norm(values[rank:]) + 1e-7 * np.linalg.norm(values)
         assert distance(tiled, b, a) == pytest.approx(error, abs=1e-12)
+
+
+@pytest.mark.parametrize("size", [1e-70, 1.0, 1e70])
+def test_a_matrix_of_one_entry_or_of_equal_ones_is_found_whole(size):
+    single = np.zeros((70_000, 40))
+    single[5, 7] = size
+    for target in (single, single.T.copy(), np.full(single.shape, size)):
+        b, a = best_factors(Tiled.of(target), 16, 0)
+        assert np.linalg.norm(target - b @ a) <= 1e-10 * np.linalg.norm(target)

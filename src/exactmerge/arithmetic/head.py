@@ -44,7 +44,7 @@ EXACT = Scale(0.0, 0.0)
 
 def first_head(rows: int, columns: int, rank: int, seed: int) -> Head:
     """The head of version 0: no update yet, and random rows for the sites to train from."""
-    a = _orthonormal(np.random.default_rng(seed).standard_normal((rank, columns)))
+    a = orthonormal(np.random.default_rng(seed).standard_normal((rank, columns)))
     return Head(np.zeros((rows, rank), BFLOAT16), a.astype(BFLOAT16))
 
 
@@ -174,7 +174,7 @@ def _leading(
         sums[:, : part.shape[1]] += part
     sums /= norm
     powered = np.float32(SHIFT) * start + sums[:, len(right) :] + sums[:, : len(right)] @ right
-    basis = _orthonormal(powered.astype(np.float64))
+    basis = orthonormal(powered.astype(np.float64))
 
     scaled = basis.astype(np.float32) / norm
     images = spread(partial(multiply, vectors=scaled, thin=right @ scaled.T, returns=False), tasks)
@@ -200,7 +200,7 @@ def _tasks(factors: Factored, dense: Dense) -> Iterator[tuple[slice, Float64Matr
 def _oversampled(old_a: Float64Matrix, seed: int) -> Array:
     rank, columns = old_a.shape
     fresh = np.random.default_rng(seed).standard_normal((min(OVERSAMPLING, columns - rank), columns))
-    return np.vstack([old_a, _orthonormal(fresh - (fresh @ old_a.T) @ old_a)], dtype=np.float32)
+    return np.vstack([old_a, orthonormal(fresh - (fresh @ old_a.T) @ old_a)], dtype=np.float32)
 
 
 def _strongest(image: Float64Matrix, basis: Float64Matrix, old_a: Float64Matrix) -> tuple[Array, Array]:
@@ -213,7 +213,7 @@ def _strongest(image: Float64Matrix, basis: Float64Matrix, old_a: Float64Matrix)
     return image @ (rotation * signs), a
 
 
-def _orthonormal(rows: Float64Matrix) -> Float64Matrix:
+def orthonormal(rows: Float64Matrix) -> Float64Matrix:
     """Cholesky QR, several times faster than Householder's. The shift keeps it defined; the second pass undoes that."""
     for _ in range(2):
         gram = rows @ rows.T

@@ -1,13 +1,12 @@
 """The best approximation of a matrix at a given rank, to well within 1% of its error. See journal/lora-export.md."""
 
-import functools
 import math
-import operator
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from exactmerge.arithmetic.head import orthonormal
 from exactmerge.arithmetic.panels import add_product
 from exactmerge.arithmetic.types import Array, Float64Matrix
 
@@ -32,12 +31,16 @@ class Tiled(NamedTuple):
     def each(self, visit: Callable[[slice, Float64Matrix], Any]) -> Iterable[Any]:
         return self.spread(lambda at: visit(self.rows[at], self.read(at)), range(len(self.rows)))
 
-    def times(self, right: Float64Matrix) -> Float64Matrix:
-        return np.hstack(list(self.each(lambda _, tile: right.T @ tile.T))).T  # BLAS is a third faster this way round.
+    def image(self, right: Float64Matrix) -> Float64Matrix:
+        """`right` times the transposed matrix."""
+        return np.hstack(list(self.each(lambda _, tile: right @ tile.T)))
 
     def projected(self, left: Float64Matrix) -> Float64Matrix:
-        """`left.T` times the matrix."""
-        return functools.reduce(operator.iadd, self.each(lambda rows, tile: left[rows].T @ tile))  # type: ignore[no-any-return]
+        """`left` times the matrix."""
+        total = np.zeros((len(left), self.columns))
+        for part in self.each(lambda rows, tile: left[:, rows] @ tile):
+            total += part
+        return total
 
 
 def best_factors(target: Tiled, rank: int, seed: int) -> tuple[Float64Matrix, Float64Matrix]:
@@ -47,19 +50,21 @@ def best_factors(target: Tiled, rank: int, seed: int) -> tuple[Float64Matrix, Fl
     """
     rows, columns = target.rows[-1].stop, target.columns
     width = min(rank + max(rank // 2, SPARE), rows, columns)
-    right = np.random.default_rng(seed).standard_normal((columns, width))
+    b, a = np.zeros((rows, rank)), np.zeros((rank, columns))
     total = left_out = float(sum(target.each(lambda _, tile: np.vdot(tile, tile))))
+    if not total:
+        return b, a
+    right = np.random.default_rng(seed).standard_normal((width, columns))
     while True:  # It ends, since every further step shrinks `left_out` by a fixed share.
-        left = np.linalg.qr(target.times(right)).Q
-        right, core = np.linalg.qr(target.projected(left).T)
-        u, values, vt = np.linalg.svd(core.T)
+        left = orthonormal(target.image(right))  # numpy's QR would hold the interpreter's lock.
+        right = orthonormal(projected := target.projected(left))
+        u, values, vt = np.linalg.svd(projected @ right.T)
         before, left_out = left_out, max(total - float(values[:rank] @ values[:rank]), 0.0)
         if before - left_out <= SETTLED * left_out + ROUNDING * total:
             break
     roots = np.sqrt(values[:rank])
-    b, a = np.zeros((rows, rank)), np.zeros((rank, columns))
-    b[:, : len(roots)] = left @ (u[:, :rank] * roots)
-    a[: len(roots)] = (roots[:, None] * vt[:rank]) @ right.T
+    b[:, : len(roots)] = left.T @ (u[:, :rank] * roots)
+    a[: len(roots)] = (roots[:, None] * vt[:rank]) @ right
     return b, a
 
 
