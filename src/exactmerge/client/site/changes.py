@@ -81,9 +81,9 @@ class Changes:
                 gathered[tile] = self._difference(shard, grids[at]) if self.needs_grids(shard) else None
                 if len(gathered) < len(tiles):
                     continue
-                del self._gathered[tile.matrix]
             differing = {each: rebuilt for each in tiles if (rebuilt := gathered[each])}
             self._each(tile.matrix, Change(self._version, tile.matrix, differing), heads[tile.matrix])
+            del self._gathered[tile.matrix]  # Only now, since a second try would bring this tile alone.
 
     def _difference(self, shard: Shard, rebuilt: Rebuilt) -> Rebuilt | None:
         if shard.number not in self._patched or rebuilt.moved is None:
