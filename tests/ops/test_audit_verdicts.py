@@ -123,15 +123,15 @@ import dataclasses, msgspec, numpy
 from exactmerge.arithmetic.pulled import Pulls
 from exactmerge.server.merger import results
 
-def unrecorded(*arguments, make=results.next_version):
-    made = make(*arguments)
+def unrecorded(*arguments, make=results.pack, **options):
+    made = make(*arguments, **options)
     return dataclasses.replace(made, result=msgspec.structs.replace(made.result, measured_from=None))
 
 Pulls.shortfall = lambda self, head: numpy.zeros(head.b.shape)
 """
 
 
-@pytest.mark.parametrize(("release", "verdict"), [("", "failed"), ("results.next_version = unrecorded", "passed")])
+@pytest.mark.parametrize(("release", "verdict"), [("", "failed"), ("results.pack = unrecorded", "passed")])
 def test_only_an_earlier_release_may_measure_from_the_head(start_cluster, tmp_path, monkeypatch, release, verdict):
     (tmp_path / "sitecustomize.py").write_text(FROM_THE_HEAD + release)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")

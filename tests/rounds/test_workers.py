@@ -17,18 +17,17 @@ import pytest
 from threadpoolctl import threadpool_limits
 
 from exactmerge.arithmetic.accumulate import Accumulator
-from exactmerge.arithmetic.head import first_head, starting_factors
-from exactmerge.arithmetic.types import BFLOAT16, FLOATS, Factors
-from exactmerge.codec.head import decode_head
-from exactmerge.codec.patch import decode_grid
-from exactmerge.codec.residual import unpack_residual
+from exactmerge.arithmetic.head import starting_factors
+from exactmerge.arithmetic.types import BFLOAT16, Factors
+from exactmerge.codec.shard import heads_in
 from exactmerge.flow.memory import copy_bytes, finishing_bytes, sum_bytes
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.formats.manifest import KINDS, Piece
 from exactmerge.limits import MIB
 from exactmerge.server import parcels
 from exactmerge.server import workers as module
-from exactmerge.server.merger.results import SiteState, Weights, from_sum, same_weights
+from exactmerge.server.merger.packing import Parent
+from exactmerge.server.merger.results import Earlier, first_version, make
 from exactmerge.server.node.tuning import M_MMAP_THRESHOLD, M_TRIM_THRESHOLD
 from exactmerge.server.workers import Workers
 from tests.arithmetic.test_counts import counted
@@ -49,13 +48,15 @@ def workers():
         yield started
 
 
-def summed(head, precise):
+def summed(earlier, precise):
+    head = head_of(earlier)
     random, total = np.random.default_rng(0), Accumulator(head, 1, precise)
     for _ in range(20):  # More than one batch holds, so part of the sum is already multiplied.
         b, a = (part + random.normal(0, 1e-3, part.shape).astype("f4") for part in starting_factors(head, 16, 2.0, 0))
         total.add(Factors(b, a, 2.0, 16), 1)
     total.add(*counted(random, head, 16, 1))
-    return total
+    total.close(21)
+    return [total]
 
 
 def with_its_process(work):
@@ -75,17 +76,26 @@ def fill(size):
     return int(ones.sum())
 
 
-def first_state(shape, rank):
-    original, piece = np.random.default_rng(1).normal(0, 0.02, shape).astype(BFLOAT16), Piece(1, "")
-    head = first_head(*shape, rank, 0)
-    return Weights(head, None, None), SiteState(original, piece, piece, head, None, BFLOAT16)
+def layout_of(shape, rank, **options):
+    return Layout((), (), (Matrix("key", "module", "linear", "BF16", *shape),), max_rank=rank, **options)
 
 
-def state_after(made, held):
-    parts, shape = dict(zip(KINDS, made.parts, strict=True)), held.original.shape
-    head, grid = decode_head(parts["head"], *shape, held.head.rank), decode_grid(parts["grid"], *shape, 0)
-    residual = unpack_residual(parts["residual"], held.original.size).reshape(shape)
-    return Weights(head, residual, grid), replace(held, head=head, grid=grid)
+def first_state(layout, original=None):
+    (shard,), piece = layout.shards, Piece(1, "")
+    if original is None:
+        original = np.random.default_rng(1).normal(0, 0.02, shard.tiles[0].shape).astype(BFLOAT16)
+    pieces = dict(zip(KINDS, first_version(shard, [original]).parts, strict=True))
+    norms = (float(np.linalg.norm(original.astype("f4"))),)
+    return Earlier(shard, 1, 0, Parent(piece, piece, True), norms, pieces.pop("base"), pieces, pieces)
+
+
+def state_after(made, earlier):
+    pieces = {kind: bytes(made.parts[KINDS.index(kind)]) for kind in ("head", "residual", "grid")}
+    return replace(earlier, number=earlier.number + 1, version=earlier.number, pieces=pieces, held=pieces)
+
+
+def head_of(earlier):
+    return heads_in(earlier.pieces["head"], earlier.shard)[0]
 
 
 def peak_bytes(work):
@@ -99,13 +109,12 @@ def peak_bytes(work):
 
 @pytest.mark.parametrize(("shape", "rank"), [((1024, 1024), 64), ((4096, 256), 256), ((256, 256), 256)])
 def test_finishing_takes_no_more_than_the_plan_has_for_it_at_any_rank(shape, rank):
-    layout = Layout((), (), (Matrix("key", "module", "linear", "BF16", *shape),), max_rank=rank)
-    weights, held = first_state(shape, rank)
-    for number in (1, 2):
-        weights, held = state_after(from_sum(summed(held.head, False), 21, map, number, weights, held, 0), held)
-    work = partial(from_sum, summed(held.head, False), 21, map, 3, weights, held, 0)
+    state = first_state(layout := layout_of(shape, rank))
+    for _ in range(2):
+        state = state_after(make(state, summed(state, False)), state)
+    work = partial(make, replace(state, original=bytes(state.original)), summed(state, False))
     # Unlike resident memory, these figures do not depend on what the allocator has kept from other tests.
-    earlier = weights.residual.nbytes + held.original.nbytes + held.grid.cells.nbytes
+    earlier = sum(map(len, (state.original, *state.pieces.values())))
     in_a_worker = len(parcel := pickle.dumps(work)) + peak_bytes(pickle.loads(parcel))
     assert copy_bytes(layout, 0) / 2 < in_a_worker <= copy_bytes(layout, 0)
     assert finishing_bytes(layout, 0) / 2 < earlier + peak_bytes(work) <= finishing_bytes(layout, 0)
@@ -114,15 +123,15 @@ def test_finishing_takes_no_more_than_the_plan_has_for_it_at_any_rank(shape, ran
 @pytest.mark.parametrize("precise", [False, True])
 @pytest.mark.parametrize("shape", [(40, 24), (520, 330)])
 def test_a_worker_makes_the_same_result_as_a_thread(workers, shape, precise):
-    weights, held = first_state(shape, 16)
-    for number in (1, 2, 3):
-        work = partial(from_sum, summed(held.head, precise), 21, map, number, weights, held, 0)
+    state = first_state(layout_of(shape, 16))
+    for _ in range(3):
+        work = partial(make, state, summed(state, precise))
         there, process = workers.call(partial(with_its_process, work))
         here = work()
         assert process != os.getpid()
         assert (there.result, there.header) == (here.result, here.header)
         assert list(map(bytes, there.parts)) == list(map(bytes, here.parts))
-        weights, held = state_after(there, held)
+        state = state_after(there, state)
     assert "patch" in there.result.update
 
 
@@ -177,30 +186,25 @@ def sum_of(kind, number, head, terms):
     total.add(Factors(b, a, 1.0, 16), 1)
     if kind == "erased" and number == 2:
         total.add(Factors(*terms, -1.0, 0), 1)
-    return total
+    total.close(1)
+    return [total]
 
 
 def rounds_under_a_data_limit(dtype, kind):
     """Two merges and a rollback, with no more memory than the plan has. Each reads the stored pieces of the last."""
     for setting, value in {M_MMAP_THRESHOLD: 1 << 17, M_TRIM_THRESHOLD: 1 << 17}.items():
         ctypes.CDLL(None).mallopt(setting, value)
-    layout = Layout((), (), (Matrix("key", "module", "linear", "BF16", SIDE, SIDE),), max_rank=16, site_dtype=dtype)
-    random, piece, stored = np.random.default_rng(0), Piece(1, ""), {}
+    layout, random = layout_of((SIDE, SIDE), 16, site_dtype=dtype), np.random.default_rng(0)
     terms = random.normal(0, 0.1, (SIDE, 8)).astype("f4"), random.normal(0, 0.1, (8, SIDE)).astype("f4")
-    original, head = (terms[0] @ terms[1]).astype(BFLOAT16), first_head(SIDE, SIDE, 16, 0)
+    state = first_state(layout, original := (terms[0] @ terms[1]).astype(BFLOAT16))
     planned = sum_bytes(layout.matrices[0]) + finishing_bytes(layout, 0) - original.nbytes
     for number in (1, 2, 3):
         resource.setrlimit(resource.RLIMIT_DATA, (data_bytes() + planned, resource.RLIM_INFINITY))
-        total = sum_of(kind, number, head, terms) if number < 3 else None
-        grid = decode_grid(stored["grid"], SIDE, SIDE, 0) if stored else None
-        residual = unpack_residual(stored["residual"], SIDE * SIDE).reshape(SIDE, SIDE) if stored else None
-        earlier = Weights(head, residual, grid), SiteState(original, piece, piece, head, grid, FLOATS[dtype])
-        del grid, residual
-        made = from_sum(total, 1, map, number, *earlier, 0) if total else same_weights(2, 3, *earlier, 0)
-        stored = dict(zip(KINDS, made.parts, strict=True))
-        head = decode_head(stored["head"], SIDE, SIDE, 16)
+        made = make(state, sum_of(kind, number, head_of(state), terms) if number < 3 else None)
         resource.setrlimit(resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
-    return bool(len(stored["base"]))
+        state, has_own_base = state_after(made, state), made.result.base != state.parent.original
+        del made
+    return has_own_base
 
 
 @pytest.mark.parametrize(("dtype", "kind"), [("F32", "ordinary"), ("BF16", "far move"), ("F32", "erased")])

@@ -84,7 +84,7 @@ def _no_sockets(*_: object) -> None:
 
 def _charge_for_arithmetic(world: World) -> None:
     """A real matrix stands for one whose sides and ranks are each larger by the root of the scale."""
-    add, judge, next_version = Accumulator.add_all, inspecting.decode_to_judge, results.next_version
+    add, judge, make = Accumulator.add_all, inspecting.decode_to_judge, results.make
 
     def values(factors) -> float:
         return (factors.a.size + factors.b.size) * world.scale
@@ -107,10 +107,9 @@ def _charge_for_arithmetic(world: World) -> None:
                 world.compute((DECODE_S_PER_VALUE + CHECK_S_PER_VALUE) * values(factors))
         return decoded
 
-    def charged_version(*args, **options):
-        mean = next(argument for argument in args if hasattr(argument, "update"))
-        world.compute(FINISH_S_PER_ENTRY * mean.update.size * world.scale)
-        return next_version(*args, **options)
+    def charged_make(earlier, *args, **options):
+        world.compute(FINISH_S_PER_ENTRY * earlier.shard.weights * world.scale)
+        return make(earlier, *args, **options)
 
     def wall_flops() -> float:
         """Checks and sums are nicer than its thread, so it gets a whole core."""
@@ -121,7 +120,7 @@ def _charge_for_arithmetic(world: World) -> None:
         return flops
 
     stopwatch.wall_flops = wall_flops
-    Accumulator.add_all, inspecting.decode_to_judge, results.next_version = charged_add, charged_judge, charged_version
+    Accumulator.add_all, inspecting.decode_to_judge, results.make = charged_add, charged_judge, charged_make
 
 
 def _scale_sizes(scale: int) -> None:

@@ -12,7 +12,7 @@ from typing import TypeVar
 from exactmerge import failpoints
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.blocks import Spread
-from exactmerge.arithmetic.types import FLOATS, Head
+from exactmerge.arithmetic.types import Head
 from exactmerge.codec.upload import Parsed, decode_to_merge, in_runs
 from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.flow.constants import LANES, LONGEST_PAUSE_S, SAMPLES, TICK_S
@@ -29,7 +29,7 @@ from exactmerge.server.host import Pool, Threads
 from exactmerge.server.merger import results
 from exactmerge.server.merger.following import Shares, Slice, follow
 from exactmerge.server.merger.reserving import SumMemory
-from exactmerge.server.merger.results import PackedResult, SiteState, Weights
+from exactmerge.server.merger.results import Earlier, PackedResult
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.waiting import Budget, all_of, persist, spawn
@@ -46,8 +46,7 @@ OUT_OF_MEMORY = "the node runs out of memory: raise its limit, or set memory_byt
 
 log = logging.getLogger(__name__)
 
-Earlier = tuple[Weights, SiteState]
-Make = Callable[[Weights, SiteState, int], PackedResult | None]
+Make = Callable[[Earlier], object]
 
 
 def _is_small(layout: Layout, matrix: int) -> bool:
@@ -159,7 +158,7 @@ class Job:
 
     async def _run(self) -> None:
         if (start := self.round.restores) is not None:
-            restore = partial(results.same_weights, start, self.round.number)
+            restore = partial(results.make, totals=None)
             async with self._room():
                 await all_of(*(self._finish(matrix, start, restore, []) for matrix in sorted(self.matrices)))
             return
@@ -266,11 +265,13 @@ class Job:
         sums, uploads = await self._sum(matrices, precise)
         number, weight, doubtful = self.round.number, sum(receipt.examples for receipt in uploads), set()
 
-        def make(weights: Weights, held: SiteState, matrix: int) -> PackedResult | None:
+        def make(earlier: Earlier) -> object:
+            matrix = earlier.shard.number
+            sums[matrix].close(weight)
             is_small = _is_small(self._layout, matrix)
             spread = map if is_small else self._spread(len(matrices))
-            work = partial(results.from_sum, sums.pop(matrix), weight, spread, number, weights, held, matrix)
-            if not (made := self._tools.workers.call(work) if is_small else work()):
+            work = partial(results.make, earlier, [sums.pop(matrix)], None, spread)
+            if isinstance(made := self._tools.workers.call(work) if is_small else work(), results.Doubt):
                 doubtful.add(matrix)
             return made
 
@@ -293,25 +294,16 @@ class Job:
                 inputs = self._model.inputs_of(uploads)
                 earlier = await (read_early.pop(matrix, None) or self._earlier(matrix, start))
                 threads = self._tools.callers if is_small else self._tools.finishers
-                made = await threads.run(make, *earlier, matrix)
+                made = await threads.run(make, earlier)
                 del earlier
-                if made:
+                if isinstance(made, PackedResult):
                     await self._persist(lambda: self._record(matrix, made, inputs), "recording a result")
 
         # Between attempts the room is free, so a model whose data is lost holds up no other.
         await self._persist(attempt, "reading the previous version")
 
     async def _earlier(self, matrix: int, version: int) -> Earlier:
-        """A version's weights, and what sites hold now."""
-        catalog, model, parent = self._catalog, self._model, self.round.number - 1
-        head, grid = await catalog.head(model, version, matrix), await catalog.grid(model, version, matrix)
-        held = (head, grid)
-        if version != parent:
-            held = await catalog.head(model, parent, matrix), await catalog.grid(model, parent, matrix)
-        weights = Weights(head, await catalog.residual(model, version, matrix), grid)  # A grid takes more to decode.
-        first, last = [(await catalog.manifest(model, number)).matrices[matrix].base for number in (0, parent)]
-        dtype = FLOATS[self._layout.start_dtype(matrix)]
-        return weights, SiteState(await catalog.base(model, 0, matrix), first, last, *held, dtype)
+        return await results.read_earlier(self._catalog, self._model, matrix, version)
 
     async def _record(self, matrix: int, made: PackedResult, inputs: str) -> None:
         if matrix not in self.matrices:

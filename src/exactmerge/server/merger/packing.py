@@ -33,15 +33,20 @@ class CodedHead(NamedTuple):
 
 
 class CodedTile(NamedTuple):
-    base: Array  # the original weights, unless `has_own_base`
-    has_own_base: bool = False
-    residual: Buffer = b""  # packed if that is shorter, and empty while it is zero
-    grid: Buffer = b""
-    patch: Buffer = b""  # empty unless the grid goes on from the one that sites hold
-    grid_hash: str = ""
-    update_norm: float = 0.0
-    error: float = 0.0
-    precise: bool = False
+    original: Array
+    pieces: dict[Kind, Buffer]  # its residual, its grid, its patch and a base of its own, as far as it has any
+    grid_hash: str
+    update_norm: float
+    error: float
+    precise: bool
+
+
+class Parent(NamedTuple):
+    """What a shard's next result takes from earlier versions."""
+
+    original: Piece  # its base in version 0
+    base: Piece  # and the one that sites hold now
+    serves_raw: bool  # its residual
 
 
 def coded_head(head: Head, held: Head | None) -> CodedHead:
@@ -60,37 +65,38 @@ def _pack(stored: dict[Kind, Buffer], heads: Sequence[CodedHead]) -> PackedResul
     return PackedResult(result, header, parts)
 
 
-def _end_to_end(bases: Sequence[Array]) -> Buffer:
-    return raw_bytes(bases[0]) if len(bases) == 1 else b"".join(map(raw_bytes, bases))
+def _end_to_end(bases: Sequence[Buffer]) -> Buffer:
+    return bases[0] if len(bases) == 1 else b"".join(bases)
 
 
 def pack_first(heads: Sequence[Head], originals: Sequence[Array]) -> PackedResult:
     """A shard of version 0."""
-    return _pack({"base": _end_to_end(originals)}, [coded_head(head, None) for head in heads])
+    return _pack({"base": _end_to_end(list(map(raw_bytes, originals)))}, [coded_head(head, None) for head in heads])
 
 
 def pack(
     heads: Sequence[CodedHead],
     tiles: Sequence[CodedTile],
-    first: Result,
-    parent: Result,
+    parent: Parent,
     against: Against | None = None,
     merged: bool = True,
-    served_raw: bool = False,
 ) -> PackedResult:
-    """`first` and `parent` are the shard in version 0 and in the last version. A rollback is not `merged`."""
-    grids = [tile.grid for tile in tiles]
+    """A rollback is not `merged`."""
+
+    def items(kind: Kind) -> list[Buffer]:
+        return [tile.pieces.get(kind, b"") for tile in tiles]
+
     stored: dict[Kind, Buffer] = {
-        "residual": bundle.join([tile.residual for tile in tiles]),
-        "grid": bundle.join(grids),
-        "patch": bundle.join_steps([tile.patch for tile in tiles], grids),
+        "residual": bundle.join(items("residual")),
+        "grid": bundle.join(items("grid")),
+        "patch": bundle.join_steps(items("patch"), items("grid")),
     }
-    if has_own_base := any(tile.has_own_base for tile in tiles):
-        stored["base"] = _end_to_end([tile.base for tile in tiles])
+    if has_own_base := any(items("base")):
+        stored["base"] = _end_to_end([tile.pieces.get("base") or raw_bytes(tile.original) for tile in tiles])
     made = _pack(stored, heads)
     result = replace(
         made.result,
-        base=made.result.base if has_own_base else first.base,
+        base=made.result.base if has_own_base else parent.original,
         update_norm=math.hypot(*(tile.update_norm for tile in tiles)),
         error=max((tile.error for tile in tiles), default=0.0),
         precise=any(tile.precise for tile in tiles),
@@ -98,20 +104,21 @@ def pack(
         measured_from="pull" if merged else None,
         against=against,
     )
-    if served_raw:
+    if parent.serves_raw:
         result = _served_raw(result, *tiles)
     return PackedResult(replace(result, update=_update(result, parent)), made.header, made.parts)
 
 
 def _served_raw(result: Result, tile: CodedTile) -> Result:
     """A manifest of format 2 describes a residual by its plain values, however it is stored."""
-    if len(tile.residual) in (0, 8 * tile.base.size):
+    stored, weights = tile.pieces.get("residual", b""), tile.original.size
+    if len(stored) in (0, 8 * weights):
         return result
-    plain = raw_bytes(unpack_residual(tile.residual, tile.base.size))
-    return replace(result, residual=Piece(len(plain), digest(plain)), packed_bytes=len(tile.residual))
+    plain = raw_bytes(unpack_residual(stored, weights))
+    return replace(result, residual=Piece(len(plain), digest(plain)), packed_bytes=len(stored))
 
 
-def _update(result: Result, parent: Result) -> tuple[Kind, ...]:
+def _update(result: Result, parent: Parent) -> tuple[Kind, ...]:
     update: list[Kind] = ["head_patch"] if result.head_patch.size else ["head"] if result.head.size else []
     update += ["base"] if result.base != parent.base else []
     update += ["patch"] if result.patch.size else ["grid"] if result.grid.size else []

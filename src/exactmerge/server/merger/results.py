@@ -1,71 +1,72 @@
-"""From arrays to the pieces of a version. No I/O.
-
-To keep to the memory plan, a result uses up the `Weights` and the `SiteState` that it is made of: their residual and
-grids are deleted as soon as it can do without them.
-"""
+"""Makes one shard of a version from the stored pieces of an earlier one. Only the coroutines do I/O."""
 
 import logging
 import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.blocks import Spread
-from exactmerge.arithmetic.bounds import norm
 from exactmerge.arithmetic.grid import Grid, typical_step
-from exactmerge.arithmetic.head import first_head, norm_bound
+from exactmerge.arithmetic.head import first_head
 from exactmerge.arithmetic.means import Mean
 from exactmerge.arithmetic.signs import signed
-from exactmerge.arithmetic.starts import for_sites
-from exactmerge.arithmetic.types import Array, Float64Matrix, Head, raw_bytes
-from exactmerge.codec.head import encode_head
-from exactmerge.codec.head_patch import encode_head_patch
-from exactmerge.codec.patch import encode_grid, encode_patch, plain_grid
-from exactmerge.codec.residual import pack_residual
-from exactmerge.formats.manifest import KINDS, Kind, Piece, Result
-from exactmerge.formats.pack import Buffer, Header, digest
-from exactmerge.formats.shards import Shard
+from exactmerge.arithmetic.types import FLOATS, Array, Head
+from exactmerge.codec.finishing import Finished, finish_matrix, finish_tile
+from exactmerge.codec.shard import bases_in, grid_of, heads_in
+from exactmerge.formats import bundle
+from exactmerge.formats.manifest import Against, Kind
+from exactmerge.formats.pack import Buffer
+from exactmerge.formats.shards import Shard, Tile
+from exactmerge.rounds import rules
+from exactmerge.rounds.view import Model
+from exactmerge.server.merger.packing import CodedTile, Parent, coded_head, pack, pack_first
 from exactmerge.server.merger.packing import PackedResult as PackedResult
-from exactmerge.server.merger.packing import pack_first
+from exactmerge.server.store.catalog import Catalog, address_in
 
 log = logging.getLogger(__name__)
 
 
-@dataclass
-class Weights:
-    """One matrix in one version, beside the original."""
+@dataclass(frozen=True)
+class Earlier:
+    """A shard in the version that is the parent, or that a rollback repeats, as it is stored."""
+
+    shard: Shard
+    number: int  # of the round under way
+    version: int
+    parent: Parent
+    norms: tuple[float, ...]  # of its matrices as they were created
+    original: Buffer
+    pieces: dict[Kind, Buffer]  # its heads, residuals and grids
+    held: dict[Kind, Buffer]  # the heads and grids that sites have now. Neither has a grid that is on a dense base.
+
+
+class RecordedHead(NamedTuple):
+    """The next head of a matrix that is cut."""
 
     head: Head
-    residual: Float64Matrix | None
-    grid: Grid | None
+    against: Against
+    parent: Parent  # of the head's shard
 
 
-@dataclass
-class SiteState:
-    """One matrix as sites hold it now."""
+class Doubt:
+    """A sum cannot be trusted, and must be made again in float64."""
 
-    original: Array
-    original_piece: Piece
-    base_piece: Piece
-    head: Head
-    grid: Grid | None
-    dtype: np.dtype[Any]  # of their starts
+
+class GiveUp(NamedTuple):
+    """A tile cannot keep promise 6 with the recorded head. `made` is for the head's shard, and has a B of zero."""
+
+    shard: int
+    replaces: str
+    made: PackedResult
 
 
 def seed_for(number: int, matrix: int) -> int:
     """From the round and the matrix alone, so that any node makes the same bytes."""
     return zlib.crc32(f"{number}/{matrix}".encode())
-
-
-def _pack(stored: dict[Kind, Buffer], head: Head) -> PackedResult:
-    parts = [stored.get(kind, b"") for kind in KINDS]
-    header = Header.of(parts)
-    pieces: dict[str, Any] = {kind: Piece(header.sizes[at], header.hash_of(at)) for at, kind in enumerate(KINDS)}
-    return PackedResult(Result(blob=header.name, head_norm=norm_bound(head), **pieces), header, parts)
 
 
 def first_version(shard: Shard, originals: Sequence[Array]) -> PackedResult:
@@ -74,69 +75,143 @@ def first_version(shard: Shard, originals: Sequence[Array]) -> PackedResult:
     return pack_first(heads, originals)
 
 
-def _packed_result(
-    head: Head, residual: Float64Matrix | None, held: SiteState, matrix: int, is_same_grid: bool = True
-) -> PackedResult:
-    """The new grid goes on from the steps and history of `held.grid`. `is_same_grid` says that sites have that one."""
-    stored: dict[Kind, Buffer] = {}
-    facts: dict[str, Any] = {"base": held.original_piece}
-    last = held.grid if held.base_piece == held.original_piece else None
-    del held.grid
-    if residual is not None:
-        head, residual, (base, grid) = for_sites(held.original, residual, head, last, held.dtype, matrix)
-        if base is not held.original:
-            stored["base"] = raw_bytes(base)
-            del facts["base"]
-        if is_same_grid and grid and last and grid.steps is last.steps:
-            stored["patch"] = encode_patch(last, grid, matrix)
-        del last
-        if grid:
-            stored["grid"], facts["grid_hash"] = encode_grid(grid, matrix), digest(*plain_grid(grid))
-        del grid
-        # The residual is stored packed. The result still describes it as it is served.
-        plain, packed = raw_bytes(residual), pack_residual(residual)
-        stored["residual"] = packed or plain
-        if packed:
-            facts |= {"residual": Piece(len(plain), digest(plain)), "packed_bytes": len(packed)}
-    stored["head"] = encode_head(head)
-    if (patch := encode_head_patch(held.head, head)) and len(patch) < len(stored["head"]):
-        stored["head_patch"] = patch
-    made = _pack(stored, head)
-    result = replace(made.result, **facts)
-    update: list[Kind] = ["head_patch" if "head_patch" in stored else "head"]
-    update += ["base"] if result.base != held.base_piece else []
-    update += ["patch"] if "patch" in stored else ["grid"] if "grid" in stored else []
-    return PackedResult(replace(result, update=tuple(update)), made.header, made.parts)
+async def _parent(catalog: Catalog, model: Model, number: int, shard: int) -> Parent:
+    first, last = [(await catalog.manifest(model, version)).shards[shard].base for version in (0, number - 1)]
+    return Parent(first, last, serves_raw=not (await catalog.layout(model)).is_sharded)
 
 
-def same_weights(restored: int, number: int, weights: Weights, held: SiteState, matrix: int) -> PackedResult:
-    """For a rollback. The steps are those of the version that it repeats, so the starts are too."""
-    alike = bool(weights.grid and held.grid and weights.grid.steps.equals(held.grid.steps))
-    if not alike:
-        held.grid = weights.grid
-    residual = None if weights.residual is None else np.require(weights.residual, requirements=["C", "W"])
-    del weights.residual, weights.grid
-    return _packed_result(signed(weights.head, matrix, restored, number), residual, held, matrix, alike)
+async def read_earlier(catalog: Catalog, model: Model, shard: int, version: int) -> Earlier:
+    number, layout = model.round.number, await catalog.layout(model)
+    spec = layout.shards[shard]
+    parent, norms = await _parent(catalog, model, number, shard), (await catalog.origin(model)).norms
+
+    async def read(version: int, *kinds: Kind) -> dict[Kind, Buffer]:
+        if (await catalog.manifest(model, version)).shards[shard].base == parent.original:
+            kinds += ("grid",)
+        return dict(zip(kinds, await catalog.stored(model, version, shard, kinds), strict=True))
+
+    pieces = await read(version, "head", "residual")
+    held = pieces if version == number - 1 else await read(number - 1, "head")
+    if not spec.heads and model.round.restores is not None:
+        holder = layout.head_shard(spec.matrices.start).number
+        (pieces["head"],) = await catalog.stored(model, version, holder, ["head"])
+    (original,) = await catalog.stored(model, 0, shard, ["base"])
+    own_norms = tuple(norms[matrix] for matrix in spec.matrices)
+    return Earlier(spec, number, version, parent, own_norms, original, pieces, held)
 
 
-def next_version(previous: Weights, held: SiteState, head: Head, mean: Mean, number: int, matrix: int) -> PackedResult:
-    residual = previous.residual
-    del previous.residual, previous.grid
-    residual = mean.move(head).whole(residual)
-    residual = None if residual is None else np.require(residual, requirements=["C", "W"])
-    made = _packed_result(signed(head, matrix, number - 1, number), residual, held, matrix)
-    result = replace(made.result, update_norm=mean.norm, error=mean.error, precise=mean.precise, measured_from="pull")
-    return PackedResult(result, made.header, made.parts)
+async def recorded_head(catalog: Catalog, model: Model, shard: int) -> RecordedHead | None:
+    """Of the matrix to which this shard belongs."""
+    layout = await catalog.layout(model)
+    holder, number = layout.head_shard(layout.shards[shard].matrices.start), model.round.number
+    if not (against := rules.against(model, holder.number)) or not (result := model.results[holder.number].result):
+        return None
+    head = await catalog.head_at(address_in(model, number, result, "head"), holder, holder.heads.start)
+    return RecordedHead(head, against, await _parent(catalog, model, number, holder.number))
 
 
-def from_sum(
-    total: Accumulator, weight: int, spread: Spread, number: int, previous: Weights, held: SiteState, matrix: int
-) -> PackedResult | None:
-    """None if the sum cannot be trusted, and must be made again in float64."""
-    total.close(weight)
-    head = total.next_head(typical_step(norm(held.original), held.original.size, held.dtype), spread)
-    mean = total.mean(total.rows, spread)
-    if mean.trusted or mean.precise:
-        return next_version(previous, held, head, mean, number, matrix)
-    log.info("matrix %d of round %d has an error of %.1e, so it is redone in float64", matrix, number, mean.error)
-    return None
+def make(
+    earlier: Earlier, totals: Sequence[Accumulator] | None, head: RecordedHead | None = None, spread: Spread = map
+) -> PackedResult | Doubt | GiveUp:
+    """`totals` has a closed sum for each of the shard's matrices, and is None in a rollback.
+
+    A shard that has only a tile needs the `head`.
+    """
+    if head:
+        return _make_tile(earlier, totals[0] if totals else None, head, spread)
+    shard, tiles = earlier.shard, list[CodedTile]()
+    held = [total.head for total in totals] if totals else heads_in(earlier.held["head"], shard)
+    heads = _next_heads(earlier, totals, spread)
+    for at, source in enumerate(_sources(earlier)):
+        mean = totals[at].mean(source.tile.rows, spread) if totals else None
+        if _is_doubtful(mean, source.tile, earlier.number):
+            return Doubt()
+        last, is_held = source.last_grid()
+        move, dtype = mean.move(heads[at]) if mean else None, FLOATS[shard.shapes[at].start_dtype]
+        heads[at], finished = finish_matrix(
+            source.original, source.residual, last, move, heads[at], dtype, source.tile.number, spread
+        )
+        tiles.append(_coded(source, finished, is_held, mean))
+    return pack(list(map(coded_head, heads, held)), tiles, earlier.parent, merged=bool(totals))
+
+
+def _next_heads(earlier: Earlier, totals: Sequence[Accumulator] | None, spread: Spread) -> list[Head]:
+    shard = earlier.shard
+    if totals:
+        heads = [
+            total.next_head(typical_step(norm, shape.rows * shape.columns, FLOATS[shape.start_dtype]), spread)
+            for total, norm, shape in zip(totals, earlier.norms, shard.shapes, strict=True)
+        ]
+    else:
+        heads = heads_in(earlier.pieces["head"], shard)
+    pairs = zip(heads, shard.matrices, strict=True)
+    return [signed(head, matrix, earlier.version, earlier.number) for head, matrix in pairs]
+
+
+def _make_tile(
+    earlier: Earlier, total: Accumulator | None, recorded: RecordedHead, spread: Spread
+) -> PackedResult | Doubt | GiveUp:
+    (source,), head = _sources(earlier), recorded.head
+    tile, dtype = source.tile, FLOATS[earlier.shard.shapes[0].start_dtype]
+    mean = total.mean(tile.rows, spread) if total else None
+    if _is_doubtful(mean, tile, earlier.number):
+        return Doubt()
+    moving = mean or (None if head.b.any() else _no_update(earlier, tile))
+    last, is_held = source.last_grid()
+    move, rows = moving.move(head) if moving else None, Head(head.b[tile.slice], head.a)
+    if finished := finish_tile(source.original, source.residual, last, move, rows, dtype, tile.number, spread):
+        return pack([], [_coded(source, finished, is_held, mean)], earlier.parent, recorded.against, bool(total))
+    without = coded_head(Head(np.zeros_like(head.b), head.a), None)
+    return GiveUp(
+        recorded.against.shard, recorded.against.head, pack([without], [], recorded.parent, merged=bool(total))
+    )
+
+
+def _no_update(earlier: Earlier, tile: Tile) -> Mean:
+    """If a rollback has given up the head that it repeats, this moves that into the residual."""
+    (head,) = heads_in(earlier.pieces["head"], earlier.shard)
+    total = Accumulator(head, 0, precise=True, tiles=[tile.rows], makes_head=False)
+    total.close(1)
+    return total.mean(tile.rows)
+
+
+def _is_doubtful(mean: Mean | None, tile: Tile, number: int) -> bool:
+    if mean is None or mean.trusted or mean.precise:
+        return False
+    log.info("matrix %d of round %d is not precise enough, so it is redone in float64", tile.matrix, number)
+    return True
+
+
+class _Source(NamedTuple):
+    """One tile of an `Earlier`."""
+
+    tile: Tile
+    original: Array
+    residual: Buffer
+    grid: Buffer
+    held_grid: Buffer | None  # None if that is `grid`
+
+    def last_grid(self) -> tuple[Grid | None, bool]:
+        """The grid to go on from, and whether sites hold it.
+
+        A rollback keeps the steps of the version that it repeats, so that the starts are repeated too.
+        """
+        grid = grid_of(self.grid, self.tile)
+        if self.held_grid is None:
+            return grid, True
+        held = grid_of(self.held_grid, self.tile)
+        return (held, True) if grid and held and grid.steps.equals(held.steps) else (grid, False)
+
+
+def _sources(earlier: Earlier) -> list[_Source]:
+    shard, count = earlier.shard, len(earlier.shard.tiles)
+    residuals, grids = (bundle.split(earlier.pieces.get(kind, b""), count) for kind in ("residual", "grid"))
+    is_parent = earlier.version == earlier.number - 1
+    held = [None] * count if is_parent else bundle.split(earlier.held.get("grid", b""), count)
+    return list(map(_Source, shard.tiles, bases_in(earlier.original, shard), residuals, grids, held))
+
+
+def _coded(source: _Source, finished: Finished, is_held: bool, mean: Mean | None) -> CodedTile:
+    pieces = {kind: piece for kind, piece in finished.pieces.items() if is_held or kind != "patch"}
+    figures = (mean.norm, mean.error, mean.precise) if mean else (0.0, 0.0, False)
+    return CodedTile(source.original, pieces, finished.grid_hash, *figures)

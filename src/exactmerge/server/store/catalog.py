@@ -10,11 +10,9 @@ from functools import partial
 from itertools import accumulate
 from typing import Any, NamedTuple, TypeVar
 
-import numpy as np
-
-from exactmerge.arithmetic.grid import Grid, Shared
-from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head, raw_bytes
-from exactmerge.codec.patch import decode_grid, reach_of_grid
+from exactmerge.arithmetic.grid import Shared
+from exactmerge.arithmetic.types import Head, raw_bytes
+from exactmerge.codec.patch import reach_of_grid
 from exactmerge.codec.residual import unpack_residual
 from exactmerge.codec.shard import bases_in, grid_of, head_in, heads_in
 from exactmerge.errors import Unavailable
@@ -215,7 +213,7 @@ class Catalog:
         return await _read(self._store, await self._address(model, version, shard, kind), self._largest_bytes)
 
     async def stored(self, model: Model, version: int, shard: int, kinds: Sequence[Kind]) -> list[memoryview]:
-        """Pieces of the version's own blob as they are stored, in one read. `kinds` are in the order of KINDS."""
+        """Pieces of the version's own blob as they are stored, in one read."""
         result = (await self.manifest(model, version)).shards[shard]
         parts = [KINDS.index(kind) for kind in kinds if result.piece(kind).size]
         found = iter(await self._store.reader.read(model.blob(result.blob, version), parts) if parts else ())
@@ -242,16 +240,6 @@ class Catalog:
             else:  # Slow downloads can hold the cache for minutes, and uploads and the merge must not queue with them.
                 data = await _read(self._store, address, self._largest_bytes)
             return await self._store.disk.run(lambda: decode(data))
-
-    async def base(self, model: Model, version: int, matrix: int) -> Array:
-        spec = (await self.layout(model)).matrices[matrix]
-        data = await _read(self._store, await self._address(model, version, matrix, "base"), self._largest_bytes)
-        return np.frombuffer(data, FLOATS[spec.dtype]).reshape(spec.rows, spec.columns)
-
-    async def grid(self, model: Model, version: int, matrix: int) -> Grid | None:
-        spec = (await self.layout(model)).matrices[matrix]
-        data = await _read(self._store, await self._address(model, version, matrix, "grid"), self._largest_bytes)
-        return await self._store.disk.run(lambda: decode_grid(data, spec.rows, spec.columns, matrix)) if data else None
 
     async def _of_tile(self, model: Model, version: int, tile: Tile, kind: Kind) -> tuple[memoryview, Shard, int]:
         """The piece that has this tile, its shard, and the tile's place there. Its neighbours are often wanted next."""
@@ -280,15 +268,6 @@ class Catalog:
         grid = reach_of_grid(data, *tile.shape) if data else 0.0
         head_norm = (await self.manifest(model, version)).head_norms[tile.matrix]
         return (await self.origin(model)).norms[tile.matrix] + grid + 2 * head_norm
-
-    async def residual(self, model: Model, version: int, matrix: int) -> Float64Matrix | None:
-        spec = (await self.layout(model)).matrices[matrix]
-        address = await self._address(model, version, matrix, "residual")
-        if not address.size:
-            return None
-        return np.frombuffer(await _read(self._store, address, self._largest_bytes), np.float64).reshape(
-            spec.rows, spec.columns
-        )
 
 
 def _address(model: Model, version: int, result: Result, first: Result, kind: Kind) -> Address:
