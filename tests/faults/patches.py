@@ -7,13 +7,16 @@ from contextlib import aclosing
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable
+from exactmerge.flow.repeating import Pace
 from exactmerge.formats.review import Obstacle
-from exactmerge.rounds import backup, intents, obstacles, placement, refusals, rules
+from exactmerge.rounds import backup, intents, obstacles, refusals, rules
+from exactmerge.rounds.dealing import Dealer
 from exactmerge.rounds.ledger import Is
 from exactmerge.rounds.view import Model, View
 from exactmerge.server.gateway import downloads
 from exactmerge.server.merger import job
-from exactmerge.server.store.waiting import spawn
+from exactmerge.server.merger.tools import Tools
+from exactmerge.server.store.waiting import Budget, spawn
 from exactmerge.server.store.writing import Writer
 
 
@@ -72,13 +75,13 @@ def publish_early() -> None:
 def publish_past_a_stuck_matrix() -> None:
     """`publish_early`, with its moment held open: no node ever merges the last matrix."""
     publish_early()
-    matrices_of = placement.matrices_of
+    hand = Dealer.hand
 
-    def all_but_the_last(view, model, layout, node):
-        return matrices_of(view, model, layout, node) - {len(layout.matrices) - 1}
+    def all_but_the_last(self, view):
+        dealt = hand(self, view)
+        return dealt._replace(own=dealt.own - {len(dealt.owners) - 1})
 
-    placement.matrices_of, placement.stands_in = all_but_the_last, lambda *_: False
-    placement.wards_of = lambda *_: {}
+    Dealer.hand, Pace.to_repeat = all_but_the_last, lambda *_: []
 
 
 def record_a_short_set() -> None:
@@ -179,13 +182,17 @@ def back_up_no_uploads() -> None:
 
 def one_merger() -> None:
     """The first live node merges everything, one matrix at a time, so that a test can stop it at an exact count."""
+    hand, create = Dealer.hand, Tools.__init__
 
-    def matrices_of(view, model, layout, node):
-        return set(range(len(layout.matrices))) if node == min(view.live, default=None) else set()
+    def all_or_none(self, view):
+        dealt = hand(self, view)
+        return dealt._replace(own=frozenset(range(len(dealt.owners) * (self._node == min(view.live, default=None)))))
 
-    placement.matrices_of = matrices_of
-    placement.stands_in, placement.wards_of = lambda *_: False, lambda *_: {}
-    job.finishing_bytes = lambda *_: 1 << 62
+    def with_one_result_in_flight(self, *args):
+        create(self, *args)
+        self.results = Budget(1, "results")
+
+    Dealer.hand, Pace.to_repeat, Tools.__init__ = all_or_none, lambda *_: [], with_one_result_in_flight
 
 
 def first_node_lags() -> None:

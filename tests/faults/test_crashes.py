@@ -73,7 +73,7 @@ def test_a_merger_killed_part_way_while_heirs_cover_its_matrices_is_replaced(tmp
             node.order("trap", "before_result 1 stall")
         merger.order("trap", "after_record 5 kill")
         run.upload()
-        assert wait_until(lambda: cluster.logged("also summing matrices"), DEADLINE_S)
+        assert wait_until(lambda: cluster.logged("repeating shards"), DEADLINE_S)
         run.admin.close_round(run.model, 1)
         assert wait_until(lambda: merger.sprung, DEADLINE_S)
         results, versions = (len(cluster.ledger_sizes(table)) for table in ("result/", "version/"))

@@ -3,7 +3,6 @@
 from exactmerge.flow.background import has_room
 from exactmerge.flow.capacity import Capacity, Channel, Load, OwnCapacity, least_loaded, weights
 from exactmerge.flow.constants import MEMORY_S
-from exactmerge.flow.hedging import MergeWatch
 
 IDLE = Channel(0, 0, None)
 
@@ -32,9 +31,3 @@ def test_a_capacity_takes_several_samples_and_an_intake_is_forgotten():
 
 def test_a_node_has_room_while_it_moves_little_and_no_upload_waits():
     assert has_room(50e6, 500e6, False) and not has_room(200e6, 500e6, False) and not has_room(0, 500e6, True)
-
-
-def test_more_nodes_help_a_merge_the_longer_it_stands_still():
-    watch = MergeWatch(0)
-    looks = [(14, 0), (14.5, 1), (20, 1), (21, 1), (22, 2), (27, 2)]
-    assert [watch.helpers(*look) for look in looks] == [0, 0, 0, 1, 1, 2]

@@ -9,14 +9,14 @@ from exactmerge.flow.memory import PROCESS_BYTES, MemoryPlan, finishing_bytes, p
 from exactmerge.flow.recent import ENTRY_BYTES, FEWEST, Recent
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.limits import MIB
-from exactmerge.server.gateway.heads import Heads
+from exactmerge.server.store.heads import Heads
 
 LARGE = Matrix("key", "module", "linear", "BF16", 4096, 4096)
 FULL_SIZE = Layout(tensors=(), files=(), matrices=(LARGE,) * 224)
 
 
 def planned(plan, cache):
-    buffers = cache * 3 // 2 + plan.documents + plan.forms + plan.heads + plan.prefetch + 3 * plan.transfers
+    buffers = cache * 3 // 2 + plan.documents + plan.forms + plan.heads + 2 * plan.spare + 3 * plan.transfers
     buffers += plan.archives
     return PROCESS_BYTES + buffers + plan.finishing + plan.sums
 
@@ -37,8 +37,13 @@ def test_a_larger_cache_comes_out_of_the_rest_or_is_refused():
 @pytest.mark.parametrize("total_mib", [15_000, 16_384])  # The kernel keeps some of a machine's 16 GiB.
 def test_a_full_size_node_keeps_every_head_and_finishes_four_matrices_at_once(total_mib):
     plan = MemoryPlan(total_mib * MIB)
-    assert plan.finishing >= 4 * finishing_bytes(FULL_SIZE, 0)
+    assert plan.finishing >= 4 * finishing_bytes(FULL_SIZE.shards[0])
     assert not any(Heads(plan.heads).unkept_bytes(FULL_SIZE))
+
+
+def test_every_share_follows_the_machine():
+    small, large = MemoryPlan(64 << 30), MemoryPlan(512 << 30)
+    assert all(getattr(large, use) > 7.9 * getattr(small, use) for use in ("finishing", "heads", "cache", "sums"))
 
 
 async def test_heads_past_the_limit_are_read_again_and_the_others_are_not():
@@ -49,8 +54,9 @@ async def test_heads_past_the_limit_are_read_again_and_the_others_are_not():
 
     async def head(_model, _version, matrix):
         reads.append(matrix)
+        return [None]
 
-    heads, catalog = Heads(100 * MIB), SimpleNamespace(layout=layout, head=head)
+    heads, catalog = Heads(100 * MIB), SimpleNamespace(layout=layout, head=head, heads=head)
     model = SimpleNamespace(name="m", version=1, kept=lambda _: SimpleNamespace(manifest="one"))
     for matrix in [*range(224)] * 2:
         await heads.get(catalog, model, 1, matrix)

@@ -1,17 +1,20 @@
 """A merger's job against a toy ledger, with no scheduler to cancel it in time."""
 
 import asyncio
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from exactmerge.arithmetic.head import first_head
+from exactmerge.codec.head import encode_head
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.formats.manifest import Manifest, Piece, Result
 from exactmerge.formats.pack import digest
 from exactmerge.rounds import admin
-from exactmerge.server.merger.job import Job, Tools
+from exactmerge.server.merger.job import Job
+from exactmerge.server.merger.tools import Tools
 from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.mirror import Signals
 from tests.rounds.toy import LAYOUT, Toy
@@ -40,20 +43,25 @@ class Node:
     async def put(self, model_id, number, parts, header):
         return self._toy.placed(header.name)
 
-    async def head(self, model, version, matrix):
-        return first_head(4, 4, 4, 0)
+    async def layout(self, model):
+        return LAYOUT
 
-    async def grid(self, model, version, matrix):
-        return None
+    async def origin(self, model):
+        return SimpleNamespace(norms=(4.0, 4.0))
+
+    async def heads(self, model, version, shard):
+        return [first_head(4, 4, 4, 0)]
 
     async def manifest(self, model, version):
-        return Manifest("m", version, "origin", None, (Result("blob", *[Piece(0, "")] * 4, 0.0),))
+        return Manifest("m", version, "origin", None, (Result("blob", *[Piece(0, "")] * 4, 0.0),) * 2)
 
-    async def residual(self, model, version, matrix):
-        return np.full((4, 4), float(version))
-
-    async def base(self, model, version, matrix):
-        return np.ones((4, 4), np.float32)
+    async def stored(self, model, version, shard, kinds, at_hand):
+        pieces = {
+            "head": encode_head(first_head(4, 4, 4, 0)),
+            "residual": np.full((4, 4), float(version)).tobytes(),
+            "base": np.ones((4, 4), np.float32).tobytes(),
+        }
+        return [pieces.get(kind, b"") for kind in kinds]
 
 
 @pytest.mark.parametrize("first_choice", [None, 1])
@@ -62,7 +70,7 @@ async def test_a_job_that_a_rollback_has_overtaken_records_nothing(first_choice)
     toy.round()
     toy.round()
     node = Node(toy)
-    tools = Tools.create(node, node, 1, MemoryPlan(1 << 30))
+    tools = Tools(node, node, 1, MemoryPlan(1 << 30))
     if first_choice:
         assert toy.commit(admin.rollback(toy.view(), "m", 3, first_choice, False, 0))
     overtaken = Job(tools, toy.model(), LAYOUT, [0])
@@ -79,7 +87,7 @@ async def test_a_residual_is_stored_packed_and_described_as_it_is_served():
     toy.round()
     assert toy.commit(admin.rollback(toy.view(), "m", 3, 1, False, 0))
     node = Node(toy)
-    await Job(Tools.create(node, node, 1, MemoryPlan(1 << 30)), toy.model(), LAYOUT, [0]).run()
+    await Job(Tools(node, node, 1, MemoryPlan(1 << 30)), toy.model(), LAYOUT, [0]).run()
     result = toy.model().results[0].result
     assert result.residual == Piece(128, digest(np.ones((4, 4)).tobytes()))
     assert result.packed_bytes
@@ -91,18 +99,18 @@ async def test_a_job_that_waits_for_lost_data_leaves_the_room_to_others():
     toy.round()
     assert toy.commit(admin.rollback(toy.view(), "m", 3, 1, False, 0))
     node, asked = Node(toy), asyncio.Event()
-    tools, read = Tools.create(node, node, 1, MemoryPlan(1 << 30)), node.residual
+    tools, read = Tools(node, node, 1, MemoryPlan(1 << 30)), node.stored
 
-    async def lost(model, version, matrix):
+    async def lost(*_):
         asked.set()
         raise Unavailable("no copy can be read")
 
-    node.residual = lost
+    node.stored = lost
     waiting = asyncio.create_task(Job(tools, toy.model(), LAYOUT, [0]).run())
     await asked.wait()
     async with tools.finishing.claim(tools.memory.finishing, 10):
         assert not toy.model().results
-    node.residual = read
+    node.stored = read
     await asyncio.wait_for(waiting, 30)
     assert list(toy.model().results) == [0]
 

@@ -7,22 +7,24 @@ import weakref
 import pytest
 
 from exactmerge import limits
-from exactmerge.flow.memory import MemoryPlan
+from exactmerge.flow.memory import MemoryPlan, Urgency
 from exactmerge.formats.layout import Layout
 from exactmerge.rounds import placement
-from exactmerge.server.merger import job, scheduler
-from exactmerge.server.merger.job import Job, Tools
+from exactmerge.server.merger import job, scheduler, summing
+from exactmerge.server.merger.job import Job
+from exactmerge.server.merger.reserving import SumMemory
+from exactmerge.server.merger.tools import Tools
 from tests.rounds.test_job import Node
 from tests.rounds.toy import LAYOUT, Toy
 
 
 def tools_of(toy):
     node = Node(toy)
-    return Tools.create(node, node, 1, MemoryPlan(1 << 30))
+    return Tools(node, node, 1, MemoryPlan(1 << 30))
 
 
 async def test_a_cancelled_job_keeps_no_sum(monkeypatch, request):
-    toy, made, is_summing, accumulator = Toy(), [], asyncio.Event(), job.Accumulator
+    toy, made, is_summing, accumulator = Toy(), [], asyncio.Event(), summing.Accumulator
     assert toy.commit(toy.accepting("x", "upload"))
 
     async def follow(*_):
@@ -34,7 +36,7 @@ async def test_a_cancelled_job_keeps_no_sum(monkeypatch, request):
         return total
 
     monkeypatch.setattr(job, "follow", follow)
-    monkeypatch.setattr(job, "Accumulator", noting)
+    monkeypatch.setattr(summing, "Accumulator", noting)
     gc.disable()
     request.addfinalizer(gc.enable)
     task = asyncio.create_task(Job(tools_of(toy), toy.model(), LAYOUT, [0]).run())
@@ -49,13 +51,15 @@ async def test_jobs_that_wait_for_room_share_one_walk_over_the_blobs(monkeypatch
     assert toy.commit(toy.accepting("x", "upload"))
     assert toy.commit(toy.closing())
     tools = tools_of(toy)
-    monkeypatch.setattr(placement, "unreachable_inputs", lambda *_: walks.append(1) or [])
+    tools.sums = SumMemory(tools.memory.sums)  # without a spare
+    monkeypatch.setattr(Node, "view", toy.view())
+    monkeypatch.setattr(placement, "_unreachable_inputs", lambda *_: walks.append(1) or [])
 
     async def wait_for_room():
-        async with Job(tools, toy.model(), LAYOUT, [0])._room():
+        async with Job(tools, toy.model(), LAYOUT, [0])._room(is_dense=True):
             pass
 
-    async with tools.sums.reserve(tools.memory.sums, lambda: True):
+    async with tools.sums.reserve(tools.memory.sums, lambda: Urgency.CLOSED):
         waiting = [asyncio.create_task(wait_for_room()) for _ in range(50)]
         await asyncio.sleep(0)
         assert len(walks) == 1

@@ -1,4 +1,3 @@
-from collections import Counter
 from types import SimpleNamespace
 
 import pytest
@@ -9,25 +8,6 @@ from exactmerge.rounds.facts import Cluster, Member, Presence
 from tests.rounds.toy import Toy
 
 NODES = frozenset(f"node{number}" for number in range(64))
-
-
-def test_matrices_are_dealt_evenly_by_cost():
-    costs = (1, 1, 1, 4, 4, 4, 16) * 32
-    few = frozenset("abcde")
-    load = Counter()
-    for cost, owner in zip(costs, placement.owners("m", costs, few, few), strict=True):
-        load[owner] += cost
-    assert max(load.values()) - min(load.values()) <= 1
-
-
-def test_a_failure_moves_only_the_dead_nodes_matrices_each_to_a_different_node():
-    costs = (1,) * 224
-    before = placement.owners("m", costs, NODES, NODES)
-    after = placement.owners("m", costs, NODES, NODES - {before[0]})
-    moved = [matrix for matrix in range(224) if before[matrix] != after[matrix]]
-    assert moved == [matrix for matrix in range(224) if before[matrix] == before[0]]
-    assert len({after[matrix] for matrix in moved}) == len(moved)
-    assert max(Counter(after).values()) == 4
 
 
 def test_copies_go_to_different_zones_unless_the_zones_are_too_few():
@@ -79,11 +59,6 @@ def test_a_drain_that_cannot_go_on_says_why():
     assert status.node_problem(toy.view(), "a") is None
     toy.stop("d")
     assert "until 3 other nodes are up" in status.node_problem(toy.view(), "a")
-
-
-def test_matrices_follow_the_nodes_weights():
-    dealt = Counter(placement.owners("m", (1,) * 224, NODES, NODES, (("node0", 0.5), ("node1", 2.0))))
-    assert dealt.pop("node0") in (1, 2) and dealt.pop("node1") in (7, 8) and set(dealt.values()) == {3, 4}
 
 
 @pytest.mark.parametrize("other", ["joins", "is undrained"])
@@ -141,14 +116,6 @@ def test_copies_follow_the_nodes_but_never_fall_below_the_founding_number():
         toy.start(node)
         toy.stop(node)
     assert toy.view().copies == 3
-
-
-def test_a_matrix_is_watched_by_the_node_that_would_inherit_it():
-    costs, weights = (1, 1, 4) * 70, (("node3", 0.5),)
-    before, heirs = (deal("m", costs, NODES, NODES, weights) for deal in (placement.owners, placement.heirs))
-    for matrix, owner in enumerate(before):
-        assert heirs[matrix] == placement.owners("m", costs, NODES, NODES - {owner}, weights)[matrix]
-    assert placement.heirs("m", costs, frozenset("a"), frozenset("a")) == ("",) * len(costs)
 
 
 @pytest.mark.parametrize("number", [1, 2, 62, 63, 500])

@@ -1,4 +1,4 @@
-"""Which matrices a node sums as others leave and come back."""
+"""Which shards a node sums as others leave and come back."""
 
 import asyncio
 from types import SimpleNamespace
@@ -6,47 +6,58 @@ from types import SimpleNamespace
 import pytest
 
 from exactmerge.flow.memory import MemoryPlan
-from exactmerge.rounds import placement
+from exactmerge.formats.layout import Layout
 from exactmerge.server.merger import scheduler
 from tests.rounds.toy import LAYOUT, Toy
 
-WIDE = SimpleNamespace(matrices=LAYOUT.matrices[:1] * 12, largest_rank=lambda matrix: 4, head_rank=lambda matrix: 4)
+WIDE = Layout((), (), LAYOUT.matrices[:1] * 12)
 
 
 class IdleJob:
-    def __init__(self, tools, model, layout, matrices):
-        self.round, self.matrices = model.round, set(matrices)
+    def __init__(self, tools, model, layout, shards):
+        self.shards = set(shards)
 
     async def run(self):
         await asyncio.Event().wait()
 
 
-async def summed_by_a(toy, steps):
-    async def layout(model):
-        return WIDE
+@pytest.fixture
+async def planner(monkeypatch):
+    monkeypatch.setattr(scheduler, "Job", IdleJob)
+    made = []
 
-    signal = SimpleNamespace(wait=lambda _: asyncio.sleep(0))
-    mirror = SimpleNamespace(signals=lambda _: SimpleNamespace(milestone=signal, changed=signal))
-    store = SimpleNamespace(node="a", mirror=mirror, health=SimpleNamespace(is_degraded=lambda: False))
-    planner = scheduler.Scheduler(
-        SimpleNamespace(store=store, catalog=SimpleNamespace(layout=layout), memory=MemoryPlan(1 << 30)), "m"
-    )
-    for step in steps:
-        step()
-        mirror.view = toy.view()
-        await planner.step()
-    for task in planner._jobs.values():
-        task.cancel()
-    return {matrix for job in planner._jobs for matrix in job.matrices}
+    def make(toy, layout):
+        health, mirror = SimpleNamespace(is_degraded=bool), SimpleNamespace(view=toy.view())
+        store = SimpleNamespace(node="a", mirror=mirror, health=health)
+        made.append(scheduler.Scheduler(SimpleNamespace(store=store, cores=1, memory=MemoryPlan(1 << 30)), "m", layout))
+        return made[0]
+
+    yield make
+    made[0]._keep(set())
 
 
 @pytest.mark.parametrize("has_uploads, kept", [(True, 3), (False, 0)])
-async def test_a_stand_in_keeps_a_few_begun_sums_when_their_owners_return(monkeypatch, has_uploads, kept):
-    monkeypatch.setattr(scheduler, "Job", IdleJob)
+async def test_a_stand_in_keeps_a_few_begun_sums_when_their_owners_return(planner, has_uploads, kept):
     toy = Toy()
     if has_uploads:
         assert toy.commit(toy.accepting("x", "upload"))
-    own = placement.matrices_of(toy.view(), "m", WIDE, "a")
-    steps = [lambda: toy.stop("b"), lambda: toy.stop("c"), lambda: toy.start("b"), lambda: toy.start("c"), int]
-    summed = await summed_by_a(toy, steps)
+    node = planner(toy, WIDE)
+    for step in [lambda: toy.stop("b"), lambda: toy.stop("c"), lambda: toy.start("b"), lambda: toy.start("c"), int]:
+        step()
+        node._mirror.view = toy.view()
+        node._arrange()
+    own, summed = node._hand.own, {shard for job in node._jobs for shard in job.shards}
     assert len(own) == 4 and own <= summed and len(summed - own) == kept
+
+
+async def test_repeated_tiles_that_wait_for_their_head_do_not_keep_it_from_being_repeated(planner):
+    toy, layout = Toy(), WIDE.sharded(tile_weights=4)
+    assert toy.commit(toy.accepting("x", "upload")) and toy.commit(toy.closing())
+    node = planner(toy, layout)
+    node._arrange()
+    others = [shard for shard in layout.shards if shard.number not in node._hand.own]
+    tiles, head = [one.number for one in others if one.tiles], next(one.number for one in others if one.heads)
+    node._arrange(behind=tiles)
+    assert 0 < len(node._repeated()) < len(tiles)
+    node._arrange(behind=[head])
+    assert head in node._repeated()

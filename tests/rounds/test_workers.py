@@ -20,7 +20,7 @@ from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.types import BFLOAT16, Factors
 from exactmerge.codec.shard import heads_in
-from exactmerge.flow.memory import copy_bytes, finishing_bytes, sum_bytes
+from exactmerge.flow.memory import finishing_bytes, merge_bytes
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.formats.manifest import KINDS, Piece
 from exactmerge.limits import MIB
@@ -116,8 +116,8 @@ def test_finishing_takes_no_more_than_the_plan_has_for_it_at_any_rank(shape, ran
     # Unlike resident memory, these figures do not depend on what the allocator has kept from other tests.
     earlier = sum(map(len, (state.original, *state.pieces.values())))
     in_a_worker = len(parcel := pickle.dumps(work)) + peak_bytes(pickle.loads(parcel))
-    assert copy_bytes(layout, 0) / 2 < in_a_worker <= copy_bytes(layout, 0)
-    assert finishing_bytes(layout, 0) / 2 < earlier + peak_bytes(work) <= finishing_bytes(layout, 0)
+    assert merge_bytes(layout.shards[0]) / 2 < in_a_worker <= merge_bytes(layout.shards[0])
+    assert finishing_bytes(layout.shards[0]) / 2 < earlier + peak_bytes(work) <= finishing_bytes(layout.shards[0])
 
 
 @pytest.mark.parametrize("precise", [False, True])
@@ -197,7 +197,7 @@ def rounds_under_a_data_limit(dtype, kind):
     layout, random = layout_of((SIDE, SIDE), 16, site_dtype=dtype), np.random.default_rng(0)
     terms = random.normal(0, 0.1, (SIDE, 8)).astype("f4"), random.normal(0, 0.1, (8, SIDE)).astype("f4")
     state = first_state(layout, original := (terms[0] @ terms[1]).astype(BFLOAT16))
-    planned = sum_bytes(layout.matrices[0]) + finishing_bytes(layout, 0) - original.nbytes
+    planned = merge_bytes(layout.shards[0]) - original.nbytes
     for number in (1, 2, 3):
         resource.setrlimit(resource.RLIMIT_DATA, (data_bytes() + planned, resource.RLIM_INFINITY))
         made = make(state, sum_of(kind, number, head_of(state), terms) if number < 3 else None)

@@ -26,6 +26,7 @@ from exactmerge.formats.upload import Coded
 from exactmerge.server.gateway import app, inspecting
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.merger import results
+from exactmerge.server.merger.cores import Cores
 from exactmerge.server.store import stopwatch
 from tests.simulation.network import Connector, Network, Socket
 from tests.simulation.world import EPOCH_S, World
@@ -64,7 +65,7 @@ def substitute(world: World, network: Network) -> None:
     blocking.run = world.wait_for
     blocking.Client.run = staticmethod(world.wait_for)
     files.syncing = lambda _: contextlib.nullcontext()  # A site's own disk is real, and never loses power.
-    ThreadPoolExecutor.map = Threads.map = staticmethod(map)
+    ThreadPoolExecutor.map = Threads.map = Cores.spread = staticmethod(map)
     blas.threadpool_limits = lambda *_: contextlib.nullcontext()  # It has one thread already.
     os.fsync = lambda _: None
     shutil.disk_usage = lambda _: SimpleNamespace(free=1 << 40)

@@ -6,8 +6,7 @@ from msgspec.structs import replace
 
 from exactmerge.client.http import attempt
 from exactmerge.client.http.nodes import Nodes
-from exactmerge.flow import admission, capacity, covering, fitness
-from exactmerge.rounds import placement
+from exactmerge.flow import admission, capacity, fitness, repeating
 from exactmerge.server.node import membership
 from tests.simulation.cluster import Cluster
 
@@ -37,13 +36,13 @@ def spreading() -> None:
 
 def takeover() -> None:
     """A silent node keeps its matrices for half a minute."""
-    membership.LEASE_S, placement.stands_in = 30, lambda *_: False
+    membership.LEASE_S = 30
     cover()
 
 
 def cover() -> None:
-    """No node sums the matrices of one that is behind."""
-    covering.Lags.is_behind = lambda *_: False
+    """No node repeats the shards of one that is behind."""
+    repeating.Pace.to_repeat = lambda *_: []
 
 
 def relief() -> None:

@@ -4,7 +4,7 @@ import asyncio
 import time
 from itertools import product
 
-from exactmerge.server.merger.job import Job
+from exactmerge.server.merger.finisher import Finisher
 from tests.drivers.programs import wait_until
 from tests.faults import patches
 from tests.faults.checker import Traffic, check
@@ -21,26 +21,26 @@ FATES = {
 
 
 def summing(node):
-    return {matrix for job in node.node._tools.summing if job.summed for matrix in job.matrices}
+    return {matrix for job in node.node._tools.summing if job.summed for matrix in job.shards}
 
 
 def heir_has_begun(merger, heir):
-    return any(job.matrices & summing(heir) for job in merger.node._tools.summing)
+    return any(job.shards & summing(heir) for job in merger.node._tools.summing)
 
 
 def fail_while_covered(cluster, step, fate):
     """Returns how many matrices without a result both it and an heir had summed at that moment, and the violations."""
     patches.first_node_lags()
     merger, *heirs = cluster.add_nodes(3)
-    rng, contested, record = cluster.world.random_for("race"), [], Job._record
+    rng, contested, record = cluster.world.random_for("race"), [], Finisher._record
 
-    async def racing(job, matrix, *args):
+    async def racing(finisher, shard, *args):
         """An heir may win any even matrix. The odd ones are left to the merger, so that it reaches its trap."""
-        if job._store.node != merger.name:
+        if finisher._store.node != merger.name:
             await asyncio.sleep(rng.uniform(0, 0.05))
-            while matrix % 2 and not contested:
+            while shard.number % 2 and not contested:
                 await asyncio.sleep(0.01)
-        await record(job, matrix, *args)
+        await record(finisher, shard, *args)
 
     def spring():
         missing = summing(merger) - set(cluster.ledger.view().model("notes").results)
@@ -60,7 +60,7 @@ def fail_while_covered(cluster, step, fate):
             assert wait_until(lambda site=site: site.push().outcome == "done", DEADLINE_S)
 
     load, admin = SimulatedWorkload(cluster, Shape(cluster.world.seed, sites=3, layers=6, width=16)), cluster.admin()
-    sites, Job._record = [Trainer(load, *site) for site in load.create().items()], racing
+    sites, Finisher._record = [Trainer(load, *site) for site in load.create().items()], racing
     upload()
     assert wait_until(lambda: all(heir_has_begun(merger, heir) for heir in heirs), DEADLINE_S)
     merger.traps["after_record"] = lambda: merger.traps.update({step: spring})

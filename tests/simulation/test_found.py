@@ -9,6 +9,8 @@ from exactmerge import Admin
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.http import blocking
 from exactmerge.client.http.transport import Transport
+from exactmerge.flow.probes import Probes
+from exactmerge.server.store.peers import Peers
 from tests.faults.checker import Traffic, check
 from tests.faults.stewards import Undoer
 from tests.faults.workload import Shape, Trainer
@@ -161,9 +163,17 @@ def test_a_held_version_gets_its_third_copies_as_soon_as_the_nodes_are_idle():
 def approval_beside_a_silent_node(cluster):
     admin = held_version(cluster)
     cluster.network.cuts[cluster.nodes[0].machine, cluster.nodes[1].machine] = 1
-    began = time.monotonic()
+    merging_at = [cluster.world.now]
+
+    def watch_the_merge():
+        """The cut can also hold up a result's copy, which is not the approval's doing."""
+        while not ((model := cluster.ledger.view().model("notes")).held or model.version):
+            merging_at.append(cluster.world.now)
+            time.sleep(0.01)
+
+    cluster.after(0, watch_the_merge)
     assert admin.approve("notes", 1).published
-    return time.monotonic() - began
+    return cluster.world.now - merging_at[-1]
 
 
 def test_an_approval_waits_only_for_a_quorum():
@@ -194,7 +204,14 @@ def test_an_approval_leaves_a_node_that_is_cut_off_while_another_admin_repeats_t
 
 def questions_while_a_round_is_stuck(cluster, closes, is_known):
     """With more nodes than matrices, some heirs have no sum of their own to show that every node is stuck."""
-    nodes, asked = cluster.add_nodes(8), []
+    Probes.is_cut_off = False  # Or the ledger would soon learn of the fault in any case.
+    nodes, asked, call = cluster.add_nodes(8), [], Peers.call
+
+    def counting(self, node, method, path, **options):
+        asked.extend([node] * path.startswith("summed/"))
+        return call(self, node, method, path, **options)
+
+    Peers.call = counting
     load = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16, policy={"min_sites": 1}))
     site = Trainer(load, *load.create().popitem())
     time.sleep(10)  # for version 0 to have three copies
@@ -209,9 +226,6 @@ def questions_while_a_round_is_stuck(cluster, closes, is_known):
         elif is_holder:  # It keeps its lease.
             for peer in nodes:
                 cluster.network.cuts[node.machine, peer.machine] = cluster.network.cuts[peer.machine, node.machine] = 1
-        else:
-            summed = node.node.services.summed
-            node.node.services.summed = lambda *args, summed=summed: (asked.append(args), summed(*args))[1]
     if closes:
         cluster.admin().close_round("notes", 1, wait=False)
     time.sleep(300)

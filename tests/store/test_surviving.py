@@ -40,7 +40,7 @@ def test_a_running_node_whose_files_are_removed_disowns_them_and_gets_them_back(
     until(lambda: "joins again" in Path(federation.cluster.nodes[1].log).read_text(), "the node to notice", 10)
     until(lambda: all(len(holders(tmp_path / "c")[blob]) == 3 for blob in blobs), "the repair", 30)
     federation.advance()
-    assert (data / "witness.json").exists()
+    until((data / "witness.json").exists, "the witness, which is saved once a second", 10)
     with pytest.raises(Refused, match="already using"):
         Files().lock(data)
 
@@ -71,22 +71,23 @@ def test_a_matrix_that_cannot_fit_is_refused_and_never_started_on_nodes_that_hav
     down(tmp_path / "c")
     cluster = start_cluster(tmp_path / "c", settings={"memory_bytes": 512 * MIB})
     with Admin(large.urls, cluster.admin_token) as admin:
-        with pytest.raises(Refused, match=r"q_proj \(2560 x 2560\) takes a node with 0.6 GB.* has 0.5 GB"):
+        with pytest.raises(Refused, match=r"q_proj \(2560 x 2560\) takes a node with 0.7 GB.* has 0.5 GB"):
             admin.create_model("again", base=large.base)
         admin.close_round(large.model)
         Federation(cluster, tmp_path / "small", min_sites=1).advance()
         status = admin.model_status(large.model)
         assert (status.merged, status.waiting_for.partition(":")[0]) == (0, "more memory")
     down(tmp_path / "c")
-    start_cluster(tmp_path / "c", settings={"memory_bytes": 640 * MIB})
+    start_cluster(tmp_path / "c", settings={"memory_bytes": 672 * MIB})
     until(lambda: large.admin.latest(large.model).version == 1, "the merge, one matrix at a time")
 
 
 @pytest.mark.parametrize("rows", [4096, 32_000, 262_144])
 def test_the_memory_that_a_refusal_asks_for_is_enough_and_not_much_more(rows):
     layout = Layout(tensors=(), files=(), matrices=(Matrix("key", "module", "linear", "BF16", rows, 4096),))
-    assert MemoryPlan(least_memory(layout, 0) + 8).fits(layout, 0)
-    assert not MemoryPlan(least_memory(layout, 0) * 9 // 10).fits(layout, 0)
+    (shard,) = layout.shards
+    enough, short = MemoryPlan(least_memory(shard) + 8), MemoryPlan(least_memory(shard) * 9 // 10)
+    assert enough.need([shard]) <= enough.sums and short.need([shard]) > short.sums
 
 
 async def test_sums_wait_for_room_and_an_open_round_gives_way_to_a_closed_one():

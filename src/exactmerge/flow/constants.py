@@ -70,10 +70,11 @@ LAPSED_SILENCE_S = 2.0  # the same once the peer's lease has ended
 MOST_AVOIDED = 1 / 8  # of the peers, or one. If a node finds more at fault, the fault is more likely its own.
 RETURN_S = 10.0  # for a failed node to come back, while it is avoided and its copies wait; by then its lease has told
 REWORD_S = 30.0  # before a node tells the ledger another cause of its merge's failures
-OVERDUE_S = 6.0  # with no new result in a closed round, after which idle nodes repeat the work; twice a lease
-FIRST_OVERDUE_S = 15.0  # the same before the first result, when there is no sign of how long one takes
+
+# Repeating shards. See journal/repeating.md.
 BEHIND_S = 8.0  # by which a peer's sums trail this node's before it makes them too. At 4, a fifth were made twice.
 BEHIND_AFTER_CLOSE_S = 3.0  # Nobody gathers then, and no peak is left to pass.
+NEXT_IN_LINE_S = 6.0  # after which one more node repeats a shard that still has no result; twice a lease
 LEVEL_S = 3.0  # A sum that trails by less is keeping up: gathering and a slow read take that.
 QUIET_S = 30.0  # with no new upload and no close, after which sums that still lag are looked at ever less often
 
@@ -119,7 +120,7 @@ RECHECK_S = 1.0  # at least, between two reads of a copy that is in doubt
 RECHECK_SHARE = 0.02  # of the time may go into reading one such copy
 
 # Work in flight
-LANES = 16  # results, or reads of the previous version, at once. It hides the syncs, and leaves time for heartbeats.
+LANES = 16  # results at once, or two for each core. It hides the syncs, and leaves time for heartbeats.
 WAVES = 5  # of slices that are read ahead, so that one slow holder does not idle the cores
 GATHER_S = 2.0  # for more uploads to join a wave while the round is open, since a request costs more than a slice
 GATHER_BYTES = 16 * MIB  # A wave of this size goes at once, so the close never finds more than a moment's work waiting.

@@ -6,13 +6,11 @@ from enum import Enum, auto
 
 from exactmerge.flow.constants import (
     FEWEST_SAMPLES,
-    FIRST_OVERDUE_S,
     HEDGE_BURST,
     HEDGE_S,
     HEDGE_SHARE,
     HEDGE_TIMES,
     LAPSED_SILENCE_S,
-    OVERDUE_S,
     RETURN_S,
     SILENCE_S,
 )
@@ -75,16 +73,3 @@ class Race:
         is_free = verdict is Verdict.FAILING or (is_singled_out and not self._has_recovered)
         self._has_twin = is_free or self._twins.spend(now)
         return Move.START_TWIN if self._has_twin else Move.WAIT
-
-
-class MergeWatch:
-    """The same for a closed round's matrices, whose merger may hold its lease and still get nowhere."""
-
-    def __init__(self, now: float) -> None:
-        self._overdue_at, self._results = now + FIRST_OVERDUE_S, 0
-
-    def helpers(self, now: float, results: int) -> int:
-        """How many other nodes should repeat each missing matrix. Their own results do not start the wait afresh."""
-        if results != self._results and now < self._overdue_at:
-            self._overdue_at, self._results = now + OVERDUE_S, results
-        return 0 if now < self._overdue_at else 1 + int((now - self._overdue_at) / OVERDUE_S)

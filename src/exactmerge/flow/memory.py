@@ -1,13 +1,16 @@
 """How a node divides its memory, and which merges fit in it."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
+from enum import IntEnum, auto
+from itertools import chain
 from typing import NamedTuple, TypeVar
 
-from exactmerge import limits
-from exactmerge.arithmetic.batches import INTEGER_COMPONENTS
+from exactmerge.arithmetic.accumulate import few, stack_bytes
+from exactmerge.codec.finishing import work_bytes
 from exactmerge.errors import Refused
-from exactmerge.formats.layout import Layout, Matrix
+from exactmerge.formats.layout import ITEM_BYTES, Layout, Matrix
+from exactmerge.formats.shards import Shard
 from exactmerge.limits import MIB
 
 K = TypeVar("K")
@@ -15,21 +18,19 @@ K = TypeVar("K")
 LEAST_BYTES = 512 * MIB
 PROCESS_BYTES = 192 * MIB  # the interpreter, its libraries and the view of the ledger
 BYTES_PER_WORKER = 1024 * MIB  # of a node's memory. An idle worker process keeps about 14 MiB.
-BUFFER_BYTES = 6144 * MIB  # for caches and transfers, or a third of the memory if that is less
-# Of the buffers. Bases have a cache of their own, half as large as the other.
-SHARES = {"cache": 4, "bases": 2, "documents": 1, "forms": 1, "archives": 2, "heads": 3, "prefetch": 5, "transfers": 6}
+PARTS = 72  # of the memory, of which caches and transfers get these. Bases have a cache of their own.
+SHARES = {"cache": 4, "bases": 2, "documents": 1, "forms": 1, "archives": 2, "heads": 6, "spare": 1, "transfers": 6}
+MERGING_PARTS = PARTS - sum(SHARES.values())
+FINISHING_IN = 4  # One part in so many of the rest is for finishing.
+STORED_PER_WEIGHT = 3  # bytes that a residual and its grid usually take
 
 
 @dataclass(frozen=True)
 class MemoryPlan:
     total: int
 
-    @property
-    def _buffers(self) -> int:
-        return min(BUFFER_BYTES, self.total // 3)
-
     def _share(self, use: str) -> int:
-        return self._buffers * SHARES[use] // sum(SHARES.values())
+        return self.total * SHARES[use] // PARTS
 
     @property
     def cache(self) -> int:
@@ -57,9 +58,9 @@ class MemoryPlan:
         return self._share("heads")
 
     @property
-    def prefetch(self) -> int:
-        """For the previous version, read before the close."""
-        return self._share("prefetch")
+    def spare(self) -> int:
+        """For each of the sums and the results of small models, while large ones fill their shares."""
+        return self._share("spare") // 2
 
     @property
     def transfers(self) -> int:
@@ -67,9 +68,13 @@ class MemoryPlan:
         return self._share("transfers") // 3
 
     @property
+    def merging(self) -> int:
+        return max(0, self.total * MERGING_PARTS // PARTS - PROCESS_BYTES)
+
+    @property
     def finishing(self) -> int:
-        """For turning sums into results. A machine that is sold as 16 GiB finishes four of 4096 x 4096 at once."""
-        return self._buffers // 3
+        """For turning sums into results, and for results on their way to the disks."""
+        return self.merging // FINISHING_IN
 
     @property
     def workers(self) -> int:
@@ -78,37 +83,31 @@ class MemoryPlan:
 
     @property
     def sums(self) -> int:
-        return max(0, self.total - PROCESS_BYTES - self._buffers - self.finishing)
+        """What they leave free holds the previous version, read before the close."""
+        return self.merging - self.finishing
 
-    def need(self, layout: Layout, matrices: Iterable[int]) -> int:
-        """What a merge of these matrices takes out of `sums`. One that is too large for `finishing` adds the rest."""
-        sizes = [(sum_bytes(layout.matrices[matrix]), finishing_bytes(layout, matrix)) for matrix in matrices]
-        return sum(size for size, _ in sizes) + max([0, *(size - self.finishing for _, size in sizes)])
-
-    def fits(self, layout: Layout, matrix: int) -> bool:
-        return self.need(layout, [matrix]) <= self.sums
+    def need(self, shards: Collection[Shard], is_dense: bool = True) -> int:
+        """What a merge of these shards takes out of `sums`. One that is too large for `finishing` adds the rest."""
+        excess = max((finishing_bytes(shard) - self.finishing for shard in shards), default=0)
+        return sum_bytes(shards, is_dense) + max(0, excess)
 
 
-def sum_bytes(matrix: Matrix) -> int:
-    """The float64 sum, and one batch each of floats and of integers."""
-    batch_bytes = 8 * limits.RANK + 2 * INTEGER_COMPONENTS
-    return 8 * matrix.rows * matrix.columns + batch_bytes * (matrix.rows + matrix.columns)
+def sum_bytes(shards: Collection[Shard], is_dense: bool = True) -> int:
+    """The stacked factors of their matrices, and their tiles' float64 sums if those are dense."""
+    shapes = chain.from_iterable({shard.part: shard.shapes for shard in shards}.values())
+    stacks = sum(stack_bytes(shape.rows, shape.columns, shape.rank, is_dense) for shape in shapes)
+    return stacks + is_dense * sum(8 * shard.weights for shard in shards)
+
+
+def few_components(layout: Layout, shards: Iterable[Shard]) -> int:
+    """While the uploads' ranks add up to no more, no sum is dense. They say nothing of a tensor that is sent whole."""
+    specs = (layout.matrices[matrix] for shard in shards for matrix in shard.matrices)
+    return min((0 if spec.whole else few(spec.rows, spec.columns) for spec in specs), default=0)
 
 
 def head_bytes(layout: Layout, matrix: int) -> int:
     """Decoded, in bfloat16."""
     return 2 * layout.head_rank(matrix) * (layout.matrices[matrix].rows + layout.matrices[matrix].columns)
-
-
-def earlier_bytes(layout: Layout, matrix: int) -> int:
-    """What a merge reads of the previous version: the residual, the original, the widest grid and the head."""
-    spec = layout.matrices[matrix]
-    return 12 * spec.rows * spec.columns + spec.size + head_bytes(layout, matrix)
-
-
-def reading_bytes(layout: Layout, matrix: int) -> int:
-    """What that takes besides while it is read: the residual as it is stored, or the lists of the grid's decoder."""
-    return 8 * layout.matrices[matrix].rows * layout.matrices[matrix].columns
 
 
 def start_bytes(layout: Layout, matrix: int) -> int:
@@ -131,29 +130,32 @@ def form_bytes(layout: Layout, size: int) -> int:
     return 2 * size + held + max(comparing_bytes(*each) for each in enumerate(layout.matrices))
 
 
-def finishing_bytes(layout: Layout, matrix: int) -> int:
-    """Beside the sum, whatever the starts' dtype and the updates. journal/memory-plan.md has the measurements.
+def finishing_bytes(shard: Shard, stored: int | None = None) -> int:
+    """Beside the sums, whatever the updates. `stored` is the size of the previous version, by default the usual.
 
-    That is the previous version and the larger of two steps. The second reuses the room of the old residual.
+    Heads and tiles are made one after another, so only the largest step counts, beside the results of the others.
     """
-    spec, rank = layout.matrices[matrix], layout.head_rank(matrix)
-    entries, values = spec.rows * spec.columns, rank * (spec.rows + spec.columns + rank)
-    for_head = 80 * values  # float64 copies of both factors and of their Gram matrix, for the SVD or the patch
-    for_grid = (
-        4 * entries + 3 * spec.size + 8 * values
-    )  # with the coder's lists, or a dense base, or the packed residual
-    return 8 * entries + 2 * spec.size + max(for_head, for_grid)
+    stored = (STORED_PER_WEIGHT + ITEM_BYTES[shard.shapes[0].dtype]) * shard.weights if stored is None else stored
+    # For the SVD or the patch, a head takes float64 copies of both factors and of their Gram matrix.
+    steps = [80 * rank * (rows + columns + rank) for rows, columns, rank, *_ in shard.shapes if shard.heads]
+    for tile, shape in zip(shard.tiles, shard.shapes, strict=False):
+        steps.append(work_bytes(*tile.shape, shape.rank, max(ITEM_BYTES[shape.dtype], ITEM_BYTES[shape.start_dtype])))
+    return stored * (1 if len(shard.tiles) <= 1 else 3) + max(steps)
 
 
-def copy_bytes(layout: Layout, matrix: int) -> int:
-    """What a worker process takes to finish the matrix, beside what the node holds meanwhile."""
-    return sum_bytes(layout.matrices[matrix]) + finishing_bytes(layout, matrix)
+def merge_bytes(shard: Shard) -> int:
+    """What `MemoryPlan.merging` must have, for a node to merge the shard at all."""
+    return sum_bytes([shard]) + finishing_bytes(shard)
 
 
-def least_memory(layout: Layout, matrix: int) -> int:
-    """About the memory of the smallest node that can merge the matrix."""
-    merge = PROCESS_BYTES + sum_bytes(layout.matrices[matrix]) + finishing_bytes(layout, matrix)
-    return merge + min(BUFFER_BYTES, merge // 2)
+def largest_shard(layout: Layout) -> Shard:
+    kinds = {(shard.shapes, shard.weights, len(shard.heads)): shard for shard in reversed(layout.shards)}
+    return max(kinds.values(), key=merge_bytes)
+
+
+def least_memory(shard: Shard) -> int:
+    """About the memory of the smallest node that can merge the shard."""
+    return (PROCESS_BYTES + merge_bytes(shard)) * PARTS // MERGING_PARTS
 
 
 def plan_for(total: int, cache_bytes: int | None) -> MemoryPlan:
@@ -168,16 +170,27 @@ def plan_for(total: int, cache_bytes: int | None) -> MemoryPlan:
     return MemoryPlan(left)
 
 
+class Urgency(IntEnum):
+    """Of work that holds memory, from the least. Whatever gives way can be done again later."""
+
+    EARLY = auto()  # the previous version, read ahead
+    OPEN_REPEAT = auto()
+    OPEN = auto()  # The round is open, or waits for lost data.
+    LACKS_HEADS = auto()  # Tiles of a closed round wait for heads, which they must not keep out of the memory.
+    REPEAT = auto()
+    CLOSED = auto()
+
+
 class Reservation(NamedTuple):
     size: int
-    is_urgent: bool  # A publish waits for it. Other sums can be made again later.
+    urgency: int
 
 
-def evictions(held: Mapping[K, Reservation], wanted: Reservation, total: int) -> list[K]:
-    """Who must give way so that `wanted` fits, if that is enough. An open round never holds up a closed one."""
-    short, evicted = sum(other.size for other in held.values()) + wanted.size - total, []
-    for key, other in reversed(list(held.items())) if wanted.is_urgent else ():
-        if short > 0 and not other.is_urgent:
+def evictions(held: Mapping[K, Reservation], lacking: Reservation) -> list[K]:
+    """Who must give way so that so much more is free, if that is enough: the least urgent, and the newest of those."""
+    short, evicted = lacking.size, []
+    for key, other in sorted(held.items(), key=lambda item: -item[1].urgency)[::-1]:
+        if short > 0 and other.urgency < lacking.urgency:
             evicted.append(key)
             short -= other.size
     return evicted if short <= 0 else []

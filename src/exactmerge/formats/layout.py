@@ -198,6 +198,11 @@ class Layout(Document, frozen=True, dict=True):
     def base_bytes(self, shard: Shard) -> int:
         return shard.weights * ITEM_BYTES[self.matrices[shard.matrices.start].dtype]
 
+    @cached_property
+    def sides(self) -> tuple[int, ...]:
+        """Each matrix's rows plus its columns: the values in one component of its factors."""
+        return tuple(spec.rows + spec.columns for spec in self.matrices)
+
     def largest_rank(self, matrix: int) -> int:
         """Of an upload's record. The change of a whole tensor is sent as a product with one or two identities."""
         spec = self.matrices[matrix]

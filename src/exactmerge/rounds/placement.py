@@ -4,143 +4,19 @@ import hashlib
 import zlib
 from bisect import bisect
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable
 from functools import lru_cache
 from itertools import accumulate, chain
 
-from exactmerge.errors import Refused
-from exactmerge.flow import memory
 from exactmerge.flow.constants import ZONE_TRIES
-from exactmerge.formats.layout import Layout
 from exactmerge.rounds.facts import BlobId, Copies
 from exactmerge.rounds.view import Model, View
-
-Dealing = tuple[str, tuple[int, ...], frozenset[str], frozenset[str], tuple[tuple[str, float], ...]]  # for `owners`
 
 
 @lru_cache(maxsize=16384)
 def rendezvous_order(subject: str, nodes: frozenset[str]) -> tuple[str, ...]:
     """The nodes in an order that is particular to the subject, and that a missing node does not disturb."""
     return tuple(sorted(nodes, key=lambda node: hashlib.blake2s(f"{subject} {node}".encode()).digest()))
-
-
-@lru_cache(maxsize=1024)
-def owners(
-    model: str,
-    costs: tuple[int, ...],
-    members: frozenset[str],
-    working: frozenset[str],
-    weights: tuple[tuple[str, float], ...] = (),
-) -> tuple[str, ...]:
-    """The merger of each matrix, so that each node's cost follows its weight.
-
-    Matrices are first dealt to all members, working or not. Then those of the absent are dealt again, so a
-    failure moves only the matrices that it must, and every other sum stays where it is.
-    """
-    load, owner = Counter[str](), [""] * len(costs)
-    for nodes in (members | working, working):
-        absent = [matrix for matrix, node in enumerate(owner) if node not in nodes]
-        for matrix, node in _deal(model, costs, absent, nodes, dict(weights), load):
-            owner[matrix] = node
-    return tuple(owner)
-
-
-def _deal(
-    model: str,
-    costs: Sequence[int],
-    matrices: Iterable[int],
-    nodes: frozenset[str],
-    weights: dict[str, float],
-    load: Counter[str],
-    without: str = "",
-) -> Iterator[tuple[int, str]]:
-    for matrix in sorted(matrices, key=lambda matrix: -costs[matrix]):
-        order, cost = rendezvous_order(f"{model}/{matrix}", nodes), costs[matrix]
-        node = min(
-            (node for node in order if node != without), key=lambda node: (load[node] + cost) / weights.get(node, 1.0)
-        )
-        load[node] += cost
-        yield matrix, node
-
-
-@lru_cache(maxsize=1024)
-def heirs(
-    model: str,
-    costs: tuple[int, ...],
-    members: frozenset[str],
-    working: frozenset[str],
-    weights: tuple[tuple[str, float], ...] = (),
-) -> tuple[str, ...]:
-    """Who would be dealt each matrix if its owner alone failed. A node that is alone has no heir."""
-    if len(working) < 2:
-        return ("",) * len(costs)
-    owner, load, owned = owners(model, costs, members, working, weights), Counter[str](), defaultdict(list)
-    for matrix, node in enumerate(owner):
-        load[node] += costs[matrix]
-        owned[node].append(matrix)
-    dealt = (_deal(model, costs, owned[node], working, dict(weights), load.copy(), node) for node in owned)
-    return tuple(node for _, node in sorted(chain.from_iterable(dealt)))
-
-
-def _largest(layout: Layout) -> int:
-    firsts: dict[object, int] = {}  # Every dealing asks, and thousands of matrices have only a few shapes.
-    for matrix, spec in enumerate(layout.matrices):
-        firsts.setdefault((spec.rows, spec.columns, spec.dtype), matrix)
-    return max(firsts.values(), key=lambda matrix: memory.least_memory(layout, matrix))
-
-
-def too_small(view: View, layout: Layout) -> set[str]:
-    """The nodes whose memory cannot hold the merge of the model's largest matrix."""
-    largest = _largest(layout)
-    sizes = ((node, member.memory_bytes) for node, member in view.members.items())
-    return {node for node, size in sizes if size and not memory.MemoryPlan(size).fits(layout, largest)}
-
-
-def lack_of_memory(view: View, layout: Layout, node: str) -> str:
-    spec = layout.matrices[largest := _largest(layout)]
-    return (
-        f"merging {spec.module} ({spec.rows} x {spec.columns}) takes a node with "
-        f"{memory.least_memory(layout, largest) / 1e9:.1f} GB of memory, and {node} has "
-        f"{(view.members[node].memory_bytes or 0) / 1e9:.1f} GB"
-    )
-
-
-def check_memory(view: View, layout: Layout) -> None:
-    """Any node may have to take over any matrix, so a new model must fit on all."""
-    if small := too_small(view, layout) - view.draining:
-        advice = "leave that module out of the targets, or give the nodes more memory"
-        raise Refused(f"{lack_of_memory(view, layout, min(small))}; {advice}", "too_large")
-
-
-def _dealing(view: View, model: str, layout: Layout, node: str) -> Dealing | None:
-    costs, small = tuple(spec.rows * spec.columns for spec in layout.matrices), too_small(view, layout)
-    if node in small:
-        return None
-    # A node that has only lost its lease keeps its sums: it may be back in a moment.
-    working = view.fit if node in view.live or node in view.draining else view.fit | {node}
-    weights = tuple(view.model(model).round.weights.items())
-    return model, costs, frozenset(view.members) - small, working - small or (view.live | {node}) - small, weights
-
-
-def matrices_of(view: View, model: str, layout: Layout, node: str) -> set[int]:
-    dealing = _dealing(view, model, layout, node)
-    return {matrix for matrix, owner in enumerate(owners(*dealing)) if owner == node} if dealing else set()
-
-
-def wards_of(view: View, model: str, layout: Layout, node: str, matrices: Iterable[int]) -> dict[str, set[int]]:
-    """By owner, those of these matrices that this node would inherit."""
-    wards = defaultdict(set)
-    if dealing := _dealing(view, model, layout, node):
-        owner, heir = owners(*dealing), heirs(*dealing)
-        for matrix in sorted(matrices):
-            if heir[matrix] == node:
-                wards[owner[matrix]].add(matrix)
-    return wards
-
-
-def stands_in(view: View, model: str, matrix: int, node: str, depth: int) -> bool:
-    """Whether this node is among the first `depth` to help with a matrix whose result is overdue."""
-    return node in rendezvous_order(f"{model}/{matrix}/overdue", view.fit or view.live)[:depth]
 
 
 def rank_of(view: View, subject: str, node: str) -> int:
@@ -240,6 +116,12 @@ def lasting_holders(view: View, copies: Copies) -> list[str]:
 
 def unreachable_inputs(view: View, model: Model) -> list[BlobId]:
     """What the round's merge reads and no live node holds: uploads, and the first, last and restored versions."""
+    if model.unreachable is None or model.unreachable[0] != view.losses:
+        model.unreachable = view.losses, _unreachable_inputs(view, model)
+    return [blob for blob in model.unreachable[1] if not view.live_holders(blob)]
+
+
+def _unreachable_inputs(view: View, model: Model) -> list[BlobId]:
     model_id, versions = model.round.model_id, (0, model.version, model.round.restores)
     uploads = (model.blob(receipt.upload) for receipt in model.counted)
     earlier = (

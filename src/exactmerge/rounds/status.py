@@ -8,7 +8,7 @@ from exactmerge.formats.api import ClusterStatus, ModelStatus, NodeStatus, SiteS
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.review import Refusal
 from exactmerge.formats.upload import UNVERIFIED
-from exactmerge.rounds import obstacles, placement, retention, rules, tokens
+from exactmerge.rounds import dealing, obstacles, placement, retention, rules, tokens
 from exactmerge.rounds.facts import BlobId, Version
 from exactmerge.rounds.obstacles import counted
 from exactmerge.rounds.view import Model, View
@@ -69,8 +69,8 @@ def _refused_for_want_of_proof(model: Model) -> list[str]:
 def lack_of_mergers(view: View, layout: Layout) -> str | None:
     """If no node that merges has the memory for the model's largest matrix."""
     merging = {node for node in view.live if not view.is_degraded(node)}
-    if merging and merging <= placement.too_small(view, layout):
-        return f"more memory: {placement.lack_of_memory(view, layout, min(merging))}"
+    if merging and merging <= dealing.too_small(view, layout):
+        return f"more memory: {dealing.lack_of_memory(view, layout, min(merging))}"
     return None
 
 

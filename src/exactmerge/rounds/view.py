@@ -77,6 +77,9 @@ class Model:
     obstacles: list[Obstacle] | None = None  # kept by obstacles.of, until something changes
     exposed: dict[str, str] | None = None  # likewise, by exposure.under_way
     usual_norms: tuple[Round, int, tuple[UsualNorm, ...]] | None = None  # of so many of its uploads, kept by outliers
+    # As of so many of the view's `losses`: the results that do not count, and the inputs that no live node holds.
+    spoilt: tuple[int, set[int]] | None = field(default=None, compare=False)  # kept by gaps.py
+    unreachable: tuple[int, list[BlobId]] | None = field(default=None, compare=False)  # kept by placement.py
     # Each site's latest receipt, in the order of the entries' revisions, whether they were watched or read at once.
     _by_round: defaultdict[int, list[Receipt]] = field(default_factory=lambda: defaultdict(list))
     _inputs: tuple[Round, str] | None = None
@@ -285,6 +288,7 @@ class View:
     log: dict[str, Action] = field(default_factory=dict)
     outcomes: dict[str, Outcome] = field(default_factory=dict)
     raw: dict[str, Change] = field(default_factory=dict)
+    losses: int = field(default=0, compare=False)  # changes after which a round may lack an input or a result
     _founding: Founding | None = None
 
     @classmethod
@@ -361,12 +365,14 @@ class View:
                     self._apply(table, rest, change.value)
             except ValueError as error:
                 raise DamagedFact(change.key) from error
+            self.losses += table == "model" or (table == "result" and change.key in self.raw)
             if change.value is None:
                 self.raw.pop(change.key, None)
             else:
                 self.raw[change.key] = change
             self.revision = max(self.revision, change.revision)
         if tables & {"cluster", "node", "alive", "drain"}:
+            self.losses += 1
             self.copies = self.copies_with(len(self.members.keys() - self.draining))
             present = self.presence.items()
             self.live = frozenset(node for node, presence in present if presence.incarnation == self.incarnation(node))
@@ -382,6 +388,7 @@ class View:
         if table == "blob":
             owner, _, name = rest.split("/")
             _update(self.blobs, blob := BlobId.parse(f"{owner}.{name}"), value, Copies)
+            self.losses += not self.live_holders(blob)
             for model in self.models.values():
                 if model.earlier_uploads:
                     model.earlier_uploads.resize(blob, self.upload_copies(blob).size)

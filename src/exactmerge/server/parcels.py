@@ -13,6 +13,7 @@ from exactmerge.arithmetic.types import BFLOAT16, Array
 
 LARGE_BYTES = 1 << 18  # A smaller array is copied sooner than a thread gets the interpreter's lock back.
 FIRST_BYTES = 8 << 10  # Every parcel has at least these, so a small one takes one call to receive.
+MOST_BUFFERS = 1024  # that one call of the system takes
 _SIZE = struct.Struct("=Q")
 
 
@@ -38,7 +39,7 @@ def send(link: socket.socket, value: object) -> None:
     lead = pickle.dumps((rest.getvalue(), [len(part) for part in large]))
     unsent = [memoryview((_SIZE.pack(len(lead)) + lead).ljust(FIRST_BYTES)), *large]
     while unsent:
-        count = link.sendmsg(unsent)
+        count = link.sendmsg(unsent[:MOST_BUFFERS])
         while unsent and count >= len(unsent[0]):
             count -= len(unsent.pop(0))
         if count:

@@ -20,7 +20,7 @@ from exactmerge.formats.manifest import Fixed, Piece
 from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import Buffer, Header, cut, digest
 from exactmerge.formats.shards import Shard
-from exactmerge.rounds import admin, placement, rules
+from exactmerge.rounds import admin, dealing, rules
 from exactmerge.rounds.facts import Placed, Recorded
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
@@ -59,7 +59,7 @@ async def create_model(call: Call) -> Draft:
     model_id = new.id or host.token(8)
     if not admin.is_created(mirror.view, new.name, model_id):
         admin.check_not_deleted(mirror.view, new.name, model_id)
-        placement.check_memory(mirror.view, new.layout)
+        dealing.check_memory(mirror.view, new.layout)
         placed = await call.services.store.writer.put(model_id, 0, [encode(new.layout)])
         await change(
             call,

@@ -156,10 +156,10 @@ async def usage(call: Call) -> Usage:
     return call.services.usage()
 
 
-@routes.add("GET", "/peer/summed/{name}/{round}/{matrix}", Access.PEER)
-async def summed(call: Call) -> int:
-    """How many of a round's uploads this node has added for one matrix."""
-    return call.services.summed(call.path("name"), call.number("round"), call.number("matrix"))
+@routes.add("GET", "/peer/summed/{name}/{round}", Access.PEER)
+async def summed(call: Call) -> dict[int, int]:
+    """For each shard that this node works on, how many of a round's uploads it has added."""
+    return call.services.summed(call.path("name"), call.number("round"))
 
 
 @routes.add("GET", "/peer/age/{name}", Access.PEER)

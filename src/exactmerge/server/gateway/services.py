@@ -16,12 +16,12 @@ from exactmerge.rounds import placement
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.admission import Admission
-from exactmerge.server.gateway.heads import Heads
 from exactmerge.server.gateway.staging import Staging
 from exactmerge.server.gateway.timings import Timings
 from exactmerge.server.host import Threads
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
+from exactmerge.server.store.heads import Heads
 from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.waiting import Budget
 from exactmerge.server.workers import Workers, memory_of
@@ -41,7 +41,7 @@ class Services:
     archives: Budget  # of memory, for `pull.tar`
     forms: Budget  # of memory, for making uploads of forms
     heads: Heads
-    summed: Callable[[str, int, int], int]  # uploads, by model, round and matrix
+    summed: Callable[[str, int], dict[int, int]]  # uploads by shard, for a model and a round
     workers: Workers
     stopping: bool = False
     held_back: str | None = None  # why the node does not join the cluster yet

@@ -24,7 +24,7 @@ WAVE_UPLOADS = 256
 @dataclass(frozen=True, slots=True)
 class Slice:
     receipt: Receipt
-    records: dict[int, memoryview]  # by matrix
+    records: dict[int, memoryview]  # by part
 
 
 class Shares:
@@ -47,11 +47,11 @@ class Shares:
 
 
 async def follow(
-    store: Store, name: str, number: int, matrices: Collection[int], shares: Shares, window_bytes: Callable[[], int]
+    store: Store, name: str, number: int, parts: Collection[int], shares: Shares, window_bytes: Callable[[], int]
 ) -> AsyncGenerator[list[Slice], None]:
     """Yields whatever has come, and ends once the round is closed and all its uploads have been yielded.
 
-    `matrices` may shrink meanwhile. Reads run ahead, but together with the wave that the caller is working on they
+    `parts` may shrink meanwhile. Reads run ahead, but together with the wave that the caller is working on they
     stay within about `window_bytes`.
     """
     mirror, signals = store.mirror, store.mirror.signals(name)
@@ -60,8 +60,8 @@ async def follow(
     started, next_wave_at = 0, host.now() + GATHER_S
 
     async def read(receipts: list[Receipt], sizes: dict[BlobId, float]) -> list[Slice]:
-        wanted = sorted(matrices)
-        found = await read_slices(store, sizes, [1 + matrix for matrix in wanted], note)
+        wanted = sorted(parts)
+        found = await read_slices(store, sizes, wanted, note)
         store.meters.for_sites.bytes += sum(len(record) for records in found for record in records)
         pairs = zip(receipts, found, strict=True)
         return [Slice(receipt, dict(zip(wanted, records, strict=True))) for receipt, records in pairs]

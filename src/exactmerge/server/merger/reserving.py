@@ -10,22 +10,26 @@ from exactmerge.server.store.waiting import Signal
 
 
 class SumMemory:
-    def __init__(self, total: int) -> None:
-        self._total, self._released = total, Signal()
-        self._held: dict[asyncio.Task[Any], tuple[int, Callable[[], bool]]] = {}
+    """Work that is no larger than the `spare` may use that too, so a small model does not wait for a large one."""
+
+    def __init__(self, total: int, spare: int = 0) -> None:
+        self.free, self._spare, self._released = total, spare, Signal()
+        self._held: dict[asyncio.Task[Any], tuple[int, Callable[[], int]]] = {}
 
     @asynccontextmanager
-    async def reserve(self, size: int, is_urgent: Callable[[], bool]) -> AsyncIterator[None]:
+    async def reserve(self, size: int, urgency: Callable[[], int]) -> AsyncIterator[None]:
         """The calling task is cancelled if more urgent work needs its room."""
-        while sum(held_size for held_size, _ in self._held.values()) + size > self._total:
+        while (short := size - self.free - (self._spare if size <= self._spare else 0)) > 0:
             held = {task: Reservation(held_size, asked()) for task, (held_size, asked) in self._held.items()}
-            for task in evictions(held, Reservation(size, is_urgent()), self._total):
+            for task in evictions(held, Reservation(short, urgency())):
                 task.cancel()
             await self._released.wait(1.0)  # Urgency changes with no signal.
         task = cast("asyncio.Task[Any]", asyncio.current_task())
-        self._held[task] = (size, is_urgent)
+        self._held[task] = (size, urgency)
+        self.free -= size
         try:
             yield
         finally:
             del self._held[task]
+            self.free += size
             self._released.fire()

@@ -2,7 +2,7 @@
 
 import logging
 import zlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -80,7 +80,9 @@ async def _parent(catalog: Catalog, model: Model, number: int, shard: int) -> Pa
     return Parent(first, last, serves_raw=not (await catalog.layout(model)).is_sharded)
 
 
-async def read_earlier(catalog: Catalog, model: Model, shard: int, version: int) -> Earlier:
+async def read_earlier(
+    catalog: Catalog, model: Model, shard: int, version: int, at_hand: Mapping[str, Buffer]
+) -> Earlier:
     number, layout = model.round.number, await catalog.layout(model)
     spec = layout.shards[shard]
     parent, norms = await _parent(catalog, model, number, shard), (await catalog.origin(model)).norms
@@ -88,14 +90,14 @@ async def read_earlier(catalog: Catalog, model: Model, shard: int, version: int)
     async def read(version: int, *kinds: Kind) -> dict[Kind, Buffer]:
         if (await catalog.manifest(model, version)).shards[shard].base == parent.original:
             kinds += ("grid",)
-        return dict(zip(kinds, await catalog.stored(model, version, shard, kinds), strict=True))
+        return dict(zip(kinds, await catalog.stored(model, version, shard, kinds, at_hand), strict=True))
 
     pieces = await read(version, "head", "residual")
     held = pieces if version == number - 1 else await read(number - 1, "head")
     if not spec.heads and model.round.restores is not None:
         holder = layout.head_shard(spec.matrices.start).number
-        (pieces["head"],) = await catalog.stored(model, version, holder, ["head"])
-    (original,) = await catalog.stored(model, 0, shard, ["base"])
+        (pieces["head"],) = await catalog.stored(model, version, holder, ["head"], at_hand)
+    (original,) = await catalog.stored(model, 0, shard, ["base"], at_hand)
     own_norms = tuple(norms[matrix] for matrix in spec.matrices)
     return Earlier(spec, number, version, parent, own_norms, original, pieces, held)
 

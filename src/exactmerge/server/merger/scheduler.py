@@ -1,24 +1,28 @@
-"""Keeps a node's jobs in step with the matrices that the ledger's view gives it."""
+"""Keeps a node's jobs in step with the shards that it is dealt, and with those that it repeats."""
 
 import asyncio
 import logging
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator, Sequence
+from itertools import groupby
 
 from exactmerge.flow.constants import LOOK_S, TICK_S
-from exactmerge.flow.hedging import MergeWatch
 from exactmerge.flow.memory import MemoryPlan
+from exactmerge.flow.repeating import Progress, most_repeats
 from exactmerge.formats.layout import Layout
+from exactmerge.formats.shards import Shard
 from exactmerge.limits import MIB
-from exactmerge.rounds import placement, rules
+from exactmerge.rounds import gaps, placement
+from exactmerge.rounds.dealing import NO_HAND, Dealer
 from exactmerge.rounds.facts import Round
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.view import Model
 from exactmerge.server import host
-from exactmerge.server.merger.covering import Lookout
-from exactmerge.server.merger.job import Job, Tools
+from exactmerge.server.merger.job import Job
+from exactmerge.server.merger.lookout import Lookout
+from exactmerge.server.merger.tools import Tools
 from exactmerge.server.store.waiting import all_of, forever, spawn
 
-SLICE_BYTES = 16 * MIB  # the most of one upload that a job reads at once, unless one matrix takes more
-MOST_MATRICES = 256  # of one job, whose requests list them in a URL
+SLICE_BYTES = 16 * MIB  # the most of one upload that a job reads at once, unless one part takes more
+MOST_PARTS = 256  # of one job, whose requests list them in a URL
 RESTART_S = 10.0  # for a job that gave up its memory while the round is open
 
 log = logging.getLogger(__name__)
@@ -28,35 +32,54 @@ def _same_work(one: Round, other: Round) -> bool:
     return (one.number, one.dropped, one.restores) == (other.number, other.dropped, other.restores)
 
 
-def _missing(view: View, model: Model, layout: Layout) -> set[int]:
-    return {matrix for matrix in range(len(layout.matrices)) if not rules.has_result(view, model, matrix)}
+def _runs(layout: Layout, numbers: Collection[int], memory: MemoryPlan) -> Iterator[list[Shard]]:
+    """Shards that read the same part stay together as far as the memory allows, so that it is decoded once."""
+    for _, shards in groupby((layout.shards[number] for number in sorted(numbers)), lambda shard: shard.part):
+        run: list[Shard] = []
+        for shard in shards:
+            if run and memory.need([*run, shard]) > memory.sums:
+                yield run
+                run = []
+            run.append(shard)
+        yield run
 
 
-def _groups(layout: Layout, matrices: set[int], memory: MemoryPlan) -> Iterator[list[int]]:
-    """Each group fits in memory by itself. A matrix that does not is left to other nodes."""
+def _groups(layout: Layout, numbers: Collection[int], memory: MemoryPlan) -> Iterator[list[int]]:
+    """Each group fits in memory by itself. A shard that does not is left to other nodes."""
     group: list[int] = []
-    size = need = 0
-    for matrix in sorted(matrix for matrix in matrices if memory.fits(layout, matrix)):
-        spec = layout.matrices[matrix]
-        record = 4 * layout.largest_rank(matrix) * (spec.rows + spec.columns)
-        is_full = len(group) == MOST_MATRICES or size + record > SLICE_BYTES
-        if group and (is_full or need + memory.need(layout, [matrix]) > memory.sums):
+    parts = size = need = 0
+    for run in _runs(layout, numbers, memory):
+        if (run_need := memory.need(run)) > memory.sums:
+            continue
+        specs = ((layout.largest_rank(matrix), layout.matrices[matrix]) for matrix in run[0].matrices)
+        run_size = sum(4 * rank * (spec.rows + spec.columns) for rank, spec in specs)
+        if group and (parts == MOST_PARTS or size + run_size > SLICE_BYTES or need + run_need > memory.sums):
             yield group
-            group, size, need = [], 0, 0
-        group.append(matrix)
-        size, need = size + record, need + memory.need(layout, [matrix])
+            group, parts, size, need = [], 0, 0, 0
+        group += (shard.number for shard in run)
+        parts, size, need = parts + 1, size + run_size, need + run_need
     if group:
         yield group
+
+
+async def schedule(tools: Tools, name: str) -> None:
+    """Until it is cancelled, unless the model's layout cannot be read."""
+    layout = await tools.catalog.layout(tools.store.mirror.view.model(name))
+    await Scheduler(tools, name, layout).run()
 
 
 class Scheduler:
     """For one model."""
 
-    def __init__(self, tools: Tools, name: str) -> None:
-        self._tools, self._name, self._mirror, self._node = tools, name, tools.store.mirror, tools.store.node
+    def __init__(self, tools: Tools, name: str, layout: Layout) -> None:
+        self._tools, self._name, self._layout, self._mirror = tools, name, layout, tools.store.mirror
+        self._dealer, self._hand = Dealer(name, layout, tools.store.node), NO_HAND
         self._jobs: dict[Job, asyncio.Task[None]] = {}
-        self._watch: tuple[Round, MergeWatch] | None = None
-        self._lookout: Lookout | None = None
+        self._lookout = Lookout(tools.store, self._model, layout)
+
+    @property
+    def _model(self) -> Model:
+        return self._mirror.view.model(self._name)
 
     async def run(self) -> None:
         try:
@@ -66,39 +89,8 @@ class Scheduler:
                 task.cancel()
 
     async def step(self) -> None:
-        layout = await self._tools.catalog.layout(self._mirror.view.model(self._name))
-        view = self._mirror.view
-        model = view.model(self._name)
-        missing = _missing(view, model, layout)
-        dealt = placement.matrices_of(view, self._name, layout, self._node)
-        is_degraded = self._tools.store.health.is_degraded()
-        wanted = set() if is_degraded else dealt & missing
-        lookout, others = self._lookout_for(model, layout), missing - wanted
-        # An owner that has died since is no longer behind, and its matrices are among those dealt.
-        caught_up = lookout.covered - lookout.behind if model.round.open else set()
-        begun = [matrix for job in self._jobs for matrix in sorted(job.matrices - caught_up)]
-        stood_in = [matrix for matrix in dict.fromkeys([*begun, *sorted(lookout.behind)]) if matrix in others]
-        spare = 0  # how many of those go on. Without a bound, nodes that come and go would pile up work here.
-        if not model.round.open:
-            # A sum is too near its end to give up because its first owner has come back.
-            spare = max(len(dealt), self._tools.threads.count)
-        elif model.accepted and self._node in view.fit and not is_degraded:
-            # A node that comes back may well be slow again, and its stand-ins would then have to start over.
-            spare = 1 + len(wanted) // 2
-        kept = wanted.union(stood_in[:spare])
-        for job, task in list(self._jobs.items()):
-            job.matrices &= kept
-            if task.done() or not job.matrices or not _same_work(job.round, model.round):
-                task.cancel()
-                del self._jobs[job]
-        overdue = self._overdue(view, model, missing)
-        wanted |= set() if is_degraded else lookout.behind & kept
-        if not self._jobs and not wanted:
-            wanted = overdue
-        for group in _groups(layout, wanted.difference(*(job.matrices for job in self._jobs)), self._tools.memory):
-            job = Job(self._tools, model, layout, group)
-            self._jobs[job] = spawn(job.run())
-        signals = self._mirror.signals(self._name)
+        self._arrange()
+        model, signals = self._model, self._mirror.signals(self._name)
         if model.round.open and not model.accepted:
             await signals.changed.wait(None)  # No job has memory to give up yet, so an idle model costs nothing.
         else:
@@ -106,42 +98,68 @@ class Scheduler:
 
     async def look(self) -> None:
         """Apart from `step`, since a node that is behind is slow to say so."""
-        layout = await self._tools.catalog.layout(self._mirror.view.model(self._name))
-        view, signals = self._mirror.view, self._mirror.signals(self._name)
-        model = view.model(self._name)
-        lookout = self._lookout_for(model, layout)
-        missing = _missing(view, model, layout) if model.counted and model.round.restores is None else set()
-        wards = placement.wards_of(view, self._name, layout, self._node, missing) if missing else {}
-        if (rest_s := lookout.rest_s(model, wards)) != 0:
-            await signals.changed.wait(rest_s)
-        elif len(view.live) < len(view.members) and placement.unreachable_inputs(view, model):
-            self._lookout = None  # No other sum would get further, and this wait must not count as anyone's lag.
+        self._arrange()
+        model, lookout, signals = self._model, self._lookout, self._mirror.signals(self._name)
+        lookout.pace.note(host.now(), self._progress(model))
+        if self._hand.seats < 2 or (model.round.open and not self._repeated() and lookout.all_are_level(model)):
             await signals.changed.wait(None)
+        elif placement.unreachable_inputs(self._mirror.view, model):  # No other node would get further.
+            await signals.changed.wait(RESTART_S)
+            lookout.excuse_all()
         else:
-            before = lookout.behind
-            await lookout.look(model, placement.matrices_of(view, self._name, layout, self._node) & missing, wards)
-            if lookout.behind - before:
-                log.info("also summing matrices %s, whose owners are behind", sorted(lookout.behind - before))
-            if lookout.behind != before and model.round.open:
-                signals.milestone.fire()
-        await asyncio.sleep(TICK_S)
+            behind, caught_up = await lookout.look(model, self._repeated())
+            if _same_work(lookout.round, self._model.round):
+                self._arrange(behind, caught_up)
+            if rest_s := lookout.pace.rest_s(host.now()):
+                await signals.changed.wait(rest_s)
+        await asyncio.sleep(TICK_S if model.round.open else LOOK_S)
 
-    def _lookout_for(self, model: Model, layout: Layout) -> Lookout:
-        if self._lookout is None or not _same_work(self._lookout.round, model.round):
-            self._lookout = Lookout(self._tools, model, layout)
-        return self._lookout
+    def _repeated(self) -> list[int]:
+        """In the order in which they were begun. A sum whose owner has come back is a repeat like any other."""
+        return [shard for job in self._jobs for shard in sorted(job.shards - self._hand.own)]
 
-    def _overdue(self, view: View, model: Model, missing: set[int]) -> set[int]:
-        """For a merger that holds its lease and still gets nowhere, such as one that is cut off from the blobs."""
-        if model.round.open:
-            return set()
-        if self._watch is None or self._watch[0] != model.round:
-            self._watch = (model.round, MergeWatch(host.now()))
-        depth = self._watch[1].helpers(host.now(), len(model.results))
-        if not depth:
-            return set()
-        if placement.unreachable_inputs(view, model):  # No helper would get further, and ever more would be called.
-            self._watch = None
-            return set()
-        helped = [matrix for matrix in missing if placement.stands_in(view, self._name, matrix, self._node, depth)]
-        return set(helped[: self._tools.threads.count])
+    def _progress(self, model: Model) -> Progress:
+        accepted = len(model.counted)
+        own = min((len(job.summed) for job in self._jobs if not job.is_repeat), default=accepted)
+        repeated = min((len(job.summed) for job in self._jobs if job.is_repeat), default=accepted)
+        is_done = all(len(job.summed) == accepted and job.lacks_heads() for job in self._jobs)
+        return Progress(accepted, model.round.open, own, repeated, is_done)
+
+    def _arrange(self, behind: Sequence[int] = (), caught_up: Collection[int] = ()) -> None:
+        tools, view, model = self._tools, self._mirror.view, self._model
+        hand = self._hand = NO_HAND if tools.store.health.is_degraded() else self._dealer.hand(view)
+        if not _same_work(self._lookout.round, model.round):
+            self._lookout = Lookout(tools.store, model, self._layout)
+            self._keep(set())
+        self._lookout.take(hand)
+        own = gaps.missing(view, model, hand.own)
+        repeats = [*self._repeated(), *behind] if not model.round.open or (hand.seats and model.accepted) else []
+        needed = gaps.missing(view, model, set(repeats)).difference(own, caught_up)
+        repeats = self._within_bounds([shard for shard in repeats if shard in needed])
+        self._keep(own.union(repeats))
+        self._begin(own)
+        if begun := self._begin(set(repeats).intersection(behind)):
+            log.info("repeating shards %s of model %s, whose owners are behind", sorted(begun), self._name)
+        for job in self._jobs:
+            job.is_repeat = job.shards.isdisjoint(own)
+
+    def _within_bounds(self, repeats: list[int]) -> list[int]:
+        """Heads have a bound of their own, or tiles that wait for one could keep it out."""
+        most = most_repeats(len(self._hand.own), self._tools.cores, self._model.round.open)
+        heads = [shard for shard in repeats if not self._layout.shards[shard].tiles]
+        return heads[:most] + [shard for shard in repeats if self._layout.shards[shard].tiles][:most]
+
+    def _keep(self, shards: set[int]) -> None:
+        for job, task in list(self._jobs.items()):
+            job.shards &= shards
+            if task.done() or not job.shards:
+                task.cancel()
+                del self._jobs[job]
+
+    def _begin(self, shards: set[int]) -> set[int]:
+        """Returns those that no job had."""
+        fresh = shards.difference(*(job.shards for job in self._jobs))
+        for group in _groups(self._layout, fresh, self._tools.memory):
+            job = Job(self._tools, self._model, self._layout, group)
+            self._jobs[job] = spawn(job.run())
+        return fresh

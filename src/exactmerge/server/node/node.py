@@ -23,14 +23,13 @@ from exactmerge.server.gateway.app import build_app
 from exactmerge.server.gateway.crowding import Crowd
 from exactmerge.server.gateway.dashboard import keep_history
 from exactmerge.server.gateway.door import Door
-from exactmerge.server.gateway.heads import Heads
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.gateway.warming import warm, warm_early
 from exactmerge.server.host import Host
-from exactmerge.server.merger.job import Tools
 from exactmerge.server.merger.publishing import Driver
-from exactmerge.server.merger.scheduler import Scheduler
+from exactmerge.server.merger.scheduler import schedule
 from exactmerge.server.merger.timekeeping import learn_age
+from exactmerge.server.merger.tools import Tools
 from exactmerge.server.node.config import NodeConfig
 from exactmerge.server.node.membership import Membership
 from exactmerge.server.node.openings import keep_openings, load_openings
@@ -50,6 +49,7 @@ WAITING_THREADS = 48  # Many, because most of them are waiting for a sync.
 FEWEST_MOVERS, MOST_MOVERS = 4, 8
 MOST_CHECKERS = 6  # Checks of small records hold the interpreter, and more of them would keep the loop from it.
 CHECK_NICENESS = 2  # Below the loop and the sockets, and above the products, which no site waits for yet.
+CONVERT_NICENESS = 5  # Like the products: bases, forms and archives are in no round's way.
 FEW_HEAD_BYTES = 32 * limits.MIB  # A model's heads up to this take too little time to get in any download's way.
 
 log = logging.getLogger(__name__)
@@ -70,30 +70,26 @@ class Node:
         )
         mirror.openings = load_openings(self.store)
         memory = plan_for(min(host.memory_bytes, config.memory_bytes or host.memory_bytes), config.cache_bytes)
-        catalog = Catalog(
-            self.store, config.cache_bytes or memory.cache, memory.documents, memory.sums + memory.finishing
-        )
-        self._tools = Tools.create(
-            self.store, catalog, config.threads or host.cores, memory, host.threads, host.workers
-        )
+        catalog = Catalog(self.store, config.cache_bytes or memory.cache, memory.documents, memory.merging)
+        self._tools = Tools(self.store, catalog, config.threads or host.cores, memory, host.threads, host.workers)
         self._membership = Membership(config, self.store, memory.total, host.aside)
         self.store.health.merge_backlog = self._tools.backlog_bytes
         self.store.health.is_finishing = lambda: self._tools.finishing.lent > 0
-        checkers = host.threads(min(self._tools.threads.count, MOST_CHECKERS), "check", CHECK_NICENESS)
+        checkers = host.threads(min(self._tools.cores, MOST_CHECKERS), "check", CHECK_NICENESS)
         files = self.files = FilePlan.of(host.open_files, memory.total)
         window_bytes = min(memory.transfers, files.uploads * LEAST_SLOT_BYTES)
         admission = Admission(window_bytes, mirror, meters, self.store.health, checkers)
         self.services = Services(
             self.store,
             catalog,
-            self._tools.threads,
+            host.threads(self._tools.cores, "convert", CONVERT_NICENESS),
             admin_token_hash=config.admin_token_hash,
             peer_secret_hash=token_hash(config.peer_secret),
             admission=admission,
             bulk=Budget(memory.transfers, "large requests", 1000),
             archives=Budget(memory.archives, "archives", 1000),
             forms=Budget(memory.forms, "forms"),
-            heads=Heads(memory.heads),
+            heads=self._tools.heads,
             summed=self._tools.summed,
             workers=host.workers,
         )
@@ -115,7 +111,7 @@ class Node:
         return Door(cast(web.Server, self._runner.server), self.services, self._crowd)
 
     def _each_core_s(self) -> float:
-        return (self._host.cpu_s() + self._host.workers.cpu_s()) / self._tools.threads.count
+        return (self._host.cpu_s() + self._host.workers.cpu_s()) / self._tools.cores
 
     async def _watch_cores(self, _: object) -> None:
         while not self.services.stopping:
@@ -128,7 +124,7 @@ class Node:
         store.meters.tick()
         store.health.learn_busy_s(self._each_core_s())
         if store.health.is_working():  # Idle cores are quicker than busy ones, and it is the busy that count.
-            store.health.learn_flops(self._host.core_flops(), self._tools.threads.count)
+            store.health.learn_flops(self._host.core_flops(), self._tools.cores)
         store.health.judge()
 
     async def run(self, stop: "asyncio.Future[Any]", stop_listening: Callable[[], object]) -> None:
@@ -187,9 +183,10 @@ async def _read_heads(services: Services, model: Model, version: int) -> None:
     def is_too_late() -> bool:
         return model.version != version or not model.round.open
 
-    for matrix, unkept in enumerate(services.heads.unkept_bytes(layout)):
+    unkept = services.heads.unkept_bytes(layout)
+    for matrix in (matrices.start for matrices in layout.parts):
         await services.store.health.wait_for_room(lambda: are_few or is_too_late())
-        if unkept or is_too_late():
+        if (unkept and unkept[matrix]) or is_too_late():
             return
         await services.heads.get(services.catalog, model, version, matrix)
 
@@ -211,7 +208,7 @@ async def _tend_models(tools: Tools, services: Services) -> None:
             for name, model in view.models.items():
                 if name not in versions and model.version >= 0:
                     tended[name, view.generation(model)] = [
-                        tasks.create_task(Scheduler(tools, name).run()),
+                        tasks.create_task(forever(partial(schedule, tools, name), 0, "scheduling the merge")),
                         tasks.create_task(forever(Driver(store, catalog, name).step, 0, "moving the round on")),
                         tasks.create_task(forever(partial(learn_age, store, name), 0, "learning the round's age")),
                         tasks.create_task(forever(partial(warm_early, store, catalog, name), 0, "reading results")),

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
 from functools import partial
@@ -21,6 +21,7 @@ from exactmerge.formats import bundle
 from exactmerge.formats.documents import decode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import KINDS, Kind, Manifest, Origin, Receipts, Result
+from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard, Tile
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.view import Model
@@ -212,12 +213,15 @@ class Catalog:
         """As it is served, and past the caches."""
         return await _read(self._store, await self._address(model, version, shard, kind), self._largest_bytes)
 
-    async def stored(self, model: Model, version: int, shard: int, kinds: Sequence[Kind]) -> list[memoryview]:
-        """Pieces of the version's own blob as they are stored, in one read."""
+    async def stored(
+        self, model: Model, version: int, shard: int, kinds: Sequence[Kind], at_hand: Mapping[str, Buffer]
+    ) -> list[Buffer]:
+        """Pieces of the version's own blob as they are stored, in one read. Some may be `at_hand`, by their hashes."""
         result = (await self.manifest(model, version)).shards[shard]
-        parts = [KINDS.index(kind) for kind in kinds if result.piece(kind).size]
+        known = [at_hand.get(piece.hash) if piece.size else b"" for piece in map(result.piece, kinds)]
+        parts = [KINDS.index(kind) for kind, data in zip(kinds, known, strict=True) if data is None]
         found = iter(await self._store.reader.read(model.blob(result.blob, version), parts) if parts else ())
-        return [next(found) if result.piece(kind).size else memoryview(b"") for kind in kinds]
+        return [next(found) if data is None else data for data in known]
 
     async def head(self, model: Model, version: int, matrix: int) -> Head:
         shard = (await self.layout(model)).head_shard(matrix)

@@ -3,11 +3,13 @@
 import asyncio
 import logging
 from bisect import insort
-from collections import deque
+from collections import Counter, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass
 from functools import partial
-from typing import Any, NamedTuple, TypeVar
+from itertools import count
+from typing import Any, TypeVar
 
 from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.flow.retrying import Backoff
@@ -48,23 +50,26 @@ class Signal:
         return bool(condition())
 
 
-class _Claim(NamedTuple):
+@dataclass(eq=False, slots=True)
+class Claim:
     amount: int
     granted: "asyncio.Future[None]"
     priority: int
+    party: str
+    number: int  # in the order of arrival
 
 
 class Budget:
-    """Lends out a fixed amount, by priority and then in turn. A claim larger than all of it takes all of it."""
+    """Lends out a fixed amount: by priority, then to the party that holds least, and then in turn.
 
-    def __init__(self, total: int, what: str, most_waiting: int = 20_000) -> None:
-        self._total, self.lent = total, 0
-        self._what, self._most_waiting = what, most_waiting
-        self._queue: deque[_Claim] = deque()
+    A claim larger than all of it takes all of it. A party that wants no more than the `spare` may use that too.
+    """
 
-    @property
-    def waiting(self) -> int:
-        return len(self._queue)
+    def __init__(self, total: int, what: str, most_waiting: int = 20_000, spare: int = 0) -> None:
+        self._total, self._spare, self._what, self._most_waiting = total, spare, what, most_waiting
+        self.lent = self.waiting = 0
+        self._held, self._numbers = Counter[str](), count()
+        self._queues: dict[str, deque[Claim]] = {}  # by party
 
     def resize(self, total: int) -> None:
         """What is lent out stays so."""
@@ -72,12 +77,15 @@ class Budget:
         self._grant()
 
     @asynccontextmanager
-    async def claim(self, amount: int, timeout_s: float | None, priority: int = 0) -> AsyncIterator[None]:
-        if len(self._queue) >= self._most_waiting:
+    async def claim(
+        self, amount: int, timeout_s: float | None, priority: int = 0, party: str = ""
+    ) -> AsyncIterator[Claim]:
+        if self.waiting >= self._most_waiting:
             raise self._busy()
         granted = asyncio.get_running_loop().create_future()
-        claim = _Claim(amount, granted, priority)
-        insort(self._queue, claim, key=lambda other: -other.priority)
+        claim = Claim(amount, granted, priority, party, next(self._numbers))
+        insort(self._queues.setdefault(party, deque()), claim, key=lambda other: -other.priority)
+        self.waiting += 1
         self._grant()
         try:
             if not granted.done():
@@ -86,26 +94,50 @@ class Budget:
                         await granted
                 except TimeoutError:
                     raise self._busy() from None
-            yield
+            yield claim
         finally:
             if not granted.cancel() and not granted.cancelled():
-                self.lent -= amount
-            elif claim in self._queue:
-                self._queue.remove(claim)
+                self._lend(party, -claim.amount)
+            elif claim in self._queues.get(party, ()):
+                self._unqueue(claim)
+            self._grant()
+
+    def shrink(self, claim: Claim, amount: int) -> None:
+        """Takes back all of a granted claim that is over this amount."""
+        if amount < claim.amount:
+            self._lend(claim.party, amount - claim.amount)
+            claim.amount = amount
             self._grant()
 
     def _busy(self) -> Unavailable:
         return Unavailable(f"the node has no room for more {self._what} just now", "busy")
 
-    def _fits(self, amount: int) -> bool:
-        return not self.lent or self.lent + amount <= self._total
+    def _lend(self, party: str, amount: int) -> None:
+        self.lent += amount
+        self._held[party] += amount
+        if not self._held[party]:
+            del self._held[party]
+
+    def _unqueue(self, claim: Claim) -> None:
+        self.waiting -= 1
+        self._queues[claim.party].remove(claim)
+        if not self._queues[claim.party]:
+            del self._queues[claim.party]
+
+    def _fits(self, claim: Claim) -> bool:
+        spare = self._spare if self._held[claim.party] + claim.amount <= self._spare else 0
+        return not self.lent or self.lent + claim.amount <= self._total + spare
 
     def _grant(self) -> None:
-        while self._queue and (self._queue[0].granted.cancelled() or self._fits(self._queue[0].amount)):
-            amount, granted, _ = self._queue.popleft()
-            if not granted.cancelled():
-                self.lent += amount
-                granted.set_result(None)
+        while self._queues:
+            firsts = (queue[0] for queue in self._queues.values())
+            claim = min(firsts, key=lambda first: (-first.priority, self._held[first.party], first.number))
+            if not claim.granted.cancelled():
+                if not self._fits(claim):
+                    return
+                self._lend(claim.party, claim.amount)
+                claim.granted.set_result(None)
+            self._unqueue(claim)
 
 
 def spawn(work: Coroutine[Any, Any, T]) -> "asyncio.Task[T]":

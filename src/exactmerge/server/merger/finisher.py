@@ -1,0 +1,117 @@
+"""Takes a job's closed sums to the ledger: each shard is finished, stored and recorded."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from exactmerge import failpoints
+from exactmerge.arithmetic.accumulate import Accumulator
+from exactmerge.flow.constants import RETURN_S
+from exactmerge.flow.memory import finishing_bytes, sum_bytes
+from exactmerge.formats.layout import Layout
+from exactmerge.formats.manifest import KINDS, Receipt
+from exactmerge.formats.pack import Buffer
+from exactmerge.formats.shards import Shard
+from exactmerge.rounds import gaps, rules
+from exactmerge.rounds.facts import Recorded
+from exactmerge.server.merger import results
+from exactmerge.server.merger.inputs import Inputs
+from exactmerge.server.merger.packing import PackedResult
+from exactmerge.server.merger.tools import Tools
+from exactmerge.server.store.waiting import persist
+
+# Up to this, a matrix is finished in a worker process. Beyond it, its calls are long enough for threads.
+SMALL_WEIGHTS = 1 << 21
+
+log = logging.getLogger(__name__)
+
+
+class Finisher:
+    def __init__(
+        self,
+        tools: Tools,
+        layout: Layout,
+        inputs: Inputs,
+        uploads: Sequence[Receipt],
+        wanted: set[int],
+        note: Callable[[str], object],
+    ) -> None:
+        """A shard leaves `wanted` once this job can do no more for it. Others may remove from it too."""
+        self._tools, self._layout, self._inputs, self._wanted, self._note = tools, layout, inputs, wanted, note
+        self._store, self._mirror, model = tools.store, tools.store.mirror, inputs.model
+        self._name, self._round, self._made_of = model.name, model.round, model.inputs_of(uploads)
+        self._heads: dict[range, results.RecordedHead] = {}  # by the tiles' matrix
+        self._reading_a_head = asyncio.Lock()
+
+    async def finish(self, number: int, totals: list[Accumulator]) -> None:
+        """Uses up the sums of the shard's matrices. The shard stays wanted if they cannot be trusted."""
+        shard = self._layout.shards[number]
+        head = None if shard.heads else await persist(partial(self._head_of, shard), "reading a new head", self._note)
+        # Between attempts the room is free, so a model whose data is lost holds up no other.
+        await persist(partial(self._attempt, shard, totals, head), "reading the previous version", self._note)
+        totals.clear()
+
+    async def _head_of(self, shard: Shard) -> results.RecordedHead | None:
+        """Waits until some node has recorded it, or the tile is no longer wanted."""
+        while shard.number in self._wanted and shard.matrices not in self._heads:
+            if gaps.lacks_its_head(self._mirror.view, self._inputs.model, self._layout, shard):
+                await self._mirror.signals(self._name).changed.wait(RETURN_S)  # A copy that returns gives no signal.
+                continue
+            async with self._reading_a_head:
+                if shard.matrices not in self._heads:
+                    head = await results.recorded_head(self._tools.catalog, self._inputs.model, shard.number)
+                    self._heads |= {shard.matrices: head} if head else {}
+        return self._heads.get(shard.matrices)
+
+    async def _attempt(self, shard: Shard, totals: list[Accumulator], head: results.RecordedHead | None) -> None:
+        tools, name, priority = self._tools, self._name, not shard.tiles  # Tiles wait for their head.
+        size = finishing_bytes(shard, await self._inputs.size(shard.number))
+        size += size + sum_bytes([shard]) if self._is_for_a_worker(shard) else 0
+        async with (
+            tools.results.claim(1, None, priority, name),
+            tools.finishing.claim(size, None, priority, name) as claim,
+        ):
+            if shard.number not in self._wanted:
+                return
+            made, original = await self._make(shard, totals, head)
+            if isinstance(made, results.Doubt):
+                return
+            if isinstance(made, results.GiveUp):
+                log.info("a tile of model %s gives up the head in shard %d", name, made.shard)
+                await self._store_and_record(shard, made.shard, made.made, made.replaces)
+            else:
+                tools.finishing.shrink(claim, made.header.total_size + len(original))
+                await self._store_and_record(shard, shard.number, made)
+                pieces = {made.result.piece(kind).hash: part for kind, part in zip(KINDS, made.parts, strict=True)}
+                if not pieces[made.result.base.hash]:
+                    tools.kept.keep((name, shard.number), self._round, pieces | {made.result.base.hash: original})
+        self._wanted.discard(shard.number)
+
+    def _is_for_a_worker(self, shard: Shard) -> bool:
+        is_small = all(tile.weights <= SMALL_WEIGHTS for tile in shard.tiles)
+        return bool(self._tools.workers.count) and shard.is_whole and is_small
+
+    async def _make(
+        self, shard: Shard, totals: list[Accumulator], head: results.RecordedHead | None
+    ) -> tuple[PackedResult | results.Doubt | results.GiveUp, Buffer]:
+        """Also returns the shard's original weights."""
+        tools, earlier = self._tools, await self._inputs.earlier(shard.number)
+        make = partial(results.make, earlier, totals.copy() or None, head)
+        totals.clear()
+        is_sent = self._is_for_a_worker(shard)
+        work = partial(tools.workers.call, make) if is_sent else partial(make, tools.finishers.spread)
+        return await tools.finishers.run(self._name, work, not shard.tiles), earlier.original
+
+    async def _store_and_record(self, shard: Shard, number: int, made: PackedResult, replaces: str = "") -> None:
+        recorded = Recorded(self._made_of, self._store.node, made.result, replaces=replaces)
+        await persist(partial(self._record, shard, number, made, recorded), "recording a result", self._note)
+
+    async def _record(self, shard: Shard, number: int, made: PackedResult, recorded: Recorded) -> None:
+        if shard.number not in self._wanted:
+            return
+        failpoints.reach("before_result")
+        placed = await self._store.writer.put(self._round.model_id, self._round.number, made.parts, made.header)
+        failpoints.reach("after_result")
+        await self._mirror.transact(lambda view: rules.record(view, self._name, number, recorded, placed), "record")
+        self._store.meters.note_end("result")

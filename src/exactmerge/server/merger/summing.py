@@ -1,0 +1,69 @@
+"""The sums of some shards. A record is decoded once, for all that they have of its matrix. No I/O."""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from functools import partial
+from itertools import chain, islice
+
+from exactmerge.arithmetic.accumulate import Accumulator
+from exactmerge.arithmetic.types import Head
+from exactmerge.codec.upload import Parsed, decode_to_merge, in_runs
+from exactmerge.formats.layout import Layout
+from exactmerge.formats.shards import Shard
+from exactmerge.formats.upload import parse_record, records_in
+from exactmerge.server.merger.cores import Cores
+from exactmerge.server.merger.following import Slice
+from exactmerge.server.merger.results import seed_for
+
+
+class Sums:
+    def __init__(
+        self, layout: Layout, shards: Iterable[Shard], heads: Mapping[int, Head], number: int, precise: bool
+    ) -> None:
+        self._layout, self._shards = layout, {shard.number: shard for shard in shards}
+        tiles: dict[int, list[range]] = {matrix: [] for shard in self._shards.values() for matrix in shard.matrices}
+        for tile in chain.from_iterable(shard.tiles for shard in self._shards.values()):
+            tiles[tile.matrix].append(tile.rows)
+        self._totals = {
+            matrix: Accumulator(
+                heads[matrix], seed_for(number, matrix), precise, rows, layout.head_shard(matrix).number in self._shards
+            )
+            for matrix, rows in tiles.items()
+        }
+        self.parts = {shard.part for shard in self._shards.values()}  # of an upload, that are still wanted
+
+    def keep(self, numbers: Collection[int]) -> None:
+        """Not while `add` runs."""
+        for shard in [self._shards.pop(number) for number in list(self._shards) if number not in numbers]:
+            for tile in shard.tiles:
+                self._totals[tile.matrix].drop(tile.rows)
+            for matrix in shard.heads:
+                self._totals[matrix].drop_head()
+        self.parts &= {shard.part for shard in self._shards.values()}
+
+    def add(self, wave: Sequence[Slice], parts: Iterable[int], cores: Cores) -> None:
+        """Separate parts may be added on separate threads."""
+        list(cores.spread(partial(self._add_part, wave, cores), parts))
+
+    def _add_part(self, wave: Sequence[Slice], cores: Cores, part: int) -> None:
+        uploads = [(records_in(item.records[part], self._layout, part), item.receipt.examples) for item in wave]
+
+        def add_matrix(matrix: int) -> None:
+            self._add_records(matrix, [(own[matrix], weight) for own, weight in uploads if own[matrix]], cores)
+
+        list(cores.spread(add_matrix, self._layout.parts[part - 1]))
+
+    def _add_records(self, matrix: int, records: Sequence[tuple[memoryview, int]], cores: Cores) -> None:
+        layout, total, weights = self._layout, self._totals[matrix], (weight for _, weight in records)
+        parsed = (parse_record(record, layout, matrix) for record, _ in records)
+        runs = in_runs((Parsed(record, matrix, total.head) for record in parsed if record), layout)
+        # A single run stays in this core's cache, so more are decoded at once only for cores that would idle.
+        while some := list(islice(runs, 1 + cores.idle)):
+            decoded = chain.from_iterable(cores.spread(lambda run: decode_to_merge(run, layout), some))
+            total.add_all([(one, next(weights)) for one in decoded], cores.spread)
+
+    def close(self, weight: int) -> dict[int, list[Accumulator]]:
+        """Hands over the sums of each shard's matrices."""
+        totals, self._totals = self._totals, {}
+        for total in totals.values():
+            total.close(weight)
+        return {number: [totals[matrix] for matrix in shard.matrices] for number, shard in self._shards.items()}

@@ -1,0 +1,66 @@
+"""What all of a node's jobs share."""
+
+from typing import Protocol
+
+from exactmerge.flow.constants import LANES
+from exactmerge.flow.memory import MemoryPlan
+from exactmerge.formats.manifest import Receipt
+from exactmerge.rounds.facts import Round
+from exactmerge.server.host import Pool, Threads
+from exactmerge.server.merger.cores import Cores
+from exactmerge.server.merger.keeping import Kept
+from exactmerge.server.merger.reserving import SumMemory
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.catalog import Catalog
+from exactmerge.server.store.heads import Heads
+from exactmerge.server.store.waiting import Budget
+from exactmerge.server.workers import Workers
+
+NICENESS = 5  # Products can catch up in any idle moment, and a link that waits for a core cannot.
+
+
+class Summing(Protocol):
+    """A job that holds memory for its sums."""
+
+    name: str
+    round: Round
+    shards: set[int]
+    summed: list[Receipt]
+
+    def backlog_bytes(self) -> float: ...
+
+
+class Tools:
+    def __init__(
+        self,
+        store: Store,
+        catalog: Catalog,
+        cores: int,
+        memory: MemoryPlan,
+        pool: Pool = Threads,
+        workers: Workers | None = None,
+    ) -> None:
+        self.store, self.catalog, self.cores, self.memory = store, catalog, cores, memory
+        self.workers, self.heads = workers or Workers(), Heads(memory.heads)
+        self.summers, self.finishers = Cores(pool, cores, "merge", NICENESS), Cores(pool, cores, "finish", 0)
+        self.sums = SumMemory(memory.sums, memory.spare)
+        self.kept = Kept(store.mirror, self.sums)
+        self.finishing = Budget(memory.finishing, "results", spare=memory.spare)
+        self.results = Budget(max(LANES, 2 * cores), "results", spare=LANES // 2)  # in flight
+        self.head_reads = Budget(LANES, "reads of heads", spare=LANES // 2)
+        self.summing: dict[Summing, None] = {}
+
+    def window_bytes(self) -> int:
+        """One job's share of the memory for reading uploads ahead, however many models are busy."""
+        return self.memory.transfers // max(1, len(self.summing))
+
+    def backlog_bytes(self) -> float:
+        return sum(job.backlog_bytes() for job in self.summing)
+
+    def summed(self, name: str, number: int) -> dict[int, int]:
+        """For each shard that this node works on, how many of that round's uploads it has added."""
+        summed: dict[int, int] = {}
+        for job in self.summing:
+            if (job.name, job.round.number) == (name, number):
+                summed |= dict.fromkeys(job.shards, len(job.summed))
+        return summed

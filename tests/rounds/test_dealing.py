@@ -1,0 +1,106 @@
+from collections import Counter, defaultdict
+
+import pytest
+
+from exactmerge.formats.layout import Layout, Matrix
+from exactmerge.rounds import dealing
+from exactmerge.rounds.dealing import Deal, Dealer, Table, Work, work_of
+from tests.rounds.toy import LAYOUT, Toy
+
+GEMMA_27B = [(4096, 5376), (2048, 5376), (2048, 5376), (5376, 4096), (21504, 5376), (21504, 5376), (5376, 21504)]
+
+
+def nodes(count):
+    return frozenset(f"node{number}" for number in range(count))
+
+
+def apart(costs):
+    return [Work(part, cost) for part, cost in enumerate(costs)]
+
+
+def tiled(shapes):
+    layout = Layout((), (), tuple(Matrix("key", "module", "linear", "BF16", *shape) for shape in shapes)).sharded()
+    return [work_of(layout, shard) for shard in layout.shards]
+
+
+def deal(work, members, absent=(), **weights):
+    return Deal("m", work, Table(members, members.difference(absent), weights))
+
+
+def loads(work, owners):
+    load = Counter()
+    for one, owner in zip(work, owners, strict=True):
+        load[owner] += one.cost
+    return list(load.values())
+
+
+def decodings(work, owners):
+    return len({(one.part, owner) for one, owner in zip(work, owners, strict=True)})
+
+
+def test_shards_are_dealt_evenly_by_cost():
+    work = apart((1, 1, 1, 4, 4, 4, 16) * 32)
+    load = loads(work, deal(work, nodes(5)).owners)
+    assert max(load) - min(load) <= 1
+
+
+def test_a_failure_moves_only_the_dead_nodes_shards_each_to_a_different_node():
+    work = apart((1,) * 224)
+    before = deal(work, nodes(64)).owners
+    after = deal(work, nodes(64), before[:1]).owners
+    moved = [shard for shard in range(224) if before[shard] != after[shard]]
+    assert moved == [shard for shard in range(224) if before[shard] == before[0]]
+    assert len({after[shard] for shard in moved}) == len(moved)
+    assert max(Counter(after).values()) == 4
+
+
+def test_shards_follow_the_nodes_weights():
+    dealt = Counter(deal(apart((1,) * 224), nodes(64), node0=0.5, node1=2.0).owners)
+    assert dealt.pop("node0") in (1, 2) and dealt.pop("node1") in (7, 8) and set(dealt.values()) == {3, 4}
+
+
+@pytest.mark.parametrize(("layers", "count"), [(2, 3), (10, 16), (62, 96)])
+def test_nearly_every_matrix_stays_on_one_node_and_the_loads_are_even(layers, count):
+    work = tiled(GEMMA_27B * layers)
+    owners = deal(work, nodes(count)).owners
+    assert decodings(work, owners) <= 1.15 * 7 * layers
+    assert max(loads(work, owners)) < 1.04 * sum(loads(work, owners)) / count
+
+
+def test_a_matrix_that_is_larger_than_a_share_is_spread():
+    work = tiled([(128256, 4096)])
+    load = loads(work, deal(work, nodes(3)).owners)
+    assert len(load) == 3 and max(load) < 1.1 * min(load)
+
+
+def test_a_lost_nodes_tiles_go_to_many_nodes_and_no_node_is_heir_to_most():
+    work = tiled(GEMMA_27B * 62)
+    healthy, inherited = deal(work, nodes(96)), defaultdict(Counter)
+    for shard, heir in healthy.heirs().items():
+        inherited[heir][healthy.owners[shard]] += work[shard].cost
+    assert max(max(costs.values()) for costs in inherited.values()) <= 1.5 * max(one.cost for one in work)
+    assert max(map(len, inherited.values())) < 2 / 3 * 96
+
+
+@pytest.mark.parametrize("work", [apart((1, 1, 4) * 70), tiled(GEMMA_27B * 10)])
+def test_a_shard_is_watched_by_the_node_that_would_inherit_it(work):
+    healthy = deal(work, nodes(64), node3=0.5)
+    after = {owner: deal(work, nodes(64), [owner], node3=0.5).owners for owner in set(healthy.owners)}
+    assert healthy.heirs() == {shard: after[owner][shard] for shard, owner in enumerate(healthy.owners)}
+    assert not deal(work, nodes(1)).heirs()
+
+
+def test_every_other_node_has_a_place_of_its_own_in_a_shards_line():
+    view = Toy("abcdef", "123456").view()
+    hands = [Dealer("m", LAYOUT, node).hand(view) for node in "abcdef"]
+    places = [hand.place(0) for hand in hands if 0 not in hand.own]
+    assert len(set(places)) == 5 and min(places) == 0
+
+
+def test_a_node_deals_again_only_when_the_nodes_change(monkeypatch):
+    toy, dealer, deals = Toy(), Dealer("m", LAYOUT, "a"), []
+    monkeypatch.setattr(dealing, "Deal", lambda *arguments: deals.append(1) or Deal(*arguments))
+    for step in (int, lambda: toy.commit(toy.accepting("x", "upload")), lambda: toy.stop("b"), int):
+        step()
+        dealer.hand(toy.view())
+    assert len(deals) == 2
