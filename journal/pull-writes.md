@@ -1,0 +1,45 @@
+# What a pull must write
+
+## The problem
+
+A pull of a 70B model writes 147 GB for a download of 0.8 GB. The idea was to clone the last start and write only the changed entries, with the tail
+kept out of the base as a frozen adapter so that few of them change.
+
+## Why that cannot work
+
+A disk writes blocks, and a round's changes are spread evenly. `python -m journal.code.dirty_blocks` counts them for a bfloat16 matrix of 4096 x 4096 with weights of 0.02:
+
+| RMS of a round's residual | Entries changed, tail folded | Entries changed, no tail | Blocks of 4 KiB changed, no tail |
+|---|---|---|---|
+| 1e-5, the target's | 52% | 2.3% | 100% |
+| 1e-6 | 51% | 0.24% | 99.2% |
+| 1e-7 | 51% | 0.02% | 38% |
+
+The first column depends on how far the synthetic head moves. The others do not. So a frozen tail would save no block at any useful learning rate, and
+it has [its own faults](training-tail.md) in plain PEFT. **A matrix that was trained is written whole, on any file system.** Only a site that keeps its weights in memory avoids that.
+
+## What can be saved
+
+The tensors that did not change. With every linear layer trained they are 3% of Llama 3.1 70B and 13% of the 8B. With only `q_proj` and `v_proj` they are 91%,
+and about as much in a mixture whose experts are not trained.
+
+| Option | Outcome |
+|---|---|
+| **Hard-link a file that has no trained matrix** | Chosen. It works on ext4, and the page cache is shared too. |
+| **Give the fixed tensors files of their own** | Chosen, since otherwise nearly every file has both kinds. Only for a checkpoint that has an index already, so a program that opens `model.safetensors` still finds it, and only from 16 MiB a file. |
+| **Clone the other files, where reflinks exist** | Chosen. It also spares single files, matrices that nobody trained, and a repeated pull. |
+| `copy_file_range` for each unchanged tensor | It shares blocks only between aligned offsets, which tensors lack, and copies elsewhere. |
+| Write into the start before last | It needs no reflinks, but keeps a third copy, and a trainer may still have that one mapped. |
+| Serve the base through FUSE | It would write nothing, but needs a process that outlives the pull, and rights that a clinic may not give. |
+
+We feared that overwriting a clone would be slower than writing a new file. On XFS in a loop device it is not: 1 GiB with its sync took 1.35 to 1.62 s into a clone,
+and 1.34 to 1.70 s into a new file, in turns, for the same CPU time. Btrfs and ZFS take the same request, and were not tried.
+
+## Knowing what is unchanged
+
+A first design compared the two manifests, ranks and targets. It would have carried a flipped bit from start to start for ever, where a pull had always mended one.
+So the pull makes the bytes as before, and writes from the first 128 KiB that differ. A changed tile costs one short read more. A fixed chunk is hashed
+where it lies, in place of the workspace's copy, so it is read once as before.
+
+A file is taken over only if its size and time are as its pull left them, so one that the user has changed is still set aside. A linked file is shared with the last start,
+and only damage in it is ever written.
