@@ -21,7 +21,7 @@ def rest_bytes(site):
     return sum(result.head.size + result.grid.size for result in site.fetch().published.manifest.shards)
 
 
-@pytest.mark.parametrize("cut", [{}])
+@pytest.mark.parametrize("cut", [{}, {"tile_weights": 2000}, {"group_weights": 1 << 20}])
 def test_a_site_with_the_base_fetches_only_what_was_learnt(cluster, tmp_path, cut, caplog):
     federation = Federation(cluster, tmp_path, max_rank=8, **cut)
     federation.advance(2)
@@ -32,8 +32,9 @@ def test_a_site_with_the_base_fetches_only_what_was_learnt(cluster, tmp_path, cu
     assert contents(start.base) == contents(federation.site(folder="new").pull(rank=4).base)
     assert listing(federation.base) == before and {path.stat().st_nlink for path in federation.base.iterdir()} == {1}
     shutil.rmtree(federation.base)
-    next(site.workspace.pieces.folder.glob("base.*")).unlink()
+    next(site.workspace.pieces.folder.glob("fixed.*")).unlink()
     assert contents(site.pull(rank=2).base) == contents(federation.site(folder="new").pull(rank=2).base)
+    assert "neither a folder" in caplog.text
 
 
 def test_what_does_not_match_is_fetched_and_named(federation, tmp_path, caplog):

@@ -9,9 +9,104 @@ from safetensors.numpy import load_file
 
 from exactmerge import Admin, Site
 from exactmerge.client import tiles
-from tests.client.federation import WEIGHTS, contents
+from exactmerge.client.site import rebuilding
+from tests.client.federation import WEIGHTS, Federation, contents, distance, weights, with_adapter
 
 BASES = Path(__file__).parents[1] / "fixtures" / "adapters" / "bases"
+ONE_UNIT = 2.0**-7
+# The matrices are 256 x 256 and 128 x 256, twice.
+CUTS = {"tiles": {"tile_weights": 20_000}, "mixed": {"tile_weights": 40_000}, "group": {"group_weights": 1 << 20}}
+
+
+@pytest.fixture(params=CUTS)
+def federation(request, cluster, tmp_path):
+    return Federation(cluster, tmp_path, width=256, max_rank=8, **CUTS[request.param])
+
+
+def held(start):
+    return contents(start.base), (start.adapter / WEIGHTS).read_bytes()
+
+
+class Trainer:
+    def __init__(self, site):
+        self.site, self.version, self.bases, self.sparse, self.unchanged = site, None, {}, [], []
+
+    def follow(self):
+        self.unchanged.clear()
+        self.version = self.site.fetch(since=self.version, each=self._take)
+
+    def _take(self, matrix, change, head):
+        if found := change.sparse():
+            self.bases[matrix].reshape(-1)[found[0]] = found[1]
+            self.sparse.append(matrix)
+        elif change.changed:
+            self.bases[matrix] = change.whole()
+        else:
+            self.unchanged.append(matrix)
+        assert np.array_equal(change.whole(), self.bases[matrix])
+
+
+def test_a_start_and_every_export_are_the_mean_of_what_was_pushed(federation, monkeypatch):
+    site, exact = federation.site(), weights(federation.base)
+    for _ in range(2):
+        start = site.pull(rank=4)
+        trained = federation.train(start, 5e-3)
+        before, after = with_adapter(start.base, start.adapter), with_adapter(start.base, trained)
+        exact = {key: exact[key] + (after[key] - before[key]) for key in exact}
+        site.push(trained, 1)
+        federation.close()
+    assert distance(weights(federation.base), exact) > 4 * ONE_UNIT
+    assert distance(weights(federation.export(dtype="float64")), exact) < 1e-6
+    start, split = site.pull(rank=2), federation.export(dtype="float64", adapter=True)
+    assert distance(with_adapter(start.base, start.adapter), exact) < ONE_UNIT
+    assert distance(with_adapter(split / "base", split / "adapter"), exact) < 1e-6
+    site.fetch().write_base(federation.folder / "written", start.stamp)
+    assert contents(federation.folder / "written") == contents(start.base)
+    in_memory = federation.export(lora=16)
+    assert distance(with_adapter(federation.base, in_memory), exact) < 1e-6
+    monkeypatch.setattr(tiles, "memory_bytes", lambda: 0)
+    assert (federation.export(lora=16) / WEIGHTS).read_bytes() == (in_memory / WEIGHTS).read_bytes()
+
+
+def test_sites_that_follow_miss_rounds_or_are_damaged_hold_what_a_new_one_does(federation, monkeypatch):
+    monkeypatch.setattr(rebuilding, "SMALL_ENTRIES", 0)
+    puller, trainer = federation.site(), Trainer(federation.site(folder="trainer"))
+    for number in range(8):
+        if number == 6:
+            for path in federation.folder.glob("[at]*/.exactmerge/pieces/*"):
+                path.write_bytes(path.read_bytes()[:-9] + b"123456789")
+        if number != 3:
+            start = puller.pull(rank=8)
+            trainer.follow()
+            found, matrices = weights(start.base), trainer.version.layout.matrices
+            assert all(np.array_equal(found[spec.key], trainer.bases[at]) for at, spec in enumerate(matrices))
+        if number in (2, 5, 7):
+            assert start.downloaded_bytes == sum(span.size for span in trainer.version.published.update_spans())
+        federation.advance(step=2e-4)
+    assert set(trainer.sparse) == set(trainer.bases)
+    assert held(puller.pull(rank=4)) == held(federation.site(folder="new").pull(rank=4))
+
+
+def test_a_groups_matrices_may_each_go_their_own_way(cluster, tmp_path):
+    """One has a grid before the others do, and a rollback takes theirs away again."""
+    federation = Federation(cluster, tmp_path, width=256, max_rank=8, **CUTS["group"])
+    pusher, trainer = federation.site(), Trainer(federation.site(folder="trainer"))
+
+    def train_the_first():
+        pusher.push(federation.train(None, 2e-3, fresh_rank=8), 1, pusher.pull(rank=0))
+        federation.close()
+
+    trainer.follow()
+    steps = [*[train_the_first] * 3, federation.advance, train_the_first]
+    for number, step in enumerate([*steps, lambda: federation.admin.rollback(federation.model, 3), *steps[1:]]):
+        step()
+        trainer.follow()
+        new = federation.site(folder=f"new-{number}").fetch()
+        assert all(np.array_equal(new.base(matrix), base) for matrix, base in trainer.bases.items())
+        if number in (2, 4):
+            assert trainer.unchanged == [1, 2, 3]
+    kinds = ("base", "head", "cells", "trace", "grid")
+    assert {name.split(".")[1] for name in trainer.site.workspace.pieces.names() if name.startswith(kinds)} == {"0"}
 
 
 @pytest.mark.parametrize("room", [0, 1 << 30])

@@ -29,14 +29,16 @@ class OwnBase:
         self._found = [LocalCopy(folder, layout) for folder in folders]
         self.copies = [copy for copy in self._found if copy.entries]
 
-    def check_found(self) -> None:
-        """A mistake in the name would otherwise cost hours of download."""
+    def check_found(self, is_first: bool) -> None:
+        """A mistake in the name would cost a first pull hours. A later one must go on after the copy is deleted."""
         if not self._base or self.copies:
             return
-        name, troubles = quote(str(self._base)), [trouble for copy in self._found for trouble in copy.troubles]
-        if not self._found:
-            raise Refused(f"the base {name} is neither a folder nor a model in the hub's cache, {hub_cache()}")
-        raise Refused(f"the base {name} has no weights to use: {troubles[0] if troubles else 'no safetensors file'}")
+        troubles = [*(trouble for copy in self._found for trouble in copy.troubles), "no safetensors file"]
+        absent = f"is neither a folder nor a model in the hub's cache, {hub_cache()}"
+        message = f"the base {quote(str(self._base))} " + (f"has no weights: {troubles[0]}" if self._found else absent)
+        if is_first:
+            raise Refused(message)
+        log.warning("%s; fetching what the workspace lacks", message)
 
     def take(self, span: Span, pieces: Pieces) -> bool:
         """Copy a piece of the base or a fixed chunk into the workspace, if it matches its hash."""

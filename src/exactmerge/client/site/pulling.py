@@ -158,8 +158,7 @@ class Pull:
         if not (wanted := [span for span in missing if span.kind in ("base", "fixed")]):
             return missing
         own, taken = await asyncio.to_thread(OwnBase, base, self._layout), set[Span]()
-        if is_new:
-            own.check_found()
+        own.check_found(is_new)
 
         async def take(span: Span) -> None:
             if await asyncio.get_running_loop().run_in_executor(pool, own.take, span, self._pieces):
