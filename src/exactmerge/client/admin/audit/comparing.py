@@ -11,12 +11,13 @@ import numpy as np
 from ml_dtypes import finfo
 from msgspec import Struct
 
-from exactmerge.arithmetic.blocks import row_blocks
 from exactmerge.arithmetic.grid import Grid, Shared
 from exactmerge.arithmetic.rounding import fold_tail
+from exactmerge.arithmetic.strips import strips
 from exactmerge.arithmetic.types import FLOATS, Array, Factors, Float64Matrix, Head
 from exactmerge.codec.patch import apply_patch, plain_grid
-from exactmerge.codec.shard import bases_in, grid_of, grids_in, head_piece, patched_heads, residual_of
+from exactmerge.codec.residual import Packed, open_residual
+from exactmerge.codec.shard import bases_in, grid_of, grids_in, head_piece, patched_heads
 from exactmerge.errors import Damaged
 from exactmerge.formats import bundle
 from exactmerge.formats.manifest import Result
@@ -25,10 +26,9 @@ from exactmerge.formats.shards import Shard, Tile
 
 TOLERANCE = 1e-6
 ROUNDING = 2.0**-48  # of the terms' sizes: what float64 can vouch for where they cancel
-BLOCK_ENTRIES = 1 << 18
-LEAST_BLOCK_ROWS = 64  # With fewer, a product would spend its time reading the right factor.
 STACK_COLUMNS = 512
-BAD_PATCHES = "the patches do not lead to the head and the grid"
+
+Residual = Packed | Float64Matrix
 
 
 class MatrixCheck(Struct, frozen=True):
@@ -58,15 +58,21 @@ def _norm(matrix: Array) -> float:
     return float(np.linalg.norm(matrix))
 
 
-def _blocks(shape: tuple[int, int]) -> list[slice]:
-    return row_blocks(shape, max(BLOCK_ENTRIES, LEAST_BLOCK_ROWS * shape[1]))
+def _product(left: Sequence[Array], right: Sequence[Array]) -> Callable[[slice], Float64Matrix]:
+    """Any rows of it. Components that are zero cost nothing."""
+    b, a = np.hstack(left, dtype=np.float64), np.vstack(right, dtype=np.float64)
+    used = b.any(axis=0)
+    b, a = b[:, used], a[used]
+    return lambda rows: b[rows] @ a
 
 
 class Sum:
     """For one matrix: the weighted sum of `scale * b @ a`, and the weight that started from each head component."""
 
-    def __init__(self, old: Head, head: Head) -> None:
+    def __init__(self, old: Head, head: Head, result: Result) -> None:
         self.old, self.head = old, head
+        # 0.6.0 measured from the pull too, and earlier releases from the head. Neither recorded which.
+        self._may_be_from_head = result.measured_from is None
         self._totals: dict[Tile, Float64Matrix] = {}  # of the factors that no longer fitted the stacks
         self._started = np.zeros(old.rank)
         # What the adapters that sites pulled lack of the head's `b`, since float32 holds it divided by their scale.
@@ -101,39 +107,40 @@ class Sum:
 
         list(spread(multiply, tiles))
 
-    def compare(
-        self, tile: Tile, old_residual: Float64Matrix, residual: Float64Matrix, original: Array, shared: Array
-    ) -> Norms:
-        """Goes a few rows at a time, so that they stay in the cache."""
-        old_b, b = (head.b[tile.slice].astype(np.float64) for head in (self.old, self.head))
-        old_a = self.old.a.astype(np.float64)
-        left = np.hstack([*(each[tile.slice] for each in self._left), -old_b * self._started])
-        right = np.vstack([*self._right, old_a])
-        heads_left, heads_right, blocks = np.hstack([old_b, -b]), np.vstack([old_a, self.head.a.astype(np.float64)]), []
-        for rows in _blocks(tile.shape):
-            difference, shortfall = left[rows] @ right, self._shortfall[tile.slice][rows] @ old_a
+    def compare(self, tile: Tile, old: Residual, new: Residual, original: Array, shared: Array) -> Norms:
+        """Goes a few rows at a time, so that no residual is unpacked whole."""
+        old_b, shortfall, blocks = self.old.b[tile.slice].astype(np.float64), self._shortfall[tile.slice], []
+        stacked = (each[tile.slice] for each in self._left)
+        update = _product([*stacked, shortfall - old_b * self._started], [*self._right, self.old.a])
+        heads = _product([old_b, -self.head.b[tile.slice]], [self.old.a, self.head.a])
+        lacking = _product([shortfall], [self.old.a]) if self._may_be_from_head and shortfall.any() else None
+
+        def both_ways(values: Float64Matrix, rows: slice) -> list[float]:
+            from_pulled = _norm(values)
+            return [_norm(values - lacking(rows)) if lacking else from_pulled, from_pulled]
+
+        for rows in strips(tile.shape):
+            difference, old_residual, residual = update(rows), old[rows], new[rows]
             if tile in self._totals:
                 difference += self._totals[tile][rows]
-            norms = [_norm(difference), _norm(difference + shortfall)]
-            difference += old_residual[rows]
-            difference -= residual[rows]
-            difference += heads_left[rows] @ heads_right
+            norms = both_ways(difference, rows)
+            difference += old_residual
+            difference -= residual
+            difference += heads(rows)
             # What sites download must be those same weights.
             unrounded = original[rows].astype(np.float64)
-            unrounded += residual[rows]
-            norms += [_norm(difference), _norm(difference + shortfall), _norm(old_residual[rows]), _norm(unrounded)]
+            unrounded += residual
+            norms += [*both_ways(difference, rows), _norm(old_residual), _norm(unrounded)]
             unrounded -= shared[rows].astype(np.float64)
             blocks.append(Norms._make([*norms, _norm(unrounded)]))
         self._totals.pop(tile, None)
         self._norms.append(joined := Norms.joined(blocks))
         return joined
 
-    def verdict(self, module: str, result: Result) -> tuple[MatrixCheck, float]:
+    def verdict(self, module: str) -> tuple[MatrixCheck, float]:
         """Once every tile has been compared. Also how far rounding may have moved the update's norm."""
         norms = Norms.joined(self._norms)
-        error, update_norm = norms.off_pulled, norms.from_pulled
-        if result.measured_from is None:  # 0.6.0 measured from the pull too, and earlier releases from the head.
-            error, update_norm = min((error, update_norm), (norms.off_head, norms.from_head))
+        error, update_norm = min((norms.off_pulled, norms.from_pulled), (norms.off_head, norms.from_head))
         old_head = float(np.linalg.norm(self.old.b.astype(np.float64), axis=0).sum())
         noise = ROUNDING * (self._magnitude + norms.old_residual + old_head)
         exact = error <= TOLERANCE * update_norm + noise
@@ -148,7 +155,7 @@ def compare(shard: Shard, result: Result, sums: Mapping[int, Sum], data: Mapping
         for matrix in _badly_rounded(shard, sums, data, grids)
     ]
     if not _patches_hold(shard, result, [sums[matrix].old for matrix in shard.heads], data):
-        problems.append((first, BAD_PATCHES))
+        problems.append((first, "the patches do not lead to the head and the grid"))
     if _hash_of(grids) != result.grid_hash:
         problems.append((first, "the grid is not the one that the manifest names"))
     return problems
@@ -175,9 +182,8 @@ def _badly_rounded(
             yield tile.matrix
 
 
-def _residual(item: Buffer, tile: Tile) -> Float64Matrix:
-    residual = residual_of(item, tile)
-    return np.broadcast_to(0.0, tile.shape) if residual is None else residual
+def _residual(item: Buffer, tile: Tile) -> Residual:
+    return open_residual(item, tile.shape) if len(item) else np.broadcast_to(0.0, tile.shape)
 
 
 def _hash_of(grids: Sequence[Grid | None]) -> str:

@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import Executor
+from functools import partial
 from itertools import groupby
 
 from msgspec import Struct
@@ -26,7 +27,7 @@ from exactmerge.formats.upload import Cover, records_in
 from exactmerge.limits import MIB
 
 BATCH_BYTES = 256 * MIB  # of sums, stacked factors and pieces in a batch, unless one part of the uploads needs more
-PIECE_BYTES = 24  # for each weight: two residuals, two bases and the grids
+PIECE_BYTES = 24  # for each weight, at most: two residuals, two bases and the grids
 REQUEST_BYTES = 64 * MIB  # if all its uploads have the largest rank
 UPLOADS_AT_ONCE, PARTS_AT_ONCE = 64, 256  # So many fit in one URL.
 
@@ -138,7 +139,8 @@ class Recomputation:
         def decode_all() -> dict[int, Sum]:
             sums = dict[int, Sum]()
             for shard, data in zip(holders, pieces, strict=True):
-                made = map(Sum, heads_in(data["old head"], shard), heads_in(data["head"], shard))
+                empty = partial(Sum, result=self._version.manifest.shards[shard.number])
+                made = map(empty, heads_in(data["old head"], shard), heads_in(data["head"], shard))
                 sums.update(zip(shard.heads, made, strict=True))
             return sums
 
@@ -190,7 +192,7 @@ class Recomputation:
         results, noises = [self._version.manifest.shards[shard.number] for shard in part], []
         checks, problems = self._found[part[0].number]
         for matrix in part[0].matrices:
-            check, noise = sums[matrix].verdict(self._layout.matrices[matrix].module, results[0])
+            check, noise = sums[matrix].verdict(self._layout.matrices[matrix].module)
             checks.append(check)
             noises.append(noise)
         problems[:0] = [
