@@ -88,14 +88,14 @@ def make_versions(layout, args):
             before = original, pieces["residual"], grid_of(pieces["grid"], tile)
             move = Adding(move[: tile.weights].reshape(tile.shape))
             pieces, grid_hash = finish_tile(*before, move, head_of(head, tile), BFLOAT16, tile.number)
-            yield packing.CodedTile(original, grid_hash=grid_hash, **pieces)
+            yield packing.CodedTile(original, pieces, grid_hash, update_norm=0.0, error=0.0, precise=False)
 
     def history(shard):
         tiles, found = [list(tile_history(tile)) for tile in shard.tiles], []
-        first = packing.pack_first([], [tile[0].base for tile in tiles])
+        first = packing.pack_first([], [tile[0].original for tile in tiles])
         for number in range(count):
             coded = [heads[matrix][number][1] for matrix in shard.heads], [tile[number] for tile in tiles]
-            made = packing.pack(*coded, first.result, first.result)
+            made = packing.pack(*coded, packing.Parent(first.result.base, first.result.base, serves_raw=False))
             pieces = dict(zip(KINDS, made.parts, strict=True)) | {"base": first.parts[KINDS.index("base")]}
             once = {kind: shared.setdefault(made.result.piece(kind), data) for kind, data in pieces.items()}
             found.append((made.result, once))
