@@ -85,7 +85,7 @@ class Accumulator:
             for factors, weight in run:
                 if factors.rank > room:
                     self._stack(batch, fitting)
-                    batch.seal(spread)
+                    batch.seal()
                     if self._tiles:
                         multiply([batch.product()], list(self._tiles.values()), spread)
                     batch.clear()
@@ -126,6 +126,7 @@ class Accumulator:
         is_stacked = self._components <= (0 if self._in_float64 else few(*self._shape))
         sums = self.head, list(self._batches.values()), self._pulls, total_weight or 1, self._probes()
         closed, self._batches = Closed(*sums, is_stacked, self._in_float64, self._precise), {}
+        self._outline = None if is_stacked else self._outline
         self._closed = closed if self._makes_head else None
         for tile in self._tiles.values():
             tile.closed = closed

@@ -13,7 +13,7 @@ import numpy as np
 from exactmerge import limits
 from exactmerge.arithmetic import _integers, _kernels
 from exactmerge.arithmetic._kernels import PANEL_COLUMNS, PANEL_ROWS, PROBES
-from exactmerge.arithmetic.blocks import Spread, row_blocks
+from exactmerge.arithmetic.blocks import row_blocks
 from exactmerge.arithmetic.counts import Counts
 from exactmerge.arithmetic.differences import NEAR, differences
 from exactmerge.arithmetic.factored import Pair
@@ -45,7 +45,7 @@ class Batch(ABC):
     def stack(self, sites: Sequence[tuple[Any, int]]) -> None:
         """Each is an adapter and its weight. They must fit."""
 
-    def seal(self, spread: Spread) -> None:  # noqa: B027
+    def seal(self) -> None:  # noqa: B027
         """Brings the sums up to date, before any of the calls below."""
 
     def clear(self) -> None:
@@ -206,7 +206,7 @@ class IntegerBatch(Batch):
         b, a = (stacked[1:][: self.depth].astype(np.float32) for stacked in (self._b, self._a))
         return np.ldexp(b.T, self._exponents[: self.depth], order="C"), a
 
-    def seal(self, spread: Spread) -> None:
+    def seal(self) -> None:
         if self._is_sealed:
             return
         depth, self._is_sealed = self.depth, True

@@ -46,7 +46,7 @@ class TileSum:
     def _make_mean(self, spread: Spread) -> Mean:
         closed = self.closed
         del self.closed  # After an error, no second try can add the last products twice.
-        update = closed.update(spread)
+        update = closed.update()
         if closed.is_stacked:
             return Mean(update.turns, update.check_stacked(self.rows, spread), closed.precise)
         multiply(closed.products(), [self], spread)
@@ -77,10 +77,10 @@ class Closed:
     _update: Once[Update] = field(default_factory=Once)
     _products: Once[list[Product]] = field(default_factory=Once)
 
-    def update(self, spread: Spread) -> Update:
+    def update(self) -> Update:
         def make() -> Update:
             for batch in self.batches:
-                batch.seal(spread)
+                batch.seal()
             shortfall = self.pulls.shortfall(self.head)
             return Update(
                 self.head, self.batches, shortfall, self.total_weight, self.probes, self.is_stacked, self.in_float64
@@ -96,13 +96,13 @@ class Closed:
         self, outline: Outline | None, tiles: Sequence[TileSum], seed: int, shared_step: float, spread: Spread
     ) -> Head:
         """From the stacked sites, or else from an outline of them, which gives way to the tiles where it lacks much."""
-        head, update = self.head, self.update(spread)
+        head, update = self.head, self.update()
         of_head = Factored(update.factors.shape, [(head.b, head.a)]).times(self.probes)
         probed, exact = Probed(self.probes, of_head + update.images, update.images), update.turns.target
         if settled := probed.without_svd(head):
             return settled
         factors, found = exact, None
-        if outline and not self.is_stacked:
+        if outline:
             counted = next((batch.changes for batch in self.batches if isinstance(batch, IntegerBatch)), None)
             factors = outline.target(self.total_weight, counted, self.probes, probed.of_target)
             found = leading(factors, [], probed, head, seed, spread)

@@ -1,6 +1,6 @@
 """A matrix that is kept as a sum of thin products, and never formed."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
@@ -11,18 +11,22 @@ Pair = tuple[Array, Array]  # (rows, components) and (components, columns), in a
 
 
 class Factored:
-    def __init__(self, shape: tuple[int, int], pairs: Iterable[Pair] = ()) -> None:
+    def __init__(self, shape: tuple[int, int], pairs: Iterable[Pair] = (), sizes: Sequence[float] = ()) -> None:
+        """`sizes` multiply the first components, whose factors can then stay in a narrow dtype."""
         self.shape = shape
         self.pairs = [pair for pair in pairs if len(pair[1])]
         self.depth = sum(len(right) for _, right in self.pairs)
+        self.sizes = np.concatenate([sizes, np.ones(self.depth - len(sizes))])
 
     def plus(self, pairs: Iterable[Pair]) -> "Factored":
-        return Factored(self.shape, [*self.pairs, *pairs])
+        return Factored(self.shape, [*self.pairs, *pairs], self.sizes.tolist())
 
     def left(self, rows: slice | range) -> Float64Matrix:
         """Some rows of all the left factors, side by side."""
         parts = (left[rows.start : rows.stop] for left, _ in self.pairs)
-        return np.hstack([np.empty((rows.stop - rows.start, 0)), *parts], dtype=np.float64)
+        left = np.hstack([np.empty((rows.stop - rows.start, 0)), *parts], dtype=np.float64)
+        left *= self.sizes
+        return left
 
     def right(self, columns: slice) -> Float64Matrix:
         parts = (right[:, columns] for _, right in self.pairs)
@@ -35,8 +39,11 @@ class Factored:
     def times(self, vectors: Array) -> Float64Matrix:
         """The images of some row vectors, as columns. They are multiplied in the vectors' precision."""
         images = np.zeros((self.shape[0], len(vectors)))
-        for left, right in self.pairs:
-            images += left.astype(vectors.dtype, copy=False) @ (right.astype(vectors.dtype, copy=False) @ vectors.T)
+        sizes = self.sizes[:, None].astype(vectors.dtype)
+        for pair in self.pairs:
+            left, right = (factor.astype(vectors.dtype, copy=False) for factor in pair)
+            images += left @ (right @ vectors.T * sizes[: len(right)])
+            sizes = sizes[len(right) :]
         return images
 
 

@@ -81,12 +81,10 @@ TARGET static int OWN(fold_line)(const Grid *grid, const Narrowing *job, Size ro
 /* One panel of rows by one full strip of columns, from bfloat16 to bfloat16. */
 TARGET static int OWN(fold_in_float32)(const Panels *tail, const Grid *grid, const Narrowing *job, Size row, Size first) {
     float lines[PANEL_ROWS][STRIP] __attribute__((aligned(64))), steps[STRIP] __attribute__((aligned(64))) = {0};
-    float tile[PANEL_ROWS][PANEL_COLUMNS] __attribute__((aligned(64)));
     const Size depth = tail->capacity;
     for (Size column = 0; depth && column < STRIP; column += PANEL_COLUMNS) {
-        OWN(tile)((float *)tail->left + row * depth, (float *)tail->right + (first + column) * depth, depth, tile);
-        for (int i = 0; i < PANEL_ROWS; i++)
-            for (int j = 0; j < PANEL_COLUMNS; j += 2 * LANES) AT(Floats, lines[i] + column + j) = AT(Floats, tile[i] + j);
+        const float *right = (float *)tail->right + (first + column) * depth;
+        OWN(tile)((float *)tail->left + row * depth, right, depth, (float *)lines + column, STRIP, NULL);
     }
     if (!depth) memset(lines[0], 0, sizeof lines[0]);
     if (grid->cells.values)

@@ -152,6 +152,7 @@ def _leading(
     """
     none = np.empty((0, factors.shape[1]), np.float32)
     right = np.vstack([none, *(a for _, a in factors.pairs)], dtype=np.float32)
+    right *= factors.sizes[:, None].astype(np.float32)
     tasks = list(_tasks(factors, dense))
 
     @np.errstate(all="ignore")

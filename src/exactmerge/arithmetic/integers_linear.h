@@ -9,9 +9,16 @@ typedef struct {
     double *projections; /* (count, PROBES) */
 } Linear;
 
-/* On the right side the projections gain the components times the probes. On the left, `probes` are their images, and
-   gain the components times the projections. `width` is a multiple of four. */
-AVX2 INLINE void add_linear_strip(const Rows *rows, const Linear *job, Size first, Size width, int is_left) {
+AVX2 INLINE __m256d four_at(const int8_t *values) {
+    return _mm256_cvtepi32_pd(_mm_cvtepi8_epi32(_mm_cvtsi32_si128(*(const AnyU32 *)values)));
+}
+
+AVX2 INLINE void add_drift(double *drift, __m256d values, double weight) {
+    _mm256_storeu_pd(drift, _mm256_fmadd_pd(values, _mm256_set1_pd(weight), _mm256_loadu_pd(drift)));
+}
+
+/* On the right side the projections gain the components times the probes. `width` is a multiple of four. */
+AVX2 INLINE void add_right_strip(const Rows *rows, const Linear *job, Size first, Size width) {
     __m256d probes[STRIP / 4][PROBES];
     for (Size i = 0; i < width; i += 4)
         for (int p = 0; p < PROBES; p++) probes[i / 4][p] = _mm256_loadu_pd(job->probes + p * rows->length + first + i);
@@ -19,22 +26,51 @@ AVX2 INLINE void add_linear_strip(const Rows *rows, const Linear *job, Size firs
         const int8_t *values = rows->values + k * rows->length + first;
         double *drift = job->drift + job->places[k] * rows->length + first;
         double *projections = job->projections + k * PROBES;
-        const __m256d weight = _mm256_set1_pd(job->weights[k]);
+        const double weight = job->weights[k];
         __m256d sums[PROBES];
-        for (int p = 0; p < PROBES; p++) sums[p] = _mm256_set1_pd(is_left ? projections[p] : 0);
+        for (int p = 0; p < PROBES; p++) sums[p] = _mm256_setzero_pd();
         prefetch((const char *)values + 4 * rows->length, width);
         for (Size i = 0; i < width; i += 4) {
-            const __m256d value = _mm256_cvtepi32_pd(_mm_cvtepi8_epi32(_mm_cvtsi32_si128(*(const AnyU32 *)(values + i))));
-            _mm256_storeu_pd(drift + i, _mm256_fmadd_pd(value, weight, _mm256_loadu_pd(drift + i)));
-            for (int p = 0; p < PROBES; p++) {
-                if (is_left) probes[i / 4][p] = _mm256_fmadd_pd(value, sums[p], probes[i / 4][p]);
-                else sums[p] = _mm256_fmadd_pd(value, probes[i / 4][p], sums[p]);
+            const __m256d value = four_at(values + i);
+            add_drift(drift + i, value, weight);
+            for (int p = 0; p < PROBES; p++) sums[p] = _mm256_fmadd_pd(value, probes[i / 4][p], sums[p]);
+        }
+        for (int p = 0; p < PROBES; p++) projections[p] += (sums[p][0] + sums[p][2]) + (sums[p][1] + sums[p][3]);
+    }
+}
+
+enum { TOGETHER = 8 }; /* components for which the images stay in registers */
+
+/* On the left, `probes` are their images, and gain the components times the projections. */
+AVX2 INLINE void add_left_strip(const Rows *rows, const Linear *job, Size first, Size width) {
+    __m256d images[STRIP / 4][PROBES], wide[STRIP / 4][TOGETHER];
+    for (Size i = 0; i < width; i += 4)
+        for (int p = 0; p < PROBES; p++) images[i / 4][p] = _mm256_loadu_pd(job->probes + p * rows->length + first + i);
+    for (Size start = 0; start < job->count; start += TOGETHER) {
+        const Size count = least(TOGETHER, job->count - start);
+        for (Size k = start; k < start + count; k++) {
+            const int8_t *values = rows->values + k * rows->length + first;
+            double *drift = job->drift + job->places[k] * rows->length + first;
+            const double weight = job->weights[k];
+            prefetch((const char *)values + TOGETHER * rows->length, width);
+            for (Size i = 0; i < width / 4; i++) {
+                const __m256d value = four_at(values + 4 * i);
+                wide[i][k - start] = value;
+                add_drift(drift + 4 * i, value, weight);
             }
         }
-        for (int p = 0; !is_left && p < PROBES; p++) projections[p] += (sums[p][0] + sums[p][2]) + (sums[p][1] + sums[p][3]);
+        const double *projections = job->projections + start * PROBES;
+        for (Size i = 0; i < width / 4; i++) {
+            __m256d sums[PROBES];
+            for (int p = 0; p < PROBES; p++) sums[p] = _mm256_setzero_pd();
+            for (Size k = 0; k < count; k++)
+                for (int p = 0; p < PROBES; p++)
+                    sums[p] = _mm256_fmadd_pd(wide[i][k], _mm256_set1_pd(projections[k * PROBES + p]), sums[p]);
+            for (int p = 0; p < PROBES; p++) images[i][p] += sums[p];
+        }
     }
-    for (Size i = 0; is_left && i < width; i += 4)
-        for (int p = 0; p < PROBES; p++) _mm256_storeu_pd(job->probes + p * rows->length + first + i, probes[i / 4][p]);
+    for (Size i = 0; i < width; i += 4)
+        for (int p = 0; p < PROBES; p++) _mm256_storeu_pd(job->probes + p * rows->length + first + i, images[i / 4][p]);
 }
 
 /* The same for one position. */
@@ -52,7 +88,10 @@ INLINE void add_linear_at(const Rows *rows, const Linear *job, Size at, int is_l
 
 AVX2 INLINE void add_linear(const Rows *rows, const Linear *job, int is_left) {
     const Size whole = rows->length / 4 * 4;
-    for (Size first = 0; first < whole; first += STRIP) add_linear_strip(rows, job, first, least(STRIP, whole - first), is_left);
+    for (Size first = 0; first < whole; first += STRIP) {
+        if (is_left) add_left_strip(rows, job, first, least(STRIP, whole - first));
+        else add_right_strip(rows, job, first, least(STRIP, whole - first));
+    }
     for (Size at = whole; at < rows->length; at++) add_linear_at(rows, job, at, is_left);
 }
 

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from functools import reduce
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -17,6 +18,7 @@ from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 
 # Of its terms' squares. Below it, so much cancels that the norm itself is in doubt.
 LEAST_LEFT = 1e-6
+GRAM_LENGTH = 2048  # rows or columns that are taken at a time
 
 
 class Turns:
@@ -67,9 +69,9 @@ class Update:
         by_b = trimmed(b_change, head_a)
         linear = Factored(shape, [by_b, trimmed(head_b, a_change)])
         self.images = self._images + linear.times(probes)
-        stacks = (batch.factors() for batch in batches if is_stacked)
-        self._stacked = Factored(shape, ((b.astype(np.float64) / total_weight, a) for b, a in stacks))
-        self.factors = linear.plus(self._stacked.pairs)
+        stacks = [batch.factors() for batch in batches if is_stacked]
+        self._stacked = Factored(shape, stacks, [1 / total_weight] * sum(len(a) for _, a in stacks))
+        self.factors = self._stacked.plus(linear.pairs)
         self._in_float64, self._is_folded = in_float64, not is_stacked and (in_float64 or not is_worth_splitting(head))
         moved = (
             [trimmed(head_b, head_a)]
@@ -118,8 +120,9 @@ class Update:
     @np.errstate(all="ignore")
     def check_stacked(self, rows: range, spread: Spread) -> Checked:
         """The error so far is that of rounding the factors to float32. The move measures that of their product."""
-        right = self._gram.get(lambda: np.sum(list(spread(self._right_gram, self.factors.column_blocks())), axis=0))
-        depth, stacked = self.factors.depth, slice(self.factors.depth - self._stacked.depth, None)
+        depth, stacked = self.factors.depth, slice(self._stacked.depth)
+        columns = row_blocks((self.factors.shape[1], 1), GRAM_LENGTH)
+        right = self._gram.get(lambda: reduce(np.add, spread(self._right_gram, columns)))
 
         @np.errstate(all="ignore")
         def measure(block: slice) -> tuple[float, ...]:
@@ -129,7 +132,7 @@ class Update:
             misses = left[:, stacked] @ right[stacked, depth:] - self._images[own]
             return products.sum(), products.trace(), np.vdot(misses, misses) / PROBES
 
-        sums = np.sum(list(spread(measure, row_blocks((len(rows), depth or 1), 1 << 18))), axis=0)
+        sums = np.sum(list(spread(measure, row_blocks((len(rows), 1), GRAM_LENGTH))), axis=0)
         return self._checked(rows, self.factors, None, *sums)
 
     @np.errstate(all="ignore")

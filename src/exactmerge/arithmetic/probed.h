@@ -56,7 +56,7 @@ TARGET static __attribute__((noinline)) void OWN(multiply_band)(const Panels *fa
         for (Size row = 0; row < height; row += PANEL_ROWS) {
             const float *next = right + (column + PANEL_COLUMNS + row / PANEL_ROWS * AHEAD_FLOATS) * depth;
             float *tile = lines + row * STRIP + column - first;
-            OWN(tile_at)(left + row * depth, right + column * depth, depth, tile, STRIP, next);
+            OWN(tile)(left + row * depth, right + column * depth, depth, tile, STRIP, next);
         }
 }
 

@@ -43,8 +43,8 @@ TARGET INLINE void OWN(block)(const float *left, const float *right, Size depth,
 
 /* The product of two panels. Every entry is summed in the same order, whatever the instruction set.
    Unless `ahead` is NULL, it fetches AHEAD_FLOATS from there for each component. */
-TARGET INLINE void OWN(tile_at)(const float *left, const float *right, Size depth, float *tile, Size stride,
-                                const float *ahead) {
+TARGET INLINE void OWN(tile)(const float *left, const float *right, Size depth, float *tile, Size stride,
+                             const float *ahead) {
     /* AVX2 has the registers for twelve sums, and eight would barely cover the time that each takes. */
     const int rows = LANES == 4 ? 6 : TILE_ROWS;
     for (int row = 0; row + rows <= PANEL_ROWS; row += rows)
@@ -52,10 +52,6 @@ TARGET INLINE void OWN(tile_at)(const float *left, const float *right, Size dept
             OWN(block)(left + row, right + column, depth, tile + row * stride + column, stride, rows, 2,
                        LANES == 4 ? NULL : ahead);
     if (LANES == 4) OWN(block)(left + rows, right, depth, tile + rows * stride, stride, 2, 4, ahead);
-}
-
-TARGET INLINE void OWN(tile)(const float *left, const float *right, Size depth, float tile[PANEL_ROWS][PANEL_COLUMNS]) {
-    OWN(tile_at)(left, right, depth, (float *)tile, PANEL_COLUMNS, NULL);
 }
 
 /* One panel of rows by one strip of columns, added to `out` if `keep` and else stored there. */
@@ -71,7 +67,8 @@ TARGET INLINE void OWN(strip)(const Panels *panels, Size depth, Size row, Size f
         /* The next panel of rows, a slice with each tile. */
         for (Size k = column * depth / columns; k < (column + width) * depth / columns; k += 2)
             __builtin_prefetch(left + (panels->capacity + k) * PANEL_ROWS);
-        OWN(tile)(left, (float *)panels->right + (first + column) * panels->capacity, depth, tile);
+        OWN(tile)(left, (float *)panels->right + (first + column) * panels->capacity, depth, (float *)tile,
+                  PANEL_COLUMNS, NULL);
         for (Size i = 0; i < rows; i++) {
             double *line = out + i * stride + column;
             if (width < PANEL_COLUMNS) {

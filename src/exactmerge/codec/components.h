@@ -120,13 +120,17 @@ WIDE void load_tiles(const Components *from, size_t first, size_t rank, uint32_t
         EACH(i) tiles[j * stride + i] = 0;
     from->kind == F32 ? move_codes(from, first, tiles, stride, true, false)
                       : move_codes(from, first, tiles, stride, false, false);
-    const float divisor = from->divisor;
+    const float divisor = from->divisor, inverse = 1 / divisor;
+    const bool is_power_of_two = !(as_bits(divisor) << 9);
     for (uint32_t *tile = tiles; tile < tiles + from->rank * stride; tile += stride) {
         if (from->kind == BF16)
             EACH(i) tile[i] <<= 16;
         if (from->kind == F16)
             EACH(i) tile[i] = widened_half(tile[i]);
-        if (divisor != 1)
+        if (divisor == 1) continue;
+        if (is_power_of_two)
+            EACH(i) tile[i] = as_bits(as_float(tile[i]) * inverse);
+        else
             EACH(i) tile[i] = as_bits(as_float(tile[i]) / divisor);
     }
 }

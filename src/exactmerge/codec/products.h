@@ -26,7 +26,9 @@ INLINE void OWN(block_of_dots)(const float *left, const float *right, size_t run
    that an addition need not wait for the last. */
 INLINE void OWN(weigh_tiles)(const float *weights, const float *tiles, uint32_t count, float *out) {
     for (int first = 0; first < TILE; first += 4 * WIDTH) {
-        OWN(Floats) sums[8] = {0};
+        OWN(Floats) sums[8];
+#pragma GCC unroll 8
+        for (int part = 0; part < 8; part++) sums[part] = (OWN(Floats)){0};
         const float *pair = tiles + first;
         for (uint32_t from = 0; from < count; from += 2, pair += 2 * TILE)
 #pragma GCC unroll 8

@@ -38,7 +38,7 @@ INLINE void predict(const Change *change, size_t component, size_t first, Tile *
     BY_WIDTH(weigh_tiles, weights, change->surprises, tile->row->reach, change_of); /* Past the reach, weights are 0. */
     EACH(i) {
         uint32_t guess = as_bits(as_float(tile->start[i]) + change_of[i]);
-        tile->guess[i] = choose((guess & INT32_MAX) < 254u << 23, guess, 0); /* A NaN's bits vary by processor. */
+        tile->guess[i] = choose((int32_t)(guess & INT32_MAX) < 254 << 23, guess, 0); /* A NaN's bits vary by processor. */
     }
 }
 
@@ -172,7 +172,8 @@ INLINE void join_exact(const Change *change, Tile *restrict tile, Reader *raw) {
 
 INLINE uint32_t tile_key(const Change *change, const Tile *tile) { return dither_at(change->seed, tile->component); }
 
-INLINE float shift_of(uint32_t dither) { return ((float)(int32_t)(dither >> 9 & 0x3FFFFF) + 0.5f) * 0x1p-23f; }
+/* Bits 9 to 30 and a half, over 2^23. Placed in the fraction of 0.5, they need no conversion. */
+INLINE float shift_of(uint32_t dither) { return as_float((dither >> 8 & 0x7FFFFF) | as_bits(0.5f) | 1) - 0.5f; }
 
 INLINE uint32_t low_bits(const Row *row) { return row->level < CLASSES ? 0 : (row->level - CLASSES) / 4 + 1; }
 
@@ -215,17 +216,21 @@ INLINE void split_rounded(const Change *change, Tile *restrict tile, Writer *raw
 INLINE void join_rounded(const Change *change, Tile *restrict tile, Reader *raw) {
     const float step = step_of(tile->row), centring = tile->row->level >= CENTRED_LEVEL;
     const uint32_t low = low_bits(tile->row);
-    uint8_t flags[TILE];
-    EACH(i)
-        tile->widths[i] = choose(tile->symbols[i] >= FIRST_OFFSET, low, 0), tile->raw[i] = 0,
-        flags[i] = tile->symbols[i] == ESCAPE;
-    if (low) get_raw(raw, tile);
+    uint32_t steps[TILE], escapes = 0;
     EACH(i) {
-        const int32_t steps =
-            (int32_t)((uint32_t)unzigzag((uint32_t)tile->symbols[i] - FIRST_OFFSET) << low | tile->raw[i]);
-        tile->value[i] = rounded_value(tile->guess[i], steps, tile->dither[i], step, centring);
+        steps[i] = (uint32_t)unzigzag(tile->symbols[i] - FIRST_OFFSET);
+        escapes |= -(uint32_t)(tile->symbols[i] == ESCAPE);
     }
-    EACH_FLAGGED(i, flags) tile->value[i] = get_bits(raw, 32);
+    if (low) {
+        EACH(i) tile->widths[i] = choose(tile->symbols[i] >= FIRST_OFFSET, low, 0);
+        EACH(i) tile->raw[i] = 0;
+        get_raw(raw, tile);
+        EACH(i) steps[i] = steps[i] << low | tile->raw[i];
+    }
+    EACH(i) tile->value[i] = rounded_value(tile->guess[i], (int32_t)steps[i], tile->dither[i], step, centring);
+    if (!escapes) return;
+    EACH(i)
+        if (tile->symbols[i] == ESCAPE) tile->value[i] = get_bits(raw, 32);
 }
 
 /* Counted. A rounded change is rounded once more, at random, to a whole number of units that int8 holds. The lowest
@@ -238,10 +243,11 @@ INLINE void count_tile(Change *restrict change, Tile *restrict tile, int8_t *res
     const float unit = change->units[tile->component], inverse = 1 / unit;
     const uint32_t *restrict starts = tile->start, highest = as_bits(2 * MOST_COUNT), infinity = 255u << 23;
     EACH(i) {
-        const float chance = ((float)(int32_t)(tile->dither[i] & 511) + 0.5f) / 512;
+        /* The nine bits and a half, over 512. */
+        const float chance = as_float((tile->dither[i] & 511) | as_bits(0x1p14f)) - (0x1p14f - 0.5f / 512);
         const uint32_t lifted = as_bits((as_float(tile->value[i]) - as_float(starts[i])) * inverse + chance + MOST_COUNT);
         /* Above infinity lie NaN, whose sign varies by processor, and the negative numbers. */
-        const uint32_t kept = choose(lifted > infinity, 0, choose(lifted > highest, highest, lifted));
+        const uint32_t kept = MIN(lifted, highest) & -(uint32_t)(lifted <= infinity);
         const int32_t count = (int32_t)as_float(kept) - MOST_COUNT;
         counts[i] = (int8_t)count;
         tile->value[i] = as_bits((float)count * unit);
