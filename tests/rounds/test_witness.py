@@ -82,32 +82,51 @@ def test_a_node_moves_only_forward_from_ledger_to_ledger():
     assert "has begun" in replace(Witness.of(first), retired=("id",)).objection(first)
 
 
-def test_the_ledger_keeps_only_so_many_stretches_and_still_takes_a_node_that_was_long_away(monkeypatch):
+@pytest.fixture
+def five_stretches(monkeypatch):
     for module in (lineage, retention):
         monkeypatch.setattr(module, "STRETCHES", 5)
-    toy = Toy()
-    away = Witness.of(toy.view())
+
+
+def restart_and_trim(toy, nodes):
     for _ in range(8):
         toy.start("a")
-    assert toy.commit(retention.trim_lineage(toy.view())) and not retention.trim_lineage(trimmed := toy.view())
-    assert len(trimmed.lineage.ends) == 5 and away.objection(trimmed) is None
+    for node in nodes:
+        assert toy.commit(retention.note_saved(toy.view(), node, toy.view().position))
+        assert not retention.note_saved(toy.view(), node, toy.view().position)
+    while trimming := retention.trim_lineage(toy.view()):
+        assert toy.commit(trimming)
+    return toy.view()
+
+
+def test_the_ledger_keeps_only_so_many_stretches_and_still_takes_a_node_that_was_long_away(five_stretches):
+    toy = Toy()
+    away = replace(Witness.of(toy.view()), node="c")
+    assert away.is_in(restart_and_trim(toy, "ab"))
+    trimmed = restart_and_trim(toy, "abc")
+    assert len(trimmed.lineage.ends) == 5
+    assert not away.is_in(trimmed) and away.objection(trimmed) is None  # as when its disk is rolled back
     toy.start("a")
-    assert "rolled back" in Witness.of(toy.view()).objection(trimmed)
+    assert "rolled back" in replace(Witness.of(toy.view()), node="c").objection(trimmed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stretch that the node saw last is no longer kept")
-def test_a_node_that_was_long_away_notices_a_rollback(monkeypatch):
-    for module in (lineage, retention):
-        monkeypatch.setattr(module, "STRETCHES", 5)
+def test_a_position_that_can_no_longer_be_checked_does_not_pass(five_stretches):
+    toy = Toy(nodes="abcd")
+    copy = Witness.of(toy.view())
+    toy.stop("d")
+    assert toy.commit(admin.forget_node(toy.view(), "d", 0))
+    trimmed = restart_and_trim(toy, "abc")
+    assert "empty its data folder" in replace(copy, node="d").objection(trimmed)
+    assert not copy.is_settled_by(trimmed)
+
+
+def test_a_node_that_was_long_away_notices_a_rollback(five_stretches):
     toy = Toy()
     copy = dict(toy.keys)
     CHANGES["an upload"](toy)
     away = Witness.of(toy.view())
     roll_back(toy, copy)
-    for _ in range(8):
-        toy.start("a")
-    toy.commit(retention.trim_lineage(toy.view()))
-    assert away.objection(toy.view())
+    assert "rolled back" in replace(away, node="c").objection(restart_and_trim(toy, "ab"))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no position, and is compared by its facts")

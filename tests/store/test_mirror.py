@@ -7,7 +7,7 @@ from contextlib import asynccontextmanager, closing
 import pytest
 
 from exactmerge.errors import Unavailable
-from exactmerge.rounds.ledger import Change, Put, Snapshot, Transaction
+from exactmerge.rounds.ledger import Change, Is, Put, Snapshot, Transaction
 from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import Witness
 from exactmerge.server.ledger.sqlite import SqliteLedger
@@ -94,6 +94,68 @@ async def test_no_write_lands_in_a_ledger_that_was_swapped_in_and_has_a_higher_r
             await mirror.transact(lambda view: Transaction((view.unchanged("deleted/m4"),), (Put("deleted/m4", b"1"),)))
     assert "deleted/m4" not in [fact.key for fact in (await other.snapshot()).entries]
     await other.close()
+
+
+async def test_a_swap_between_two_writes_that_began_together_does_not_hide_the_first(ledger, tmp_path):
+    other, turn = SqliteLedger(tmp_path / "other.db"), asyncio.Lock()
+
+    async def swapping(transaction):
+        async with turn:
+            return await (targets.pop() if targets else other.commit)(transaction)
+
+    async with following(ledger) as mirror:
+        await mirror.transact(lambda _: put("deleted/m1"))
+        copy(tmp_path / "ledger.db", tmp_path / "other.db")
+        await other.commit(put("beat/b"))
+        targets, ledger.commit = [ledger.commit], swapping
+        writes = (mirror.commit(put(f"deleted/{name}")) for name in ("m2", "m3"))
+        first, second = await asyncio.gather(*writes, return_exceptions=True)
+        assert isinstance(first, int) and isinstance(second, Unavailable)
+        assert "rolled back" in mirror.witness.objection(View.of(await other.snapshot()))
+    await other.close()
+
+
+async def test_a_swap_during_a_write_does_not_hide_what_the_node_saw_meanwhile(ledger, tmp_path):
+    other, same = SqliteLedger(tmp_path / "other.db"), SqliteLedger(tmp_path / "ledger.db")
+
+    async def swapping(transaction):
+        async with following(same) as peer:
+            await mirror.reach(await peer.commit(put("deleted/m2")))
+        return await other.commit(transaction)
+
+    async with following(ledger) as mirror:
+        await mirror.transact(lambda _: put("deleted/m1"))
+        copy(tmp_path / "ledger.db", tmp_path / "other.db")
+        await other.commit(put("beat/b"))
+        ledger.commit = swapping
+        await mirror.commit(put("deleted/m3"))
+        assert mirror.witness.objection(View.of(await other.snapshot()))
+        assert mirror.witness.objection(View.of(await same.snapshot()))
+    await asyncio.gather(other.close(), same.close())
+
+
+async def test_writes_that_wait_together_share_a_revision_and_only_one_of_two_rivals_lands(ledger):
+    def claim(key, value):
+        return lambda view: None if key in view.raw else Transaction((view.unchanged(key),), (Put(key, value),))
+
+    async with following(ledger) as mirror:
+        rules = [claim(f"deleted/{name}", value) for value in (b"1", b"2") for name in "zyx"]
+        await asyncio.gather(*map(mirror.transact, rules))
+        assert list(mirror.view.deletions.items()) == [("x", 1), ("y", 1), ("z", 1)]
+        assert len({mirror.view.revision_of(f"deleted/{name}") for name in "xyz"}) == 1
+
+
+async def test_a_write_whose_guard_never_holds_keeps_no_other_from_landing(ledger):
+    async def hopeless():
+        while True:
+            await mirror.commit(Transaction((Is("absent", 1),), (Put("deleted/m1", b"1"),)), is_alone=False)
+
+    async with following(ledger) as mirror:
+        rivals = [asyncio.create_task(hopeless()) for _ in range(3)]
+        await mirror.transact(lambda _: put("deleted/m2"))
+        assert list(mirror.view.deletions) == ["m2"]
+        for rival in rivals:
+            rival.cancel()
 
 
 async def test_a_write_whose_outcome_is_unknown_ends_its_stretch(ledger, monkeypatch):

@@ -15,7 +15,7 @@ from exactmerge.recovery.survey import Candidate, Survey
 from exactmerge.rounds import admin, ended_tokens, lineage, tokens
 from exactmerge.rounds.facts import Cluster, Founding
 from exactmerge.rounds.ledger import Change, Delete, Is, NotWritten, Put, Snapshot, Transaction, Write
-from exactmerge.rounds.lineage import INHERITED, STRETCH
+from exactmerge.rounds.lineage import INHERITED, SAVED, STRETCH
 from exactmerge.rounds.seals import sealed
 from exactmerge.rounds.view import View
 
@@ -67,7 +67,7 @@ def _inherited(view: View) -> Iterator[Change]:
         table, _, stretch = key.partition("/")
         if table == STRETCH:
             yield Change(f"{INHERITED}/{stretch}", encode(fact.revision), fact.revision)
-        elif lineage.is_fact(key) and key != LEAVING:
+        elif lineage.is_fact(key) and key != LEAVING and table != SAVED:
             yield fact
 
 

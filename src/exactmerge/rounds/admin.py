@@ -364,7 +364,7 @@ def forget_node(view: View, node: str, now: float, disk_lost: bool = False) -> T
             "from a backup",
             "conflict",
         )
-    writes = tuple(Delete(f"{table}/{node}") for table in ("node", "alive", "drain", "beat"))
+    writes = tuple(Delete(f"{table}/{node}") for table in ("node", "alive", "drain", "beat", "saved"))
     # The other holders were counted. One that is forgotten meanwhile leaves no key to guard, but a line in the log.
     guards = (view.unchanged(f"node/{node}"), NotWritten("log/", view.revision))
     detail = f"{node}, with the only copy of: {lost}" if lost else node

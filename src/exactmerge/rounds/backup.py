@@ -146,7 +146,7 @@ def _saved(view: View, model: Model) -> SavedModel:
         if blob in uploads
         or (blob.model_id == model.round.model_id and copies.kind == "version" and blob.round in model.versions)
     ]
-    order = sorted(model.entries, key=lambda site: view.revision_of(f"entry/{model.name}/{site}"))
+    order = sorted(model.entries, key=lambda site: (view.revision_of(f"entry/{model.name}/{site}"), site))
     return SavedModel(
         format=SavedModel.NEWEST,
         name=model.name,

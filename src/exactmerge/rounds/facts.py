@@ -5,6 +5,7 @@ founding                        Founding
 filling/ID                      empty; only while a recovery copies the facts in
 stretch/ID                      empty; the revision of this key is how far the stretch has come. See lineage.py
 inherited/ID                    how far a stretch came in the ledger that this one was founded from
+saved/NAME                      a revision that the node's saved witness has reached; see retention.py
 node/NAME                       Member; the revision of this key is the node's incarnation
 alive/NAME                      Presence, under a lease
 drain/NAME                      empty

@@ -1,8 +1,9 @@
 """The names of points in the ledger's history, by which descent is one comparison.
 
 A stretch is one writer's run of writes, and has a random id. Each transaction that changes a fact also writes its
-stretch's key, and is guarded by the last position that its writer has seen. So the writes of a stretch all lie in one
-history, and a ledger whose key of that stretch has reached a position has everything that came before it.
+stretch's key, and is guarded by the last position that its writer has seen, and by its writer's last write.
+A writer has one in flight at a time. So the writes of a stretch all lie in one history, and a ledger whose key of that
+stretch has reached a position has everything that came before it.
 A writer begins a new stretch when it starts, and after a write whose outcome it never learned.
 See journal/named-history.md.
 """
@@ -17,7 +18,8 @@ from exactmerge.rounds.ledger import Change, Put, Reached, Transaction
 
 STRETCH, INHERITED = "stretch", "inherited"  # the tables: of this ledger, and of those that it was founded from
 HEARTBEATS = ("alive/", "beat/")  # They are no facts: a ledger that has lost only these has lost nothing.
-STRETCHES = 10_000  # that a ledger keeps
+SAVED = "saved"  # the table of how far each node's witness has come
+STRETCHES = 10_000  # that a ledger keeps, beside any that a node's witness may still name
 
 
 class Position(NamedTuple):
@@ -41,10 +43,6 @@ class Lineage:
     def includes(self, position: Position) -> bool:
         return position.revision <= self.ends.get(position.stretch, 0)
 
-    def has_forgotten(self, position: Position) -> bool:
-        """Of a position in this ledger: whether it is older than all the stretches that are kept."""
-        return len(self.ends) >= STRETCHES and 0 < position.revision < min(self.ends.values())
-
     def apply(self, change: Change) -> None:
         """In the order of their revisions."""
         table, _, stretch = change.key.partition("/")
@@ -64,9 +62,9 @@ def changes_facts(transaction: Transaction) -> bool:
     return any(is_fact(write.key) for write in transaction.writes)
 
 
-def following(seen: Position, stretch: str, transaction: Transaction) -> Transaction:
-    """The transaction as a part of this stretch. It lands only in a ledger that includes the position."""
-    guards = (Reached(f"{STRETCH}/{seen.stretch}", seen.revision),) if seen != NOWHERE else ()
+def following(seen: Position, stretch: str, transaction: Transaction, written: Position = NOWHERE) -> Transaction:
+    """The transaction as a part of this stretch. It lands only in a ledger that includes both positions."""
+    guards = (Reached(f"{STRETCH}/{each.stretch}", each.revision) for each in (seen, written) if each != NOWHERE)
     marks = (Put(f"{STRETCH}/{stretch}", b"1"),) if changes_facts(transaction) else ()
     return Transaction((*transaction.guards, *guards), (*transaction.writes, *marks))
 

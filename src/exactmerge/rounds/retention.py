@@ -1,14 +1,15 @@
 """What may be deleted, and who holds what. Only the ledger decides, never a file's age."""
 
 from collections.abc import Iterable
+from itertools import islice
 
 from msgspec.structs import replace
 
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import placement
 from exactmerge.rounds.facts import BlobId, blob_prefix
-from exactmerge.rounds.ledger import Delete, Guard, Is, Put, Transaction, Write
-from exactmerge.rounds.lineage import INHERITED, STRETCH, STRETCHES
+from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
+from exactmerge.rounds.lineage import SAVED, STRETCHES, Position
 from exactmerge.rounds.view import Model, View
 
 LOG_LINES = 10_000
@@ -84,12 +85,28 @@ def trim_log(view: View) -> Transaction | None:
     return None
 
 
+def _surplus_stretches(view: View) -> list[str]:
+    return list(islice(view.stretches, max(0, len(view.stretches) - STRETCHES)))
+
+
+def note_saved(view: View, node: str, position: Position) -> Transaction | None:
+    """Once old stretches are kept for its sake, a node says how far the witness on its disk has come."""
+    surplus = _surplus_stretches(view)
+    if (
+        node in view.members
+        and surplus
+        and view.saved.get(node, 0) <= view.revision_of(surplus[-1]) < position.revision
+    ):
+        return Transaction((view.unchanged(f"node/{node}"),), (Put(f"{SAVED}/{node}", encode(position.revision)),))
+    return None
+
+
 def trim_lineage(view: View) -> Transaction | None:
-    if len(view.lineage.ends) <= STRETCHES:
-        return None
-    keys = sorted((key for key in view.raw if key.startswith((f"{STRETCH}/", f"{INHERITED}/"))), key=view.revision_of)
-    oldest = keys[:-STRETCHES][:AT_ONCE]
-    return Transaction(tuple(map(view.unchanged, oldest)), tuple(map(Delete, oldest)))
+    """A stretch stays while any node's witness may name it, however long that node is away."""
+    passed = min((view.saved.get(node, 0) for node in view.members), default=0)
+    oldest = [key for key in _surplus_stretches(view)[:AT_ONCE] if view.revision_of(key) < passed]
+    guards: tuple[Guard, ...] = (NotWritten("node/", view.revision), *map(view.unchanged, oldest))
+    return Transaction(guards, tuple(map(Delete, oldest))) if oldest else None
 
 
 def forget_closes(view: View) -> Transaction | None:

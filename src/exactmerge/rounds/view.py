@@ -33,7 +33,7 @@ from exactmerge.rounds.facts import (
     Version,
 )
 from exactmerge.rounds.ledger import Change, Is, Snapshot
-from exactmerge.rounds.lineage import INHERITED, STRETCH, Lineage, Position
+from exactmerge.rounds.lineage import INHERITED, SAVED, STRETCH, Lineage, Position
 from exactmerge.rounds.seals import DamagedFact, opened
 from exactmerge.rounds.totals import Sizes, Split, Tally
 
@@ -272,6 +272,8 @@ class View:
     revision: int = 0
     cluster: Cluster | None = None
     lineage: Lineage = field(default_factory=Lineage)
+    stretches: dict[str, None] = field(default_factory=dict)  # the lineage's keys, the longest unwritten first
+    saved: dict[str, int] = field(default_factory=dict)  # by node, a revision that its saved witness has reached
     members: dict[str, Member] = field(default_factory=dict)
     presence: dict[str, Presence] = field(default_factory=dict)
     draining: set[str] = field(default_factory=set)
@@ -295,7 +297,7 @@ class View:
     def of(cls, snapshot: Snapshot) -> "View":
         view = cls()
         # The cluster's key goes first, since it says whether this release can read the others.
-        view.apply(sorted(snapshot.entries, key=lambda change: (change.key != "cluster", change.revision)))
+        view.apply(sorted(snapshot.entries, key=lambda change: (change.key != "cluster", change.revision, change.key)))
         view.revision = snapshot.revision
         return view
 
@@ -360,7 +362,7 @@ class View:
             tables.add(table)
             try:
                 if table in (STRETCH, INHERITED):
-                    self.lineage.apply(change)
+                    self._apply_stretch(change)
                 else:
                     self._apply(table, rest, change.value)
             except ValueError as error:
@@ -384,6 +386,12 @@ class View:
             self.gone = frozenset(self.deletions).difference(model.round.model_id for model in self.models.values())
         return tables
 
+    def _apply_stretch(self, change: Change) -> None:
+        self.lineage.apply(change)
+        self.stretches.pop(change.key, None)
+        if change.value is not None:
+            self.stretches[change.key] = None
+
     def _apply(self, table: str, rest: str, value: bytes | None) -> None:
         if table == "blob":
             owner, _, name = rest.split("/")
@@ -398,6 +406,8 @@ class View:
             _update(self.presence, rest, value, Presence)
         elif table == "drain":
             _mark(self.draining, rest, value)
+        elif table == SAVED:
+            _update(self.saved, rest, value, int)
         elif table == "locked":
             _mark(self.locked, rest, value)
         elif table == "outcome":

@@ -6,6 +6,7 @@ from msgspec import Raw
 from msgspec.structs import asdict
 
 from exactmerge.formats.documents import Document, encode
+from exactmerge.rounds import lineage
 from exactmerge.rounds.ledger import Change, Snapshot
 from exactmerge.rounds.lineage import NOWHERE, Position
 from exactmerge.rounds.migration import OldWitness
@@ -22,6 +23,8 @@ class Witness(Document, frozen=True, kw_only=True):
     is_final: bool = False  # The node saw nothing later. One that was killed may have.
     retired: tuple[str, ...] = ()  # ledgers that the node has promised never to use again
     old: OldWitness | None = None  # in place of a position, until the ledger has one
+    written: Position = NOWHERE  # the node's own last write, if its view did not show that yet
+    node: str = ""  # whose it is
 
     @classmethod
     def of(cls, view: View) -> "Witness":
@@ -30,12 +33,24 @@ class Witness(Document, frozen=True, kw_only=True):
     def is_in(self, view: View) -> bool:
         """Whether the view descends from what was seen."""
         is_related = self.ledger in ("", view.founding.id, *view.founding.replaces)
-        return is_related and view.lineage.includes(self.position) and (self.old is None or self.old.is_in(view))
+        has_both = view.lineage.includes(self.position) and view.lineage.includes(self.written)
+        return is_related and has_both and (self.old is None or self.old.is_in(view))
+
+    def _is_past_checking(self, view: View) -> bool:
+        """Whether all that the view lacks of it may have been trimmed."""
+        lacked = [each for each in (self.position, self.written) if not view.lineage.includes(each)]
+        if self.ledger != view.founding.id or len(view.lineage.ends) < lineage.STRETCHES:
+            return False
+        oldest = view.revision_of(next(iter(view.stretches)))
+        return bool(lacked) and all(each.stretch not in view.lineage.ends and each.revision < oldest for each in lacked)
 
     def is_settled_by(self, view: View) -> bool:
-        """Whether the view descends from what was seen, or comes after a recovery that chose to leave it."""
-        is_too_old = self.ledger == view.founding.id and view.lineage.has_forgotten(self.position)
-        return self.is_in(view) or is_too_old or self.ledger in view.founding.replaces
+        """Whether the view descends from what was seen, or comes after a recovery that chose to leave it.
+
+        An old disk's witness is settled too, if the ledger records that its node has saved a later one.
+        """
+        is_outdated = view.saved.get(self.node, 0) > self.position.revision and self._is_past_checking(view)
+        return self.is_in(view) or is_outdated or self.ledger in view.founding.replaces
 
     def objection(self, view: View) -> str | None:
         """Why the node must not use this ledger."""
@@ -43,6 +58,11 @@ class Witness(Document, frozen=True, kw_only=True):
             return "a recovery of the ledger has begun. If it was cut short, run `exactmerge recover` again"
         if self.is_settled_by(view):
             return None
+        if self.node and self.node not in view.members and self._is_past_checking(view):
+            return (
+                "this node left the cluster too long ago to tell whether the ledger was rolled back since. To add it "
+                "as a new node, empty its data folder"
+            )
         cause = "it was rolled back" if self.ledger == view.founding.id else "it is empty, or is another ledger"
         return f"the ledger is behind what this node has seen: {cause}. Run `exactmerge recover`"
 

@@ -1,6 +1,6 @@
 """What every ledger holds its calls to. The limits are etcd's, so that what works on SQLite works on a cluster."""
 
-from itertools import combinations
+from collections import Counter
 
 from exactmerge.errors import Refused
 from exactmerge.rounds.ledger import MOST_OPERATIONS, Delete, NotWritten, Put, Transaction, Write
@@ -19,15 +19,17 @@ def check_transaction(transaction: Transaction) -> None:
     # A prefix is sent twice, as the two ends of a range.
     if 2 * len("".join(keys).encode()) + values > MOST_BYTES:
         raise Refused(f"a ledger transaction takes at most {MOST_BYTES} bytes", "too_large")
-    for first, second in combinations(writes, 2):
-        if _covers(first, second) or _covers(second, first):
-            raise Refused(f"two writes of one ledger transaction overlap: {first.key!r} and {second.key!r}")
+    puts = Counter(write.key for write in writes if isinstance(write, Put))
+    for write in writes:
+        if (covered := _other_put(write, puts)) is not None:
+            raise Refused(f"two writes of one ledger transaction overlap: {write.key!r} and {covered!r}")
 
 
-def _covers(write: Write, other: Write) -> bool:
-    if not isinstance(other, Put):
-        return False
-    return other.key.startswith(write.key) if isinstance(write, Delete) and write.prefix else other.key == write.key
+def _other_put(write: Write, puts: Counter[str]) -> str | None:
+    """A key that this write touches, and that another puts."""
+    if isinstance(write, Delete) and write.prefix:
+        return next((key for key in puts if key.startswith(write.key)), None)
+    return write.key if puts[write.key] > isinstance(write, Put) else None
 
 
 def prefix_end(prefix: bytes) -> bytes:

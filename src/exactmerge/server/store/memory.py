@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from exactmerge.errors import Unavailable
 from exactmerge.limits import MIB
 from exactmerge.rounds import ended_tokens
+from exactmerge.rounds.lineage import NOWHERE
 from exactmerge.rounds.migration import OldNote
 from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import Note, Witness
@@ -41,6 +42,7 @@ class Memory:
         self._mirror, self._disk, self._holdings = mirror, disk, holdings
         self.folder = Folder(disk.files, disk.folder)
         self.unsaved: set[str] = set()  # the files that the disk would not take
+        self.saved = NOWHERE  # of the witness on the disk
         self._at_start: Witness | None = mirror.witness  # until the folder is ready for the mirror's ledger
         self._saving = {WITNESS: asyncio.Lock(), NOTE: asyncio.Lock()}
 
@@ -95,8 +97,8 @@ class Memory:
         saved = None
         while True:
             if (state := self._state()) != saved:
-                await self._save(WITNESS, replace(self._witness, is_final=False))
-                saved = state
+                await self._save(WITNESS, witness := replace(self._witness, is_final=False))
+                saved, self.saved = state, witness.position
             await self._mirror.milestone.wait(LOOK_S)
 
     async def keep_note(self) -> None:

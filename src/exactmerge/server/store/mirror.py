@@ -21,11 +21,12 @@ from exactmerge.rounds.seals import DamagedFact, sealed
 from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import Witness
 from exactmerge.server import host
+from exactmerge.server.store.committing import Committer
 from exactmerge.server.store.waiting import Signal, spawn
 
 LAG_S = 3.0  # A watch that does not move for this long, while it is known to be behind, is started afresh.
 CONFIRM_EVERY_S = 1.0
-ATTEMPTS = 20
+ATTEMPTS, SHARED_ATTEMPTS = 20, 3  # After those that are shared, a write goes alone, and no other can fail it.
 MILESTONES = {"model", "policy", "held"}
 NEW_LEDGER = "new_ledger"  # the code with which a node stops, to start afresh
 
@@ -56,8 +57,9 @@ class Mirror:
         self._signals: dict[str, Signals] = {}
         self._ages: dict[str, Age] = {}
         self.openings: dict[Which, float] = {}  # of rounds, by this node's own time of day, as its last run noted them
-        self._node, self._witness = node, witness
-        self._stretch, self._written = host.token(6), NOWHERE  # The view may not show that write yet.
+        self._node, self._witness = node, replace(witness, node=node)
+        self._stretch, self._written = host.token(6), NOWHERE  # its last write, until the view shows it
+        self._committer = Committer(self._send)
         self._absent_since: dict[str, float] = {}
         self._awaited: Counter[str] = Counter()  # the hashes of blobs that work is waiting for a holder of
         self._holders_changed = Signal()  # of those blobs, or the nodes
@@ -68,14 +70,10 @@ class Mirror:
 
     @property
     def witness(self) -> Witness:
-        ledger = self.view.founding.id
-        if self._seen == NOWHERE or not self.view.raw:  # A position means nothing without the id of its ledger.
+        view, written = self.view, self._written
+        if view.position == written == NOWHERE or not view.raw:  # A position means nothing without its ledger's id.
             return self._witness
-        return Witness(ledger=ledger, position=self._seen, is_final=True, retired=self._witness.retired)
-
-    @property
-    def _seen(self) -> Position:
-        return max(self.view.position, self._written, key=lambda position: position.revision)
+        return replace(Witness.of(view), retired=self._witness.retired, written=written, node=self._node)
 
     def retire(self, ledgers: Iterable[str]) -> None:
         """From now on, nothing is written to these ledgers."""
@@ -126,6 +124,8 @@ class Mirror:
     def _apply(self, view: View, changes: list[Change]) -> None:
         live, fit, cut_off = view.live, view.fit, view.cut_off
         tables = view.apply(changes)
+        if view.lineage.includes(self._written):
+            self._written = NOWHERE
         if tables & {"node", "drain"} or (live, fit, cut_off) != (view.live, view.fit, view.cut_off):
             self._note_absent(live - view.live)
             self.wake_all()
@@ -200,17 +200,23 @@ class Mirror:
             self.ledger.suspect()
             self._following.cancel()
 
-    async def commit(self, transaction: Transaction) -> int | None:
-        """One try, which the view may not show yet."""
+    async def commit(self, transaction: Transaction, is_alone: bool = True) -> int | None:
+        """One try, which the view may not show yet. A heartbeat waits for no other write."""
+        if lineage.changes_facts(transaction):
+            return await self._committer.commit(transaction, is_alone)
+        return await self._send(transaction)
+
+    async def _send(self, transaction: Transaction) -> int | None:
         # While the watch is broken the ledger may have been swapped, and guards would mean nothing.
-        if not await self.changed.until(lambda: not self.problem, 1.0):
+        if self.problem and not await self.changed.until(lambda: not self.problem, 1.0):
             raise Unavailable(f"no ledger quorum: {self.problem}", "no_quorum")
         least = self.view.revision + any(isinstance(write, Put) for write in transaction.writes)
         if any(write.key == f"{STRETCH}/{self._stretch}" for write in transaction.writes):  # It is being trimmed.
             self._stretch = host.token(6)
         stretch = self._stretch
+        guarded = lineage.following(self.view.position, stretch, transaction, self._written)
         try:
-            revision = await self.ledger.commit(sealed(lineage.following(self._seen, stretch, transaction)))
+            revision = await self.ledger.commit(sealed(guarded))
         except BaseException:
             if lineage.changes_facts(transaction):  # It may have landed, and no later write could be guarded by it.
                 self._stretch = host.token(6)
@@ -220,7 +226,7 @@ class Mirror:
         if revision is None or revision < least:  # The view is of another history, and would never show it.
             self._read_afresh()
             raise Unavailable("the ledger's revision went back", "no_quorum")
-        if lineage.changes_facts(transaction) and revision > self._written.revision:
+        if lineage.changes_facts(transaction) and not self.view.lineage.includes(Position(stretch, revision)):
             self._written = Position(stretch, revision)
         return revision
 
@@ -268,7 +274,7 @@ class Mirror:
         A rule is believed to refuse, or to have nothing to do, only on a view that is current.
         """
         current = False
-        for _ in range(ATTEMPTS):
+        for attempt in range(ATTEMPTS):
             try:
                 transaction = decide(self.view)
             except ExactMergeError:
@@ -279,7 +285,7 @@ class Mirror:
                 return
             if transaction is not None:
                 failpoints.reach(f"before_{step}")
-                if (revision := await self.commit(transaction)) is not None:
+                if (revision := await self.commit(transaction, attempt >= SHARED_ATTEMPTS)) is not None:
                     failpoints.reach(f"after_{step}")
                     if wait:
                         await self.reach(revision)

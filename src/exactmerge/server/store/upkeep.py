@@ -60,6 +60,7 @@ class Upkeep:
         revision = view.revision
         rules: list[Callable[[View], Transaction | None]] = [
             retention.trim_log,
+            partial(retention.note_saved, node=self._node, position=self._store.memory.saved),
             retention.trim_lineage,
             retention.forget_closes,
         ]
