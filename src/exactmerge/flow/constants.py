@@ -59,6 +59,12 @@ POLLS_PER_S = 100  # of sites that wait for a version. If they would make more, 
 HELD_POLL_S = 120.0  # for so long. The answer's words on what the round waits for grow no older.
 SHORTEST_HELD_S = 5.0  # A poll that asks for less is not held, since its caller must be in a hurry.
 
+# Batches. See journal/upload-batches.md.
+SMALL_UPLOAD_BYTES = 128 << 10  # Up to here, a request or a trip to a thread costs more than an upload's bytes do.
+CROWD_PER_S = 4  # of such uploads at one node, from which they go in batches. Fewer would only wait in vain.
+COMPANY_S = 0.05  # for which the first of a batch waits for others
+BATCH_UPLOADS = 24  # Their accepts fit in one transaction, and the least admission window lets them all in.
+
 # Hedging
 STEP_BYTES = 4 * MIB  # Transfers are timed in such steps. Small slices share a request up to this size too.
 HEDGE_S = 1.0  # The least wait, for a step or in a queue, before trying elsewhere. It covers a lost packet or two.
@@ -99,6 +105,7 @@ DEADLINE_S = 120.0  # the longest that a copy beyond a quorum waits for idle nod
 COPIES_AT_ONCE = 4  # on one node
 BUSY_COPIES = 1  # the same while it works for sites
 PLANNING_SHARE = 0.02  # of the loop's time may go into looking for blobs that lack a copy
+PLANNED_BLOBS_PER_S, LONGEST_REST_S = 2000, 5.0  # A large table is looked through less often, so copies gather too.
 BLIP_S = 2.0  # After a stall many nodes lose their leases, and are back within this.
 FEW_DUE = 8  # copies for each node. While more are due, one is late because its node is busy, and gets no stand-in.
 PLAN_S = 2.0  # for which a list of copies to make is followed before it is drawn up again

@@ -1,30 +1,24 @@
 """The way of an upload: check it while it is written and copied, and only then ask the ledger."""
 
-import functools
-from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import cast
 
-from exactmerge.arithmetic.types import Head
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.formats import upload
 from exactmerge.formats.documents import decode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.names import token_hash
-from exactmerge.formats.pack import Buffer, Header
+from exactmerge.formats.pack import Header
 from exactmerge.formats.review import METRICS_HEADER, Measures, Metrics
 from exactmerge.rounds import rules
-from exactmerge.rounds.facts import Placed
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.refusals import Named
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
+from exactmerge.server.gateway.arriving import Arrival
 from exactmerge.server.gateway.call import Call
 from exactmerge.server.gateway.inspecting import Inspection
-from exactmerge.server.store import intake
-from exactmerge.server.store.disk import Partial
 from exactmerge.server.store.intake import Source
-from exactmerge.server.store.waiting import spawn
 
 ADAPTER_CHARACTERS = 100  # More than any `adapter_name` has. A refusal keeps it in the ledger.
 
@@ -166,19 +160,8 @@ class Incoming:
             start = await services.catalog.manifest(self.model, self.round - 1)
             inspection = Inspection(self.call, origin, start, offer)
         blob = self.model.blob(self.name, self.round)
-        partial = await store.writer.begin(blob, size, "upload")
-        copying = spawn(store.writer.copy_out(blob, size, "upload", partial.follow))
-        try:
-            writing = self._write(partial, header, source, [header.raw, cover_part], inspection)
-            await intake.keeping_the_rest(partial, source, writing)
-            await partial.commit()
-            if copying.done() and copying.exception():  # Nodes may have come back during a long upload.
-                copying = spawn(store.writer.copy_out(blob, size, "upload", partial.follow))
-            placed = Placed(blob, size, {store.node: store.holdings.incarnation, **await copying})
-        finally:
-            copying.cancel()
-            partial.abandon(keep=False)
-
+        arrival = Arrival(services, blob, header, origin.layout, inspection, self._check_wanted)
+        placed = await arrival.place(cover_part, source)
         if inspection:
             offer = replace(offer, measures=inspection.measures())
 
@@ -190,38 +173,6 @@ class Incoming:
         store.meters.note_end("upload")
         error, unverified = offer.measures.rounding_error, offer.measures.unverified
         return Receipt(offer.model, self.site, self.round, self.name, offer.cover.examples, error, unverified)
-
-    async def _write(
-        self, partial: Partial, header: Header, source: Source, lead: list[Buffer], inspection: Inspection | None
-    ) -> None:
-        await partial.append(lambda: lead)
-
-        def prepare(parts: range, chunks: list[bytes], heads: dict[int, Head]) -> Sequence[Buffer]:
-            data = b"".join(chunks)
-            checked = header.split(data, parts, services.store.disk.digests)
-            if inspection:
-                inspection.check(
-                    (matrix, record, heads[matrix])
-                    for part, records in zip(parts, checked, strict=True)
-                    for matrix, record in upload.records_in(records, layout, part).items()
-                    if record
-                )
-            return [data]
-
-        services = self.call.services
-        layout = await services.catalog.layout(self.model)
-        unkept = services.heads.unkept_bytes(layout)
-        beside = [sum(unkept[matrices.start : matrices.stop]) for matrices in layout.parts] if unkept else ()
-        for parts in intake.runs_of_parts(header, 1, beside):
-            sent = (matrix for part in parts if header.sizes[part] for matrix in layout.parts[part - 1])
-            heads = {matrix: await inspection.head(matrix) for matrix in sent if inspection}
-            chunks = await source.take(header.offsets[parts.stop] - header.offsets[parts.start])
-            services.store.meters.note_end("byte")
-            on = functools.partial(services.admission.compute, partial.size - partial.written)
-            await partial.append(functools.partial(prepare, parts, chunks, heads), on)
-            self._check_wanted()
-        if inspection:
-            inspection.finish()
 
     def _check_wanted(self) -> None:
         """Stop early if the upload can no longer count."""

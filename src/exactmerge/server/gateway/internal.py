@@ -8,12 +8,13 @@ from msgspec import Meta, Struct
 
 from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.flow.constants import PROBE_BYTES
+from exactmerge.flow.constants import PROBE_BYTES, SMALL_UPLOAD_BYTES
 from exactmerge.formats.api import Usage
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import Header
 from exactmerge.rounds.ages import Reckoning
 from exactmerge.rounds.facts import BlobId, BlobKind
+from exactmerge.rounds.room import Need
 from exactmerge.server import host
 from exactmerge.server.gateway.call import Access, Call, Number, Routes
 from exactmerge.server.store.disk import Span, header_of
@@ -30,8 +31,14 @@ class PartsQuery(Struct):
     parts: str | None = None  # their numbers, with commas between
 
 
-class SlicesQuery(Struct):
-    blobs: str
+class BlobsQuery(Struct):
+    blobs: str  # with commas between
+
+    def parsed(self) -> list[BlobId]:
+        return list(map(_blob_named, self.blobs.split(",")))
+
+
+class SlicesQuery(BlobsQuery):
     parts: str
 
 
@@ -62,10 +69,19 @@ def parts_asked(call: Call, count: int) -> list[int]:
 
 
 def blob_in_path(call: Call) -> BlobId:
+    return _blob_named(call.path("blob"))
+
+
+def _blob_named(name: str) -> BlobId:
     try:
-        return BlobId.parse(call.path("blob"))
+        return BlobId.parse(name)
     except ValueError as error:
         raise Refused("that is not the name of a blob") from error
+
+
+def _check_has_time(call: Call) -> None:
+    if call.query(BackgroundQuery).background and not call.services.store.health.has_room():
+        raise Unavailable("the node is busy with sites", "busy")
 
 
 async def _send(call: Call, file: WatchedFile, spans: list[Span]) -> web.StreamResponse:
@@ -79,8 +95,7 @@ async def _send(call: Call, file: WatchedFile, spans: list[Span]) -> web.StreamR
 async def get_blob(call: Call) -> web.StreamResponse:
     """A blob's header and some of its parts. The reader checks them."""
     store, blob = call.services.store, blob_in_path(call)
-    if call.query(BackgroundQuery).background and not store.health.has_room():
-        raise Unavailable("the node is busy with sites", "busy")
+    _check_has_time(call)
 
     def find() -> tuple[WatchedFile, Header]:
         file = store.disk.open(blob)
@@ -99,7 +114,7 @@ async def get_blob(call: Call) -> web.StreamResponse:
 async def get_slices(call: Call) -> web.StreamResponse:
     """The same for several blobs, end to end. The reader keeps the total to a few megabytes."""
     disk, asked = call.services.store.disk, call.query(SlicesQuery)
-    blobs = [BlobId.parse(name) for name in asked.blobs.split(",")]
+    blobs = asked.parsed()
     parts = [int(part) for part in asked.parts.split(",") if part]
     data = await disk.read(list(map(disk.path, blobs)), lambda: disk.read_slices(blobs, parts))
     response = await call.start(len(data))
@@ -113,6 +128,30 @@ async def put_blob(call: Call) -> int:
     store = call.services.store
     partial = await store.writer.begin(blob_in_path(call), call.length(limits.MODEL_BYTES), call.query(KindQuery).kind)
     await store.writer.take_in(partial, Source(call.body(COPY_IDLE_S, store.meters.for_sites)))
+    return store.holdings.incarnation
+
+
+@routes.add("GET", "/peer/packs", Access.PEER)
+async def get_packs(call: Call) -> web.StreamResponse:
+    """Several small uploads, whole and end to end. The reader checks them."""
+    disk = call.services.store.disk
+    _check_has_time(call)
+    sizes = {blob: disk.blobs.get(blob, 0) for blob in call.query(BlobsQuery).parsed()}
+    if not all(0 < size <= SMALL_UPLOAD_BYTES for size in sizes.values()):
+        raise Unavailable("this node lacks some of those small blobs")
+    data = await disk.read(list(map(disk.path, sizes)), lambda: disk.read_packs(sizes))
+    response = await call.start(len(data))
+    await call.write(data)
+    return response
+
+
+@routes.add("PUT", "/peer/packs", Access.PEER)
+async def put_packs(call: Call) -> int:
+    """Hold copies of several small uploads. Answers, once all are synced, with this node's incarnation."""
+    store, blobs = call.services.store, call.query(BlobsQuery).parsed()
+    size = call.length(len(blobs) * SMALL_UPLOAD_BYTES)
+    data = await Source(call.body(limits.IDLE_S, store.meters.for_sites)).read(size)
+    await store.writer.take_in_uploads(blobs, data, Need.NEW)
     return store.holdings.incarnation
 
 

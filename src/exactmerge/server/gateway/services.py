@@ -16,6 +16,7 @@ from exactmerge.rounds import placement
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.admission import Admission
+from exactmerge.server.gateway.company import Company
 from exactmerge.server.gateway.staging import Staging
 from exactmerge.server.gateway.timings import Timings
 from exactmerge.server.host import Threads
@@ -52,6 +53,10 @@ class Services:
     @cached_property
     def staging(self) -> Staging:
         return Staging(self.store)
+
+    @cached_property
+    def company(self) -> Company:
+        return Company(self.store.writer, self.admission)
 
     @property
     def mirror(self) -> Mirror:

@@ -122,7 +122,7 @@ class Disk:
         """Bytes move on the few `threads`. The many `waiters` do what mostly waits, such as syncs."""
         self.folder, self.meter, self._limit = folder, meter, limit_bytes
         self.files, self.reads, self.threads, self.waiters = files, Reads(files), Crew(threads), Crew(waiters)
-        self._workers = workers or Workers()
+        self._workers, self._blobs_folder = workers or Workers(), folder / "blobs"
         self.blobs: dict[BlobId, int] = {}
         self.aside: dict[BlobId, int] = {}  # files in `blobs/` that do not count: damaged, unreadable or unsynced
         self.arriving: set[Partial] = set()
@@ -238,7 +238,7 @@ class Disk:
         return blob in self.blobs or blob in self.aside
 
     def path(self, blob: BlobId) -> Path:
-        return self.folder / "blobs" / str(blob)
+        return self._blobs_folder / str(blob)
 
     def open(self, blob: BlobId) -> WatchedFile:
         return self.reads.open(self.path(blob))
@@ -247,7 +247,7 @@ class Disk:
         return _Stored(blob, self.path(blob), is_cold=blob not in self._warm)
 
     def read_parts(self, blob: BlobId, parts: Sequence[int]) -> tuple[Header, list[memoryview]]:
-        """Each part, checked. Like the next three it blocks, so call it through `read` or `run`."""
+        """Each part, checked. Like the next four it blocks, so call it through `read` or `run`."""
         header, runs = _read_runs(self.reads, self._stored(blob), parts)
         pairs = zip(runs, _neighbours(parts), strict=True)
         return header, [part for data, run in pairs for part in header.split(data, run)]
@@ -258,6 +258,10 @@ class Disk:
             self.reads.check(self.path(blob))
         work = functools.partial(_read_slices, self.reads, list(map(self._stored, blobs)), parts)
         return self._workers.call(work) if len(blobs) >= MANY_BLOBS else work()
+
+    def read_packs(self, sizes: Mapping[BlobId, int]) -> bytes:
+        """Whole blobs, end to end and unchecked."""
+        return b"".join(read_exactly(self.open(blob), 0, size) for blob, size in sizes.items())
 
     def digests(self, data: Buffer, sizes: Sequence[int]) -> list[str]:
         work = functools.partial(pack.digests, memoryview(data)[: sum(sizes)], sizes)
@@ -356,6 +360,19 @@ class Disk:
         partial = Partial(self, blob, size, is_cold)
         self.arriving.add(partial)
         return partial
+
+    async def keep(self, packs: Mapping[BlobId, Buffer]) -> None:
+        """Makes small packs durable together. They are whole and checked."""
+        partials = [self.begin(blob, len(data)) for blob, data in packs.items()]
+
+        async def commit() -> None:
+            try:
+                await Partial.commit_all(partials, list(packs.values()))
+            finally:
+                for partial in partials:
+                    partial.abandon(keep=False)
+
+        await asyncio.shield(spawn(commit()))
 
     def add(self, blob: BlobId, size: int, is_cold: bool) -> None:
         self._stored_bytes += size - self.blobs.get(blob, 0) - self.aside.pop(blob, 0)
@@ -484,7 +501,7 @@ class Partial:
         del buffers  # Only those who read along keep them through a sync.
         every_bytes = COLD_SYNC_BYTES if self._is_cold else SYNC_EVERY_BYTES
         if self.written - self._synced >= every_bytes and self.written < self.size:
-            await self._sync(lambda: None)
+            await self._sync_all([self], lambda: None)
 
     async def extend(self, buffers: Sequence[Buffer]) -> None:
         """Write what is already in memory."""
@@ -494,47 +511,64 @@ class Partial:
             for offset in range(0, len(buffer), COLD_SYNC_BYTES):
                 await self.append(lambda: [memoryview(buffer)[offset : offset + COLD_SYNC_BYTES]])  # noqa: B023
 
-    async def _sync(self, then: Callable[[], None]) -> None:
+    def _write_whole(self, data: Buffer) -> None:
+        self._file, self.written = self._disk.files.create(self.path), len(data)
+        self._file.append([data])
+
+    @staticmethod
+    async def _sync_all(partials: Sequence["Partial"], then: Callable[[], None], packs: Sequence[Buffer] = ()) -> None:
+        """In one trip to a thread. `packs` has their bytes, if those are not written yet."""
+        disk = partials[0]._disk
+
         def work() -> None:
-            if self._file:
-                self._file.sync()
-                if self._is_cold:
-                    self._file.uncache()
+            for partial, data in zip(partials, packs, strict=False):
+                partial._write_whole(data)
+            for partial in partials:
+                if partial._file:
+                    partial._file.sync()
+                    if partial._is_cold:
+                        partial._file.uncache()
             then()
 
-        with self._disk.meter.timing():
-            await self._disk.wait_for(work)
-        self._disk.meter.bytes += self.written - self._synced
-        self._synced = self.written
+        with disk.meter.timing():
+            await disk.wait_for(work)
+        for partial in partials:
+            disk.meter.bytes += partial.written - partial._synced
+            partial._synced = partial.written
 
     async def commit(self) -> None:
         """The data is durable before the name, so a file in `blobs/` is always whole."""
         # The thread renames the file even if the caller is cancelled, and a file that is not listed is never deleted.
-        await asyncio.shield(spawn(self._commit()))
+        await asyncio.shield(spawn(self.commit_all([self])))
 
-    async def _commit(self) -> None:
-        target, is_renamed = self._disk.path(self.blob), False
+    @staticmethod
+    async def commit_all(partials: Sequence["Partial"], packs: Sequence[Buffer] = ()) -> None:
+        """With one sync of the folder. It must not be cancelled."""
+        disk, renamed = partials[0]._disk, list[Partial]()
 
         def rename() -> None:
-            nonlocal is_renamed
-            self._disk.files.rename(self.path, target)
-            is_renamed = True
-            self._disk.reads.note_new_file(target)
-            self._disk.sync_names()
+            for partial in partials:
+                disk.files.rename(partial.path, target := disk.path(partial.blob))
+                renamed.append(partial)
+                disk.reads.note_new_file(target)
+            disk.sync_names()
 
-        self.is_committing = True
-        await self._disk.removal_of(self.blob)
+        for partial in partials:
+            partial.is_committing = True
+            await disk.removal_of(partial.blob)
         failpoints.reach("before_blob_sync")
         try:
-            await self._sync(rename)
+            await Partial._sync_all(partials, rename, packs)
         except Unavailable:
-            if is_renamed and not self._disk.has_file(self.blob):  # It takes room, though its name may not last.
-                self._disk.add(self.blob, self.size, is_cold=True)
-                self._disk.set_aside(self.blob)
+            for partial in renamed:
+                if not disk.has_file(partial.blob):  # It takes room, though its name may not last.
+                    disk.add(partial.blob, partial.size, is_cold=True)
+                    disk.set_aside(partial.blob)
             raise
         failpoints.reach("after_blob_sync")
-        self._disk.arriving.discard(self)
-        self._disk.add(self.blob, self.size, self._is_cold)
+        for partial in partials:
+            disk.arriving.discard(partial)
+            disk.add(partial.blob, partial.size, partial._is_cold)
 
     def abandon(self, keep: bool) -> None:
         """Does nothing after a commit. With `keep`, a later attempt can resume from what arrived."""

@@ -9,7 +9,8 @@ from aiohttp.http import HttpProcessingError
 from exactmerge import limits
 from exactmerge.errors import Unavailable
 from exactmerge.formats import pack
-from exactmerge.formats.pack import Checker, Digests, Header
+from exactmerge.formats.pack import Buffer, Checker, Digests, Header
+from exactmerge.rounds.facts import BlobId
 from exactmerge.server import host
 from exactmerge.server.store.disk import STEP_BYTES, Partial
 from exactmerge.server.store.gathering import Body
@@ -72,6 +73,16 @@ class Source:
     async def header(self, name: str) -> Header:
         prefix = await self.read(pack.PREFIX.size)
         return Header.parse(prefix + await self.read(pack.header_size(prefix) - len(prefix)), name)
+
+
+def checked_packs(data: Buffer, blobs: Sequence[BlobId]) -> dict[BlobId, Buffer]:
+    """Of these blobs, which lie end to end."""
+    rest, packs = memoryview(data), dict[BlobId, Buffer]()
+    for blob in blobs:
+        header = Header.parse(rest, blob.hash)
+        header.split(rest[len(header.raw) :], range(len(header.sizes)))
+        packs[blob], rest = rest[: header.total_size], rest[header.total_size :]
+    return packs
 
 
 def runs_of_parts(header: Header, first: int, beside: Sequence[int] = ()) -> Iterator[range]:

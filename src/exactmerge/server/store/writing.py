@@ -1,7 +1,9 @@
 """Makes a blob durable: on this disk, and on as many others as a quorum needs."""
 
+import functools
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 from exactmerge import limits
 from exactmerge.errors import Damaged, Unavailable
@@ -28,6 +30,23 @@ SEND_BYTES = limits.MIB // 2
 COLD_BYTES = 32 * limits.MIB  # A version's blob above this is not worth the page cache.
 
 
+class _Shipment(NamedTuple):
+    path: str  # at the peer
+    size: int
+    chunks: Callable[[], AsyncIterator[Buffer]]
+    blob: BlobId  # the first, if there are several
+    kind: BlobKind
+
+
+def packs_path(blobs: Iterable[BlobId]) -> str:
+    return f"packs?blobs={','.join(map(str, blobs))}"
+
+
+async def _chunks(buffers: Sequence[Buffer]) -> AsyncIterator[Buffer]:
+    for buffer in buffers:
+        yield buffer
+
+
 class Writer:
     def __init__(
         self, holdings: Holdings, health: Health, mirror: Mirror, disk: Disk, peers: Peers, meters: Meters
@@ -40,12 +59,15 @@ class Writer:
 
     async def begin(self, blob: BlobId, size: int, kind: BlobKind, need: Need | None = None) -> Partial:
         """By default the blob is one that is written for the first time."""
+        await self._check_can_hold(blob, size, need or room.need_of(self._mirror.view, blob, kind))
+        return self._disk.begin(blob, size, is_cold=kind == "version" and size > COLD_BYTES)
+
+    async def _check_can_hold(self, blob: BlobId, size: int, need: Need) -> None:
         if not self._holdings.incarnation:
             raise Unavailable("the node is still starting", "not_ready")
         if blob.model_id in self._mirror.view.gone:
             raise Unavailable("the blob's model is deleted, as far as this node knows", "behind")
-        await self.check_room(blob.model_id, size, need or room.need_of(self._mirror.view, blob, kind), blob.hash)
-        return self._disk.begin(blob, size, is_cold=kind == "version" and size > COLD_BYTES)
+        await self.check_room(blob.model_id, size, need, blob.hash)
 
     async def check_room(self, model_id: str | None, size: int, need: Need, name: str) -> None:
         reserve = room.reserve(self._mirror.view, self._node, need, None if need is Need.EXTRA else model_id)
@@ -72,8 +94,13 @@ class Writer:
         self, blob: BlobId, size: int, kind: BlobKind, chunks: Callable[[], AsyncIterator[Buffer]], here: bool = True
     ) -> dict[str, int]:
         """Have peers hold a blob, as many as a quorum needs beside this node's copy. Returns their incarnations."""
-        holders: dict[str, int] = {}
         turn = self._next_turn(blob) if kind == "version" else None
+        return await self._send_out(_Shipment(f"blobs/{blob}?kind={kind}", size, chunks, blob, kind), turn, here)
+
+    async def _send_out(self, shipment: _Shipment, turn: int | None, here: bool) -> dict[str, int]:
+        """With a `turn`, this node's partner for it is tried first."""
+        path, size, chunks, blob, kind = shipment
+        holders: dict[str, int] = {}
 
         def staying() -> list[str]:
             nodes = [self._node, *holders] if here else holders
@@ -104,7 +131,7 @@ class Writer:
 
         async def send(transfer: Transfer) -> int:
             options = {"data": body(transfer), "headers": {"Content-Length": str(size)}, "expect100": size > STEP_BYTES}
-            async with self._peers.call(transfer.node, "PUT", f"blobs/{blob}?kind={kind}", **options) as response:
+            async with self._peers.call(transfer.node, "PUT", path, **options) as response:
                 return decode(await response.read(), int, "a peer's answer")
 
         while len(staying()) < self._mirror.view.quorum:
@@ -128,11 +155,7 @@ class Writer:
         self.check_quorum()
         header = header or await self._disk.run(lambda: Header.of(parts))
         blob, size, buffers = BlobId(model_id, number, header.name), header.total_size, [header.raw, *parts]
-
-        async def chunks() -> AsyncIterator[Buffer]:
-            for buffer in buffers:
-                yield buffer
-
+        chunks = functools.partial(_chunks, buffers)
         if self._node in self._mirror.view.draining:
             return Placed(blob, size, await self.copy_out(blob, size, "version", chunks, here=False))
         copying = spawn(self.copy_out(blob, size, "version", chunks))
@@ -145,6 +168,27 @@ class Writer:
             return Placed(blob, size, {self._node: self._holdings.incarnation, **await copying})
         finally:
             copying.cancel()
+
+    async def put_uploads(self, packs: Mapping[BlobId, Buffer]) -> dict[str, int]:
+        """Make small, checked uploads to one round durable together. Returns their holders' incarnations.
+
+        All of a round's go to one partner. So mergers and third copies find many in one place, however many the nodes.
+        """
+        first, data = next(iter(packs)), b"".join(packs.values())
+        await self._check_can_hold(first, len(data), Need.NEW)
+        shipment = _Shipment(packs_path(packs), len(data), functools.partial(_chunks, [data]), first, "upload")
+        copying = spawn(self._send_out(shipment, first.round, here=True))
+        try:
+            await self._disk.keep(packs)
+            return {self._node: self._holdings.incarnation, **await copying}
+        finally:
+            copying.cancel()
+
+    async def take_in_uploads(self, blobs: Sequence[BlobId], data: bytes, need: Need) -> None:
+        """Make small uploads to one round, which lie end to end, durable on this node."""
+        packs = await self._disk.run(functools.partial(intake.checked_packs, data, blobs))
+        await self._check_can_hold(blobs[0], len(data), need)
+        await self._disk.keep(packs)
 
     async def _write_here(self, blob: BlobId, size: int, buffers: Sequence[Buffer]) -> None:
         partial = await self.begin(blob, size, "version")
