@@ -137,9 +137,13 @@ def _next_takers(view: View, copies: Copies) -> list[list[str]]:
     return takers(view, lasting_holders(view, copies), is_moving, tried=_passed_over(view, copies))
 
 
-def next_holders(view: View, blob: BlobId) -> list[str]:
-    """Who should make the blob's next copy, best first. Among equals, each blob begins elsewhere, by their weights."""
-    ranked, point = [], zlib.crc32(blob.hash.encode()) / 2**32
+def next_holders(view: View, blob: BlobId, in_batch: bool = False) -> list[str]:
+    """Who should make the blob's next copy, best first. Among equals, each blob begins elsewhere, by their weights.
+
+    Those that go `in_batch` begin at the same node, if they have the same round and holders.
+    """
+    subject = f"{blob.round} {view.blobs[blob].holders}" if in_batch else blob.hash
+    ranked, point = [], zlib.crc32(subject.encode()) / 2**32
     for equals in _next_takers(view, view.blobs[blob]):
         edges = list(accumulate(view.weights.get(node, 1.0) for node in equals))
         start = bisect(edges, point * edges[-1])
@@ -162,6 +166,8 @@ def can_be_copied(view: View, copies: Copies) -> bool:
 
 def is_surplus(view: View, copies: Copies, node: str) -> bool:
     """Whether the ledger lists enough copies without this node's, and it is this node's turn to let go."""
+    if len(copies.holders) <= view.copies and node in copies.holders and node not in view.draining:
+        return False  # as nearly every copy is, so it is told first
     lasting = lasting_holders(view, copies)
     if node in view.draining:
         return len(lasting) >= view.copies

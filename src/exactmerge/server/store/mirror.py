@@ -54,6 +54,7 @@ class Mirror:
         self.confirmed_at = 0.0  # monotonic time at which a write last showed the view to be current
         self.changed = Signal()
         self.milestone = Signal()  # only for changes of any model's round, and of the nodes
+        self.milestones = 0  # how often that has fired
         self._signals: dict[str, Signals] = {}
         self._ages: dict[str, Age] = {}
         self.openings: dict[Which, float] = {}  # of rounds, by this node's own time of day, as its last run noted them
@@ -139,6 +140,7 @@ class Mirror:
         if self._awaited and any(change.key.rpartition("/")[2] in self._awaited for change in changes):
             self._holders_changed.fire()
         if tables & MILESTONES:
+            self.milestones += 1
             self.milestone.fire()
         self.changed.fire()
 
@@ -161,6 +163,7 @@ class Mirror:
         return self.age(model).at_least_s(host.now())
 
     def wake_all(self) -> None:
+        self.milestones += 1
         self._holders_changed.fire()
         for signals in (Signals(self.changed, self.milestone), *self._signals.values()):
             signals.changed.fire()
