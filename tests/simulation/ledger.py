@@ -190,8 +190,12 @@ class Connection:
     async def watch(self, after: int) -> AsyncGenerator[list[Change], None]:
         watch = Watch(self._ledger, self._process, after)
         try:
+            changes = []
             while not isinstance(batch := await watch.batches.get(), Unavailable):
-                yield batch
+                changes += batch
+                if watch.batches.empty():  # As from a socket, all that has come is read at once.
+                    yield changes
+                    changes = []
             raise batch
         finally:
             self._ledger.watches.pop(watch, None)

@@ -8,6 +8,8 @@ from collections.abc import AsyncGenerator
 from dataclasses import dataclass
 from typing import Protocol
 
+from msgspec import Struct
+
 from exactmerge.formats.api import LedgerMember
 
 MOST_OPERATIONS = 128  # etcd's limit on the guards, and on the writes, of one transaction
@@ -62,8 +64,7 @@ class Transaction:
     writes: tuple[Write, ...]
 
 
-@dataclass(frozen=True, slots=True)
-class Change:
+class Change(Struct, frozen=True, gc=False):
     key: str
     value: bytes | None  # None for a deletion
     revision: int

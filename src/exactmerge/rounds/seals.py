@@ -27,7 +27,7 @@ class DamagedFact(Damaged):
 
 def _seal(key: str, value: bytes) -> bytes:
     checksum = zlib.crc32(value, zlib.crc32(key.encode() + b"\0"))
-    return b"".join(_SPELLING[byte] for byte in checksum.to_bytes(4))
+    return b"".join(map(_SPELLING.__getitem__, checksum.to_bytes(4)))
 
 
 def sealed(transaction: Transaction) -> Transaction:

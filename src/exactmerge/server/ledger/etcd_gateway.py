@@ -54,7 +54,8 @@ class Gateway:
                 async for chunk in response.content.iter_any():
                     lines, newline, rest = chunk.rpartition(b"\n")
                     if newline:
-                        yield decoder.decode_lines(unfinished + lines)
+                        with _unread(response):
+                            yield decoder.decode_lines(unfinished + lines)
                         unfinished.clear()
                     unfinished += rest
         raise CallFailed(url, "it ended the stream")
@@ -76,6 +77,17 @@ class Gateway:
         except msgspec.DecodeError:
             reason = ""
         raise CallFailed(url, reason or f"status {response.status}: {body[:300].decode(errors='replace').strip()}")
+
+
+@contextmanager
+def _unread(response: aiohttp.ClientResponse) -> Iterator[None]:
+    """Further replies wait in the kernel meanwhile, and do not wake the loop one by one."""
+    transport = response.connection.transport if response.connection else None
+    if transport and not transport.is_closing():
+        transport.pause_reading()
+    yield
+    if transport and not transport.is_closing():
+        transport.resume_reading()
 
 
 @contextmanager

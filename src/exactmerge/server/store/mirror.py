@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from exactmerge import failpoints
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
-from exactmerge.flow.constants import RETURN_S
+from exactmerge.flow.constants import COMPANY_S, RETURN_S
 from exactmerge.rounds import lineage
 from exactmerge.rounds.ages import Age, Which
 from exactmerge.rounds.facts import BlobId
@@ -28,6 +28,9 @@ LAG_S = 3.0  # A watch that does not move for this long, while it is known to be
 CONFIRM_EVERY_S = 1.0
 ATTEMPTS, SHARED_ATTEMPTS = 20, 3  # After those that are shared, a write goes alone, and no other can fail it.
 MILESTONES = {"model", "policy", "held"}
+# A wake-up costs more than a dozen changes. So in a rush of uploads the watch is left to gather some, unless it is
+# behind or a caller waits for it.
+RUSH_TABLES, RUSH_CHANGES = {"entry", "blob", "training", "beat", "alive", STRETCH}, 256
 NEW_LEDGER = "new_ledger"  # the code with which a node stops, to start afresh
 
 log = logging.getLogger(__name__)
@@ -64,6 +67,8 @@ class Mirror:
         self._absent_since: dict[str, float] = {}
         self._awaited: Counter[str] = Counter()  # the hashes of blobs that work is waiting for a holder of
         self._holders_changed = Signal()  # of those blobs, or the nodes
+        self._rush = 0  # changes that uploads and their copies have made since anything else happened
+        self._reaching, self._wanted = 0, Signal()  # callers that wait for a revision
         self._following: asyncio.Task[None] | None = None
         self._next_sync: asyncio.Task[None] | None = None
         self._syncing = asyncio.Lock()
@@ -121,10 +126,13 @@ class Mirror:
                 if any(change.key == "founding" for change in changes):
                     raise Unavailable("a recovery has taken the empty ledger")
                 self._apply(view, changes)
+                if self._rush > RUSH_CHANGES > len(changes) and not self._reaching:
+                    await self._wanted.wait(COMPANY_S)
 
     def _apply(self, view: View, changes: list[Change]) -> None:
         live, fit, cut_off = view.live, view.fit, view.cut_off
         tables = view.apply(changes)
+        self._rush = self._rush + len(changes) * ("blob" in tables) if tables <= RUSH_TABLES else 0
         if view.lineage.includes(self._written):
             self._written = NOWHERE
         if tables & {"node", "drain"} or (live, fit, cut_off) != (view.live, view.fit, view.cut_off):
@@ -188,6 +196,14 @@ class Mirror:
 
     async def reach(self, revision: int) -> None:
         """Wait until the view includes this revision."""
+        self._reaching += 1
+        self._wanted.fire()
+        try:
+            await self._reach(revision)
+        finally:
+            self._reaching -= 1
+
+    async def _reach(self, revision: int) -> None:
         for _ in range(5):
             before = self.view.revision
             if await self.changed.until(lambda: self.view.revision >= revision, LAG_S):
