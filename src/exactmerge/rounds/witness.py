@@ -1,5 +1,6 @@
 """What a node remembers of the ledger: a witness, to refuse one that is behind, and a note, to recover from."""
 
+from collections.abc import Iterable
 from typing import ClassVar
 
 from msgspec import Raw
@@ -67,17 +68,35 @@ class Witness(Document, frozen=True, kw_only=True):
         return f"the ledger is behind what this node has seen: {cause}. Run `exactmerge recover`"
 
 
+def _pages(facts: list[Change]) -> list[list[Change]]:
+    return [facts[at : at + PAGE_FACTS] for at in range(0, len(facts), PAGE_FACTS)]
+
+
 class Note(Document, frozen=True):
-    """A copy of all the ledger's facts."""
+    """A copy of all the ledger's facts or, as a sequel, of those that have changed since another note."""
 
     seen: Witness
     pages: list[list[Change]]
+    after: Position | None = None  # where the note stands of which this is a sequel
 
     @classmethod
     def of(cls, view: View) -> "Note":
         """Quick enough for the event loop, since it only lists the facts."""
-        facts = list(view.raw.values())
-        return cls(Witness.of(view), [facts[at : at + PAGE_FACTS] for at in range(0, len(facts), PAGE_FACTS)])
+        return cls(Witness.of(view), _pages(list(view.raw.values())))
+
+    @classmethod
+    def sequel(cls, view: View, keys: Iterable[str], after: Position) -> "Note":
+        return cls(Witness.of(view), _pages([view.raw.get(key) or Change(key, None, 0) for key in keys]), after)
+
+    def followed_by(self, sequels: Iterable["Note"]) -> "Note":
+        """As far as each begins where the last ended."""
+        seen, facts = self.seen, {fact.key: fact for page in self.pages for fact in page}
+        for sequel in sequels:
+            if (sequel.seen.ledger, sequel.after) != (seen.ledger, seen.position):
+                break
+            seen = sequel.seen
+            facts |= {fact.key: fact for page in sequel.pages for fact in page}
+        return Note(seen, _pages([fact for fact in facts.values() if fact.value is not None]))
 
     def encoded(self) -> bytes:
         """For a thread. It goes by pages, since each call of the encoder keeps the interpreter to itself."""

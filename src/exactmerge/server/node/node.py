@@ -168,7 +168,7 @@ async def _work(membership: Membership, tools: Tools, services: Services) -> Non
         forever(tools.store.health.probe, TICK_S, "probing peers"),
         forever(services.admission.pace_a_burst, 0, "pacing uploads"),
         forever(tools.store.memory.keep_witness, 1, "saving what this node has seen"),
-        forever(tools.store.memory.keep_note, 1, "saving this node's note of the ledger"),
+        forever(tools.store.memory.keep_note, 0, "saving this node's note of the ledger"),
         forever(lambda: keep_openings(tools.store), 1, "noting when the rounds opened"),
         Upkeep(tools.store).run(),
         _tend_models(tools, services),

@@ -2,11 +2,12 @@
 
 witness.json        Witness
 note.json           Note
+note.log            its sequels, end to end. A crash may have torn the last.
 left/ID/            what the node had when it moved to the ledger with this id, if that may lack any of it:
-left/ID/note.json   its note,
+left/ID/note.*      its note,
 left/ID/BLOB        and a hard link to each blob, which so outlasts whatever the new ledger lets go
 
-Each JSON file is one line, and a second with its digest and padding.
+Each document is one line of JSON, and a second with its digest and any padding.
 """
 
 import logging
@@ -22,11 +23,12 @@ from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.pack import digest
 from exactmerge.rounds.migration import OldNote, OldWitness
 from exactmerge.rounds.witness import Note, Witness
-from exactmerge.server.files import Files
+from exactmerge.server.files import File, Files
 
 T = TypeVar("T")
 
 WITNESS, NOTE, LEFT, OLD_NOTE = "witness.json", "note.json", "left", "models.json"
+SEQUELS = "note.log"
 CURRENT = "current"  # in place of a ledger's id, for the note that is not under `left/`
 
 log = logging.getLogger(__name__)
@@ -41,9 +43,15 @@ class Report(Struct, frozen=True):
     unreadable: list[str] = []  # its other notes, in words
 
 
+def _lines(value: object) -> bytes:
+    text = value.encoded() if isinstance(value, Note) else encode(value)
+    return b"\n".join((text, digest(text).encode()))
+
+
 class Folder:
     def __init__(self, files: Files, path: Path) -> None:
         self._files, self.path = files, path
+        self._sequels: File | None = None
 
     def load(self, name: str, kind: type[T]) -> T | None:
         path = self.path / name
@@ -60,22 +68,44 @@ class Folder:
 
     def save(self, name: str, value: object) -> int:
         """Returns the size."""
-        text = value.encoded() if isinstance(value, Note) else encode(value)
-        self._files.write_reserved(self.path / name, b"\n".join((text, digest(text).encode())))
-        return len(text)
+        self._files.write_reserved(self.path / name, lines := _lines(value))
+        if name == NOTE:
+            self._sequels = None
+            self._files.remove(self.path / SEQUELS)
+        return len(lines)
+
+    def append(self, sequel: Note) -> int:
+        """To the note that was last saved. Returns the size. After a failure, a whole note must be saved first."""
+        if self._sequels is None:
+            self._sequels = self._files.create(self.path / SEQUELS)
+            self._files.sync_folder(self.path)
+        self._sequels.append([lines := _lines(sequel) + b"\n"])
+        self._sequels.sync()
+        return len(lines)
+
+    def _note_in(self, folder: str) -> Note | None:
+        try:  # First, since a running node removes them once the note has them.
+            lines = self._files.read_whole(self.path / folder / SEQUELS).split(b"\n")
+        except FileNotFoundError:
+            lines = []
+        whole = (
+            text for text, checksum in zip(lines[::2], lines[1::2], strict=False) if checksum == digest(text).encode()
+        )
+        note = self.load(f"{folder}/{NOTE}", Note)
+        return note and note.followed_by(decode(text, Note, SEQUELS) for text in whole)
 
     def witness(self) -> Witness:
         witness = self.load(WITNESS, Witness)
         if witness and witness.format == 1 and (old := self.load(WITNESS, OldWitness)):
             return Witness(ledger=old.cluster or "", old=old)
-        if witness is None and (note := self.load(NOTE, Note)):
+        if witness is None and (note := self._note_in(".")):
             return Witness(ledger=note.seen.ledger, position=note.seen.position)
         return witness or Witness()
 
     def note(self, which: str) -> Note | None:
         if which != CURRENT:
-            return self.load(f"{LEFT}/{which}/{NOTE}", Note) if which in self.left() else None
-        if note := self.load(NOTE, Note):
+            return self._note_in(f"{LEFT}/{which}") if which in self.left() else None
+        if note := self._note_in("."):
             return note
         return Note.of(old.view()) if (old := self.load(OLD_NOTE, OldNote)) else None
 
@@ -121,6 +151,8 @@ class Folder:
         files.sync_folder(kept.parent)
         files.sync_folder(self.path)
         if files.exists(self.path / NOTE) and not files.exists(kept / NOTE):
+            if files.exists(self.path / SEQUELS):
+                files.rename(self.path / SEQUELS, kept / SEQUELS)
             files.rename(self.path / NOTE, kept / NOTE)
         self._link(self.path / "blobs", kept, blobs)
 

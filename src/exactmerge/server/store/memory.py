@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from msgspec.structs import replace
@@ -18,7 +18,7 @@ from exactmerge.server import host
 from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.folder import CURRENT, LEFT, NOTE, OLD_NOTE, WITNESS, Folder, Report
 from exactmerge.server.store.holdings import Holdings
-from exactmerge.server.store.mirror import Mirror
+from exactmerge.server.store.mirror import RUSH_TABLES, Mirror
 
 LOOK_S = 0.25
 NOTE_BYTES_PER_S = 2 * MIB  # so that the note of a large, busy ledger takes little of the disk and the loop
@@ -77,37 +77,57 @@ class Memory:
             if step(self._mirror.view):
                 await self._mirror.transact(step)
 
-    async def _save(self, name: str, value: object) -> int:
+    async def _in_turn(self, name: str, write: Callable[[], int]) -> int:
         async def in_turn() -> int:
             async with self._saving[name]:
-                return await self._disk.wait_for(partial(self.folder.save, name, value))
+                return await self._disk.wait_for(write)
 
+        return await asyncio.shield(in_turn())  # The thread writes on, so the next write must still wait for it.
+
+    async def _save(self, name: str, value: object) -> int:
         try:
-            size = await asyncio.shield(in_turn())  # The thread writes on, so the next save must still wait for it.
+            size = await self._in_turn(name, partial(self.folder.save, name, value))
         except Unavailable:
             self.unsaved.add(name)
             raise
         self.unsaved.discard(name)
         return size
 
-    def _state(self) -> object:
-        return self._witness, self._mirror.view.position, self._holdings.incarnation  # Its folder may be emptied.
-
     async def keep_witness(self) -> None:
         saved = None
         while True:
-            if (state := self._state()) != saved:
+            if (state := (self._witness, self._holdings.incarnation)) != saved:  # Its folder may be emptied.
                 await self._save(WITNESS, witness := replace(self._witness, is_final=False))
                 saved, self.saved = state, witness.position
             await self._mirror.milestone.wait(LOOK_S)
 
     async def keep_note(self) -> None:
-        saved = None
+        """Saves it whole, and then appends what changes until it is time for that again.
+
+        Uploads alone bring that time only once they have doubled the note, so each costs the same however many there
+        are. Any other change is saved whole as soon as the pace allows, which also erases what was deleted.
+        """
+        mirror, view, incarnation = self._mirror, self._mirror.view, self._holdings.incarnation
+        noted, log_bytes, is_outdated = view.position, 0, False
+        mirror.take_touched()
+        size = await self._save(NOTE, Note.of(view))
+        rest_until = host.now() + size / NOTE_BYTES_PER_S
         while True:
-            size = 0
-            if (state := self._state()) != saved:
-                size, saved = await self._save(NOTE, Note.of(self._mirror.view)), state
-            await asyncio.sleep(LOOK_S + size / NOTE_BYTES_PER_S)
+            await asyncio.sleep(LOOK_S)
+            if mirror.view is not view or self._holdings.incarnation != incarnation:  # Its folder may be emptied.
+                break
+            if view.position == noted:
+                continue
+            keys = mirror.take_touched()
+            is_outdated |= log_bytes > size or not {key.partition("/")[0] for key in keys} <= RUSH_TABLES
+            if is_outdated and host.now() >= rest_until:
+                break
+            sequel, noted = Note.sequel(view, keys, noted), view.position
+            try:
+                log_bytes += await self._in_turn(NOTE, partial(self.folder.append, sequel))
+            except Unavailable:  # The whole note has room that is kept for it.
+                break
+        await asyncio.sleep(max(0.0, rest_until - host.now()))
 
     async def save_last(self) -> None:
         """Once the node has stopped following the ledger."""

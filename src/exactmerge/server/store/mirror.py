@@ -68,6 +68,7 @@ class Mirror:
         self._awaited: Counter[str] = Counter()  # the hashes of blobs that work is waiting for a holder of
         self._holders_changed = Signal()  # of those blobs, or the nodes
         self._rush = 0  # changes that uploads and their copies have made since anything else happened
+        self._touched: dict[str, None] = {}
         self._reaching, self._wanted = 0, Signal()  # callers that wait for a revision
         self._following: asyncio.Task[None] | None = None
         self._next_sync: asyncio.Task[None] | None = None
@@ -138,7 +139,8 @@ class Mirror:
         if tables & {"node", "drain"} or (live, fit, cut_off) != (view.live, view.fit, view.cut_off):
             self._note_absent(live - view.live)
             self.wake_all()
-        for table, name, *_ in (f"{change.key}/".split("/", 2) for change in changes):
+        self._touched.update(dict.fromkeys(change.key for change in changes))
+        for table, name in dict.fromkeys(tuple(f"{change.key}/".split("/", 2)[:2]) for change in changes):
             if table not in ("beat", "alive") and (signals := self._signals.get(name)):
                 signals.changed.fire()
                 if table in MILESTONES:
@@ -151,6 +153,11 @@ class Mirror:
             self.milestones += 1
             self.milestone.fire()
         self.changed.fire()
+
+    def take_touched(self) -> list[str]:
+        """The keys that the watch has changed since the last call."""
+        touched, self._touched = self._touched, {}
+        return list(touched)
 
     def signals(self, model: str) -> Signals:
         if model not in self._signals:
