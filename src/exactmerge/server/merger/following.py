@@ -18,7 +18,8 @@ from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.slices import read_slices
 from exactmerge.server.store.waiting import spawn
 
-WAVE_UPLOADS = 256
+# A wave takes a request to each holder, so it has so many uploads for each so many nodes, up to so many times.
+WAVE_UPLOADS, WAVE_NODES, MOST_TIMES = 256, 6, 4
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,15 +73,15 @@ async def follow(
         model = mirror.view.model(name)
         if model.round.number != number:
             raise asyncio.CancelledError  # Others have published the round, so nothing is left to do.
-        counted = model.counted
+        counted, most = model.counted, WAVE_UPLOADS * min(MOST_TIMES, max(1, len(mirror.view.live) // WAVE_NODES))
         while started < len(counted) and len(waves) < WAVES:
             sizes, room = dict[BlobId, float](), window_bytes() / (WAVES + 1)
-            for receipt in counted[started : started + WAVE_UPLOADS]:
+            for receipt in counted[started : started + most]:
                 blob = model.blob(receipt.upload)
                 sizes[blob] = shares.bytes_of(mirror.view, model, receipt)
                 if (room := room - sizes[blob]) <= 0:
                     break
-            is_worth_it = room <= 0 or len(sizes) == WAVE_UPLOADS or sum(sizes.values()) >= GATHER_BYTES
+            is_worth_it = room <= 0 or len(sizes) == most or sum(sizes.values()) >= GATHER_BYTES
             if not is_worth_it and model.round.open and host.now() < next_wave_at:
                 break
             next_wave_at = host.now() + GATHER_S

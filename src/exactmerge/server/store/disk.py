@@ -21,6 +21,7 @@ from exactmerge.server import host
 from exactmerge.server.files import File, Files
 from exactmerge.server.host import Threads
 from exactmerge.server.store.crew import Crew
+from exactmerge.server.store.fresh import Fresh
 from exactmerge.server.store.hanging import Reads, WatchedFile
 from exactmerge.server.store.meter import Meter
 from exactmerge.server.store.waiting import spawn
@@ -125,6 +126,7 @@ class Disk:
         self._workers, self._blobs_folder = workers or Workers(), folder / "blobs"
         self.blobs: dict[BlobId, int] = {}
         self.aside: dict[BlobId, int] = {}  # files in `blobs/` that do not count: damaged, unreadable or unsynced
+        self.fresh = Fresh()
         self.arriving: set[Partial] = set()
         self._removals: dict[BlobId, asyncio.Task[None]] = {}
         self._stored_bytes = 0
@@ -361,7 +363,7 @@ class Disk:
         self.arriving.add(partial)
         return partial
 
-    async def keep(self, packs: Mapping[BlobId, Buffer]) -> None:
+    async def keep(self, packs: Mapping[BlobId, Buffer], are_new: bool) -> None:
         """Makes small packs durable together. They are whole and checked."""
         partials = [self.begin(blob, len(data)) for blob, data in packs.items()]
 
@@ -373,6 +375,8 @@ class Disk:
                     partial.abandon(keep=False)
 
         await asyncio.shield(spawn(commit()))
+        for blob, data in packs.items() if are_new else ():
+            self.fresh.add(blob, data)
 
     def add(self, blob: BlobId, size: int, is_cold: bool) -> None:
         self._stored_bytes += size - self.blobs.get(blob, 0) - self.aside.pop(blob, 0)
@@ -392,6 +396,7 @@ class Disk:
         self._warm_bytes -= self._warm.pop(blob, 0)
 
     def unlist(self, blob: BlobId) -> None:
+        self.fresh.drop(blob)
         self.added_at.pop(blob, None)
         self._stored_bytes -= self.blobs.pop(blob, 0) + self.aside.pop(blob, 0)
         self._warm_bytes -= self._warm.pop(blob, 0)

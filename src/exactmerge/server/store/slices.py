@@ -9,7 +9,7 @@ from itertools import accumulate, pairwise
 
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.flow.constants import STEP_BYTES
-from exactmerge.formats.pack import Buffer, Header
+from exactmerge.formats.pack import SMALL_BYTES, Buffer, Header
 from exactmerge.rounds.facts import BlobId
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.disk import Disk
@@ -19,7 +19,7 @@ from exactmerge.server.store.peers import NoneLeft
 from exactmerge.server.store.transfers import Transfer
 from exactmerge.server.store.waiting import all_of, persist
 
-BATCH_BLOBS = 32
+BATCH_BLOBS = 64  # Their names take 5.6 kB of the request's line.
 
 Slices = list[list[memoryview]]
 Read = Callable[[], Awaitable[None]]
@@ -47,7 +47,8 @@ def _checked_spans(data: memoryview, blobs: Sequence[BlobId], parts: Sequence[in
 
 def _unpack(disk: Disk, data: Buffer, blobs: Sequence[BlobId], parts: Sequence[int]) -> Slices:
     view = memoryview(data)
-    spans = disk.in_short_calls(partial(_checked_spans, view, blobs, parts), len(blobs) * len(parts), len(view))
+    calls = min(len(blobs) * len(parts), len(view) // SMALL_BYTES)  # A smaller part is hashed without letting go.
+    spans = disk.in_short_calls(partial(_checked_spans, view, blobs, parts), calls, len(view))
     return [[view[start:end] for start, end in own] for own in spans]
 
 
@@ -125,6 +126,9 @@ class _Reading:
 
     async def _read_here(self, blobs: Sequence[BlobId]) -> None:
         disk = self._store.disk
+        if data := disk.fresh.slices(blobs, self._parts):
+            self.found.update(zip(blobs, await disk.run(partial(_unpack, disk, data, blobs, self._parts)), strict=True))
+            return
         try:
             slices = await disk.read(
                 list(map(disk.path, blobs)),

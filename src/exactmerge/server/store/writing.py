@@ -12,7 +12,7 @@ from exactmerge.flow.constants import LARGE_BYTES
 from exactmerge.flow.staged import FIRST
 from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import Buffer, Header
-from exactmerge.rounds import placement, room
+from exactmerge.rounds import placement, retention, room
 from exactmerge.rounds.facts import BlobId, BlobKind, Placed
 from exactmerge.rounds.room import Need, Request
 from exactmerge.server.store import intake
@@ -179,7 +179,7 @@ class Writer:
         shipment = _Shipment(packs_path(packs), len(data), functools.partial(_chunks, [data]), first, "upload")
         copying = spawn(self._send_out(shipment, first.round, here=True))
         try:
-            await self._disk.keep(packs)
+            await self._disk.keep(packs, are_new=True)
             return {self._node: self._holdings.incarnation, **await copying}
         finally:
             copying.cancel()
@@ -188,7 +188,7 @@ class Writer:
         """Make small uploads to one round, which lie end to end, durable on this node."""
         packs = await self._disk.run(functools.partial(intake.checked_packs, data, blobs))
         await self._check_can_hold(blobs[0], len(data), need)
-        await self._disk.keep(packs)
+        await self._disk.keep(packs, are_new=retention.is_under_way(self._mirror.view, blobs[0]))
 
     async def _write_here(self, blob: BlobId, size: int, buffers: Sequence[Buffer]) -> None:
         partial = await self.begin(blob, size, "version")
