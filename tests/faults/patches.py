@@ -1,4 +1,4 @@
-"""Changes that the launcher can make to a node as it starts. All but the last two are bugs for the checker to catch."""
+"""Changes that the launcher can make to a node as it starts. All but the last three are planted bugs."""
 
 import asyncio
 import time
@@ -13,7 +13,7 @@ from exactmerge.rounds import backup, intents, obstacles, refusals, rules
 from exactmerge.rounds.dealing import Dealer
 from exactmerge.rounds.ledger import Is
 from exactmerge.rounds.view import Model, View
-from exactmerge.server.gateway import downloads
+from exactmerge.server.gateway import company, downloads
 from exactmerge.server.merger import job
 from exactmerge.server.merger.tools import Tools
 from exactmerge.server.store.waiting import Budget, spawn
@@ -193,6 +193,11 @@ def one_merger() -> None:
         self.results = Budget(1, "results")
 
     Dealer.hand, Pace.to_repeat, Tools.__init__ = all_or_none, lambda *_: [], with_one_result_in_flight
+
+
+def every_upload_in_a_batch() -> None:
+    """Even a lone one goes the way of a crowd's."""
+    company.CROWD_PER_S = 1
 
 
 def first_node_lags() -> None:

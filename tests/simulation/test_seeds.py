@@ -20,6 +20,12 @@ def test_seeds_of_combined_faults_keep_every_promise(first, shards):
     assert sum((outcome.counts for outcome in outcomes), Counter())["versions"] >= 60
 
 
+@pytest.mark.long
+def test_they_keep_them_when_every_upload_goes_in_a_batch():
+    outcomes = simulate_each((Run(combined, ("every_upload_in_a_batch",), seed) for seed in range(60, 72)), PROCESSES)
+    assert {outcome.seed: outcome.violations for outcome in outcomes if outcome.violations} == {}
+
+
 def test_a_seed_gives_the_same_history_again_and_another_seed_does_not():
     histories = [outcome.history for outcome in simulate_each([Run(combined, seed=n % 4) for n in range(8)], PROCESSES)]
     assert histories[:4] == histories[4:]

@@ -59,6 +59,7 @@ async def follow(
     waves: deque[asyncio.Task[list[Slice]]] = deque()
     note = partial(store.health.note_trouble, mirror.view.model(name).round.model_id, number)
     started, next_wave_at = 0, host.now() + GATHER_S
+    gathered, sizes, gathered_bytes = list[Receipt](), dict[BlobId, float](), 0.0  # for the next wave
 
     async def read(receipts: list[Receipt], sizes: dict[BlobId, float]) -> list[Slice]:
         wanted = sorted(parts)
@@ -69,24 +70,26 @@ async def follow(
 
     def start_waves() -> bool:
         """Whether anything is left to start, now or later."""
-        nonlocal started, next_wave_at
+        nonlocal started, next_wave_at, gathered, sizes, gathered_bytes
         model = mirror.view.model(name)
         if model.round.number != number:
             raise asyncio.CancelledError  # Others have published the round, so nothing is left to do.
         counted, most = model.counted, WAVE_UPLOADS * min(MOST_TIMES, max(1, len(mirror.view.live) // WAVE_NODES))
         while started < len(counted) and len(waves) < WAVES:
-            sizes, room = dict[BlobId, float](), window_bytes() / (WAVES + 1)
-            for receipt in counted[started : started + most]:
-                blob = model.blob(receipt.upload)
-                sizes[blob] = shares.bytes_of(mirror.view, model, receipt)
-                if (room := room - sizes[blob]) <= 0:
+            room = window_bytes() / (WAVES + 1)
+            for receipt in counted[started + len(sizes) : started + most]:
+                if sizes and gathered_bytes >= room:
                     break
-            is_worth_it = room <= 0 or len(sizes) == most or sum(sizes.values()) >= GATHER_BYTES
+                sizes[model.blob(receipt.upload)] = size = shares.bytes_of(mirror.view, model, receipt)
+                gathered.append(receipt)
+                gathered_bytes += size
+            is_worth_it = len(sizes) >= most or gathered_bytes >= min(room, GATHER_BYTES)
             if not is_worth_it and model.round.open and host.now() < next_wave_at:
                 break
             next_wave_at = host.now() + GATHER_S
-            waves.append(spawn(read(counted[started : started + len(sizes)], sizes)))
+            waves.append(spawn(read(gathered, sizes)))
             started += len(sizes)
+            gathered, sizes, gathered_bytes = [], {}, 0.0
         return started < len(counted) or model.round.open
 
     try:

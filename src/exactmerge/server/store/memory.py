@@ -114,14 +114,13 @@ class Memory:
         rest_until = host.now() + size / NOTE_BYTES_PER_S
         while True:
             await asyncio.sleep(LOOK_S)
-            if mirror.view is not view or self._holdings.incarnation != incarnation:  # Its folder may be emptied.
-                break
-            if view.position == noted:
-                continue
-            keys = mirror.take_touched()
+            keys = mirror.take_touched() if view.position != noted else []
             is_outdated |= log_bytes > size or not {key.partition("/")[0] for key in keys} <= RUSH_TABLES
-            if is_outdated and host.now() >= rest_until:
+            is_replaced = mirror.view is not view or self._holdings.incarnation != incarnation  # or its folder emptied
+            if is_replaced or (is_outdated and host.now() >= rest_until):
                 break
+            if not keys:
+                continue
             sequel, noted = Note.sequel(view, keys, noted), view.position
             try:
                 log_bytes += await self._in_turn(NOTE, partial(self.folder.append, sequel))

@@ -89,6 +89,10 @@ class Mirror:
             self._read_afresh()
 
     @property
+    def is_in_a_rush(self) -> bool:
+        return self._rush > RUSH_CHANGES
+
+    @property
     def whole_problem(self) -> str | None:
         return f"{self.problem} ({self.detail})" if self.problem and self.detail else self.problem
 
@@ -127,7 +131,7 @@ class Mirror:
                 if any(change.key == "founding" for change in changes):
                     raise Unavailable("a recovery has taken the empty ledger")
                 self._apply(view, changes)
-                if self._rush > RUSH_CHANGES > len(changes) and not self._reaching:
+                if self.is_in_a_rush and len(changes) < RUSH_CHANGES and not self._reaching:
                     await self._wanted.wait(COMPANY_S)
 
     def _apply(self, view: View, changes: list[Change]) -> None:

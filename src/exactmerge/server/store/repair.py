@@ -119,8 +119,8 @@ class Repair:
                 break
         live = view.live
         await self._mirror.milestone.until(lambda: view.live != live, look_again_at - host.now())
-        rest_s = started + min(LONGEST_REST_S, len(view.blobs) / PLANNED_BLOBS_PER_S) - host.now()
-        await self._mirror.milestone.until(lambda: self._mirror.milestones != milestones, rest_s)
+        rest_s = min(LONGEST_REST_S, max(PLAN_S * self._mirror.is_in_a_rush, len(view.blobs) / PLANNED_BLOBS_PER_S))
+        await self._mirror.milestone.until(lambda: self._mirror.milestones != milestones, started + rest_s - host.now())
 
     def is_copying(self, blob: BlobId) -> bool:
         return blob in self._copying

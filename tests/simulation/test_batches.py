@@ -1,0 +1,152 @@
+"""Small uploads that come in a crowd share their trips to disks, peers and the ledger, and nothing else."""
+
+import asyncio
+import time
+
+import numpy as np
+import pytest
+
+from benchmarks import crowd
+from benchmarks.crowd import MATRICES, RANK, WIDTH, insist
+from exactmerge import Refused
+from exactmerge.arithmetic.types import Factors
+from exactmerge.client.http.transport import Transport
+from exactmerge.client.http.uploading import send_upload
+from exactmerge.formats.upload import Cover, upload_buffers
+from exactmerge.server.store.folder import Folder
+from exactmerge.server.store.repair import Repair
+from tests.drivers.programs import wait_until
+from tests.simulation.cluster import DATA
+from tests.simulation.runner import simulate
+from tests.simulation.test_disks import fewest_copies, files
+
+SITES = 200
+
+
+class Crowd:
+    """All its sites call the first node. One more is enrolled, so the round stays open."""
+
+    def __init__(self, cluster, nodes=3):
+        self.cluster, self.nodes = cluster, cluster.add_nodes(nodes)
+        self.manifest, self.tokens = crowd.create_model(cluster.admin(), cluster.folder / "base", SITES + 1)
+        self.receipts, self.refused = [], []
+        time.sleep(10)
+
+    def push(self, bad=()):
+        b, a = np.random.default_rng(0).normal(0, 5e-3, (2, WIDTH, RANK)).astype(np.float32)
+
+        async def push(site):
+            records = [Factors(b * (1e6 if site in bad else 1), np.ascontiguousarray(a.T), 1.0, 0)] * MATRICES
+            header, buffers = upload_buffers(Cover(site, 0, self.manifest, 10, True), records)
+            async with Transport(self.cluster.urls[:1], self.tokens[site], None) as transport:
+                try:
+                    self.receipts.append(await insist(lambda: send_upload(transport, "m", 1, header.name, buffers)))
+                except Refused:
+                    self.refused.append(site)
+
+        async def push_all():
+            await asyncio.gather(*map(push, list(self.tokens)[:SITES]))
+
+        self.cluster.world.wait_for(push_all())
+
+    @property
+    def model(self):
+        return self.cluster.ledger.view().model("m")
+
+    @property
+    def acknowledged(self):
+        return [str(self.model.blob(receipt.upload)) for receipt in self.receipts]
+
+    def fewest_copies(self):
+        return fewest_copies(self.cluster, self.nodes, set(self.acknowledged))
+
+    def has_all_copies(self):
+        return all(len(copies.holders) == 3 for copies in self.cluster.ledger.view().blobs.values())
+
+
+def costs(cluster):
+    sites, ledger = Crowd(cluster, nodes=6), cluster.ledger
+    revision, requests = ledger.revision, sum(node.machine.requests for node in sites.nodes)
+    sites.push()
+    assert wait_until(sites.has_all_copies, 60) and sites.fewest_copies() == 3
+    return ledger.revision - revision, sum(node.machine.requests for node in sites.nodes) - requests
+
+
+def test_an_upload_and_its_copies_take_a_fraction_of_a_write_and_of_a_request():
+    revisions, requests = simulate(costs)
+    assert revisions < SITES / 4 and requests < SITES
+
+
+def bad_company(cluster):
+    sites = Crowd(cluster)
+    sites.push(bad=("site50", "site51", "site120"))
+    assert sorted(sites.refused) == ["site120", "site50", "site51"]
+    assert set(sites.receipts) == set(sites.model.accepted) and len(sites.receipts) == SITES - 3
+    sites.nodes[1].kill()
+    sites.nodes[1].start()
+    time.sleep(5)
+    assert sites.nodes[1].node.store.mirror.view.model("m").accepted == sites.model.accepted
+
+
+def test_a_bad_upload_fails_alone_and_a_snapshot_has_the_rest_in_the_order_that_was_watched():
+    simulate(bad_company)
+
+
+def fault_in_the_rush(cluster, fault):
+    sites, seen = Crowd(cluster, nodes=4), []
+
+    def strike():
+        wait_until(lambda: len(sites.receipts) > SITES / 3, 60, 0.001)
+        holders = cluster.ledger.view().blobs[sites.model.blob(sites.receipts[-1].upload)].holders
+        if fault == "power cut":
+            for node in sites.nodes:
+                node.kill(loses_power=True)
+        else:
+            getattr(next(node for node in sites.nodes[1:] if node.name in holders), fault)()
+        seen.append((sites.fewest_copies(), len(sites.receipts) < SITES))
+        for node in sites.nodes if fault == "power cut" else ():
+            node.start()
+
+    cluster.after(0, strike)
+    sites.push()
+    assert seen == [(2, True)] and sites.fewest_copies() >= 2
+    assert set(sites.receipts) == set(sites.model.accepted) and len(sites.model.accepted) == SITES
+
+
+@pytest.mark.parametrize("fault", ["power cut", "kill", "pause"])
+def test_what_is_acknowledged_is_durable_and_the_rest_gets_through_without_the_partner(fault):
+    simulate(fault_in_the_rush, fault)
+
+
+def damaged_source(cluster):
+    sites, due = Crowd(cluster), Repair._due
+    Repair._due = lambda *_: []
+    sites.push()
+    for name in (lost := sites.acknowledged[50], *sites.acknowledged[::7]):
+        holders = [node for node in sites.nodes if name in files(node)]
+        for node in holders if name == lost else [holders[int(name[-1], 16) % 2]]:
+            files(node)[name].data[-1] ^= 1
+    Repair._due = due
+    del sites.receipts[50]
+    cluster.admin().status()  # Its write has the nodes look again.
+    return wait_until(lambda: sites.fewest_copies() == 3, 240, 1.0)
+
+
+def test_damaged_copies_in_a_batch_keep_no_other_upload_from_its_third():
+    assert simulate(damaged_source)
+
+
+def notes_after_a_power_cut(cluster, is_full):
+    sites = Crowd(cluster, nodes=4)
+    node = sites.nodes[-1]
+    node.disk.is_full = is_full
+    sites.push()
+    time.sleep(1)
+    node.kill(loses_power=True)
+    folder = Folder(node.disk, DATA)
+    assert folder.note("current").view().model("m").accepted == sites.model.accepted
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_a_nodes_note_has_all_the_uploads_within_a_second(is_full):
+    simulate(notes_after_a_power_cut, is_full)
