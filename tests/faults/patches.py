@@ -11,7 +11,7 @@ from exactmerge.flow.repeating import Pace
 from exactmerge.formats.review import Obstacle
 from exactmerge.rounds import backup, intents, obstacles, refusals, rules
 from exactmerge.rounds.dealing import Dealer
-from exactmerge.rounds.ledger import Is
+from exactmerge.rounds.ledger import Is, Put, Transaction
 from exactmerge.rounds.view import Model, View
 from exactmerge.server.gateway import company, downloads
 from exactmerge.server.merger import job
@@ -40,25 +40,31 @@ def acknowledge_before_the_copy() -> None:
 
 
 def no_duplicate_check() -> None:
-    """A second upload from a site is accepted into the same round, and a view keeps the receipts of both."""
-    earlier_receipt, apply = rules.earlier_receipt, Model.apply
+    """A second upload from a site is accepted into the same round, while that is open.
 
-    def forgetful(self, table, item, value):
-        inputs = self._inputs  # Kept, or one that comes after the close would only stop the publish.
-        if table == "entry":
-            self.entries.pop(item, None)
-        apply(self, table, item, value)
-        self._inputs = inputs
+    Its entry gets a key of its own, so that every node has both receipts, whether it watched them or read a snapshot.
+    """
+    earlier_receipt, accept, receipt = rules.earlier_receipt, rules.accept, Model.receipt
 
-    def lenient(*args):
+    def lenient(model, site, number, name):
         try:
-            return earlier_receipt(*args)
+            return earlier_receipt(model, site, number, name)
         except Refused as refusal:
-            if refusal.code != "duplicate":
+            if refusal.code != "duplicate" or number != model.round.number or not model.round.open:
                 raise
             return None
 
-    rules.earlier_receipt, Model.apply = lenient, forgetful
+    def beside_the_first(view, offer, placed, now):
+        transaction, key = accept(view, offer, placed, now), f"entry/{offer.model}/{offer.cover.site}"
+        if not (transaction and view.model(offer.model).has_upload_of(offer.cover.site)):
+            return transaction
+        writes = (Put(f"{key}--{offer.name[:8]}", put.value) if put.key == key else put for put in transaction.writes)
+        return Transaction(transaction.guards, tuple(writes))
+
+    def of_its_site(self, site):
+        return (found := receipt(self, site)) and replace(found, site=site.partition("--")[0])
+
+    rules.earlier_receipt, rules.accept, Model.receipt = lenient, beside_the_first, of_its_site
 
 
 def publish_early() -> None:
