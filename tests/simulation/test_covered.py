@@ -33,6 +33,7 @@ def fail_while_covered(cluster, step, fate):
     patches.first_node_lags()
     merger, *heirs = cluster.add_nodes(3)
     rng, contested, record = cluster.world.random_for("race"), [], Finisher._record
+    one_by_one = asyncio.Lock()
 
     async def racing(finisher, shard, *args):
         """An heir may win any even matrix. The odd ones are left to the merger, so that it reaches its trap."""
@@ -40,6 +41,9 @@ def fail_while_covered(cluster, step, fate):
             await asyncio.sleep(rng.uniform(0, 0.05))
             while shard.number % 2 and not contested:
                 await asyncio.sleep(0.01)
+        elif step == "after_record" and not contested:  # Else they could land as one, and leave none to contest.
+            async with one_by_one:
+                return await record(finisher, shard, *args)
         await record(finisher, shard, *args)
 
     def spring():
