@@ -32,7 +32,7 @@ RANKS = (64, 32, 16, 8, 4)
 BATCH_SIZE, STEP_S = 4, 0.4
 
 
-def make_base(folder: Path) -> None:
+def make_base(folder: Path, width: int = WIDTH) -> None:
     import torch
     import transformers
     from tokenizers import Tokenizer, models, pre_tokenizers, trainers
@@ -42,8 +42,8 @@ def make_base(folder: Path) -> None:
     notes = [note for clinic in CLINICS for note in training_notes(clinic)]
     words.train_from_iterator(notes, trainers.WordLevelTrainer(special_tokens=["<unk>", "<end>"]))
     tokenizer = transformers.PreTrainedTokenizerFast(tokenizer_object=words, unk_token="<unk>", eos_token="<end>")
-    sizes = {"hidden_size": WIDTH, "intermediate_size": INNER, "num_hidden_layers": LAYERS, "num_attention_heads": 4}
-    config = transformers.LlamaConfig(vocab_size=len(tokenizer), **sizes)
+    sizes = {"hidden_size": width, "intermediate_size": width * INNER // WIDTH, "num_hidden_layers": LAYERS}
+    config = transformers.LlamaConfig(vocab_size=len(tokenizer), num_attention_heads=4, **sizes)
     transformers.LlamaForCausalLM(config).to(torch.bfloat16).save_pretrained(folder)
     tokenizer.save_pretrained(folder)
 

@@ -47,5 +47,11 @@ def tiny_model(tmp_path_factory):
 
 
 @pytest.fixture
+def always_short_of_time(monkeypatch):
+    """Whether a site gains by training on is a matter of timing, which no test may depend on."""
+    monkeypatch.setattr("exactmerge.train.round.gains_by_training_on", lambda *_: True)
+
+
+@pytest.fixture
 def federation(cluster, tmp_path, tiny_model):
     return Federation(cluster, tmp_path, tiny_model())

@@ -1,6 +1,7 @@
 """`exactmerge train` over time: its file, the admin's settings, its folder and its budget."""
 
 import json
+import math
 import os
 import time
 
@@ -9,10 +10,11 @@ import torch
 
 from exactmerge import Refused, Site
 from exactmerge.cli.main import run
-from exactmerge.train import Round, loading, privacy
+from exactmerge.train import Round, carrier, loading, privacy
 from examples.clinic_notes import CLINICS, training_notes
 from tests.train.federation import Federation, train
 
+pytestmark = pytest.mark.usefixtures("always_short_of_time")
 PRIVATE = ["--epsilon", 3, "--delta", 1e-5, "--rounds", 1]
 
 
@@ -39,7 +41,14 @@ def test_a_pull_at_another_alpha_in_its_folder_does_not_stop_a_round(federation,
 
 def after_each_push(monkeypatch, action):
     push = Round.push
-    monkeypatch.setattr(Round, "push", lambda *arguments: (push(*arguments), action())[0])
+
+    def followed(round, *arguments):
+        returned = push(round, *arguments)
+        if round.receipt:
+            action()
+        return returned
+
+    monkeypatch.setattr(Round, "push", followed)
 
 
 def test_each_round_trains_on_the_file_as_it_is_then(federation, command, tmp_path, monkeypatch):
@@ -48,6 +57,43 @@ def test_each_round_trains_on_the_file_as_it_is_then(federation, command, tmp_pa
     code, lines, said = command("--rounds", 3)
     assert (code, [line["examples"] for line in lines]) == (3, [40, 1])
     assert "cannot read" in said
+
+
+@pytest.mark.parametrize(
+    ("options", "overlaps"), [([], True), (["--no-overlap"], False), (["--epsilon", 3, "--delta", 1e-5], False)]
+)
+def test_it_trains_on_after_a_push_unless_it_is_told_not_to_or_is_private(federation, command, options, overlaps):
+    federation.admin.set_policy(federation.model, close_at=1)
+    code, lines, _ = command("--rounds", 3, "--steps", 4, *options)
+    assert (code, [(line["round"], line["steps"], line["accepted"]) for line in lines]) == (
+        0,
+        [(1, 4, True), (2, 4, True), (3, 4, True)],
+    )
+    assert [line["steps_ahead"] > 0 for line in lines] == [False, overlaps, overlaps]
+    sent = federation.admin.round_report(federation.model, round=2).sites[0].metrics
+    assert sent.get("idle_share") == (None if "--epsilon" in options else lines[1]["idle_share"])
+
+
+@pytest.mark.parametrize(("changed", "steps"), [(None, 2), ("records", 5), ("settings", 5)])
+def test_a_restart_takes_only_the_steps_that_are_left(command, tmp_path, monkeypatch, changed, steps):
+    time_is_up = Round.time_is_up
+
+    def interrupted(round):
+        is_up = time_is_up(round)
+        round._learner.carrier.flush()
+        if round.progress > 0.5:
+            raise SystemExit
+        return is_up
+
+    with monkeypatch.context() as patched, pytest.raises(SystemExit):
+        patched.setattr(carrier, "SAVE_EVERY_S", 0)
+        patched.setattr(carrier, "SAVING_SHARE", math.inf)
+        patched.setattr(Round, "time_is_up", interrupted)
+        command("--rounds", 1)
+    if changed == "records":
+        (tmp_path / "notes.txt").write_text("\n".join(training_notes(CLINICS[0])[1:41]))
+    _, (line,), _ = command("--rounds", 1, *["--learning-rate", 1e-5] * (changed == "settings"))
+    assert (line["steps"], line["examples"]) == (steps, 40)
 
 
 def test_a_setting_that_train_will_not_follow_is_named_to_the_admin(federation, caplog):

@@ -18,6 +18,7 @@ from exactmerge import ExactMergeError, Refused, Unavailable
 from exactmerge.checkpoints.writer import CheckpointWriter
 from exactmerge.deploy.local import down
 from exactmerge.train import steps
+from exactmerge.train.schedule import Schedule
 from examples.clinic_notes import CLINICS, held_out_notes, training_notes
 from tests.train.federation import TOKENS, Federation, gap, train
 
@@ -174,6 +175,7 @@ def test_a_learner_sends_its_trainers_loss_and_the_versions_held_out_loss(federa
         round.push(16, {"accuracy": 0.5})
         federation.close()
         sent = federation.admin.round_report(federation.model, round=round.number).sites[0].metrics
+        assert 0 <= sent.pop("idle_share") < 1
         assert sent == pytest.approx({"loss": loss, "eval_loss": held_out, "accuracy": 0.5}, rel=1e-4)
 
 
@@ -349,7 +351,7 @@ def test_a_missed_round_is_not_waited_for_after_a_restore(federation, monkeypatc
     waits = [False, True]
     monkeypatch.setattr(learner.site, "latest", lambda: answers.pop() if answers else restored)
     monkeypatch.setattr(learner.site, "wait", wait)
-    assert learner._next_open(2, None) == restored
+    assert Schedule(learner, None, None, False)._next_open(types.SimpleNamespace(number=2, counted=False)) == restored
 
 
 def test_a_duplicate_that_the_cluster_knows_nothing_of_is_raised(federation, monkeypatch):
@@ -378,5 +380,5 @@ def test_a_round_follows_its_model_into_another_shape(federation, opacus):
     learner.load_newest()
     step(opacus == "after")
     round.push(1)
-    assert set(learner.site.latest().metrics) == ({"loss", "eval_loss"} if opacus == "never" else set())
+    assert set(learner.site.latest().metrics) == ({"loss", "eval_loss", "idle_share"} if opacus == "never" else set())
     assert (round.model, round.share) == (learner.model, 1.0)

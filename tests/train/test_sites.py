@@ -67,9 +67,9 @@ def test_a_four_bit_a_two_process_a_private_and_a_plain_site_train_together(clus
 
     privately = ["--epsilon", 3, "--delta", 1e-5, "--steps", 4, "--gradient-checkpointing"]
     others = {
-        "plain": site("plain"),
+        "plain": site("plain", "--no-overlap"),
         "small": site("small", "--quantize", "4bit", "--gradient-checkpointing"),
-        "two": site("two", launcher=[*TORCHRUN, "--no-python"]),
+        "two": site("two", "--no-overlap", launcher=[*TORCHRUN, "--no-python"]),
     }
     private = site("private", *privately)
     first = json.loads(private.stdout.readline())
@@ -80,7 +80,7 @@ def test_a_four_bit_a_two_process_a_private_and_a_plain_site_train_together(clus
 
     assert all([line["accepted"] for line in each] == [True] * 3 for each in lines.values())
     for one, two in zip(lines["plain"], lines["two"], strict=True):  # Two processes take the steps of one.
-        assert two == pytest.approx(one, rel=1e-4)
+        assert two == pytest.approx(one | {"idle_share": two["idle_share"]}, rel=1e-4)
     budget = json.loads((tmp_path / "private" / "privacy.json").read_text())
     assert [line["round"] for line in (first, *later)] == [1, 2, 3]
     assert len(budget["rounds"]) == 3
@@ -91,7 +91,7 @@ def test_a_four_bit_a_two_process_a_private_and_a_plain_site_train_together(clus
     rows = {row.site: row for row in federation.admin.round_report(federation.model, round=3).sites}
     assert rows["private"].metrics == {"epsilon": later[-1]["epsilon"], "private_rounds": 3}
     assert rows["private"].examples == budget["records"]
-    assert rows["plain"].metrics == {name: lines["plain"][-1][name] for name in ("loss", "eval_loss")}
+    assert rows["plain"].metrics == {name: lines["plain"][-1][name] for name in ("loss", "eval_loss", "idle_share")}
     assert rows["small"].metrics["base_bits"] == 4
     pieces = steps.tokenize(held_out, AutoTokenizer.from_pretrained(tiny_model()), 64)
     original = steps.evaluate(AutoModelForCausalLM.from_pretrained(tiny_model()), pieces)
@@ -115,6 +115,16 @@ def test_a_learner_in_two_processes_holds_each_version_in_both(launcher, cluster
     saved = AutoPeftModelForCausalLM.from_pretrained(tmp_path / "two" / "saved")
     torch.testing.assert_close(saved(input_ids=TOKENS).logits, expected, rtol=0, atol=1e-4)
     for position in (0, 1):
+        torch.testing.assert_close(torch.load(tmp_path / "two" / f"{position}.pt"), expected, rtol=0, atol=1e-4)
+
+
+def test_two_processes_switch_together_and_carry_the_same_work(cluster, tiny_model, tmp_path, launch):
+    federation = Federation(cluster, tmp_path, tiny_model(), close_at=1, extras=["norm"], max_rank=4)
+    process = launch(federation.token("two"), *TORCHRUN, Path(__file__).with_name("two_ahead.py"), tmp_path / "two")
+    process.communicate(timeout=400)
+    assert process.returncode == 0
+    expected = federation.merged()(input_ids=TOKENS).logits.float()
+    for position in (0, 1):  # A lone site's last push is the last version.
         torch.testing.assert_close(torch.load(tmp_path / "two" / f"{position}.pt"), expected, rtol=0, atol=1e-4)
 
 

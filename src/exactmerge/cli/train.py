@@ -33,6 +33,7 @@ def register(commands: Commands) -> None:
     add("--quantize", choices=("4bit", "8bit"), help="hold the base in fewer bits, with bitsandbytes")
     add("--gradient-checkpointing", action="store_true", help="recompute activations, to save memory")
     add("--exact", action="store_true", help="never round an upload, whatever the model's upload tolerance")
+    add("--no-overlap", dest="overlap", action="store_false", help="wait for each version, and carry no work")
     add("--seed", type=int, default=0, help="for the order of the records (default: 0)")
     add = parser.add_argument_group("settings", "Each follows the admin's, unless it is given here.").add_argument
     add("--rank", type=count, help="the adapter's rank (default: 16)")
@@ -64,6 +65,7 @@ def run(args: argparse.Namespace) -> None:
     def report(result: dict[str, Any]) -> None:
         figures = (name for name in ("loss", "eval_loss", "epsilon") if result.get(name) is not None)
         parts = [f"{name.replace('eval_', 'held-out ')} {result[name]:.4f}" for name in figures]
+        parts += [f"idle {result['idle_share']:.1%}"] if "idle_share" in result else []
         text = f"round {result['round']}: {', '.join([*parts, 'accepted' if result['accepted'] else 'not counted'])}"
         print(json.dumps(result) if args.json else text, flush=True)  # A line for each round, as it ends.
 

@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 METRICS_HEADER = "Exactmerge-Metrics"
 EPSILON = "epsilon"  # the setting that asks for private training, and the metric that says what a site has spent
 BASE_BITS = "base_bits"  # the metric by which a site says that its base is quantized
+IDLE_SHARE = "idle_share"  # the metric for the share of the time since its last push in which a site did not compute
 # The metric that marks an upload as private, and by which the cluster remembers for a site whose budget file is lost.
 PRIVATE_ROUNDS = "private_rounds"
 OF_START = "eval_loss"  # the metric that a site measures on the version that it pulled, before it trains

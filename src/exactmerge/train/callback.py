@@ -8,6 +8,8 @@ import torch
 from torch.utils.data import SequentialSampler
 from transformers import TrainerCallback, TrainerControl, TrainerState, set_seed
 
+from exactmerge.errors import Refused
+
 log = logging.getLogger(__name__)
 
 SEEDS_A_ROUND = 1_000_003  # A sampler adds the epoch to its seed.
@@ -18,7 +20,11 @@ class Timed(Protocol):
 
     number: int
     share: float  # of its examples that the Trainer got through
+    progress: float | None  # of its steps
     timed_step: int | None  # the Trainer's last, so that one with several callbacks asks once in a step
+
+    @property
+    def is_ahead(self) -> bool: ...
 
     def time_is_up(self) -> bool: ...
 
@@ -51,6 +57,10 @@ class RoundCallback(TrainerCallback):
         self._training, self._late = True, False
         if (round := self._under_way()) is None:
             return
+        if round.is_ahead and args.load_best_model_at_end:
+            raise Refused(
+                "load_best_model_at_end could go back to before this round's version; turn it off, or overlap"
+            )
         round.timed_step = None
         self._check_setup(given.get("processing_class"))
         sampler = _sampler(given["train_dataloader"])
@@ -68,6 +78,7 @@ class RoundCallback(TrainerCallback):
     def on_step_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
         if (round := self._under_way()) is None or round.timed_step == state.global_step:
             return
+        round.progress = state.global_step / state.max_steps
         round.timed_step, self._late = state.global_step, round.time_is_up()
         self._skip_evaluation(args, control)
         if self._late and state.global_step < state.max_steps:

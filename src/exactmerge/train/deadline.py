@@ -49,9 +49,9 @@ class Uplink:
 class Deadline:
     """When training must stop in one round, by this machine's monotonic clock."""
 
-    def __init__(self, site: Site, latest: Latest, asked_at: float, push_s: float) -> None:
+    def __init__(self, site: Site, version: int, latest: Latest, asked_at: float, push_s: float) -> None:
         self.push_s = push_s
-        self._site, self._version, self._began_at = site, latest.version, asked_at
+        self._site, self._version, self._began_at = site, version, asked_at
         self._following: asyncio.Task[None] | None = None
         self._heed(latest, asked_at)
 

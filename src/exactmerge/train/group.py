@@ -77,6 +77,12 @@ class Group:
             for tensor, total in zip(tensors, torch.split(flat, [tensor.numel() for tensor in tensors]), strict=True):
                 tensor.copy_(total.view_as(tensor))
 
+    def share(self, tensors: list[torch.Tensor]) -> None:
+        """Give each tensor the values that it has in the first process."""
+        for tensor in tensors if self.size > 1 else ():
+            dist.broadcast(values := tensor.detach().cpu().contiguous(), 0, group=self._channel)
+            tensor.data.copy_(values)
+
     def _broadcast(self, message: Any) -> Any:
         box = [message]
         with self._sending:
@@ -87,6 +93,12 @@ class Group:
 @functools.cache
 def own_group() -> Group:
     """This process's. Once it is made, "cuda" means the process's own GPU."""
+    return Group()
+
+
+@functools.cache
+def side_group() -> Group:
+    """For the threads that work beside the training, whose calls come in an order of their own."""
     return Group()
 
 

@@ -8,6 +8,7 @@ import dataclasses
 import functools
 import os
 import tempfile
+import weakref
 from collections.abc import Callable, Collection
 from typing import IO, Any, NamedTuple
 
@@ -22,7 +23,7 @@ from exactmerge.client.workers import in_runs, memory_bytes, useful_threads
 from exactmerge.errors import Refused
 from exactmerge.train.group import Group
 from exactmerge.train.live import LiveModel
-from exactmerge.train.patience import patiently
+from exactmerge.train.patience import check_wanted, patiently
 from exactmerge.train.weights import unthreaded
 
 
@@ -60,7 +61,7 @@ class Prepared:
     def __init__(self, live: LiveModel, arrived: Arrived, updates: Collection[Update], file: IO[bytes]) -> None:
         self._live, self._updates, self._file = live, list(updates), file
         self.stamp, self.version = arrived
-        self.heads = {update.matrix: update.head for update in updates if update.head}
+        weakref.finalize(self, file.close)  # The rounds may end before it is switched to.
 
     @unthreaded()
     def switch(self, seed: int = 0) -> None:
@@ -135,6 +136,7 @@ class _Fetch:
         """The first process packs each update, and then every process hears it."""
 
         def hand_on(update: Update) -> None:
+            check_wanted()
             group.tell(packed := pack(update))
             hear(packed)
 

@@ -17,7 +17,9 @@ from exactmerge.durable import exists
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.charges import Standing
-from exactmerge.formats.review import EPSILON, PRIVATE_ROUNDS
+from exactmerge.formats.documents import encode
+from exactmerge.formats.pack import digest
+from exactmerge.formats.review import EPSILON, IDLE_SHARE, PRIVATE_ROUNDS
 from exactmerge.train import payments, steps
 from exactmerge.train.group import own_group
 from exactmerge.train.learner import Learner
@@ -27,6 +29,7 @@ from exactmerge.train.patience import patiently
 from exactmerge.train.round import Round
 from exactmerge.train.source import Source
 from exactmerge.train.tokens import Piece
+from exactmerge.train.upload import Answer
 
 if TYPE_CHECKING:
     from exactmerge.train.privacy import Budget
@@ -46,7 +49,7 @@ def run_job(site: Site, options: Options, source: Source, held_out: Source | Non
     folder = site.workspace.folder
     busy = f"another `train` is running in {folder}; give each its own folder with --dir"
     with _alone(folder / ".train.lock", "this site", busy, create=True):
-        Job(site, options, source, held_out).run(report)
+        Job(site, options, source, held_out, report).run()
 
 
 @contextlib.contextmanager
@@ -68,22 +71,23 @@ def _alone(lock: Path, job: str, busy: str, create: bool = False) -> Iterator[No
 
 
 class Job:
-    def __init__(self, site: Site, options: Options, source: Source, held_out: Source | None) -> None:
+    def __init__(self, site: Site, options: Options, source: Source, held_out: Source | None, report: Report) -> None:
         self._options, self._source, self._held_out, self._group = options, source, held_out, own_group()
         # Through any link, so that every name for one budget has the same lock and the same file.
         self._budget_path = Path(os.path.realpath(options.budget or site.workspace.folder / BUDGET_FILE))
         self._budget: Budget | None = None
         self._cut_for: tuple[int, bool] | None = None
         self._pieces: list[Piece] = []
-        self._site = site
+        self._site, self._report, self._records_digest = site, report, ""
         if not self._group.leads:
             logging.getLogger("exactmerge.train").setLevel(logging.ERROR)
         self._read()
         latest, standing = self._latest(), self._standing()
         self._payments = payments.Payments(latest, standing, options.new_records)
         self._rounds_charged = self._payments.rounds(latest, standing)
-        self._check_privacy(latest)  # before the slow part
-        if options.epsilon and self._payments.has_pushed(latest, standing) and not self._has_budget():
+        self._group.lead("privacy", self._check_privacy)  # before the slow part
+        has_pushed = self._payments.has_pushed(latest, standing)
+        if options.epsilon and has_pushed and not self._group.lead("budget", self._has_budget):
             raise Refused(
                 f"this site has pushed before, and there is no {self._budget_path}; name its budget with --budget. "
                 + UNLESS_NEW
@@ -101,17 +105,27 @@ class Job:
                 self._learner.live.model.gradient_checkpointing_enable({"use_reentrant": False})
         self._adjust(latest.settings)
 
-    def run(self, report: Report) -> None:
+    def run(self) -> None:
         options, rounds = self._options, []
         with self._budget_held():
             count = None if self._budget else options.rounds  # A private round counts once it is charged.
-            turns = self._learner.rounds(count, until=options.until, adjust=self._adjust)
-            while (self._budget is None or self._budget.rounds_left) and (round := next(turns, None)):
-                self._check_privacy(self._latest())
-                result = self._train_privately(round, self._budget) if self._budget else self._train(round)
-                rounds.append(round)
-                if self._group.leads:
-                    report(result)
+            # How many of a private round's steps came before its version would show, and tell of the records' lengths.
+            overlap = options.overlap and not self._budget
+            turns = self._learner.rounds(count, until=options.until, adjust=self._adjust, overlap=overlap)
+            try:
+                while (self._budget is None or self._budget.rounds_left) and (round := next(turns, None)):
+                    if not round.is_ahead:
+                        self._group.lead("privacy", self._check_privacy)
+                    if self._budget:
+                        self._train_privately(round, self._budget)
+                    else:
+                        self._train(round)
+                    rounds += [] if round.is_put_off else [round]
+            except KeyboardInterrupt:
+                self._learner.call_off()
+                raise
+            finally:
+                turns.close()
         if rounds and not any(round.counted for round in rounds[:-1]):
             with contextlib.suppress(Unavailable):
                 rounds[-1].heed(self._group.lead("latest", self._site.latest))
@@ -128,11 +142,8 @@ class Job:
         return self._group.lead("standing", lambda: payments.standing(self._site, self._options.epsilon is not None))
 
     def _has_budget(self) -> bool:
-        def look() -> bool:
-            with files.disk_errors(self._budget_path.parent, "the privacy budget"):
-                return exists(self._budget_path)
-
-        return self._group.lead("budget", look)
+        with files.disk_errors(self._budget_path.parent, "the privacy budget"):
+            return exists(self._budget_path)
 
     def _read(self) -> None:
         for source in filter(None, (self._source, self._held_out)):
@@ -149,26 +160,40 @@ class Job:
         cut = steps.longest(learner.live.model, settings.length), settings.completions_only
         if cut != self._cut_for:
             self._pieces, self._cut_for = steps.tokenize(self._source.records, learner.tokenizer, *cut), cut
+            self._records_digest = digest(*(encode(piece.tokens) for piece in self._pieces))
             if self._held_out:
                 pieces = steps.tokenize(self._held_out.records, learner.tokenizer, *cut)
                 learner.held_out = lambda model: steps.evaluate(model, pieces, self._settings.batch_size, self._group)
+        learner.carrier.recipe = digest(encode([self._records_digest, settings]))
 
-    def _train(self, round: Round) -> dict[str, Any]:
-        settings = self._settings
+    def _train(self, round: Round) -> None:
+        settings, steps_ahead = self._settings, 0
         one_pass = math.ceil(len(self._pieces) / settings.batch_size)
-        planned = settings.steps or one_pass
+        whole = settings.steps or one_pass
+        earlier = min(whole - 1, math.floor(round.resumed * whole + 0.5))  # before a restart
+        planned = whole - earlier
         log.info("round %d: training for %d steps", round.number, planned)
-        order = steps.shuffled_batches(self._pieces, settings.batch_size, f"{self._options.seed}/{round.number}")
-        batches = steps.Until(order, round.time_is_up)
-        loss = steps.train(round.model, batches, planned, settings.learning_rate, self._group)
-        if batches.taken < planned:
-            log.info("round %d: stopped after %d steps, since the round ends", round.number, batches.taken)
-        examples = _weight(len({piece.record for piece in self._pieces}), batches.taken, min(planned, one_pass))
-        self._check_privacy(self._latest())
-        accepted = self._push(round, examples, {"loss": loss})
-        return _result(round, loss, examples, batches.taken, accepted)
 
-    def _train_privately(self, round: Round, budget: "Budget") -> dict[str, Any]:
+        def stop() -> bool:
+            nonlocal steps_ahead
+            round.progress, steps_ahead = batches.taken / whole, steps_ahead + round.is_ahead
+            return round.time_is_up()
+
+        order = steps.shuffled_batches(self._pieces, settings.batch_size, f"{self._options.seed}/{round.number}")
+        batches, round.progress = steps.Until(itertools.islice(order, earlier, None), stop), 0.0
+        try:
+            loss = steps.train(round.model, batches, planned, settings.learning_rate, self._group)
+        except Refused:
+            self._learner.carrier.forget()  # Or a restart would resume a run that has diverged.
+            raise
+        if batches.taken < planned:
+            log.info("round %d: stopped after %d steps, to be in time", round.number, batches.taken)
+        records = len({piece.record for piece in self._pieces})
+        round.share = _weight(records, batches.taken, min(whole, one_pass)) / records
+        told = {"steps": batches.taken, "steps_ahead": steps_ahead + round.is_ahead}
+        self._push(round, records, {"loss": loss}, told)
+
+    def _train_privately(self, round: Round, budget: "Budget") -> None:
         """All of the planned steps, or nothing is pushed: how far a round got would tell of the records' lengths."""
         from exactmerge.train import privacy
 
@@ -182,30 +207,38 @@ class Job:
         drawn = privacy.poisson_batches(self._pieces, budget.plan.rate, self._group)
         batches = steps.Until(itertools.islice(drawn, planned), round.has_ended)
         loss = privacy.train(round.model, iter(batches), budget, self._settings.learning_rate, self._group)
-        self._check_privacy(latest := self._latest())
+        told = {"loss": loss if math.isfinite(loss) else None, "steps": batches.taken, "steps_ahead": 0}
+        latest = self._group.lead("privacy", self._check_privacy)
         if batches.taken < planned or not _takes_upload(latest, round.number):
             log.warning(
                 "round %d ended before its private steps did, so nothing is pushed or charged. If that keeps "
                 "happening, give fewer --steps, or a --length that most records fit",
                 round.number,
             )
-            return _result(round, loss, 0, batches.taken, False)
+            if self._group.leads:
+                self._report(_result(round, told, False))
+            return
         examples = self._standing().claim(wanted)  # The admin may have changed the cap meanwhile.
         self._budget = paid = self._group.lead("charge", lambda: privacy.charge(self._budget_path, budget))
         self._group.lead("charge", lambda: payments.tell(self._site, paid.id, len(paid.rounds), round.number))
-        metrics = {EPSILON: epsilon, PRIVATE_ROUNDS: len(paid.rounds)}
-        accepted = self._push(round, examples, metrics)
-        return _result(round, loss, examples, planned, accepted) | metrics
+        self._push(round, examples, {EPSILON: epsilon, PRIVATE_ROUNDS: len(paid.rounds)}, told)
 
-    def _push(self, round: Round, examples: int, metrics: Mapping[str, float]) -> bool:
-        """Whether it was accepted."""
-        if round.push(examples, metrics) is None and round.counted and self._latest().receipt is None:
-            raise Refused(
-                f"{self._site.workspace.folder} has sent this very adapter as another site's; give each site its own "
-                "records, and its own folder with --dir",
-                "duplicate",
-            )
-        return round.receipt is not None
+    def _push(self, round: Round, examples: int, metrics: Mapping[str, float], told: Mapping[str, Any]) -> None:
+        """The round is reported once the cluster has answered, which may be during the next."""
+
+        def report(answer: Answer) -> None:
+            if answer.receipt is None and answer.counted and patiently(self._site.latest).receipt is None:
+                raise Refused(
+                    f"{self._site.workspace.folder} has sent this very adapter as another site's; give each site its "
+                    "own records, and its own folder with --dir",
+                    "duplicate",
+                )
+            self._report(_result(round, {**metrics, **told, IDLE_SHARE: round.idle_share}, answer.receipt is not None))
+
+        if not self._budget:
+            round.before_upload = self._check_privacy
+        round.after_upload = report
+        round.push(examples, metrics)
 
     def _steps_that_fit(self, batch_size: int) -> float:
         """Into a private round. It depends on the rounds' length, the link and the machine, and on no record."""
@@ -219,22 +252,23 @@ class Job:
         step_s = privacy.step_s(learner.model, batch_size, length, self._group)
         return max(1.0, PLANNED_SHARE * (latest.round_s - reserve_s(push_s, latest.round_s)) // step_s)
 
-    def _check_privacy(self, latest: Latest) -> None:
-        """As a round begins and before its push, since the admin or another `train` of this site can act any time."""
-        path, budget = self._budget_path, self._budget
+    def _check_privacy(self) -> Latest:
+        """In the first process, before each round and push: the admin or another `train` can act at any time."""
+        path, budget, latest = self._budget_path, self._budget, patiently(self._site.latest)
         if budget:
             from exactmerge.train import privacy
 
-            paid = self._payments.rounds(latest, self._standing(), budget.id)
-            self._group.lead("budget", lambda: privacy.check_newest(path, budget, paid))
+            paid = self._payments.rounds(latest, payments.standing(self._site, True), budget.id)
+            privacy.check_newest(path, budget, paid)
         elif self._options.epsilon is None:
             if self._has_budget():
                 raise Refused(f"{path} shows that this site trains privately; give --epsilon, --delta and --rounds")
-            if self._payments.rounds(latest, self._standing()):
+            if self._payments.rounds(latest, payments.standing(self._site, False)):
                 raise Refused(
                     f"this site's last round was trained privately; give --epsilon, --delta and --rounds. {UNLESS_NEW}"
                 )
             check_privacy(None, latest.settings)
+        return latest
 
     @contextlib.contextmanager
     def _budget_held(self) -> Iterator[None]:
@@ -270,6 +304,5 @@ def _weight(records: int, steps: int, wanted: int) -> int:
     return max(1, records * min(steps, wanted) // wanted)
 
 
-def _result(round: Round, loss: float, examples: int, steps: int, accepted: bool) -> dict[str, Any]:
-    result = {"round": round.number, "loss": loss if math.isfinite(loss) else None, "examples": examples}
-    return result | {"steps": steps, "accepted": accepted} | round.metrics
+def _result(round: Round, told: Mapping[str, Any], accepted: bool) -> dict[str, Any]:
+    return {"round": round.number, **told, "examples": round.claim.examples, "accepted": accepted, **round.metrics}

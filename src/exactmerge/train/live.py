@@ -40,6 +40,7 @@ from exactmerge.train.weights import (
 from exactmerge.verify.starts import Start
 
 ADAPTER_NAME = "default"
+REFERENCE_NAME = "ref"  # of the frozen copy of the adapter that TRL's trainers add
 UNUSED = ".original_module."  # PEFT keeps a copy of each module that is trained whole.
 SCALES = "'s scale"  # After a quantized weight's name, it names that weight's scales.
 
@@ -63,7 +64,7 @@ class LiveModel:
 
     def __init__(self, model: Any, layout: Layout) -> None:
         self.model = self._body = model  # A PeftModel around the given one, once there is an adapter.
-        self._layout, names, state = layout, Names(layout), frozen.state_of(model)
+        self.layout, names, state = layout, Names(layout), frozen.state_of(model)
         # Each matrix's name in the state dict. A class may lack some, as a text model lacks its vision tower.
         found = {number: _find(state, spec, names) for number, spec in enumerate(layout.matrices)}
         self.names = {number: name for number, name in found.items() if name}
@@ -82,7 +83,7 @@ class LiveModel:
         self._autocast_forward: Any = None
         self._body_forwards: dict[Any, Any] = {}  # by their code
         self._wrappers: dict[int, Any] = {}
-        self._leading: dict[int, Head] = {}  # the components that the adapter began with
+        self._begun: dict[int, Factors] = {}  # the adapter as its version has it
         self._wholes: dict[int, torch.Tensor] = {}
         self._originals: dict[int, torch.Tensor] = {}  # of the wholes, which act while the adapter is off
         self._whole_starts: dict[int, Array] = {}
@@ -101,10 +102,6 @@ class LiveModel:
         head = model.get_output_embeddings() if hasattr(model, "get_output_embeddings") else None
         self._heads = {number for number, layer in self._layers.items() if layer is head}
         self._folded: set[int] = set()
-
-    @property
-    def layout(self) -> Layout:
-        return self._layout
 
     # These two are made as the first version is loaded, since the check of the loaded model may still undo a cast.
     @functools.cached_property
@@ -134,7 +131,7 @@ class LiveModel:
 
     def set_entries(self, matrix: int, positions: Array, values: Array) -> None:
         """`positions` count through (out, in)."""
-        spec, weight = self._layout.matrices[matrix], self._layers[matrix].weight.data
+        spec, weight = self.layout.matrices[matrix], self._layers[matrix].weight.data
         places = as_tensor(positions).to(weight.device).long()
         if spec.transposed:
             places = places % spec.columns * spec.rows + places // spec.columns
@@ -147,12 +144,12 @@ class LiveModel:
         if quantized_bits(weight):
             return quantize(weight, as_tensor(values))
         if DTYPES[weight.dtype] != values.dtype and weight.dtype.itemsize <= values.dtype.itemsize:
-            values = narrow(values, DTYPES[weight.dtype], len(self._layout.tiles) + matrix)
+            values = narrow(values, DTYPES[weight.dtype], len(self.layout.tiles) + matrix)
         return values, None
 
     def set_base(self, matrix: int, values: Array, scales: Any = None) -> None:
         """What `as_held` gave. Call this after `attach`, with the head folded in where `is_folded` says so."""
-        spec, weight = self._layout.matrices[matrix], self._weight(matrix)
+        spec, weight = self.layout.matrices[matrix], self._weight(matrix)
         if quantized_bits(weight):
             put_quantized(self._layers[matrix], Quantized(values, scales))
             return self._note(matrix)
@@ -169,7 +166,7 @@ class LiveModel:
                 self._folded.add(matrix)
 
     def _weight(self, matrix: int) -> Any:
-        return self._wholes[matrix] if self._layout.matrices[matrix].whole else self._layers[matrix].weight
+        return self._wholes[matrix] if self.layout.matrices[matrix].whole else self._layers[matrix].weight
 
     def _note(self, matrix: int) -> None:
         name, layer = self.names[matrix], self._layers[matrix]
@@ -187,13 +184,13 @@ class LiveModel:
             modules = {matrix: self._module_name(matrix) for matrix in lora.matrices}
             alpha = starting.default_alpha(lora.rank, lora.rslora) if lora.alpha is None else lora.alpha
             config = LoraConfig(
-                task_type=self._layout.task_type,
+                task_type=self.layout.task_type,
                 r=lora.rank,
                 lora_alpha=alpha,  # type: ignore[arg-type]  # PEFT takes fractions too.
                 use_rslora=lora.rslora,
                 lora_dropout=lora.dropout,
                 target_modules=list(modules.values()),
-                **starting.whole_options(self._layout),
+                **starting.whole_options(self.layout),
             )
             with warnings.catch_warnings():
                 warnings.filterwarnings("ignore", "fan_in_fan_out")  # PEFT sets it for each layer, and says so.
@@ -219,7 +216,22 @@ class LiveModel:
         # TRL's trainers do the same to the body's.
         if code := getattr(forward := vars(self._body).get("forward"), "__code__", None):
             self._body.forward = self._body_forwards.setdefault(code, forward)
-        # So a folder that the user saves from this model can be pushed like any other.
+        self.name_start(stamp)
+
+    def has(self, lora: Lora) -> bool:
+        """Whether the adapter has this shape, and is not merged."""
+        return lora == self._lora and self._attached() and not any(each.merged for each in self._wrappers.values())
+
+    def renew_reference(self) -> None:
+        """A copy of the adapter fits only the tails of its own version."""
+        if REFERENCE_NAME in self.model.peft_config:
+            for name, parameter in self._body.named_parameters():
+                if OTHER_ADAPTER.search(name) and REFERENCE_NAME in (parts := name.split(".")):
+                    own = ".".join(ADAPTER_NAME if part == REFERENCE_NAME else part for part in parts)
+                    parameter.data.copy_(self._body.get_parameter(own))
+
+    def name_start(self, stamp: Stamp) -> None:
+        """So a folder that the user saves from this model can be pushed like any other."""
         self.model.peft_config[ADAPTER_NAME].revision = stamp.text()
 
     def undo_casts(self) -> None:
@@ -228,46 +240,58 @@ class LiveModel:
 
     def set_head(self, matrix: int, head: Head, stamp: Stamp, seed: int = 0) -> None:
         """Split the head between the adapter and the tail. `seed` is for an adapter that starts afresh."""
-        start_rank = stamp.start_rank(self._layout, matrix)
+        start_rank = stamp.start_rank(self.layout, matrix)
         self._folded.discard(matrix)
         tail.put(self._layers[matrix], as_tensor(head.b[:, start_rank:]), as_tensor(head.a[start_rank:]))
         if matrix in self._wrappers:
             wrapper = self._wrappers[matrix]
-            leading = self._leading[matrix] = Head(head.b[:, :start_rank].copy(), head.a[:start_rank].copy())
-            seed = matrix if start_rank else seed + matrix
-            factors = starting_factors(leading, wrapper.r[ADAPTER_NAME], wrapper.scaling[ADAPTER_NAME], seed)
-            self.set_factors(matrix, *factors)
+            leading, scale = Head(head.b[:, :start_rank], head.a[:start_rank]), wrapper.scaling[ADAPTER_NAME]
+            b, a = starting_factors(leading, wrapper.r[ADAPTER_NAME], scale, matrix if start_rank else seed + matrix)
+            self._begun[matrix] = Factors(b, a, scale, start_rank)
+            self.set_factors(matrix, b, a)
+
+    def begun(self) -> dict[int, Factors | Array]:
+        """The adapter and the extras, as the version has them."""
+        return {**{matrix: self._begun[matrix] for matrix in self._wrappers}, **self._whole_starts}
 
     def start(self, stamp: Stamp, work: Path) -> Start:
-        """What the adapter and the extras were last set to. The base is left to `check`."""
-        layout, wholes = self._layout, self._whole_starts.items()
-        heads = {
-            matrix: (self._leading[matrix], wrapper.r[ADAPTER_NAME], wrapper.scaling[ADAPTER_NAME])
-            for matrix, wrapper in self._wrappers.items()
-        }
+        """The same, for the verifier. The base is left to `check`."""
+        factors = {matrix: self._begun[matrix] for matrix in self._wrappers}
+        wholes = {self.layout.matrices[at].key: values for at, values in self._whole_starts.items()}
+        return Start(stamp, self.layout, work, factors.get, wholes.get)
 
-        def factors(matrix: int) -> Factors | None:
-            return Factors(*starting_factors(*head, matrix), head[2], 0) if (head := heads.get(matrix)) else None
-
-        return Start(stamp, layout, work, factors, {layout.matrices[at].key: values for at, values in wholes}.get)
+    def set_value(self, matrix: int, value: Factors | Array) -> None:
+        if isinstance(value, Factors):
+            self.set_factors(matrix, value.b, value.a)
+        else:
+            self._wholes[matrix].data.copy_(as_tensor(value))
 
     def set_factors(self, matrix: int, b: Array, a: Array) -> None:
         for parameter, values in zip(self._factors(matrix), (b, a), strict=True):
             parameter.data.copy_(as_tensor(values))
             parameter.grad = None
 
+    def values(self, stamp: Stamp) -> dict[int, Factors | Array]:
+        """A copy of what was trained."""
+        factors = {matrix: self.record(matrix, stamp) for matrix in self._wrappers}
+        return {**factors, **{matrix: as_array(self._wholes[matrix]) for matrix in self._whole_starts}}
+
     def records(self, stamp: Stamp) -> list[Factors | None]:
-        """A copy of what was trained, as an upload has it."""
-        records: list[Factors | None] = [None] * len(self._layout.matrices)
-        for matrix in self._wrappers:
-            records[matrix] = self.record(matrix, stamp)
-        for matrix, start in self._whole_starts.items():
-            records[matrix] = whole_factors(self._layout.matrices[matrix], as_array(self._wholes[matrix]), start)
+        return self.records_of(self.values(stamp))
+
+    def records_of(self, values: dict[int, Factors | Array]) -> list[Factors | None]:
+        """As an upload has them. The model may train meanwhile, but must keep its version."""
+        records: list[Factors | None] = [None] * len(self.layout.matrices)
+        for matrix, value in values.items():
+            spec = self.layout.matrices[matrix]
+            records[matrix] = (
+                value if isinstance(value, Factors) else whole_factors(spec, value, self._whole_starts[matrix])
+            )
         return records
 
     def record(self, matrix: int, stamp: Stamp) -> Factors:
         b, a = (as_array(factor.float()) for factor in self._factors(matrix))
-        return Factors(b, a, self._wrappers[matrix].scaling[ADAPTER_NAME], stamp.start_rank(self._layout, matrix))
+        return Factors(b, a, self._wrappers[matrix].scaling[ADAPTER_NAME], stamp.start_rank(self.layout, matrix))
 
     def factors(self) -> dict[int, tuple[torch.Tensor, torch.Tensor]]:
         """The parameters B and A, by matrix."""
@@ -277,8 +301,11 @@ class LiveModel:
         """The parameters that an upload carries."""
         return [*(factor for matrix in self._wrappers for factor in self._factors(matrix)), *self._wholes.values()]
 
-    def check(self) -> None:
-        """Refuse a model that differs from its version in anything that an upload leaves out."""
+    def check(self) -> bool:
+        """Refuse a model that differs from its version in anything that an upload leaves out.
+
+        True if a cast has rounded a matrix, so that a version's changed entries would not put it right.
+        """
         if not self._attached() or any(wrapper.merged for wrapper in self._wrappers.values()):
             raise Refused("the adapter has been merged into the model; push first, or merge a copy.deepcopy of it")
         if self._precision.has_lost_steps:
@@ -286,11 +313,12 @@ class LiveModel:
         used = {name for wrapper in self._wrappers.values() for name in wrapper.active_adapters}
         frozen.refuse({f"the adapter {quote(name)}": "is switched on" for name in sorted(used - {ADAPTER_NAME})})
         state, now = self._frozen_state(), self._state()
-        frozen.refuse(self._watch.changes(state))
+        frozen.refuse(changes := self._watch.changes(state))
         frozen.refuse(
             {self.names[i]: "was replaced" for i, old in self._wholes.items() if now.get(self.names[i]) is not old}
         )
         frozen.refuse({name: "is set to train" for name, tensor in state.items() if tensor.requires_grad})
+        return any(self.names[matrix] in changes for matrix in self._layers)
 
     def spoiled(self) -> list[int]:
         """The matrices that are no longer as they were set, as after a merge. Any other change is refused."""
@@ -343,7 +371,7 @@ class LiveModel:
 
     def _factors(self, matrix: int) -> tuple[torch.Tensor, torch.Tensor]:
         wrapper = self._wrappers[matrix]
-        if self._layout.matrices[matrix].kind == "embedding":
+        if self.layout.matrices[matrix].kind == "embedding":
             return wrapper.lora_embedding_B[ADAPTER_NAME], wrapper.lora_embedding_A[ADAPTER_NAME]
         return wrapper.lora_B[ADAPTER_NAME].weight, wrapper.lora_A[ADAPTER_NAME].weight
 

@@ -33,6 +33,7 @@ class Options:
     # See journal/training-tail.md.
     gradient_checkpointing: bool
     exact: bool
+    overlap: bool
     seed: int
     # Bounds what the uploads show of any one record. Off, since the noise slows learning and only the site can choose a
     # budget. Turn it on if the servers or the model's users are not trusted. See journal/training-privacy.md.

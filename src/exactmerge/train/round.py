@@ -1,111 +1,131 @@
-"""One round at one site: how long it may train, and its push."""
+"""One round at one site: how long it may train, when it takes its version, and its push."""
 
+import functools
 import logging
 import math
 import time
 from collections import deque
-from collections.abc import Mapping
-from typing import Any, Protocol
+from collections.abc import Callable, Mapping
+from typing import Any
 
-from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.client.site.site import Site
+from exactmerge.client.site.fates import Fate
+from exactmerge.client.site.notes import checked_metrics
 from exactmerge.client.units import whole_number
-from exactmerge.errors import ExactMergeError, Refused
+from exactmerge.errors import Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.proof import Verdict, worst
-from exactmerge.formats.review import BASE_BITS
-from exactmerge.train import frozen
+from exactmerge.formats.review import BASE_BITS, EPSILON, IDLE_SHARE, METRICS_A_PUSH
+from exactmerge.train import frozen, moments
 from exactmerge.train.callback import RoundCallback
-from exactmerge.train.deadline import Deadline, Uplink
+from exactmerge.train.carrier import Carried
+from exactmerge.train.deadline import Deadline
 from exactmerge.train.group import Group
-from exactmerge.train.live import LiveModel
+from exactmerge.train.idle import Lap, gains_by_training_on
 from exactmerge.train.losses import LossMeter
-from exactmerge.train.patience import patiently
-from exactmerge.verify.judging import declare
-from exactmerge.verify.trainer.verifier import Verifier
+from exactmerge.train.member import Arrival, Member
+from exactmerge.train.trip import Trip
+from exactmerge.train.unsent import Claim
+from exactmerge.train.upload import Answer, Timing, Upload, Uploader, last_pushed
 
 log = logging.getLogger(__name__)
 
-# Why an upload did not count, where the right thing to do is to go on with the next round.
-MISSED = {
-    "round_closed": "it closed while this site was training",
-    "forgotten": "it is long over",
-    "set_aside": "an admin set this site's upload aside",
-    "outlier": "its update is far larger than those of other sites; look at the records and the learning rate",
-    "duplicate": "an earlier upload of this site already counts in it",
-}
-CUT_SHORT = 1.5  # A push that the close cut off would have taken longer than it did.
-
-
-def last_pushed(latest: Latest) -> int:
-    return latest.receipt.round if latest.receipt else 0
-
-
-class Member(Protocol):
-    """What a round needs of the Learner that takes part in it."""
-
-    site: Site
-    group: Group
-    uplink: Uplink
-    live: LiveModel
-    send_losses: bool
-    exact: bool
-
-    @property
-    def start(self) -> Stamp: ...
-
-    @property
-    def newest_round(self) -> "Round | None": ...
-
-    def check(self) -> None: ...
-
-    def check_setup(self, tokenizer: Any) -> None: ...
-
 
 class Round:
-    """Train `model`, then call `push`. With several processes, each makes every call."""
+    """Train `model`, then call `push`. With several processes, each makes every call.
+
+    A round that begins ahead of its version has the trip that brings it. It is put off, and begins again, if that
+    version cannot be switched in between two steps.
+    """
 
     def __init__(
-        self, learner: Member, stamp: Stamp, deadline: Deadline, settings: Mapping[str, Any], size: float
+        self,
+        learner: Member["Round"],
+        number: int,
+        settings: Mapping[str, Any],
+        until: int | None = None,
+        awaited: Trip[Arrival | None] | None = None,
     ) -> None:
-        self.number = stamp.version + 1
-        self.model = learner.live.model
-        self.settings = dict(settings)
+        self.number, self.model, self.settings = number, learner.live.model, dict(settings)
         self.metrics: dict[str, float] = {}
-        self.receipt: Receipt | None = None
-        self.counted = False  # whether the round has an upload from this site
         self.share = 1.0  # of its examples that the site got through, where the deadline stopped it
+        self.progress: float | None = None  # the share of its steps that has been taken, if the trainer says
         self.timed_step: int | None = None
-        self._learner, self._stamp, self._deadline, self._size = learner, stamp, deadline, size
+        self.idle_share: float | None = None  # of the time from the push before to this round's
+        self.claim = Claim()  # of its push
+        self.is_put_off = False
+        # For the first process, on the thread that sends: before any byte leaves, and once the cluster has answered.
+        self.before_upload: Callable[[], object] = lambda: None
+        self.after_upload: Callable[[Answer], None] = lambda _: None
+        # Brings the next version, if another round may begin ahead of that.
+        self.bring: Callable[[Round, Trip[Arrival | None]], Arrival | None] | None = None
+        self._learner, self._stamp, self._until, self._awaited = learner, learner.start, until, awaited
+        self._deadline: Deadline | None = None
+        self._upload_bytes, self._begun_at = 0.0, time.monotonic()
+        self._carried: Carried | None = None
+        self._carries = False
         self._losses = LossMeter(self.model, learner.live.trained())
         self._untrained = frozen.fingerprint(learner.live.trained())
         self._sent: str | None = None
+        self._answer = Answer()
+        self._await_answer: Callable[[], None] = lambda: None
         self._step_ends: deque[float] = deque([time.monotonic()], maxlen=9)
         self._stopped_at: float | None = None  # What a trainer does from then on takes from the push's time too.
         self._over = False
 
     @property
+    def receipt(self) -> Receipt | None:
+        """This waits for an upload that is on its way."""
+        self._await_answer()
+        return self._answer.receipt
+
+    @property
+    def counted(self) -> bool:
+        """Whether the round has an upload from this site. This waits as `receipt` does."""
+        self._await_answer()
+        return self._answer.counted
+
+    @property
+    def is_ahead(self) -> bool:
+        """Whether the model is still at the version before this round's, with the site's last push in it."""
+        return self._awaited is not None
+
+    @property
+    def resumed(self) -> float:
+        """The share of this round's steps that was taken before a restart."""
+        return self._carried.progress if self._carried else 0.0
+
+    @property
     def seconds_left(self) -> float:
-        """Until training must stop, for the push to arrive in time. Infinite if the round has no deadline."""
-        return max(0.0, self._deadline.stop_at - time.monotonic())
+        """Until training must stop, for the push to arrive in time. Infinite while the round has no deadline."""
+        if self.is_put_off or (self._carried and self._carried.claim.examples):  # Work that was late goes at once.
+            return 0.0
+        return max(0.0, self._deadline.stop_at - time.monotonic()) if self._deadline else math.inf
 
     def time_is_up(self) -> bool:
-        """Ask after each step. True if another would make the push late, or the round has ended."""
-        group, ends = self._learner.group, self._step_ends
-        if group.leads:
-            self._deadline.follow()
+        """Ask after each step. True if another would make the push late, or the round has ended.
+
+        A version that has arrived meanwhile is switched in here.
+        """
+        learner, ends = self._learner, self._step_ends
         ends.append(time.monotonic())
         step_s = max(ends[i] - ends[i - 1] for i in range(min(2, len(ends) - 1), len(ends)))
-        is_up = group.each("time_is_up", lambda: step_s > self.seconds_left)[0]
-        self._stopped_at = ends[-1] if is_up else None
+        if self._awaited and all(learner.group.each("time_is_up", self._awaited.is_back)):
+            self._take_version(self._awaited)
+            pause_s = time.monotonic() - ends[-1]
+            self._step_ends = deque((end + pause_s for end in ends), ends.maxlen)
+        if not (self._over or self._sent or self.is_put_off) and learner.carrier.is_due() and self._may_be_carried():
+            with learner.clock.counting(idle=True):
+                learner.carrier.save(min(1.0, self.resumed + (self.progress or 0.0)))
+        self._follow()
+        is_up = learner.group.each("time_is_up", lambda: step_s > self.seconds_left)[0]
+        self._stopped_at = self._step_ends[-1] if is_up else None
         return is_up
 
     def has_ended(self) -> bool:
         """Whether the round has gone on without this site. One that is past its deadline may still wait for it."""
-        if self._learner.group.leads:
-            self._deadline.follow()
-        return self._learner.group.each("has_ended", lambda: self._deadline.round_has_ended)[0]
+        self._follow()
+        return self._learner.group.each("has_ended", lambda: bool(self._deadline and self._deadline.round_has_ended))[0]
 
     def callback(self) -> RoundCallback:
         """For a transformers Trainer. It shuffles anew and stops in time, and `push` scales the weight to match."""
@@ -114,17 +134,149 @@ class Round:
     def push(
         self, examples: int, metrics: Mapping[str, float] | None = None, *, assume_start: bool = False
     ) -> Receipt | None:
-        """Upload the adapter with this weight. Returns None if the round went on without it."""
-        began_at, learner, self._stopped_at = self._stopped_at or time.monotonic(), self._learner, None
+        """Upload the adapter with this weight. Returns None if the round went on without it.
+
+        It also returns None, and at once, where the upload goes on beside the next round. `receipt` waits for that.
+        """
+        with self._learner.clock.counting(idle=True):
+            return self._push(examples, checked_metrics(metrics), assume_start)
+
+    def _push(self, examples: int, metrics: dict[str, float], assume_start: bool) -> Receipt | None:
+        learner, stopped_at, called_at, self._stopped_at = self._learner, self._stopped_at, time.monotonic(), None
         if self._over:
             raise Refused(f"the model has moved on from round {self.number}; push inside the loop", "wrong_start")
         if learner.start.manifest == self._stamp.manifest:  # It may have been loaded again, in another shape.
             self._stamp = learner.start
-        weight = max(1, round(whole_number(examples, "examples", 1) * self.share))
+        examples = whole_number(examples, "examples", 1)
+        if (trained := self._check_trained()) == self._sent:
+            return self.receipt
+        is_private = self._is_private(metrics)
+        if self._awaited:
+            self._take_version(self._awaited)
+            trained, called_at = frozen.fingerprint(learner.live.trained()), time.monotonic()
+        if not (deadline := self._deadline):
+            return None
+        learner.settle()
+        rounded = learner.group.each("push", learner.check)
+        if (verdict := self._verdict()).state != "verified" or is_private:
+            self._carry_nothing()
+        is_partial = stopped_at is not None and self.progress is None  # Such a loop counts what it got through.
+        own = Claim(max(1, round(examples * min(1.0, self.share + self.resumed))), None if is_partial else examples)
+        self.claim = self._carried.claim.plus(own) if self._carried else own
+        values = learner.live.values(self._stamp) if learner.group.leads else {}
+        lap = learner.group.each("push", learner.clock.lap)[0]
+        self.idle_share = lap.idle_share
+        timing = Timing(stopped_at or called_at, self._upload_bytes, deadline.push_s)
+        sent, is_second = self._all_metrics(metrics, is_private), self._sent is not None
+        upload = Upload(values, self._stamp, self.claim, sent, verdict, timing, assume_start, learner.exact, is_second)
+        trains_on = learner.group.each("push", lambda: self._trains_on(lap, stopped_at is not None, deadline))[0]
+        deadline.end()
+        if self.bring and trains_on and not any(rounded):
+            moments.follow_optimizers()
+            learner.trip = Trip(functools.partial(self._deliver, upload), functools.partial(self.bring, self))
+            self._await_answer = learner.trip.awaiter()
+        else:
+            self._deliver(upload, learner.group)
+            if self._answer.counted:
+                learner.carrier.forget()
+        self._sent = trained
+        self._losses.remove()
+        return None if learner.trip else self._answer.receipt
+
+    def begin(self, deadline: Deadline, upload_bytes: float) -> None:
+        """The model has just been set to this round's version."""
+        self._stamp, self._deadline, self._upload_bytes = self._learner.start, deadline, upload_bytes
+        self.number, self._begun_at = self._stamp.version + 1, time.monotonic()
+        self.metrics |= self._learner.evaluate()
+
+    def take_work(self, fate: Fate | None) -> None:
+        """Add what no round has of the site's earlier steps. This round's own may then be carried in turn."""
+        self._carried, self._carries = self._learner.carrier.put_in(self._stamp, fate), True
+        if self._carried:
+            self._learner.declare_start()
+
+    def start_again(self) -> None:
+        """The user has loaded a version. If it is this round's start, the model may have new parameters."""
+        live = self._learner.live
+        if self._over or self._sent:
+            return
+        self._carry_nothing()
+        self.is_put_off, self._awaited, self._carried = self.is_put_off or self.is_ahead, None, None
+        if self._learner.start.manifest != self._stamp.manifest:
+            return
+        self.model, self.share, self._stopped_at = live.model, 1.0, None
+        self._losses.remove()
+        self._losses = LossMeter(self.model, live.trained(), self._losses.private)
+        self._untrained = frozen.fingerprint(live.trained())
+
+    def left_the_model(self) -> bool:
+        """Whether the adapter is still as it was pushed."""
+        live = self._learner.live
+        live.undo_casts()
+        return all(self._learner.group.each("rounds", lambda: frozen.fingerprint(live.trained()) == self._sent))
+
+    def heed(self, latest: Latest) -> None:
+        """An admin may set an upload aside after it was accepted, and a restore may lose it."""
+        lost = max(latest.version, last_pushed(latest)) < self.number
+        if lost or (latest.set_aside and last_pushed(latest) == self.number):
+            self._answer = self._answer._replace(counted=False)
+
+    def leave_loop(self) -> None:
+        """It may still be pushed, but no round follows."""
+        self.bring = None
+        if self._deadline:
+            self._deadline.end()
+        if self._awaited:
+            self.is_put_off, self._awaited = True, None
+
+    def end(self) -> None:
+        self._over = True
+        self._losses.remove()
+
+    def _take_version(self, trip: Trip[Arrival | None]) -> None:
+        """The training stops for this alone."""
+        learner = self._learner
+        is_sound = all(learner.group.each("switch", self._may_be_carried))  # This waits for the device's last steps.
+        with learner.clock.counting(idle=True):
+            self._awaited, self.is_put_off, learner.trip = None, True, None
+            arrival = trip.brought()
+            rounded = learner.group.each("switch", learner.check)
+            if is_sound:
+                learner.carrier.note_steps()
+            if not (arrival and is_sound) or any(rounded):
+                log.info("round %d begins again, from its version", self.number)
+                return
+            with moments.turning(learner.live.factors().values()):
+                learner.switch(arrival.prepared)
+                self.begin(arrival.deadline, arrival.upload_bytes)
+                self.take_work(arrival.fate)
+            self.is_put_off = False
+
+    def _may_be_carried(self) -> bool:
+        return not self._losses.private and self._learner.verifier.verdict().state == "verified"
+
+    def _verdict(self) -> Verdict:
+        return worst(self._learner.group.each("push", self._learner.verifier.verdict))
+
+    def _carry_nothing(self) -> None:
+        self._carries = False
+        self._learner.carrier.forget()
+
+    def _is_private(self, metrics: Mapping[str, float]) -> bool:
+        is_private = self._losses.private or EPSILON in metrics or EPSILON in self.metrics
+        if is_private and (self._awaited or self._carried):
+            self._carry_nothing()
+            raise Refused(
+                "this private round holds work from before its version, and an upload must hold only its planned "
+                "steps. Train the round again, without overlap=True"
+            )
+        return is_private
+
+    def _check_trained(self) -> str:
+        """The adapter's fingerprint."""
+        learner = self._learner
         learner.live.undo_casts()
         trained, *others = learner.group.each("push", lambda: frozen.fingerprint(learner.live.trained()))
-        if trained == self._sent:
-            return self.receipt
         if any(other != trained for other in others):
             raise Refused(
                 "the processes hold different adapters, and only the first one's would count. "
@@ -135,84 +287,39 @@ class Round:
                 "the adapter has not changed in this round, so pushing it would only dilute the others. "
                 "Train round.model, with an optimizer made from its parameters"
             )
-        learner.group.each("push", learner.check)
-        verdict = worst(learner.group.each("push", Verifier.of(learner.live.model.get_base_model()).verdict))
-        self._deadline.end()
-        own = self._own_metrics()
-        sent = {name: value for name, value in own.items() if math.isfinite(value)} | dict(metrics or {})
-        try:
-            self.receipt = learner.group.lead("push", lambda: self._send(weight, sent, began_at, verdict, assume_start))
-        except ExactMergeError as error:
-            # The site's own folder also refuses a duplicate, of what it has sent under another site's name.
-            unfounded = error.code == "duplicate" and not learner.group.lead("push", self._has_receipt)
-            if error.code not in MISSED or self._sent or unfounded:
-                raise
-            if learner.group.leads:
-                log.warning("this work is not part of round %d: %s", self.number, MISSED[error.code])
-            self.counted = error.code == "duplicate"
-        else:
-            self.counted = True
-        self._sent = trained
-        self._losses.remove()
-        return self.receipt
+        return trained
 
-    def start_again(self) -> None:
-        """The Learner has loaded a version. If it is this round's start, the model may have new parameters."""
-        live = self._learner.live
-        if self._over or self._sent or self._learner.start.manifest != self._stamp.manifest:
-            return
-        self.model, self.share, self._stopped_at = live.model, 1.0, None
-        self._losses.remove()
-        self._losses = LossMeter(self.model, live.trained(), self._losses.private)
-        self._untrained = frozen.fingerprint(live.trained())
+    def _trains_on(self, lap: Lap, was_stopped: bool, deadline: Deadline) -> bool:
+        is_last = self._until is not None and self.number >= self._until
+        gains = gains_by_training_on(lap, was_stopped, deadline.stop_at - self._begun_at)
+        return self._carries and gains and not (is_last or self._sent)
 
-    def heed(self, latest: Latest) -> None:
-        """An admin may set an upload aside after it was accepted, and a restore may lose it."""
-        lost = max(latest.version, last_pushed(latest)) < self.number
-        if lost or (latest.set_aside and last_pushed(latest) == self.number):
-            self.counted = False
+    def _deliver(self, upload: Upload, through: Group | Trip[Any]) -> None:
+        learner = self._learner
 
-    def end(self) -> None:
-        self._over = True
-        self._deadline.end()
-        self._losses.remove()
+        def deliver() -> Answer:
+            uploader = Uploader(learner.site, learner.live, learner.carrier, learner.uplink)
+            self.after_upload(answer := uploader.deliver(upload, self.before_upload))
+            return answer
+
+        self._answer = through.lead("push", deliver)
+
+    def _follow(self) -> None:
+        if self._deadline and self._learner.group.leads:
+            self._deadline.follow()
 
     def _under_way(self) -> "Round | None":
         newest = self._learner.newest_round or self
         return None if newest._over else newest
 
-    def _has_receipt(self) -> bool:
-        return last_pushed(patiently(self._learner.site.latest)) >= self.number
-
-    def _own_metrics(self) -> dict[str, float]:
+    def _all_metrics(self, users: dict[str, float], is_private: bool) -> dict[str, float]:
         learner = self._learner
         totals, counts = zip(*learner.group.each("push", self._losses.sums), strict=True)
         own = {"loss": sum(totals) / sum(counts)} if sum(counts) else {}
-        # A loss has no noise, so it is outside the guarantee of Opacus.
+        # A loss has no noise, so it is outside the guarantee of Opacus. So is the time that the steps took.
         own = own | self.metrics if learner.send_losses and not self._losses.private else {}
-        return own | ({BASE_BITS: learner.live.base_bits} if learner.live.base_bits else {})
-
-    def _send(
-        self, weight: int, metrics: Mapping[str, float], began_at: float, verdict: Verdict, assume_start: bool
-    ) -> Receipt:
-        learner, tries = self._learner, 0
-        records = learner.live.records(self._stamp)
-        declare(records, self._stamp, verdict)
-
-        def send() -> Receipt:
-            nonlocal tries
-            tries += 1
-            return learner.site.push_factors(
-                records, weight, self._stamp, assume_start=assume_start, metrics=metrics, exact=learner.exact
-            )
-
-        try:
-            receipt = patiently(send)
-        except Refused as refusal:
-            took_s = time.monotonic() - began_at
-            if refusal.code == "round_closed" and tries == 1 and took_s > self._deadline.push_s > 0:
-                learner.uplink.note(self._size, CUT_SHORT * took_s, late=True)
-            raise
-        if tries == 1:  # Otherwise it has timed an outage.
-            learner.uplink.note(self._size, time.monotonic() - began_at)
-        return receipt
+        own |= {BASE_BITS: learner.live.base_bits} if learner.live.base_bits else {}
+        sent = checked_metrics({name: value for name, value in own.items() if math.isfinite(value)} | users)
+        if learner.send_losses and not is_private and len(sent) < METRICS_A_PUSH and self.idle_share is not None:
+            sent.setdefault(IDLE_SHARE, self.idle_share)
+        return sent

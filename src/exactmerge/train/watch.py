@@ -1,5 +1,6 @@
 """Notices any change to a tensor, by the hash of all its bytes. See journal/training-state.md."""
 
+import functools
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
@@ -15,7 +16,8 @@ ROUNDED = "was cast to a narrower dtype"
 CASTS = (torch.float32, torch.bfloat16, torch.float16)
 # Each half can lose what the other keeps. A third cast loses nothing more, and so neither does a second from a half.
 TWO_CASTS = ((torch.bfloat16, torch.float16), (torch.float16, torch.bfloat16))
-STEP_ENTRIES = 1 << 20  # that are cast or leave their device at once
+CPU_STEP_ENTRIES, STEP_ENTRIES = 1 << 18, 1 << 23  # that are cast and summed at once
+ROW_WORDS = 1 << 12
 
 
 class Seen(NamedTuple):
@@ -65,12 +67,27 @@ class Watch:
 
 
 def hash_of(tensor: torch.Tensor, *casts: torch.dtype) -> bytes:
-    hasher = blake3()
-    for step in _steps(tensor):
-        for dtype in casts:
-            step = step.to(dtype)
-        hasher.update(step.cpu().view(torch.uint8).numpy().data)
-    return hasher.digest()
+    """The same on any device, and only a 2,048th of the bytes leave it.
+
+    Each row of 32-bit words is summed with random odd weights, modulo 2^64. That shows any change to one word, and
+    misses another with a chance of 2^-32 at most.
+    """
+    sums = [_row_sums(functools.reduce(torch.Tensor.to, casts, step)) for step in _steps(tensor)]
+    return blake3(torch.cat(sums).cpu().numpy().tobytes() if sums else b"").digest()
+
+
+def _row_sums(step: torch.Tensor) -> torch.Tensor:
+    data = step.view(torch.uint8)
+    if (lacking := -len(data) % (4 * ROW_WORDS)) or data.storage_offset() % 4 or data.data_ptr() % 4:
+        data = torch.cat([data, data.new_zeros(lacking)])
+    return data.view(torch.int32).view(-1, ROW_WORDS).long().mul_(_row_weights(step.device)).sum(1)
+
+
+@functools.cache
+@torch.inference_mode(False)
+def _row_weights(device: torch.device) -> torch.Tensor:
+    drawn = torch.frombuffer(bytearray(blake3(b"row weights").digest(8 * ROW_WORDS)), dtype=torch.int64)
+    return (drawn | 1).to(device)
 
 
 def _fits(tensor: torch.Tensor, dtype: torch.dtype) -> bool:
@@ -82,4 +99,5 @@ def _fits(tensor: torch.Tensor, dtype: torch.dtype) -> bool:
 
 def _steps(tensor: torch.Tensor) -> Iterator[torch.Tensor]:
     flat = tensor.data.as_subclass(torch.Tensor).contiguous().view(-1)
-    return (flat[first : first + STEP_ENTRIES] for first in range(0, len(flat), STEP_ENTRIES))
+    size = CPU_STEP_ENTRIES if flat.is_cpu else STEP_ENTRIES
+    return (flat[first : first + size] for first in range(0, len(flat), size))

@@ -1,0 +1,155 @@
+"""Takes a model's uncounted work from one version to the next, and over a restart."""
+
+import logging
+import shutil
+import time
+import weakref
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any, NamedTuple
+
+from msgspec import structs
+
+from exactmerge.arithmetic.carry import Trail, carry, carry_whole
+from exactmerge.arithmetic.types import Factors
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.client.blas import one_blas_thread
+from exactmerge.client.files import DRAFT
+from exactmerge.client.site.fates import Fate, Work
+from exactmerge.client.site.site import Site
+from exactmerge.client.threads import Threads
+from exactmerge.client.workers import in_runs
+from exactmerge.errors import Refused
+from exactmerge.train import unsent
+from exactmerge.train.group import Group
+from exactmerge.train.live import LiveModel
+from exactmerge.train.patience import patiently
+from exactmerge.train.unsent import Claim, Unsent, Values
+
+log = logging.getLogger(__name__)
+
+FOLDER = ".unsent"
+SAVE_EVERY_S = 30.0
+SAVING_SHARE = 0.001  # of the time, the most for which copying the adapter to save it may stop the training
+
+
+class Carried(NamedTuple):
+    claim: Claim  # of the pushes that missed their rounds
+    progress: float  # the share of this round's steps that was taken before a restart
+
+
+class Carrier:
+    """Only the first process holds the work."""
+
+    def __init__(self, site: Site, live: LiveModel, group: Group) -> None:
+        self._site, self._live, self._group = site, live, group
+        self.recipe = ""  # names whatever must be the same for a restart to resume the work
+        self._path = site.workspace.folder / FOLDER / "work"
+        self._left: Unsent | None = None  # what the next load carries
+        self._under_way: Unsent | None = None  # describes the model in memory, but for its present values
+        self._has_read = False
+        self._writer = Threads(1, "exactmerge-save")
+        weakref.finalize(self, self._writer.shutdown, wait=False)
+        self._save_at = 0.0
+
+    def judge(self, onto: Stamp) -> Fate | None:
+        """In the first process, on any thread. None if there is nothing to carry onto this version."""
+        if not self._has_read:
+            self._left, self._has_read = self._read(), True
+        if not (left := self._left):
+            return None
+        fate = patiently(lambda: self._site.fate(left.work, onto))
+        if fate.state == "dropped" or (fate.state == "unknown" and onto.manifest != left.work.stamp.manifest):
+            log.warning("this site's unsent work is dropped: %s", fate.reason)
+            self.forget()
+            return None
+        return fate
+
+    def put_in(self, stamp: Stamp, fate: Fate | None) -> Carried | None:
+        """Add the work to the model, which has just been set to this version."""
+        carried = self._group.lead("carry", lambda: self._put_in(stamp, fate))
+        if carried:
+            self._group.share(self._live.trained())
+        return carried
+
+    def note_push(self, values: Values, name: Callable[[], str], claim: Claim) -> None:
+        if was := self._under_way:
+            work = structs.replace(was.work, pushed=name())
+            self._left = self._under_way = Unsent(work, was.begun, values, values, claim)
+            self._writer.submit(self._write, self._left, self._owner())
+
+    def note_steps(self) -> None:
+        """Before a version replaces them."""
+        if self._under_way:
+            self._left = replace(self._under_way, now=self._live.values(self._under_way.work.stamp))
+
+    def is_due(self) -> bool:
+        return self._under_way is not None and time.monotonic() >= self._save_at
+
+    def save(self, progress: float) -> None:
+        """Copy the work as it is now, and write it beside the training."""
+        if not (was := self._under_way):
+            return
+        began_at, owner = time.monotonic(), self._owner()
+        now = replace(was, now=self._live.values(was.work.stamp), progress=progress)
+        self._save_at = began_at + max(SAVE_EVERY_S, (time.monotonic() - began_at) / SAVING_SHARE)
+
+        def write() -> None:
+            if self._under_way is was:  # The thread that sends may have dropped it since.
+                self._write(now, owner)
+
+        self._writer.submit(write)
+
+    def forget(self) -> None:
+        """All the work, and whatever is trained on top of it before the next load."""
+        self._left, self._under_way, self._has_read = None, None, True
+        if self._group.leads:
+            self._writer.submit(shutil.rmtree, self._path.parent, ignore_errors=True).result()
+
+    def flush(self) -> None:
+        self._writer.submit(lambda: None).result()
+
+    def _put_in(self, stamp: Stamp, fate: Fate | None) -> Carried | None:
+        left, begun, self._save_at = self._left, self._live.begun(), time.monotonic() + SAVE_EVERY_S
+        if not (left and fate):
+            self._left, self._under_way = None, Unsent(Work(stamp, stamp.version), begun, {}, begun, Claim())
+            return None
+        counted, now = left.pushed if fate.state == "counted" else {}, dict(begun)
+
+        def move(matrix: int) -> None:
+            trail: Trail[Any] = Trail(left.begun[matrix], counted.get(matrix), left.now[matrix])
+            onto = begun[matrix]
+            moved = carry(trail, onto, fate.age) if isinstance(onto, Factors) else carry_whole(trail, onto, fate.age)
+            now[matrix] = moved
+            self._live.set_value(matrix, moved)
+
+        with one_blas_thread(), in_runs() as spread:
+            spread(move, begun.keys() & left.now.keys())
+        if not counted:
+            log.info("carrying this site's unsent work into round %d", stamp.version + 1)
+        claim = Claim() if counted else left.claim
+        self._left = self._under_way = Unsent(Work(stamp, fate.since), begun, {}, now, claim, left.progress)
+        return Carried(claim, left.progress)
+
+    def _owner(self) -> str:
+        return f"{self._site.name} {self.recipe}"
+
+    def _read(self) -> Unsent | None:
+        try:
+            for draft in self._path.parent.glob(f"*{DRAFT}"):  # A kill leaves one.
+                draft.unlink()
+            return unsent.load(self._path, self._owner())
+        except FileNotFoundError:
+            return None
+        except (OSError, Refused) as error:
+            log.warning("the work that an earlier run left is dropped: %s", error)
+            self.forget()
+            return None
+
+    def _write(self, work: Unsent, owner: str) -> None:
+        """An older file does no harm, since the ledger tells what has counted."""
+        try:
+            self._path.parent.mkdir(exist_ok=True)
+            unsent.save(self._path, work, owner)
+        except OSError as error:
+            log.warning("a restart would lose this round's work, since %s cannot be written: %s", self._path, error)

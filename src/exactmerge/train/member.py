@@ -1,0 +1,301 @@
+"""A site's model in memory, and how it moves from one version to the next."""
+
+import contextlib
+import dataclasses
+import functools
+import shutil
+import time
+import weakref
+from collections.abc import Callable, Collection, Iterator, Sequence
+from pathlib import Path
+from typing import Any, Generic, NamedTuple, Protocol, TypeVar
+
+import torch
+from msgspec.structs import replace
+from transformers import AutoProcessor, AutoTokenizer
+
+from exactmerge.checkpoints.base import select
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.client.site.fates import Fate
+from exactmerge.client.site.folding import Scaling
+from exactmerge.client.site.site import Site
+from exactmerge.client.site.timing import upload_bytes
+from exactmerge.client.site.unfolded import Unfolded, target_list
+from exactmerge.client.units import whole_number
+from exactmerge.errors import Refused
+from exactmerge.formats.api import Latest
+from exactmerge.formats.layout import Layout
+from exactmerge.formats.review import OF_START
+from exactmerge.train import frozen, incoming, steps
+from exactmerge.train.carrier import Carrier
+from exactmerge.train.deadline import Deadline, Uplink
+from exactmerge.train.group import own_group
+from exactmerge.train.idle import IdleClock
+from exactmerge.train.incoming import Arrived, Prepared
+from exactmerge.train.live import LiveModel, Lora
+from exactmerge.train.loading import Load, default_loader, without_code
+from exactmerge.train.patience import patiently
+from exactmerge.train.records import read_records
+from exactmerge.train.saving import SavedBase, save_with_base
+from exactmerge.train.trip import Trip
+from exactmerge.train.weights import unthreaded
+from exactmerge.verify.switch import switch_on
+from exactmerge.verify.trainer.verifier import Verifier
+
+MODEL_FILES = ".learner"
+HELD_OUT_LENGTH = 512
+
+
+class Arrival(NamedTuple):
+    """A version that is ready to be switched in."""
+
+    prepared: Prepared
+    fate: Fate
+    deadline: Deadline
+    upload_bytes: float
+
+
+class Restartable(Protocol):
+    def start_again(self) -> None: ...
+
+
+R = TypeVar("R", bound=Restartable)  # a round
+
+
+class Member(Generic[R]):
+    """All of a `Learner` but its loop."""
+
+    def __init__(
+        self,
+        site: Site,
+        rank: int = 16,
+        alpha: float | None = None,
+        rslora: bool = False,
+        targets: Sequence[str] | None = None,
+        *,
+        dropout: float = 0.0,
+        # Turn it on for code that must start its own adapter. Off, since it learnt no better than going on from
+        # the head. See journal/training-comparison.md.
+        fresh: bool = False,
+        load: Load | None = None,
+        held_out: str | Path | Callable[[Any], float] | None = None,
+        send_losses: bool = True,
+        exact: bool = False,
+    ) -> None:
+        switch_on()
+        self.site, self.group, self.uplink = site, own_group(), Uplink(site)
+        self.rank, self.alpha, self.rslora, self.targets = rank, alpha, rslora, targets
+        self.dropout, self.fresh, self.send_losses, self.exact = dropout, fresh, send_losses, exact
+        self._files = site.workspace.folder / MODEL_FILES
+        self.loaded: Unfolded | None = None  # in the first process
+        self._saved_base: SavedBase | None = None
+        self._loads, self._ready, self.clock = 0, False, IdleClock()
+        self.trip: Trip[Arrival | None] | None = None  # from a push until its version is switched in
+        self._round: weakref.ref[R] | None = None  # A cycle would keep the model in memory.
+        records = None
+        if isinstance(held_out, str | Path):  # Several processes would each get a part of a pipe.
+            records = self.group.lead("Learner", functools.partial(read_records, Path(held_out).expanduser()))
+        self.layout, self._stamp = self.group.lead("Learner", lambda: patiently(self._write_files))
+        self.live = self._load_model(load or default_loader(self.layout))
+        self.carrier = Carrier(site, self.live, self.group)
+        self._setup = frozen.Setup(self.live.model, self._files)
+        self.held_out = held_out if callable(held_out) else None
+        if records:
+            if self.layout.task_type != "CAUSAL_LM":
+                raise Refused("a held-out file serves causal language models only; give a function of the model")
+            pieces = steps.tokenize(records, self.tokenizer, steps.longest(self.live.model, HELD_OUT_LENGTH))
+            self.held_out = functools.partial(steps.evaluate, pieces=pieces, batch_size=4, group=self.group)
+
+    @property
+    def model(self) -> Any:
+        """The model at the version that was loaded last, with whatever has been trained since."""
+        if not self._ready:
+            self.load_newest()
+        return self.live.model
+
+    @property
+    def start(self) -> Stamp:
+        """What the model in memory began from."""
+        if not self._ready:
+            raise Refused("the last load did not finish; call load_newest, and train again", "wrong_start")
+        return self._stamp
+
+    @property
+    def held(self) -> Arrived:
+        return Arrived(self._stamp, self.loaded)
+
+    @property
+    def verifier(self) -> Verifier:
+        return Verifier.of(self.live.model.get_base_model())
+
+    @property
+    def newest_round(self) -> R | None:
+        return self._round() if self._round else None
+
+    @functools.cached_property
+    def tokenizer(self) -> Any:
+        if not any(path.name.startswith(("tokenizer", "vocab", "spiece")) for path in self._files.iterdir()):
+            raise Refused("the model was created from a folder with no tokenizer; create it from one that has it")
+        tokenizer = without_code(AutoTokenizer, self._files)
+        self._setup.watch(tokenizer)
+        return tokenizer
+
+    @functools.cached_property
+    def processor(self) -> Any:
+        """For a model that hears or sees."""
+        processor = without_code(AutoProcessor, self._files)
+        self._setup.watch(processor)
+        return processor
+
+    def check_setup(self, tokenizer: Any) -> None:
+        """Before a Trainer begins with this tokenizer or processor."""
+        self._setup.check()
+        self._setup.check_other(tokenizer)
+
+    def check(self) -> bool:
+        """Refuse a model or tokenizer that has changed in a way that no upload carries. `push` calls this.
+
+        True if a cast has rounded a matrix.
+        """
+        is_rounded = self.live.check()
+        self._setup.check()
+        return is_rounded
+
+    def load_newest(self) -> Stamp:
+        """Move the model to the newest version. What was trained and not pushed is dropped."""
+        self.settle()
+        return self.load()
+
+    @unthreaded()
+    def load(self) -> Stamp:
+        lora, shape = self._shape(self.layout, self._stamp, self.live.names)
+        spoiled = {matrix for found in self.group.each("load_newest", self.live.spoiled) for matrix in found}
+        since, seed = self.loaded, self._begin_load(shape)
+        self.live.attach(lora, shape)
+        arrived = incoming.load(self.site, self.live, self.group, shape, since, spoiled, seed)
+        self.live.attach(lora, arrived.stamp)
+        self._end_load(*arrived)
+        self.declare_start()
+        if round := self.newest_round:
+            round.start_again()
+        return self._stamp
+
+    @unthreaded()
+    def switch(self, prepared: Prepared) -> None:
+        """To a version that is ready. The parameters stay the same objects, so a trainer can go on with them."""
+        prepared.switch(self._begin_load(prepared.stamp))
+        self.live.name_start(prepared.stamp)
+        self.live.renew_reference()
+        self._end_load(prepared.stamp, prepared.version)
+
+    def go_on(self) -> bool:
+        """Make the model ready for another trainer, if it has the shape that is wanted now."""
+        lora, shape = self._shape(self.layout, self._stamp, self.live.names)
+        if not all(self.group.each("rounds", lambda: shape == self._stamp and self.live.has(lora))):
+            return False
+        self.live.attach(lora, shape)
+        return True
+
+    def _begin_load(self, shape: Stamp) -> int:
+        """The seed for a fresh adapter."""
+        self._loads, self._ready, self.loaded = self._loads + 1, False, None  # An interrupted load is redone in full.
+        # A fresh adapter must explore new directions each round, even though a Trainer reseeds torch each time.
+        drawn = self.group.each("load_newest", lambda: 0 if shape.rank else int(torch.randint(1 << 62, ())))[0]
+        return drawn + (self._stamp.version + self._loads) * len(self.layout.matrices)
+
+    def _end_load(self, stamp: Stamp, version: Unfolded | None) -> None:
+        self._stamp, self.loaded = stamp, version
+        self._saved_base = SavedBase(self._stamp, self.loaded.write_base if self.loaded else None, self._files)
+        save_with_base(self.live.model, self._saved_base)
+        self._ready = True
+
+    def declare_start(self) -> None:
+        self.verifier.declare(self.live.start(self._stamp, self.site.workspace.folder))
+
+    def evaluate(self) -> dict[str, float]:
+        """The metrics of the version that has just been loaded."""
+        if not self.held_out:
+            return {}
+        with self.clock.counting(idle=False), _evaluating(self.live.model):
+            return {OF_START: float(self.held_out(self.live.model))}
+
+    def note_round(self, round: R) -> R:
+        if not self._round:
+            self.clock.lap()  # The time before the first round is part of none.
+        self._round = weakref.ref(round)
+        return round
+
+    def settle(self) -> None:
+        """Wait for an upload that is on its way, and stop what else runs beside the training."""
+        trip, self.trip = self.trip, None
+        if trip:
+            trip.end()
+
+    def call_off(self) -> None:
+        """Wait for nothing. The upload may still count, and a restart finds that out."""
+        if self.trip:
+            self.trip.call_off()
+
+    def timing(self) -> tuple[Latest, float]:
+        """The state of the round, and how many seconds a push takes if there is a deadline."""
+        return self.group.lead("rounds", self.own_timing)
+
+    def own_timing(self) -> tuple[Latest, float]:
+        return patiently(self._timing)
+
+    def _timing(self) -> tuple[Latest, float]:
+        latest = self.site.latest()
+        if latest.deadline is None:
+            return latest, 0.0
+        answered_at = time.monotonic()
+        push_s = self.uplink.push_s(self.upload_bytes(latest))
+        return replace(latest, now=latest.now + time.monotonic() - answered_at), push_s
+
+    def upload_bytes(self, latest: Latest) -> float:
+        tolerance = 0.0 if self.exact else latest.upload_tolerance
+        return upload_bytes(self.layout, self.rank, self._stamp.matrices, tolerance)
+
+    def _shape(self, layout: Layout, stamp: Stamp, present: Collection[int]) -> tuple[Lora, Stamp]:
+        rank = whole_number(self.rank, "the rank", 1, layout.max_rank)
+        Scaling(self.alpha, self.rslora).check(rank)
+        matrices = tuple(matrix for matrix in select(layout, target_list(self.targets)) if matrix in present)
+        if not matrices:
+            raise Refused("the loaded model has none of the layers that the targets name")
+        shape = dataclasses.replace(stamp, rank=0 if self.fresh else rank, matrices=matrices)
+        return Lora(rank, matrices, self.alpha, self.rslora, self.dropout), shape
+
+    def _write_files(self) -> tuple[Layout, Stamp]:
+        version = self.site.fetch()
+        layout, stamp = version.layout, version.stamp(0)
+        self._shape(layout, stamp, range(len(layout.matrices)))  # Wrong settings are refused before the slow part.
+        shutil.rmtree(self._files, ignore_errors=True)
+        version.write_base(self._files)
+        return layout, stamp
+
+    def _load_model(self, load: Load) -> LiveModel:
+        made = []
+
+        def make() -> None:
+            if not any(self._files.glob("*.safetensors")):
+                raise Refused(f"every process must see the same {self._files.parent}; put it on a shared disk")
+            model = load(self._files)
+            made.append(LiveModel(model, self.layout))
+            frozen.check_loaded(model, self._files, self.layout, made[0].names)
+
+        self.group.each("Learner", make)
+        # The config and the tokenizer stay, since transformers and PEFT look for them later.
+        for weights in self._files.glob("*.safetensors") if self.group.leads else ():
+            weights.unlink()
+        return made[0]
+
+
+@contextlib.contextmanager
+def _evaluating(model: Any) -> Iterator[None]:
+    modes = [(module, module.training) for module in model.modules()]
+    try:
+        with torch.no_grad():
+            model.eval()
+            yield
+    finally:
+        for module, training in modes:
+            module.training = training

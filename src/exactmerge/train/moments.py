@@ -1,0 +1,49 @@
+"""Turns the optimizers' moments along with the adapter, whose components a new version reorders and mixes.
+
+That learns better than keeping or forgetting them. See journal/training-on.md.
+"""
+
+import contextlib
+import functools
+import weakref
+from collections.abc import Collection, Iterator
+from typing import Any
+
+import torch
+from torch.optim.optimizer import register_optimizer_step_post_hook
+
+# The power of the gradient that each is a mean of. Other state, such as moments in eight bits, stays as it is.
+POWERS = {"exp_avg": 1, "momentum_buffer": 1, "exp_avg_sq": 2, "max_exp_avg_sq": 2}
+
+_optimizers: weakref.WeakSet[torch.optim.Optimizer] = weakref.WeakSet()
+
+
+@functools.cache
+def follow_optimizers() -> None:
+    uncompiled: Any = torch.compiler.disable
+    register_optimizer_step_post_hook(uncompiled(lambda optimizer, *_: _optimizers.add(optimizer)))
+
+
+@contextlib.contextmanager
+def turning(factors: Collection[tuple[torch.Tensor, torch.Tensor]]) -> Iterator[None]:
+    """Around a change of these parameters, each pair a B and an A."""
+    old_rows = [a.detach().to(torch.float32, copy=True) for _, a in factors]
+    yield
+    for (b, a), old in zip(factors, old_rows, strict=True):
+        left, _, right = torch.linalg.svd((a.detach().float() @ old.T).nan_to_num().cpu())
+        turn = (left @ right).to(a.device)
+        for moment, power in _moments_of(a):
+            moment.copy_(turn**power @ moment.float())
+        for moment, power in _moments_of(b):
+            moment.copy_(moment.float() @ turn.T**power)
+
+
+def _moments_of(parameter: torch.Tensor) -> Collection[tuple[torch.Tensor, int]]:
+    """Each once, although an optimizer that wraps another shares its state."""
+    return {
+        id(moment): (moment, POWERS[name])
+        for optimizer in list(_optimizers)
+        for name, moment in optimizer.state.get(parameter, {}).items()
+        if name in POWERS and type(moment) is torch.Tensor
+        if (moment.shape, moment.device) == (parameter.shape, parameter.device)
+    }.values()

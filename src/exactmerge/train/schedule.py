@@ -1,0 +1,151 @@
+"""Which round a Learner takes next: one whose version it has waited for, or one that it begins ahead of its version."""
+
+import contextlib
+import functools
+import logging
+import time
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.client.site.timing import SPARE_S
+from exactmerge.client.units import time_text
+from exactmerge.errors import Unavailable
+from exactmerge.formats.api import Latest
+from exactmerge.formats.review import asked_epsilon
+from exactmerge.train import incoming
+from exactmerge.train.deadline import Deadline
+from exactmerge.train.member import Arrival, Member
+from exactmerge.train.patience import patiently
+from exactmerge.train.round import Round
+from exactmerge.train.trip import Trip
+from exactmerge.train.upload import last_pushed
+
+log = logging.getLogger(__name__)
+
+LOOK_AGAIN_S = 30.0
+
+Adjust = Callable[[dict[str, Any]], None]
+
+
+class Schedule:
+    def __init__(self, learner: Member[Round], until: int | None, adjust: Adjust | None, overlap: bool) -> None:
+        self._learner, self._site, self._group = learner, learner.site, learner.group
+        self._until, self._adjust, self._overlap = until, adjust or (lambda _: None), overlap
+
+    def rounds(self, count: int | None) -> Iterator[Round]:
+        learner, done = self._learner, 0
+        last: Round | None = None  # the last that took place
+        round: Round | None = None
+        try:
+            while count is None or done < count:
+                with learner.clock.counting(idle=True):
+                    round = self._ahead_of(last) or self._after(last)
+                if round is None:
+                    break
+                if self._overlap and done + 1 != count:
+                    round.bring = self._bring
+                try:
+                    yield round
+                finally:
+                    round.leave_loop()
+                round.end()
+                if not round.is_put_off:
+                    done, last = done + 1, round
+        except KeyboardInterrupt:
+            learner.call_off()
+            raise
+        finally:
+            learner.settle()
+
+    def _ahead_of(self, last: Round | None) -> Round | None:
+        """The next round, if the last one's upload is on its way and the model can go on from it."""
+        learner = self._learner
+        if not (last and learner.trip and last.left_the_model()):
+            return None
+        self._adjust(dict(last.settings))
+        if not learner.go_on():
+            return None
+        return learner.note_round(Round(learner, last.number + 1, last.settings, self._until, learner.trip))
+
+    def _bring(self, last: Round, trip: Trip[Arrival | None]) -> Arrival | None:
+        """On the trip's thread. None if the next round cannot go on as it has begun."""
+        learner = self._learner
+        latest = trip.lead("rounds", functools.partial(self._next_open, last))
+        if latest is None or latest.settings != last.settings:
+            return None
+        last.heed(latest)
+        prepared = incoming.prepare(self._site, learner.live, trip.group, *learner.held)
+        fate = trip.lead("rounds", lambda: learner.carrier.judge(prepared.stamp))
+        latest, push_s = trip.lead("rounds", learner.own_timing)
+        if not fate or fate.state == "unknown" or self._is_past_the_end(prepared.stamp):
+            return None
+        deadline = Deadline(self._site, prepared.stamp.version, latest, time.monotonic(), push_s)
+        return Arrival(prepared, fate, deadline, learner.upload_bytes(latest))
+
+    def _after(self, last: Round | None) -> Round | None:
+        """Wait for the next round, and load its version."""
+        learner, passed_over = self._learner, False
+        learner.settle()
+        while latest := self._group.lead("rounds", functools.partial(self._next_open, last)):
+            if last:
+                last.heed(latest)
+            self._adjust(dict(latest.settings))
+            stamp = learner.load()
+            latest, push_s = learner.timing()
+            if not latest.open or latest.version > stamp.version or last_pushed(latest) > stamp.version:
+                continue  # A round ended during the download.
+            if self._is_past_the_end(stamp):
+                break
+            deadline = Deadline(self._site, stamp.version, latest, time.monotonic(), push_s)
+            # A push that cannot arrive would hold the link while the next version waits to be fetched.
+            left_s = 0.0 if latest.deadline is None else latest.deadline - latest.now
+            if 0 < left_s < push_s < (latest.round_s or 0) and not passed_over:
+                passed_over = True
+                self._group.lead("rounds", functools.partial(self._let_pass, latest))
+                continue
+            return self._open(stamp, latest, deadline)
+        return None
+
+    def _open(self, stamp: Stamp, latest: Latest, deadline: Deadline) -> Round:
+        learner = self._learner
+        round = learner.note_round(Round(learner, stamp.version + 1, latest.settings, self._until))
+        round.begin(deadline, learner.upload_bytes(latest))
+        if self._overlap and asked_epsilon(latest.settings) is None:
+            round.take_work(self._group.lead("rounds", lambda: learner.carrier.judge(stamp)))
+        else:
+            learner.carrier.forget()
+        if deadline.stop_at <= time.monotonic() and self._group.leads:
+            log.warning(
+                "round %d leaves no time to train, since a push takes about %s. If that keeps happening, "
+                "lower the rank or ask the admin for longer rounds",
+                *(round.number, time_text(deadline.push_s)),
+            )
+        return round
+
+    def _is_past_the_end(self, stamp: Stamp) -> bool:
+        return self._until is not None and stamp.version >= self._until
+
+    def _next_open(self, last: Round | None) -> Latest | None:
+        # A round that this site is done with, although it has no upload in it.
+        left_out, awaited = last.number if last and not last.counted else 0, None
+        while True:
+            latest = patiently(self._site.latest)
+            incoming.check_model(latest.model_id, self._learner.held.stamp)
+            if not latest.open or latest.version + 1 != left_out:
+                left_out = 0  # If that round is ever open again, a restore has made it so.
+            # The cluster knows what this site has pushed, so a restart needs no record of its own.
+            last_round = max(left_out, last_pushed(latest), latest.version if latest.open else latest.version + 1)
+            if self._until is not None and last_round >= self._until:
+                return None
+            if last_round <= latest.version:
+                return latest
+            if last_round != awaited:
+                log.info("waiting for version %d", awaited := last_round)
+            with contextlib.suppress(Unavailable):  # A restore may take the site's upload out of the round.
+                self._site.wait(after=last_round - 1, timeout=LOOK_AGAIN_S)
+
+    def _let_pass(self, latest: Latest) -> None:
+        log.info("round %d ends before a push could arrive; waiting for the next", latest.version + 1)
+        with contextlib.suppress(Unavailable):  # The round may need this site after all, to reach its minimum.
+            self._site.wait(after=latest.version, timeout=(latest.deadline or 0) - latest.now + SPARE_S)

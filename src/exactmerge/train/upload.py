@@ -1,0 +1,118 @@
+"""Sends what a round trained, from a copy, so that the model is free meanwhile."""
+
+import logging
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.client.site.fates import name_of
+from exactmerge.client.site.site import Site
+from exactmerge.errors import ExactMergeError, Refused
+from exactmerge.formats.api import Latest
+from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.proof import Verdict
+from exactmerge.train.carrier import Carrier
+from exactmerge.train.deadline import Uplink
+from exactmerge.train.live import LiveModel
+from exactmerge.train.patience import patiently
+from exactmerge.train.unsent import Claim, Values
+from exactmerge.verify.judging import declare
+
+log = logging.getLogger(__name__)
+
+# Why an upload did not count, where the right thing to do is to go on with the next round.
+MISSED = {
+    "round_closed": "it closed while this site was training",
+    "forgotten": "it is long over",
+    "set_aside": "an admin set this site's upload aside",
+    "outlier": "its update is far larger than those of other sites; look at the records and the learning rate",
+    "duplicate": "an earlier upload of this site already counts in it",
+}
+CUT_SHORT = 1.5  # A push that the close cut off would have taken longer than it did.
+
+
+def last_pushed(latest: Latest) -> int:
+    return latest.receipt.round if latest.receipt else 0
+
+
+class Answer(NamedTuple):
+    receipt: Receipt | None = None
+    counted: bool = False  # whether the round has an upload from this site
+
+
+class Timing(NamedTuple):
+    began_at: float  # when the training stopped
+    size: float  # as `upload_bytes` has it
+    expected_s: float  # 0 without a deadline
+
+
+@dataclass(frozen=True)
+class Upload:
+    values: Values
+    stamp: Stamp
+    claim: Claim
+    metrics: Mapping[str, float]
+    verdict: Verdict
+    timing: Timing
+    assume_start: bool
+    exact: bool
+    is_second: bool  # in its round
+
+
+@dataclass(frozen=True)
+class Uploader:
+    """In the first process, on any thread."""
+
+    site: Site
+    live: LiveModel
+    carrier: Carrier
+    uplink: Uplink
+
+    def deliver(self, upload: Upload, allow: Callable[[], object]) -> Answer:
+        """No byte leaves if `allow` raises."""
+        number = upload.stamp.version + 1
+        try:
+            allow()
+            return Answer(self._send(upload), True)
+        except ExactMergeError as error:
+            if isinstance(error, Refused) and error.code != "round_closed":
+                self.carrier.forget()
+            # The site's own folder also refuses a duplicate, of what it has sent under another site's name.
+            unfounded = error.code == "duplicate" and last_pushed(patiently(self.site.latest)) < number
+            if error.code not in MISSED or upload.is_second or unfounded:
+                raise
+            log.warning("this work is not part of round %d: %s", number, MISSED[error.code])
+            return Answer(None, error.code == "duplicate")
+        finally:
+            self.carrier.flush()
+
+    def _send(self, upload: Upload) -> Receipt:
+        records, tries = self.live.records_of(upload.values), 0
+        declare(records, upload.stamp, upload.verdict)
+        self.carrier.note_push(upload.values, lambda: name_of(records), upload.claim)
+
+        def send() -> Receipt:
+            nonlocal tries
+            tries += 1
+            return self.site.push_factors(
+                records,
+                upload.claim.examples,
+                upload.stamp,
+                assume_start=upload.assume_start,
+                metrics=upload.metrics,
+                exact=upload.exact,
+            )
+
+        began_at, size, expected_s = upload.timing
+        try:
+            receipt = patiently(send)
+        except Refused as refusal:
+            took_s = time.monotonic() - began_at
+            if refusal.code == "round_closed" and tries == 1 and took_s > expected_s > 0:
+                self.uplink.note(size, CUT_SHORT * took_s, late=True)
+            raise
+        if tries == 1:  # Otherwise it has timed an outage.
+            self.uplink.note(size, time.monotonic() - began_at)
+        return receipt
