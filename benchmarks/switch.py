@@ -36,11 +36,10 @@ ROUND_S = 1200
 
 
 def make_model(layers, narrow, device):
-    sizes = {"hidden_size": 5376, "intermediate_size": 21504, "head_dim": 128, "vocab_size": 262208}
+    sizes = {"hidden_size": 5376, "intermediate_size": 21504, "vocab_size": 262208}
+    sizes |= {"num_attention_heads": 32, "num_key_value_heads": 16}
     sizes = {name: size // narrow for name, size in sizes.items()}
-    config = transformers.Gemma3TextConfig(
-        num_hidden_layers=layers, num_attention_heads=32, num_key_value_heads=16, **sizes
-    )
+    config = transformers.Gemma3TextConfig(num_hidden_layers=layers, head_dim=128, **sizes)
     with torch.device(device):
         return transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
 
@@ -118,10 +117,10 @@ class Given(Learner):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--layers", type=int, default=62)
-    parser.add_argument("--narrow", type=int, default=1, help="divide each side by this")
+    parser.add_argument("--narrow", type=int, choices=(1, 2, 4, 8, 16), default=1, help="divide each side by this")
     parser.add_argument("--rank", type=int, nargs="+", default=[16, 64])
     parser.add_argument("--moved", type=float, default=0.02, help="the share of the weights that a version changes")
-    parser.add_argument("--rounds", type=int, default=2, help="that are timed")
+    parser.add_argument("--rounds", type=int, default=1, help="that are timed")
     parser.add_argument("--tokens", type=int, default=128, help="in a step")
     parser.add_argument("--device", default="cuda" if torch.cuda.is_available() else "cpu")
     args = parser.parse_args()
