@@ -1,11 +1,14 @@
 """The sums of some shards. A record is decoded once, for all that they have of its matrix. No I/O."""
 
+import operator
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import partial
 from itertools import chain, islice
+from typing import Any
 
 from exactmerge.arithmetic.accumulate import Accumulator
-from exactmerge.arithmetic.types import Head
+from exactmerge.arithmetic.counts import Counts
+from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.codec.upload import Parsed, decode_to_merge, in_runs
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.shards import Shard
@@ -13,6 +16,8 @@ from exactmerge.formats.upload import parse_record, records_in
 from exactmerge.server.merger.cores import Cores
 from exactmerge.server.merger.following import Slice
 from exactmerge.server.merger.results import seed_for
+
+RUNS_AHEAD = 16  # about a batch of a large matrix, and at most one wave
 
 
 class Sums:
@@ -56,10 +61,16 @@ class Sums:
         layout, total, weights = self._layout, self._totals[matrix], (weight for _, weight in records)
         parsed = (parse_record(record, layout, matrix) for record, _ in records)
         runs = in_runs((Parsed(record, matrix, total.head) for record in parsed if record), layout)
-        # A single run stays in this core's cache, so more are decoded at once only for cores that would idle.
-        while some := list(islice(runs, 1 + cores.idle)):
-            decoded = chain.from_iterable(cores.spread(lambda run: decode_to_merge(run, layout), some))
-            total.add_all([(one, next(weights)) for one in decoded], cores.spread)
+
+        def add(decoded: Iterable[Iterable[Factors | Counts]]) -> None:
+            total.add_all([(one, next(weights)) for one in chain.from_iterable(decoded)], cores.spread)
+
+        # Only one core can stack, so idle ones decode the next runs meanwhile. A single run stays in this core's cache.
+        decoded: list[Any] = []
+        while some := list(islice(runs, RUNS_AHEAD if cores.idle else 1)):
+            steps = [partial(add, decoded), *(partial(decode_to_merge, run, layout) for run in some)]
+            _, *decoded = cores.spread(operator.call, steps)
+        add(decoded)
 
     def close(self, weight: int) -> dict[int, list[Accumulator]]:
         """Hands over the sums of each shard's matrices."""
