@@ -1,0 +1,84 @@
+"""Tiles wait for heads that other nodes make. No slow node and no lack of memory may turn that into a standstill."""
+
+import asyncio
+
+import pytest
+
+from exactmerge.flow.memory import MemoryPlan
+from exactmerge.flow.repeating import Pace
+from exactmerge.rounds.dealing import Deal
+from exactmerge.server.merger.finisher import Finisher
+from exactmerge.server.merger.job import Job
+from tests.drivers.programs import wait_until
+from tests.faults.checker import Traffic, check
+from tests.faults.workload import DEADLINE_S, Shape, Trainer
+from tests.simulation.runner import simulate
+from tests.simulation.seeds import SimulatedWorkload
+
+
+def deal_heads_apart():
+    """Each node's tiles wait for the next node's heads."""
+    deal = Deal.__init__
+
+    def apart(self, model, work, table):
+        deal(self, model, work, table)
+        is_first = [not at or work[at - 1].part != one.part for at, one in enumerate(work)]
+        seats = (one.part + first for one, first in zip(work, is_first, strict=True))
+        self.owners = [self.working[seat % len(self.working)] for seat in seats]
+
+    Deal.__init__ = apart
+
+
+def checked_round(cluster, prepare):
+    """Returns the seconds from its close to its publish."""
+    deal_heads_apart()
+    prepare()
+    cluster.add_nodes(4)
+    admin = cluster.admin()
+    load = SimulatedWorkload(cluster, Shape(cluster.world.seed, sites=3, layers=8, width=16).in_shards())
+    sites = [Trainer(load, *site) for site in load.create().items()]
+    for site in sites:
+        assert wait_until(site.pull, DEADLINE_S)
+        site.train()
+        assert site.push().outcome == "done"
+    closed_at = cluster.world.now
+    admin.close_round("notes", 1, wait=True, timeout=DEADLINE_S)
+    took_s = cluster.world.now - closed_at
+    while load.exported < 1:
+        assert wait_until(lambda: load.export_next(admin), DEADLINE_S)
+    assert not check(load.record, Traffic(versions=1, acknowledged=3, starts=3, downloads=0))
+    assert not cluster.world.errors
+    return took_s
+
+
+def with_room_for_one_shard():
+    """Tiles ask for it first, and no other node helps out."""
+    run = Job._run
+
+    async def tiles_first(job):
+        while job._specs()[0].heads and job._model.round.open:
+            await asyncio.sleep(0.1)
+        await run(job)
+
+    MemoryPlan.need = lambda self, shards, is_dense=True: len(shards) * self.sums
+    Job._run, Pace.to_repeat = tiles_first, lambda *_: []
+
+
+def test_tiles_that_fill_every_nodes_memory_give_way_to_the_heads_that_they_wait_for():
+    assert simulate(checked_round, with_room_for_one_shard) < 30
+
+
+def with_one_node_that_records_heads():
+    record = Finisher._record
+
+    async def stuck(finisher, shard, *arguments):
+        if not shard.tiles and finisher._store.node != "node0":
+            await asyncio.Event().wait()
+        await record(finisher, shard, *arguments)
+
+    Finisher._record = stuck
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_node_whose_own_tiles_wait_repeats_the_heads_that_owner_and_heir_are_stuck_on(seed):
+    assert simulate(checked_round, with_one_node_that_records_heads, seed=seed) < 30
