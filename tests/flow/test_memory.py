@@ -1,14 +1,17 @@
 """A node's plan for its memory, and the caches that keep to it."""
 
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
 from exactmerge.errors import Refused
-from exactmerge.flow.memory import PROCESS_BYTES, MemoryPlan, finishing_bytes, plan_for
+from exactmerge.flow.memory import PROCESS_BYTES, MemoryPlan, Urgency, finishing_bytes, plan_for
 from exactmerge.flow.recent import ENTRY_BYTES, FEWEST, Recent
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.limits import MIB
+from exactmerge.server.merger.keeping import Kept
+from exactmerge.server.merger.reserving import SumMemory
 from exactmerge.server.store.heads import Heads
 
 LARGE = Matrix("key", "module", "linear", "BF16", 4096, 4096)
@@ -46,7 +49,7 @@ def test_every_share_follows_the_machine():
     assert all(getattr(large, use) > 7.9 * getattr(small, use) for use in ("finishing", "heads", "cache", "sums"))
 
 
-async def test_heads_past_the_limit_are_read_again_and_the_others_are_not():
+async def reads_for_an_upload(heads, manifest="one"):
     reads = []
 
     async def layout(_):
@@ -56,12 +59,38 @@ async def test_heads_past_the_limit_are_read_again_and_the_others_are_not():
         reads.append(matrix)
         return [None]
 
-    heads, catalog = Heads(100 * MIB), SimpleNamespace(layout=layout, head=head, heads=head)
-    model = SimpleNamespace(name="m", version=1, kept=lambda _: SimpleNamespace(manifest="one"))
-    for matrix in [*range(224)] * 2:
-        await heads.get(catalog, model, 1, matrix)
-    assert reads == [*range(224), *range(100, 224)]
+    model = SimpleNamespace(name="m", version=1, kept=lambda _: SimpleNamespace(manifest=manifest))
+    for matrix in range(224):
+        await heads.get(SimpleNamespace(layout=layout, head=head, heads=head), model, 1, matrix)
+    return reads
+
+
+async def test_heads_past_the_limit_are_read_again_and_the_others_are_not():
+    heads = Heads(100 * MIB)
+    assert [await reads_for_an_upload(heads) for _ in range(2)] == [[*range(224)], [*range(100, 224)]]
     assert heads.unkept_bytes(FULL_SIZE) == [0] * 100 + [MIB] * 124
+
+
+async def test_heads_past_their_share_use_the_sums_memory_until_a_sum_wants_it():
+    memory = SumMemory(200 * MIB)
+    heads = Heads(100 * MIB, partial(memory.lend, Urgency.HEADS))
+    assert [await reads_for_an_upload(heads) for _ in range(2)] == [[*range(224)], []]
+    async with memory.reserve(100 * MIB, lambda: Urgency.OPEN):
+        assert await reads_for_an_upload(heads) == [*range(200, 224)]
+    assert await reads_for_an_upload(heads, "next") == [*range(224)]
+    assert memory.free == 76 * MIB
+
+
+async def test_kept_results_give_way_to_a_sum_and_end_with_their_version():
+    memory, pieces = SumMemory(100 * MIB), {"hash": range(30 * MIB)}
+    kept = Kept(memory)
+    for shard in range(4):
+        kept.keep(("m", shard), 1 + shard % 2, pieces)
+    async with memory.reserve(20 * MIB, lambda: Urgency.OPEN):
+        assert [("m", shard) in kept for shard in range(4)] == [True, True, False, False]
+    kept.forget("m", but_for=2)
+    assert [kept.take(("m", shard)) for shard in (0, 1, 1)] == [{}, pieces, {}]
+    assert memory.free == 100 * MIB
 
 
 def test_a_cache_forgets_the_least_recent_by_size_and_keeps_a_few_of_any_size():

@@ -7,8 +7,10 @@ import pytest
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.flow.repeating import Pace
 from exactmerge.rounds.dealing import Deal
+from exactmerge.server.merger import keeping
 from exactmerge.server.merger.finisher import Finisher
 from exactmerge.server.merger.job import Job
+from exactmerge.server.store.catalog import Catalog
 from tests.drivers.programs import wait_until
 from tests.faults.checker import Traffic, check
 from tests.faults.workload import DEADLINE_S, Shape, Trainer
@@ -29,24 +31,25 @@ def deal_heads_apart():
     Deal.__init__ = apart
 
 
-def checked_round(cluster, prepare):
-    """Returns the seconds from its close to its publish."""
+def checked_round(cluster, prepare, rounds=1):
+    """Returns the seconds from the last one's close to its publish."""
     deal_heads_apart()
     prepare()
     cluster.add_nodes(4)
     admin = cluster.admin()
     load = SimulatedWorkload(cluster, Shape(cluster.world.seed, sites=3, layers=8, width=16).in_shards())
     sites = [Trainer(load, *site) for site in load.create().items()]
-    for site in sites:
-        assert wait_until(site.pull, DEADLINE_S)
-        site.train()
-        assert site.push().outcome == "done"
-    closed_at = cluster.world.now
-    admin.close_round("notes", 1, wait=True, timeout=DEADLINE_S)
+    for number in range(1, rounds + 1):
+        for site in sites:
+            assert wait_until(site.pull, DEADLINE_S)
+            site.train()
+            assert site.push().outcome == "done"
+        closed_at = cluster.world.now
+        admin.close_round("notes", number, wait=True, timeout=DEADLINE_S)
     took_s = cluster.world.now - closed_at
-    while load.exported < 1:
+    while load.exported < rounds:
         assert wait_until(lambda: load.export_next(admin), DEADLINE_S)
-    assert not check(load.record, Traffic(versions=1, acknowledged=3, starts=3, downloads=0))
+    assert not check(load.record, Traffic(versions=rounds, acknowledged=3 * rounds, starts=3 * rounds, downloads=0))
     assert not cluster.world.errors
     return took_s
 
@@ -82,3 +85,20 @@ def with_one_node_that_records_heads():
 @pytest.mark.parametrize("seed", range(2))
 def test_a_node_whose_own_tiles_wait_repeats_the_heads_that_owner_and_heir_are_stuck_on(seed):
     assert simulate(checked_round, with_one_node_that_records_heads, seed=seed) < 30
+
+
+def pieces_read_again(cluster):
+    stored, read = Catalog.stored, []
+
+    async def noting(self, model, version, shard, kinds, at_hand):
+        pieces = map((await self.manifest(model, version)).shards[shard].piece, kinds)
+        read.extend(model.round.number for piece in pieces if piece.size and piece.hash not in at_hand)
+        return await stored(self, model, version, shard, kinds, at_hand)
+
+    keeping.LEAST_BYTES, Catalog.stored = 0, noting
+    checked_round(cluster, int, rounds=3)
+    return set(read)
+
+
+def test_a_node_reads_its_shards_only_in_the_first_round():
+    assert simulate(pieces_read_again) == {1}

@@ -174,6 +174,7 @@ class Urgency(IntEnum):
     """Of work that holds memory, from the least. Whatever gives way can be done again later."""
 
     EARLY = auto()  # the previous version, read ahead
+    HEADS = auto()  # beyond their own share
     OPEN_REPEAT = auto()
     OPEN = auto()  # The round is open, or waits for lost data.
     LACKS_HEADS = auto()  # Tiles of a closed round wait for heads, which they must not keep out of the memory.

@@ -83,10 +83,14 @@ class Finisher:
             else:
                 tools.finishing.shrink(claim, made.header.total_size + len(original))
                 await self._store_and_record(shard, shard.number, made)
-                pieces = {made.result.piece(kind).hash: part for kind, part in zip(KINDS, made.parts, strict=True)}
-                if not pieces[made.result.base.hash]:
-                    tools.kept.keep((name, shard.number), self._round, pieces | {made.result.base.hash: original})
+                self._keep(shard, made, original)
         self._wanted.discard(shard.number)
+
+    def _keep(self, shard: Shard, made: PackedResult, original: Buffer) -> None:
+        pieces = {made.result.piece(kind).hash: part for kind, part in zip(KINDS, made.parts, strict=True)}
+        if not pieces[made.result.base.hash]:  # It has no base of its own, so that hash is the original's.
+            pieces[made.result.base.hash] = original
+        self._tools.kept.keep((self._name, shard.number), self._round.number, pieces)
 
     def _is_for_a_worker(self, shard: Shard) -> bool:
         is_small = all(tile.weights <= SMALL_WEIGHTS for tile in shard.tiles)

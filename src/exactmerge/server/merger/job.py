@@ -34,6 +34,7 @@ class Job:
         self.shards = set(shards)  # those still wanted; others may remove from it at any time
         self.is_repeat = False  # of other nodes' work
         self.summed: list[Receipt] = []
+        self._doubtful: set[int] = set()  # shards that wait for the others, to be summed again
         self._tools, self._layout, self._store, self._mirror = tools, layout, tools.store, tools.store.mirror
         self._inputs = Inputs(tools, model, layout, self._note)
         self._shares = Shares(layout.sides, {matrix for shard in self._specs() for matrix in shard.matrices})
@@ -46,9 +47,9 @@ class Job:
         return [self._layout.shards[number] for number in sorted(self.shards)]
 
     def lacks_heads(self) -> bool:
-        """Whether all its shards are tiles whose heads have yet to be recorded."""
-        view, layout = self._mirror.view, self._layout
-        return all(gaps.lacks_its_head(view, self._model, layout, layout.shards[number]) for number in self.shards)
+        """Whether all that it waits for is tiles whose heads have yet to be recorded."""
+        view, layout, awaited = self._mirror.view, self._layout, self.shards - self._doubtful
+        return all(gaps.lacks_its_head(view, self._model, layout, layout.shards[number]) for number in awaited)
 
     def backlog_bytes(self) -> float:
         """About how much of the accepted uploads this job has still to add."""
@@ -86,7 +87,8 @@ class Job:
         reading = spawn(self._inputs.read_ahead(self.shards))
         try:
             await changed.until(self._has_work, None)
-            is_dense = precise = False
+            memory, precise = self._tools.memory, False
+            is_dense = memory.need(self._specs()) <= memory.spare  # To save so little is not worth a second start.
             while self.shards:
                 is_dense = is_dense or not self._has_few_components()
                 async with self._room(is_dense):
@@ -130,8 +132,14 @@ class Job:
         if self._model.round.restores != self.round.restores:  # Results would name that, and not what this job makes.
             self.shards.clear()
         finisher = Finisher(tools, layout, self._inputs, self.summed, self.shards, self._note)
+
+        async def finish(number: int, sums: list[Accumulator]) -> None:
+            await finisher.finish(number, sums)
+            self._doubtful |= self.shards & {number}
+
         # An owner begins with its first shard, so a repeat gains most by beginning with the last.
-        await all_of(*(finisher.finish(*each) for each in sorted(totals.items(), reverse=self.is_repeat)))
+        await all_of(*(finish(*each) for each in sorted(totals.items(), reverse=self.is_repeat)))
+        self._doubtful.clear()
         return True
 
     async def _sum(self, is_dense: bool, precise: bool) -> dict[int, list[Accumulator]] | None:

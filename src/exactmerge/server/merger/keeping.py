@@ -1,57 +1,48 @@
 """Keeps the shards that a node has made for the next round, in which it will be dealt the same ones."""
 
-import asyncio
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
+from typing import NamedTuple
 
 from exactmerge.flow.memory import Urgency
 from exactmerge.formats.pack import Buffer
 from exactmerge.limits import MIB
-from exactmerge.rounds.facts import Round
 from exactmerge.server.merger.reserving import SumMemory
-from exactmerge.server.store.mirror import Mirror
-from exactmerge.server.store.waiting import spawn
 
 LEAST_BYTES = 8 * MIB  # A smaller shard is read again in no time.
-LOOK_S = 60.0  # for a model that was deleted, which gives no signal
 
 Pieces = Mapping[str, Buffer]  # by their hashes, so those of a result that lost its race are merely of no use
 Key = tuple[str, int]  # a model and a shard
 
 
+class _Entry(NamedTuple):
+    version: int
+    pieces: Pieces
+    give_back: Callable[[], object]
+
+
 class Kept:
     """In memory that no sum wants."""
 
-    def __init__(self, mirror: Mirror, memory: SumMemory) -> None:
-        self._mirror, self._memory = mirror, memory
-        self._kept: dict[Key, tuple[Pieces, asyncio.Task[object] | None]] = {}
+    def __init__(self, memory: SumMemory) -> None:
+        self._memory, self._entries = memory, dict[Key, _Entry]()
 
     def __contains__(self, key: Key) -> bool:
-        return key in self._kept
+        return key in self._entries
 
-    def keep(self, key: Key, made_in: Round, pieces: dict[str, Buffer]) -> None:
-        if (size := sum(map(len, pieces.values()))) >= LEAST_BYTES:
-            spawn(self._hold(key, made_in, pieces, size))
+    def keep(self, key: Key, version: int, pieces: Pieces) -> None:
+        self.take(key)
+        size = sum(map(len, pieces.values()))
+        if size >= LEAST_BYTES and (loan := self._memory.lend(Urgency.EARLY, size, partial(self.take, key))):
+            self._entries[key] = _Entry(version, pieces, loan)
 
     def take(self, key: Key) -> Pieces:
-        pieces, holder = self._kept.pop(key, ({}, None))
-        if holder:
-            holder.cancel()
-        return dict(pieces)
+        if (entry := self._entries.pop(key, None)) is None:
+            return {}
+        entry.give_back()
+        return entry.pieces
 
-    async def _hold(self, key: Key, made_in: Round, pieces: dict[str, Buffer], size: int) -> None:
-        def is_outdated() -> bool:
-            model = self._mirror.view.models.get(key[0])
-            return not model or model.round.model_id != made_in.model_id or model.version > made_in.number
-
-        self.take(key)
-        if size > self._memory.free:
-            return
-        async with self._memory.reserve(size, lambda: Urgency.EARLY):
-            entry = self._kept[key] = pieces, asyncio.current_task()
-            try:
-                while not is_outdated():
-                    await self._mirror.signals(key[0]).milestone.wait(LOOK_S)
-            finally:
-                pieces.clear()  # The traceback of a cancellation would keep them.
-                if self._kept.get(key) is entry:
-                    del self._kept[key]
+    def forget(self, model: str, but_for: int | None = None) -> None:
+        """All of the model's shards that are not of that version."""
+        for key in [key for key, entry in self._entries.items() if key[0] == model and entry.version != but_for]:
+            self.take(key)

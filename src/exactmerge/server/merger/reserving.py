@@ -3,10 +3,18 @@
 import asyncio
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
+from dataclasses import dataclass
 from typing import Any, cast
 
 from exactmerge.flow.memory import Reservation, evictions
 from exactmerge.server.store.waiting import Signal
+
+
+@dataclass(frozen=True, eq=False)
+class _Holder:
+    size: int
+    urgency: Callable[[], int]
+    recall: Callable[[], object]
 
 
 class SumMemory:
@@ -14,22 +22,36 @@ class SumMemory:
 
     def __init__(self, total: int, spare: int = 0) -> None:
         self.free, self._spare, self._released = total, spare, Signal()
-        self._held: dict[asyncio.Task[Any], tuple[int, Callable[[], int]]] = {}
+        self._held: dict[_Holder, None] = {}
 
     @asynccontextmanager
     async def reserve(self, size: int, urgency: Callable[[], int]) -> AsyncIterator[None]:
         """The calling task is cancelled if more urgent work needs its room."""
-        while (short := size - self.free - (self._spare if size <= self._spare else 0)) > 0:
-            held = {task: Reservation(held_size, asked()) for task, (held_size, asked) in self._held.items()}
-            for task in evictions(held, Reservation(short, urgency())):
-                task.cancel()
-            await self._released.wait(1.0)  # Urgency changes with no signal.
-        task = cast("asyncio.Task[Any]", asyncio.current_task())
-        self._held[task] = (size, urgency)
-        self.free -= size
+        while (short := self._lack(size)) > 0:
+            held = {holder: Reservation(holder.size, holder.urgency()) for holder in self._held}
+            for holder in evictions(held, Reservation(short, urgency())):
+                holder.recall()
+            if self._lack(size) > 0:
+                await self._released.wait(1.0)  # Urgency changes with no signal.
+        give_back = self._hold(_Holder(size, urgency, cast("asyncio.Task[Any]", asyncio.current_task()).cancel))
         try:
             yield
         finally:
-            del self._held[task]
-            self.free += size
+            give_back()
+
+    def lend(self, urgency: int, size: int, recall: Callable[[], object]) -> Callable[[], None] | None:
+        """For a cache, and only if so much is free. Returns what gives it back, which `recall` must call at once."""
+        return self._hold(_Holder(size, lambda: urgency, recall)) if size <= self.free else None
+
+    def _lack(self, size: int) -> int:
+        return size - self.free - (self._spare if size <= self._spare else 0)
+
+    def _hold(self, holder: _Holder) -> Callable[[], None]:
+        def give_back() -> None:
+            del self._held[holder]
+            self.free += holder.size
             self._released.fire()
+
+        self._held[holder] = None
+        self.free -= holder.size
+        return give_back

@@ -85,6 +85,7 @@ class Scheduler:
         try:
             await all_of(forever(self.step, 0, "scheduling the merge"), forever(self.look, 0, "watching other mergers"))
         finally:
+            self._tools.kept.forget(self._name)
             for task in self._jobs.values():
                 task.cancel()
 
@@ -131,6 +132,7 @@ class Scheduler:
         if not _same_work(self._lookout.round, model.round):
             self._lookout = Lookout(tools.store, model, self._layout)
             self._keep(set())
+            tools.kept.forget(self._name, but_for=model.version)
         self._lookout.take(hand)
         own = gaps.missing(view, model, hand.own)
         repeats = [*self._repeated(), *behind] if not model.round.open or (hand.seats and model.accepted) else []

@@ -1,7 +1,6 @@
 """The sums of some shards. A record is decoded once, for all that they have of its matrix. No I/O."""
 
-import operator
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import partial
 from itertools import chain, islice
 from typing import Any
@@ -68,8 +67,9 @@ class Sums:
         # Only one core can stack, so idle ones decode the next runs meanwhile. A single run stays in this core's cache.
         decoded: list[Any] = []
         while some := list(islice(runs, RUNS_AHEAD if cores.idle else 1)):
-            steps = [partial(add, decoded), *(partial(decode_to_merge, run, layout) for run in some)]
-            _, *decoded = cores.spread(operator.call, steps)
+            steps: list[Callable[[], Any]] = [partial(add, decoded)]
+            steps += (partial(decode_to_merge, run, layout) for run in some)
+            _, *decoded = cores.spread(lambda step: step(), steps)
         add(decoded)
 
     def close(self, weight: int) -> dict[int, list[Accumulator]]:

@@ -1,9 +1,10 @@
 """What all of a node's jobs share."""
 
+from functools import partial
 from typing import Protocol
 
 from exactmerge.flow.constants import LANES
-from exactmerge.flow.memory import MemoryPlan
+from exactmerge.flow.memory import MemoryPlan, Urgency
 from exactmerge.formats.manifest import Receipt
 from exactmerge.rounds.facts import Round
 from exactmerge.server.host import Pool, Threads
@@ -41,10 +42,10 @@ class Tools:
         workers: Workers | None = None,
     ) -> None:
         self.store, self.catalog, self.cores, self.memory = store, catalog, cores, memory
-        self.workers, self.heads = workers or Workers(), Heads(memory.heads)
+        self.workers = workers or Workers()
         self.summers, self.finishers = Cores(pool, cores, "merge", NICENESS), Cores(pool, cores, "finish", 0)
         self.sums = SumMemory(memory.sums, memory.spare)
-        self.kept = Kept(store.mirror, self.sums)
+        self.kept, self.heads = Kept(self.sums), Heads(memory.heads, partial(self.sums.lend, Urgency.HEADS))
         self.finishing = Budget(memory.finishing, "results", spare=memory.spare)
         self.results = Budget(max(LANES, 2 * cores), "results", spare=LANES // 2)  # in flight
         self.head_reads = Budget(LANES, "reads of heads", spare=LANES // 2)

@@ -183,12 +183,10 @@ async def _read_heads(services: Services, model: Model, version: int) -> None:
     def is_too_late() -> bool:
         return model.version != version or not model.round.open
 
-    unkept = services.heads.unkept_bytes(layout)
-    for matrix in (matrices.start for matrices in layout.parts):
+    for shard in (shard for shard in layout.shards if shard.heads):
         await services.store.health.wait_for_room(lambda: are_few or is_too_late())
-        if (unkept and unkept[matrix]) or is_too_late():
+        if is_too_late() or not await services.heads.warm(services.catalog, model, version, shard):
             return
-        await services.heads.get(services.catalog, model, version, matrix)
 
 
 async def _tend_models(tools: Tools, services: Services) -> None:

@@ -2,7 +2,9 @@
 
 import asyncio
 from collections import OrderedDict
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import accumulate
 
 from exactmerge.arithmetic.types import Head
@@ -16,11 +18,27 @@ from exactmerge.server.store.waiting import spawn
 READ_AHEAD = 8  # shards that have heads
 
 
+Borrow = Callable[[int, Callable[[], object]], Callable[[], object] | None]  # so many bytes, until they are recalled
+
+
 @dataclass
 class _Held:
     manifest: str
     size: int = 0
     heads: dict[tuple[int, int], asyncio.Task[list[Head]]] = field(default_factory=dict)  # by version and shard
+    loans: dict[tuple[int, int], Callable[[], object]] = field(default_factory=dict)  # Each gives its memory back.
+
+    def drop(self, key: tuple[int, int], size: int) -> None:
+        if self.heads.pop(key, None) is None:
+            return
+        if key in self.loans:
+            self.loans.pop(key)()
+        else:
+            self.size -= size
+
+    def end_loans(self) -> None:
+        for key in list(self.loans):
+            self.drop(key, 0)
 
 
 def _size(layout: Layout, matrices: range) -> int:
@@ -30,15 +48,15 @@ def _size(layout: Layout, matrices: range) -> int:
 class Heads:
     """Uploads go through a model's matrices in turn, so evicting some of them for others would make every read miss.
 
-    Room is made by forgetting other models. What still does not fit is read again for each upload.
+    Room is made by forgetting other models, and then by borrowing. What still does not fit is read for each upload.
     """
 
-    def __init__(self, limit_bytes: int) -> None:
-        self._limit_bytes = limit_bytes
+    def __init__(self, limit_bytes: int, borrow: Borrow = lambda *_: None) -> None:
+        self._limit_bytes, self._borrow = limit_bytes, borrow
         self._models: OrderedDict[str, _Held] = OrderedDict()
 
     def unkept_bytes(self, layout: Layout) -> list[int]:
-        """By matrix: the size of a head that is past the limit, so that each upload holds its own, or else 0.
+        """By matrix: the size of a head that is past the limit, so that each upload may hold its own, or else 0.
 
         It is empty if all are kept for certain.
         """
@@ -63,31 +81,44 @@ class Heads:
         task = self._keep(catalog, model, layout, version, layout.shards[shard])
         return await (asyncio.shield(task) if task else catalog.heads(model, version, shard))
 
+    async def warm(self, catalog: Catalog, model: Model, version: int, shard: Shard) -> bool:
+        """False if there is no room for the shard's heads."""
+        task = self._keep(catalog, model, await catalog.layout(model), version, shard)
+        return task is not None and bool(await asyncio.shield(task))
+
     def _keep(
         self, catalog: Catalog, model: Model, layout: Layout, version: int, shard: Shard
     ) -> asyncio.Task[list[Head]] | None:
         held, key, size = self._held(model), (version, shard.number), _size(layout, shard.heads)
-        if key not in held.heads and self._make_room(size):
-            held.size += size
+        if key not in held.heads:
+            if self._make_room(size):
+                held.size += size
+            elif loan := self._borrow(size, partial(held.drop, key, size)):
+                held.loans[key] = loan
+            else:
+                return None
             held.heads[key] = spawn(self._read(catalog, model, key, held, size))
-        return held.heads.get(key)
+        return held.heads[key]
 
     def _held(self, model: Model) -> _Held:
-        held, manifest = self._models.pop(model.name, None), model.kept(model.version).manifest
-        self._models[model.name] = held = held if held and held.manifest == manifest else _Held(manifest)
+        held, manifest = self._models.get(model.name), model.kept(model.version).manifest
+        if held is None or held.manifest != manifest:
+            if held:
+                held.end_loans()
+            held = self._models[model.name] = _Held(manifest)
+        self._models.move_to_end(model.name)
         return held
 
     def _make_room(self, size: int) -> bool:
         while sum(held.size for held in self._models.values()) + size > self._limit_bytes:
             if len(self._models) == 1:
                 return False
-            self._models.popitem(last=False)
+            self._models.popitem(last=False)[1].end_loans()
         return True
 
     async def _read(self, catalog: Catalog, model: Model, key: tuple[int, int], held: _Held, size: int) -> list[Head]:
         try:
             return await catalog.heads(model, *key)
         except BaseException:
-            del held.heads[key]
-            held.size -= size
+            held.drop(key, size)
             raise
