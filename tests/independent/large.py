@@ -21,7 +21,7 @@ class Large(Load):
     files = ("manifest", "receipts", "patch")
 
     def create(self):
-        super().create(keep_versions=3)
+        super().create(keep_versions=3, group_weights=0)
 
     def jobs(self):
         names = [f"site-{i}" for i in range(self.sites)]

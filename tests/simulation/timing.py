@@ -95,7 +95,7 @@ class Federation:
         self._numbers = np.random.default_rng(self.world.seed)
         self._write_base(base := cluster.folder / f"{name}-base", matrices, width // self._shrink)
         self.admin = cluster.admin()
-        policy = {"close_at": sites, "min_sites": 1, "keep_uploads": 0} | policy
+        policy = {"close_at": sites, "min_sites": 1, "keep_uploads": 0, "group_weights": 0} | policy
         self.id = self.admin.create_model(name, base, max_rank=FULL_RANK // self._shrink, **policy).id
         tokens = self.admin.add_sites(name, [f"site{n}" for n in range(sites)]).values()
         # They share one folder, so the pieces that an upload is made from are kept once.

@@ -150,7 +150,7 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
 
 @pytest.mark.parametrize("commit", SINCE_ROUNDING)
 def test_sites_of_an_earlier_release_go_on_beside_new_ones(cluster, tmp_path, commit):
-    last, federation = built(commit), Federation(cluster, tmp_path)
+    last, federation = built(commit), Federation(cluster, tmp_path, tile_weights=0)
     new, token = federation.site("new"), federation.admin.add_site(federation.model, "old")
     work = tmp_path / "old"
 
@@ -175,6 +175,29 @@ def test_sites_of_an_earlier_release_go_on_beside_new_ones(cluster, tmp_path, co
     if commit == ROUNDING:
         refused = run_as(last, cluster.url, cluster.admin_token, "audit", federation.model)
         assert refused.returncode and "upgrade exactmerge" in refused.stderr
+
+
+@pytest.mark.parametrize("commit", SINCE_ROUNDING)
+def test_a_client_of_an_earlier_release_is_told_to_upgrade_for_a_new_model(cluster, tmp_path, commit):
+    earlier, federation = built(commit), Federation(cluster, tmp_path)
+    federation.advance()
+    for token, *command in (
+        (federation.tokens["other"], "pull", "--out", tmp_path / "pulled"),
+        (cluster.admin_token, "export", federation.model, "--out", tmp_path / "exported"),
+        (cluster.admin_token, "audit", federation.model),
+    ):
+        refused = run_as(earlier, cluster.url, token, *command)
+        assert refused.returncode and "upgrade exactmerge" in refused.stderr and "Traceback" not in refused.stderr
+
+
+def test_an_admin_of_the_last_release_creates_a_model_that_new_sites_train(cluster, tmp_path):
+    options = ("older", "--base", make_base(tmp_path / "base"), "--min-sites", "1")
+    run_as(built(LAST), cluster.url, cluster.admin_token, "model", "create", *options).check_returncode()
+    admin = Admin(cluster.url, cluster.admin_token)
+    site = Site(cluster.url, admin.add_site("older", "a"), tmp_path / "a")
+    site.push(train(site.pull(rank=8), tmp_path / "trained", 0), examples=10, assume_start=True)
+    admin.close_round("older", wait=True, timeout=120)
+    assert audit(admin, "older").verdict == "passed"
 
 
 def test_a_site_that_is_upgraded_before_its_cluster_can_push_without_rounding(tmp_path):

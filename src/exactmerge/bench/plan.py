@@ -18,6 +18,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import check_name, new_site_token
+from exactmerge.formats.shards import TILE_WEIGHTS
 
 Arrivals = Literal["rush", "spread"]
 Moment = Literal["uploads", "close"]
@@ -47,7 +48,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     rank: int = 0
     heavy_sites: int = 0
     age: int = 1
-    tile_weights: int = 0  # or 0 for one whole matrix in each shard
+    tile_weights: int = TILE_WEIGHTS  # or 0 for one whole matrix in each shard
     rounds: int = 2
     residual: float = 1e-5
     upload_tolerance: float = 0.0

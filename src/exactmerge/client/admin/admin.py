@@ -209,8 +209,7 @@ class Admin(Client):
         checkpoint = Checkpoint(base_folder(base), task, target_list(labels) if isinstance(labels, str) else labels)
         layout = checkpoint.layout(target_list(targets), max_rank, extras or ())
         layout = with_source(served_in(layout, site_dtype), checkpoint.folder)
-        if (tile_weights, group_weights) != (None, None):
-            layout = self.run(in_shards(self.transport, layout, *sizes))
+        layout = self.run(in_shards(self.transport, layout, *sizes))
         for sentence in checkpoint.skipped(target_list(targets)):
             log.warning("%s", sentence)
         with self.progress_bar("upload", sum(chunk.size for chunk in layout.chunks())) as bar:
