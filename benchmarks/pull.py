@@ -26,6 +26,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import psutil
 from aiohttp import web
 
 from benchmarks.finishing import HEAD_RMS, RESIDUAL_STEP, WEIGHT_RMS, Adding
@@ -212,13 +213,22 @@ def fetch(url, folder, args, state={}):  # noqa: B006
 SITES = {action.__name__: action for action in (pull, fetch, learner, export, lora)}
 
 
+def site_cores(args):
+    return sorted(os.sched_getaffinity(0))[-args.cores :]
+
+
+def idle_s(args):
+    times = psutil.cpu_times(percpu=True)
+    return sum(times[core].idle + times[core].iowait for core in site_cores(args))
+
+
 async def follow(site, action, server, url, args):
     lags = []
     with tempfile.TemporaryDirectory(dir=args.dir) as folder:
         for server.version in range(args.repeats if action in (export, lora) else 0, args.repeats + 1):
             os.sync()
             await asyncio.sleep(args.pause)
-            began = time.monotonic()
+            began, idled_s = time.monotonic(), idle_s(args)
             before, after = await asyncio.to_thread(site.apply, action, (url, Path(folder), args))
             lags.append(time.monotonic() - server.last_byte_at)
             link = Path(folder, ".exactmerge/current")
@@ -227,7 +237,7 @@ async def follow(site, action, server, url, args):
                 f"{action.__name__} {server.version}: {time.monotonic() - began:.2f} s, "
                 f"{lags[-1]:.2f} s after the last byte{tidying}, "
                 f"{after.ru_utime - before.ru_utime:.1f} s user, {after.ru_stime - before.ru_stime:.1f} s system, "
-                f"{after.ru_maxrss / 1024:.0f} MiB peak, "
+                f"{idle_s(args) - idled_s:.1f} s idle, {after.ru_maxrss / 1024:.0f} MiB peak, "
                 f"{512e-6 * (after.ru_oublock - before.ru_oublock):.0f} MB written",
                 flush=True,
             )
@@ -236,7 +246,7 @@ async def follow(site, action, server, url, args):
 
 
 async def main(args):
-    cores = sorted(os.sched_getaffinity(0))[-args.cores :]
+    cores = site_cores(args)
     # Started before this process grows, since a child's peak memory includes that of its parent.
     with contextlib.ExitStack() as stack:
         sites = [stack.enter_context(multiprocessing.Pool(1, os.sched_setaffinity, (0, cores))) for _ in args.sites]
