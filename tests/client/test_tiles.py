@@ -1,5 +1,6 @@
 """Sites and exports of models whose matrices are cut into tiles or put into groups."""
 
+import errno
 import shutil
 from pathlib import Path
 
@@ -7,8 +8,9 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
-from exactmerge import Admin, Site
-from exactmerge.client import tiles
+from exactmerge import Admin, ExactMergeError, Site
+from exactmerge.client import tiles, workers
+from exactmerge.client.admin.lora import LoraWriter
 from exactmerge.client.site import rebuilding
 from tests.client.federation import WEIGHTS, Federation, contents, distance, weights, with_adapter
 
@@ -85,6 +87,38 @@ def test_sites_that_follow_miss_rounds_or_are_damaged_hold_what_a_new_one_does(f
         federation.advance(step=2e-4)
     assert set(trainer.sparse) == set(trainer.bases)
     assert held(puller.pull(rank=4)) == held(federation.site(folder="new").pull(rank=4))
+
+
+def test_a_machine_too_small_for_one_tile_does_the_same_one_at_a_time(federation, monkeypatch):
+    def made(name):
+        trainer = Trainer(federation.site(folder=name))
+        trainer.follow()
+        exports = [
+            contents(federation.export())["model.safetensors"],
+            (federation.export(lora=4) / WEIGHTS).read_bytes(),
+        ]
+        return held(trainer.site.pull(rank=4)), exports, {at: base.tobytes() for at, base in trainer.bases.items()}
+
+    federation.advance(2)
+    expected = made("large")
+    for module in (workers, tiles):
+        monkeypatch.setattr(module, "memory_bytes", lambda: 1000)
+    assert made("small") == expected
+
+
+@pytest.mark.parametrize("step", ["write_tile", "end_matrix"])
+def test_an_export_that_fails_in_its_last_matrix_leaves_nothing(cluster, tmp_path, monkeypatch, step):
+    federation, work = Federation(cluster, tmp_path, width=256, max_rank=8, **CUTS["tiles"]), getattr(LoraWriter, step)
+
+    def fail(writer, item, *rest):
+        if (item.tile.matrix if step == "write_tile" else item) == 3:
+            raise OSError(errno.ENOSPC, "full")
+        work(writer, item, *rest)
+
+    monkeypatch.setattr(LoraWriter, step, fail)
+    with pytest.raises(ExactMergeError, match="no space left"):
+        federation.export(lora=4)
+    assert list(tmp_path.iterdir()) == [federation.base]
 
 
 def test_a_groups_matrices_may_each_go_their_own_way(cluster, tmp_path):

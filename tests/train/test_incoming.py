@@ -25,7 +25,15 @@ def logits(learner):
 def test_a_prepared_version_changes_nothing_until_the_switch(held, room, cluster, tiny_model, tmp_path, monkeypatch):
     monkeypatch.setattr(incoming, "memory_bytes", lambda: room)
     load = functools.partial(AutoModelForCausalLM.from_pretrained, **LOADS[held])
-    federation = Federation(cluster, tmp_path, tiny_model("llama", "bfloat16"), max_rank=4, extras=["norm"])
+    federation = Federation(
+        cluster,
+        tmp_path,
+        tiny_model("llama", "bfloat16"),
+        max_rank=4,
+        extras=["norm"],
+        tile_weights=3000,
+        group_weights=3000,
+    )
     learner, other = federation.learner("site", rank=2, load=load), federation.learner("other", rank=4)
     reference = federation.learner("reference", rank=2, load=load)
     learner.load_newest()
