@@ -15,7 +15,7 @@ import sys
 import torch
 import transformers
 
-from exactmerge.arithmetic.carry import Trail, carry
+from exactmerge.arithmetic.carry import Trail, add_work, work_between
 from exactmerge.arithmetic.types import Factors
 from exactmerge.train import steps
 from examples.small_model import holders
@@ -37,7 +37,7 @@ class Adapted(torch.nn.Module):
         b, a = self.head_b[:, :rank], self.head_a[:rank]
         self.frozen = self.merged - b @ a
         onto = Factors((b / SCALE).numpy(), a.contiguous().numpy(), SCALE, rank)
-        start = carry(work, onto, 1) if work else onto
+        start = add_work(onto, *work_between(work.settled, work.now, 0.5)) if work else onto
         self.b, self.a = (torch.nn.Parameter(torch.tensor(each)) for each in (start.b, start.a))
 
     def factors(self):

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from exactmerge.arithmetic.ancestry import Ancestry
-from exactmerge.arithmetic.carry import Trail, add_work, carry, carry_whole, share, work_between
+from exactmerge.arithmetic.carry import Trail, add_work, carry, carry_whole, work_between
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.signs import signed
 from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
@@ -58,7 +58,7 @@ def test_it_is_the_best_of_its_rank_and_its_rows_keep_their_lengths_and_sides(ra
 def test_without_work_the_start_keeps_every_bit(random):
     old, new = (pulled(head_of(random, 32, 48, 4), 4) for _ in range(2))
     pushed = trained(random, old, 0.1)
-    found = carry(Trail(old, pushed, pushed), new, 1)
+    found = carry(Trail(old, pushed, pushed), new)
     assert np.array_equal(found.b, new.b) and np.array_equal(found.a, new.a)
 
 
@@ -66,7 +66,7 @@ def test_nothing_of_a_counted_push_is_carried_and_a_late_one_is(random):
     start = pulled(head_of(random, 32, 48, 4), 4)
     pushed, now = (replace(start, b=start.b + np.float32(0.1) * (np.arange(32) < rows)[:, None]) for rows in (1, 2))
     for counted, rows in ((pushed, [1]), (None, [0, 1])):
-        change = product(carry(Trail(start, counted, now), start, 1)) - product(start)
+        change = product(carry(Trail(start, counted, now), start)) - product(start)
         assert np.flatnonzero(np.linalg.norm(change, axis=1) > 1e-6).tolist() == rows
 
 
@@ -81,8 +81,17 @@ def test_the_rank_may_change_and_a_fresh_adapter_takes_all_of_the_work(random):
 
 def test_an_extra_carries_its_difference_in_float32():
     begun, onto = np.ones(4, BFLOAT16), np.full(4, 2, BFLOAT16)
-    found = carry_whole(Trail(begun, None, np.full(4, 1.001, np.float32)), onto, 1)
-    assert np.allclose(found - 2, share(1) * 1e-3, rtol=1e-3)
+    for counted, carried in ((None, 1e-3), (np.full(4, 1.0002, np.float32), 4e-4)):
+        assert np.allclose(carry_whole(Trail(begun, counted, np.full(4, 1.001, np.float32)), onto) - 2, carried, 2e-3)
+
+
+@pytest.mark.parametrize(("step", "expected"), [(0.01, 0.5), (0.09, 0.5), (0.2, 0.25), (1.0, 0.05)])
+def test_of_steps_after_a_counted_push_half_is_carried_and_less_if_they_went_far(random, step, expected):
+    pushed = pulled(head_of(random, 64, 512, 4), 4)
+    now, roomy = trained(random, pushed, step), pulled(head_of(random, 64, 512, 8, size=0), 8)
+    work = np.linalg.norm(product(now) - product(pushed))
+    for counted, part in ((pushed, expected), (None, 1.0)):
+        assert np.linalg.norm(product(carry(Trail(pushed, counted, now), roomy))) == pytest.approx(part * work, 0.05)
 
 
 @pytest.mark.parametrize("step", [0.01, 0.3])
@@ -92,7 +101,7 @@ def test_a_gateway_finds_the_new_versions_signs_in_it_and_still_refuses_the_old_
         head = head_of(random, 192, 192, 8)
         old, new = pulled(head, 8), signed(head, matrix, 7, 8)
         now = trained(random, old, step)
-        carried.add(matrix, carry(Trail(old, None, now), pulled(new, 8), 1), new, "layer")
+        carried.add(matrix, carry(Trail(old, None, now), pulled(new, 8)), new, "layer")
         resumed.add(matrix, now, new, "layer")
     carried.finish()
     with pytest.raises(Refused, match="descend from version 7"):

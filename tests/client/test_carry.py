@@ -228,8 +228,9 @@ def test_a_trainer_that_went_on_after_an_unanswered_push_carries_just_what_did_n
     stamp, first = site.workspace.stamp(), step(site, 0)
     begun, pushed, now = map(records_of, (site.workspace.adapter, first, step(site, 1, first)))
     (relay := link(federation.urls[0])).rule = rule
-    with pytest.raises(Unavailable):
-        federation.site(urls=[relay.url], patience_s=5).push_factors(pushed, 1, stamp)
+    while relay.rule is rule:
+        with pytest.raises(Unavailable):
+            federation.site(urls=[relay.url], patience_s=2).push_factors(pushed, 1, stamp)
     work = msgspec.json.decode(encode(Work(stamp, stamp.version, name_of(pushed))), type=Work)
     assert site.fate(work, stamp).state == "unknown"
     counted = close(federation)
@@ -237,7 +238,7 @@ def test_a_trainer_that_went_on_after_an_unanswered_push_carries_just_what_did_n
     assert (fate.state, counted) == (("late", []) if lost == "upload" else ("counted", [0]))
     assert site.fate(Work(stamp, stamp.version), onto).state == ("late" if lost == "upload" else "dropped")
     trails = map(Trail, begun, pushed if fate.state == "counted" else itertools.repeat(None), now)
-    records = [carry(*pair, fate.age) for pair in zip(trails, records_of(site.workspace.adapter), strict=True)]
+    records = list(map(carry, trails, records_of(site.workspace.adapter)))
     declare(records, onto, Verdict("verified"))
     site.push_factors(records, 1, onto)
     assert counted + close(federation) == [0, 1]

@@ -12,7 +12,7 @@ from opacus import GradSampleModule
 from transformers import AutoModelForCausalLM, Trainer, TrainerCallback, TrainingArguments
 
 from exactmerge import Refused, Unavailable
-from exactmerge.arithmetic.carry import share
+from exactmerge.arithmetic.carry import SHARE
 from exactmerge.train import carrier
 from exactmerge.train.idle import Lap, gains_by_training_on
 from exactmerge.train.unsent import Claim
@@ -111,7 +111,7 @@ def test_steps_after_a_push_are_in_the_next_upload_alone(base, fresh, cluster, t
         if round:
             work = less(held(learner), pushed)
             take_version(round)
-            assert_carries(learner, plain, work, share(1))
+            assert_carries(learner, plain, work, SHARE)
             assert not round.time_is_up()
 
 
@@ -128,7 +128,7 @@ def test_work_that_missed_the_close_goes_at_once_into_the_next_round_and_is_clai
     work = held(learner)
     take_version(second)
     assert (first.receipt, second.time_is_up()) == (None, True)
-    assert_carries(learner, other, work, share(1))
+    assert_carries(learner, other, work, 1)
     second.push(4)
     assert (second.receipt.round, second.receipt.examples) == (2, 11)
     federation.close()
@@ -210,7 +210,7 @@ def test_new_settings_hold_in_the_next_round_which_keeps_the_work(federation):
     assert ahead.push(7) is None
     again = next(turns)
     assert (again.number, again.settings) == (2, {"rank": 6})
-    assert_carries(learner, plain, work, share(1))
+    assert_carries(learner, plain, work, SHARE)
 
 
 def test_a_refusal_beside_the_training_stops_it(federation):
@@ -275,9 +275,7 @@ def test_a_restart_resumes_just_the_work_that_no_round_has(federation, tmp_path,
         federation.close()
     restarted = federation.learner("site", rank=4)
     round = next(restarted.rounds(overlap=True))
-    assert_carries(
-        restarted, other, work, {"before its push": 1, "late": share(1), "accepted": share(1)}.get(killed, 0)
-    )
+    assert_carries(restarted, other, work, {"before its push": 1, "late": 1, "accepted": SHARE}.get(killed, 0))
     step(round, 2)
     assert not round.push(3).unverified
 

@@ -9,7 +9,9 @@ from exactmerge.arithmetic.types import Array, Factors, Float64Matrix
 
 State = TypeVar("State", Factors, Array)
 
-SHARE = 0.5
+# The steps after a counted push are stale, and the next upload has a round of fresh ones on top of them.
+SHARE = 0.5  # of them is carried, since all of them overshoot
+REACH = 0.05  # Less is, if that share of their movement of A is more than this part of its norm.
 DEPENDENT = 1e-12  # of the largest eigenvalue of the rows' Gram matrix. A direction below it is rounding.
 TIE = 1e-6  # of the squared norm. The start keeps a row unless another direction holds this much more.
 BLOCK = 2048  # rows of B or columns of A, so that a stack of them stays in the cache
@@ -29,18 +31,24 @@ class Trail(Generic[State]):
         return self.begun if self.counted is None else self.counted
 
 
-def share(age: int) -> float:
-    """How much is carried of work that moves on by `age` versions."""
-    return SHARE if age else 1.0
+def share(trail: Trail[State]) -> float:
+    """Work that has not counted at all is an upload in itself. Less of it would dilute the mean."""
+    if trail.counted is None:
+        return 1.0
+    if not (isinstance(trail.counted, Factors) and isinstance(trail.now, Factors)):
+        return SHARE
+    before, after = (_single(factors).a for factors in (trail.counted, trail.now))
+    moved, most = float(np.linalg.norm(after - before)), REACH * float(np.linalg.norm(before))
+    return most / moved if SHARE * moved > most else SHARE
 
 
-def carry(trail: Trail[Factors], onto: Factors, age: int) -> Factors:
-    return add_work(onto, *work_between(trail.settled, trail.now, share(age)))
+def carry(trail: Trail[Factors], onto: Factors) -> Factors:
+    return add_work(onto, *work_between(trail.settled, trail.now, share(trail)))
 
 
-def carry_whole(trail: Trail[Array], onto: Array, age: int) -> Array:
+def carry_whole(trail: Trail[Array], onto: Array) -> Array:
     work = trail.now.astype(np.float32) - trail.settled.astype(np.float32)
-    carried: Array = onto.astype(np.float32) + np.float32(share(age)) * work
+    carried: Array = onto.astype(np.float32) + np.float32(share(trail)) * work
     return carried
 
 

@@ -119,7 +119,7 @@ class Carrier:
         def move(matrix: int) -> None:
             trail: Trail[Any] = Trail(left.begun[matrix], counted.get(matrix), left.now[matrix])
             onto = begun[matrix]
-            moved = carry(trail, onto, fate.age) if isinstance(onto, Factors) else carry_whole(trail, onto, fate.age)
+            moved = carry(trail, onto) if isinstance(onto, Factors) else carry_whole(trail, onto)
             now[matrix] = moved
             self._live.set_value(matrix, moved)
 

@@ -12,6 +12,7 @@ from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.types import Array, Factors
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.adapter import stamp_of, trained_keys
+from exactmerge.checkpoints.options import read_options
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.site.fates import Fate, Work
 from exactmerge.client.site.folding import ADAPTER, Scaling
@@ -28,6 +29,15 @@ from exactmerge.formats.review import asked_epsilon
 from exactmerge.verify import judging
 
 
+def checked_folder(path: str | Path) -> Path:
+    """Before a pull waits for its version."""
+    if not (folder := Path(path).expanduser()).is_dir():
+        raise Refused(f"there is no folder {folder} to carry; name the one that the trainer saved")
+    if read_options(folder).from_mlx:
+        raise Refused(f"{folder} cannot be carried, since {judging.FROM_MLX}; pull without --carry", "unverified")
+    return folder
+
+
 @dataclass(frozen=True)
 class Late:
     """Work that no round has."""
@@ -40,18 +50,18 @@ class Late:
 
     def put_into(self, start: Path, version: Unfolded, stamp: Stamp, scaling: Scaling, workspace: Workspace) -> None:
         """The adapter of a pull that is being written becomes a checkpoint of the same trainer, with its proof."""
-        adapter, age = start / ADAPTER, self.fate.age
+        adapter = start / ADAPTER
 
         def carried(matrix: int) -> Factors:
             trail = self.factors[matrix]
             if not stamp.rank:
-                return carry(trail, _zero(trail.now), age)
+                return carry(trail, _zero(trail.now))
             scale = starting.scale(stamp.rank, scaling.alpha_at(stamp.rank), scaling.rslora)
-            return carry(trail, _pulled(version, stamp, matrix, scale), age)
+            return carry(trail, _pulled(version, stamp, matrix, scale))
 
         with in_runs(useful_threads(version.layout)) as spread:
             factors = dict(zip(self.factors, spread(carried, self.factors), strict=True))
-        extras = {matrix: carry_whole(trail, version.base(matrix), age) for matrix, trail in self.extras.items()}
+        extras = {matrix: carry_whole(trail, version.base(matrix)) for matrix, trail in self.extras.items()}
         if not stamp.rank:
             self._write_config(adapter, workspace.base)
         self._write_weights(adapter, version.layout, factors, extras)
@@ -86,8 +96,6 @@ class Carrier:
     def judge(self, folder: Path, version: Unfolded, onto: Stamp, latest: Latest) -> tuple[Fate, Late | None]:
         """Before the pull changes anything. Only work that would be carried needs a proof."""
         layout = version.layout
-        if not folder.is_dir():
-            raise Refused(f"there is no folder {folder} to carry; name the one that the trainer saved")
         trained = judging.read_trained(folder, layout)
         proof, verdict = judging.logged_for(trained, self.workspace.folder)
         stamp = Stamp.parse(proof.stamp) if proof else stamp_of(folder, layout)

@@ -40,7 +40,6 @@ class Fate:
 
     state: Literal["counted", "late", "unknown", "dropped"]
     reason: str
-    age: int  # the versions from the work's start to the new one
     since: int  # for the `Work` that goes on from the new start
 
 
@@ -56,17 +55,17 @@ def decide(
 
     Both are read only as far as is needed.
     """
-    round, age, receipt = work.stamp.version + 1, onto.version - work.stamp.version, latest.receipt
+    round, receipt = work.stamp.version + 1, latest.receipt
 
     def dropped(reason: str) -> Fate:
-        return Fate("dropped", reason, age, onto.version)
+        return Fate("dropped", reason, onto.version)
 
     if not work.stamp.model_id == onto.model_id == latest.model_id:
         return dropped("it was trained for another model")
     if onto.manifest == work.stamp.manifest or latest.version < onto.version:
-        return Fate("unknown", f"round {round} is not published yet", 0, work.since)
+        return Fate("unknown", f"round {round} is not published yet", work.since)
     # A restored ledger may lack the receipt of an upload that its version has.
-    if age < 1 or (latest.restored_to is not None and latest.restored_to >= work.stamp.version):
+    if onto.version < round or (latest.restored_to is not None and latest.restored_to >= work.stamp.version):
         return dropped("the cluster was restored to an earlier state")
     counted = receipt is not None and receipt.round >= round
     if receipt and counted:
@@ -84,8 +83,8 @@ def decide(
         if number >= first and code not in NOT_OF_THE_WORK:
             return dropped(f"round {number} refused an upload of this site as {code}")
     if counted:
-        return Fate("counted", f"it counted in round {round}", age, since)
-    return Fate("late", f"round {round} closed without it", age, since)
+        return Fate("counted", f"it counted in round {round}", since)
+    return Fate("late", f"round {round} closed without it", since)
 
 
 def _break_in(lineage: Iterable[Manifest], start: Stamp) -> str | None:

@@ -16,7 +16,7 @@ from exactmerge.client.http.addresses import Urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import PATIENCE_S, route
 from exactmerge.client.http.versions import get_latest
-from exactmerge.client.site.carrying import Carrier
+from exactmerge.client.site.carrying import Carrier, checked_folder
 from exactmerge.client.site.changes import Changes, Each
 from exactmerge.client.site.fates import Fate, Work, decide
 from exactmerge.client.site.folding import Folding, Scaling
@@ -131,12 +131,13 @@ class Site(Client):
         rank = whole_number(rank, "the rank", 0)
         scaling = Scaling(alpha, bool(rslora))
         scaling.check(rank)
+        saved = None if carry is None else checked_folder(carry)
 
         def fold(version: Unfolded, latest: Latest) -> Start:
             stamp = version.stamp(rank, targets)
             warn_of_new_code(version.layout, self.workspace.base)
             carrier = Carrier(self.workspace, self.name, self.fate, self._load)
-            fate, late = carrier.judge(Path(carry).expanduser(), version, stamp, latest) if carry else (None, None)
+            fate, late = carrier.judge(saved, version, stamp, latest) if saved else (None, None)
             if fate and fate.state == "dropped":
                 log.warning("the work in %s is not carried: %s", carry, fate.reason)
             with self.workspace.new_start(stamp) as folder:
