@@ -1,7 +1,7 @@
 import argparse
 import json
 
-from examples import compare, report, small_model
+from examples import compare, overlap, report, small_model
 from examples.clinic_notes import CLINICS, held_out_notes, training_notes
 from examples.federate import federate
 
@@ -28,3 +28,14 @@ def test_the_comparison_tells_exact_methods_from_inexact_ones(tmp_path, real_def
     assert max(errors["exactmerge"], errors["fresh"]) <= 1e-6
     assert min(errors["dropped-tail"], errors["padded"]) > 0.01
     assert all(report.LABELS[method] in report.table(report.read_runs(tmp_path)) for method in errors)
+
+
+def test_in_the_same_time_carrying_learns_more_than_waiting(tmp_path):
+    small_model.pretrain(tmp_path, count=4, width=96)
+    losses = {}
+    for rule in overlap.RULES:
+        federation = overlap.Federation(str(tmp_path), overlap.Run("tiny", rule, 1e-3, 6, 0, 0, 2, 3, 8))
+        for number in range(3):
+            federation.round(number)
+        losses[rule] = federation.loss()
+    assert losses["carry"] < losses["wait"]
