@@ -47,14 +47,18 @@ CUT_S = 20  # long enough for the client to give its connection up
 class Values:
     """Stands in for a checkpoint, so that it takes no disk."""
 
-    def __init__(self, layout):
-        self.shapes = {matrix.key: (index, matrix.stored_shape) for index, matrix in enumerate(layout.matrices)}
+    def remarks(self):
+        return []
+
+    def untrained(self, layout):
+        return None
 
     def read(self, chunk):
-        if chunk.kind == "file":
-            return CONFIG
-        seed, shape = self.shapes[chunk.name]
-        return (BASE_RMS * np.random.default_rng(seed).standard_normal(shape, np.float32)).astype(BFLOAT16).tobytes()
+        return CONFIG
+
+    def read_shard(self, layout, shard):
+        values = (np.random.default_rng(tile.number).standard_normal(tile.shape, np.float32) for tile in shard.tiles)
+        return [(BASE_RMS * each).astype(BFLOAT16).tobytes() for each in values]
 
 
 class Clinic:
@@ -63,7 +67,7 @@ class Clinic:
         self.url = os.environ["EXACTMERGE_URL"]
         self.admin = Admin(self.url, os.environ["EXACTMERGE_TOKEN"], progress=False)
         policy = NewPolicy(keep_versions=1, keep_uploads=0, allow_unverified=True)
-        self.admin.run(create_model(self.admin.transport, "m", Values(layout), layout, policy, None))
+        self.admin.run(create_model(self.admin.transport, "m", Values(), layout, policy, None))
         self.tokens = list(self.admin.add_sites("m", map(site_name, range(sites))).values())
 
     def on(self, space, *words, token=""):

@@ -14,13 +14,20 @@ from exactmerge import Admin, Refused, Site
 from exactmerge.arithmetic.types import Factors
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore
-from tests.client.federation import WEIGHTS, contents, weights
+from tests.client.federation import CONFIG, WEIGHTS, Federation, contents, weights
 from tests.ops.tools import logs_of, request
 
 EMBEDDING, LARGE = "model.embed_tokens", "model.layers.0.mlp.up_proj"
 EXPERTS = [f"model.layers.1.mlp.experts.{number}.up_proj" for number in range(7)]
 SHAPES = {EMBEDDING: (150, 70), LARGE: (300, 64)} | dict.fromkeys(EXPERTS, (33, 35))  # as they are stored
 TILE_WEIGHTS, RANK = 5000, 8
+
+
+def as_sent(adapter):
+    return {
+        module: Factors(*(np.ascontiguousarray(each, "f4") for each in pair), 1.0, 0)
+        for module, pair in adapter.items()
+    }
 
 
 class Model:
@@ -54,19 +61,23 @@ class Model:
             for module, (rows, columns) in shapes.items()
         }
 
-    def round(self, *adapters):
-        mean = {module: np.zeros_like(values) for module, values in self.exact.items()}
+    def push(self, *adapters):
         for name, adapter in zip("ab", adapters, strict=False):
-            site, sent = self.site(name, name), {}
-            for module, (b, a) in adapter.items():
-                sent[module] = Factors(np.ascontiguousarray(b, "f4"), np.ascontiguousarray(a, "f4"), 1.0, 0)
-                mean[module] += sent[module].b.astype("f8") @ sent[module].a / len(adapters)
-            version = site.fetch()
-            records = [sent.get(spec.module) for spec in version.layout.matrices]
+            version = (site := self.site(name, name)).fetch()
+            records = [as_sent(adapter).get(spec.module) for spec in version.layout.matrices]
             site.push_factors(records, 10, version.stamp(0), assume_start=True)
-        self.admin.close_round(self.name, wait=True, timeout=120)
+
+    def expect(self, *adapters):
+        mean = {module: np.zeros_like(values) for module, values in self.exact.items()}
+        for module, sent in (item for adapter in adapters for item in as_sent(adapter).items()):
+            mean[module] += sent.b.astype("f8") @ sent.a / len(adapters)
         self.exact = {module: self.exact[module] + mean[module] for module in SHAPES}
         self.moved = {module: self.moved[module] + np.linalg.norm(mean[module]) for module in SHAPES}
+
+    def round(self, *adapters):
+        self.push(*adapters)
+        self.admin.close_round(self.name, wait=True, timeout=120)
+        self.expect(*adapters)
         return self.check()
 
     def check(self):
@@ -151,6 +162,45 @@ def test_one_tile_makes_its_matrix_give_up_a_head_that_cancels_its_weights(clust
     model.site("a").wait(after=4, timeout=120)
     model.exact = exact
     model.check()
+
+
+def test_one_matrix_of_a_group_gets_a_dense_base_and_new_steps_beside_its_neighbours(cluster, tmp_path):
+    """A float32 matrix is erased, which no grid on the original weights can count."""
+    model = Model(cluster, tmp_path, np.float32)
+    left, values, right = np.linalg.svd(model.exact[EXPERTS[1]], full_matrices=False)
+    for first in range(0, len(values), RANK):
+        part = slice(first, first + RANK)
+        version = model.round(model.noise(EXPERTS[2:]) | {EXPERTS[1]: (-left[:, part] * values[part], right[part])})
+    shard = version.layout.head_shard(number_of(version, EXPERTS[1]))
+    assert len(shard.tiles) > 1 and "base" in version.published.manifest.shards[shard.number].update
+    model.round(model.noise(EXPERTS[2:]))
+    model.round(model.noise())
+    model.round(model.noise())
+
+
+def test_an_exclusion_from_a_held_version_merges_every_head_and_tile_again(cluster, tmp_path):
+    model = Model(cluster, tmp_path)
+    model.admin.set_policy(model.name, hold=True)
+    model.push(kept := model.noise(), model.noise(size=0.2))
+    model.admin.close_round(model.name, wait=True, timeout=120)
+    model.admin.exclude(model.name, ["b"])
+    model.admin.set_policy(model.name, hold=False)
+    model.site("a").wait(after=0, timeout=120)
+    model.expect(kept)
+    model.check()
+
+
+def test_a_form_counts_as_the_same_upload_as_the_clients_pack(cluster, tmp_path):
+    federation = Federation(cluster, tmp_path, tile_weights=20_000, group_weights=20_000)
+    trained = federation.train((site := federation.site("a")).pull(rank=4))
+    fields = ((b"config", CONFIG), (b"weights", WEIGHTS))
+    lead = b'--x\r\nContent-Disposition: form-data; name="%s"\r\n\r\n%s\r\n'
+    form = b"".join(lead % (field, (trained / name).read_bytes()) for field, name in fields) + b"--x--\r\n"
+    path, kind = f"/v1/models/{federation.model}/adapters?examples=1", "multipart/form-data; boundary=x"
+    receipt = request(cluster.url, "POST", path, federation.tokens["a"], form, {"Content-Type": kind}).json
+    assert site.push(trained, examples=1).upload == receipt["upload"]
+    federation.close()
+    assert len(site.fetch().layout.parts) < 4 and audit(federation.admin, federation.model).verdict == "passed"
 
 
 def test_updates_that_cancel_are_summed_again_in_float64(cluster, tmp_path):

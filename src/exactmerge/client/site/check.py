@@ -93,7 +93,7 @@ def _download(client: Client, version: Version) -> tuple[Finding, float]:
     seconds = time.monotonic() - started
     text = f"{size_text(size)} of version {version.number} arrived whole"
     if size >= SAMPLE_BYTES:  # Less would time the round trips and not the link.
-        base_s = sum(result.base.size for result in version.manifest.matrices) * seconds / size
+        base_s = sum(result.base.size for result in version.manifest.shards) * seconds / size
         text += f" at {8e-6 * size / seconds:.0f} Mbit/s, so a first pull takes about {time_text(base_s)}"
     return Finding("download", "ok", text), size / seconds
 
