@@ -30,7 +30,7 @@ LIMIT, LEAST_LIMIT, CHANCE = 0.80, 1 / 64, 4.5
 AIM = 0.92  # of the limit, so that a grid lasts while the weights drift
 # In units of a typical weight. Promise 6 would let one huge weight make the grid coarse for all the others.
 COARSEST = 5.0
-SLIGHT_HEAD = 1 / 16  # of a typical weight, in RMS. Such a head hardly changes the units, and its product is dear.
+SLIGHT_HEAD = 1 / 16  # of the median weight, in RMS. Such a head hardly changes the units, and its product is dear.
 
 _QUARTERS = np.array([1.0, 1.189207115002721, 1.4142135623730951, 1.681792830507429])  # No libm, whose bits vary.
 _POWERS = np.ldexp(np.tile(_QUARTERS, 64), np.arange(256).astype(np.int8) >> 2)  # by scale; negative ones from the end
@@ -74,7 +74,6 @@ class Survey(NamedTuple):
     chance: float  # the share of that by which a start's squared error may scatter
     limit: float  # of the grid's squared error
     steps: Steps  # that suit the weights as they are now
-    typical: float  # the size of a typical weight
     has_head: bool  # whether all this is of the weights with their head
 
 
@@ -87,18 +86,8 @@ def survey(
     original: Array, residual: Residual, head: Head, dtype: np.dtype[Any], allowance: float = 0.0, spread: Spread = map
 ) -> Survey:
     """The steps leave room for an `allowance`, which is added to the norm of a start's error."""
-    if dtype.itemsize == 2:
-        found = _survey(original, residual, Head(head.b[:, :0], head.a[:0]), dtype, allowance, spread)
-        b, a = head.b.astype(np.float32), head.a.astype(np.float32)
-        squares = np.einsum("ik,ik->k", b, b, dtype=np.float64) @ np.einsum("kj,kj->k", a, a, dtype=np.float64)
-        if squares <= original.size * (SLIGHT_HEAD * found.typical) ** 2:
-            return found
-    return _survey(original, residual, head, dtype, allowance, spread)
-
-
-def _survey(
-    original: Array, residual: Residual, head: Head, dtype: np.dtype[Any], allowance: float, spread: Spread
-) -> Survey:
+    if dtype.itemsize == 2 and _is_slight(head, original):
+        head = Head(head.b[:, :0], head.a[:0])
     info = finfo(dtype)  # type: ignore[no-untyped-call]
     unit, least, panels = float(info.eps), float(info.smallest_normal), head_panels(head, 0, np.float32)
     by_row = np.zeros(len(original), np.float32)
@@ -116,7 +105,14 @@ def _survey(
     # A line's size is the square of its mean root, which neither a few huge weights nor many zeros move far.
     typical = max((float(np.median(by_row)) / len(by_column)) ** 2, least)
     steps = _steps(by_row, by_column, allowed * max(AIM - chance, 1 / 2), COARSEST * unit * typical)
-    return Survey(unit**2 * squares, chance, allowed, steps, typical, head.rank > 0)
+    return Survey(unit**2 * squares, chance, allowed, steps, head.rank > 0)
+
+
+def _is_slight(head: Head, original: Array) -> bool:
+    b, a = head.b.astype(np.float32), head.a.astype(np.float32)
+    squares = np.einsum("ik,ik->k", b, b, dtype=np.float64) @ np.einsum("kj,kj->k", a, a, dtype=np.float64)
+    some = original[:: math.ceil(len(original) / 64), :: math.ceil(original.shape[1] / 64)].astype(np.float64)
+    return bool(squares <= original.size * (SLIGHT_HEAD * np.median(np.abs(some))) ** 2)
 
 
 def _steps(by_row: Array, by_column: Array, squared_error: float, coarsest: float) -> Steps:
