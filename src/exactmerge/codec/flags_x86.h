@@ -7,6 +7,8 @@
 
 #define V3 __attribute__((target("arch=x86-64-v3")))
 #define V4 __attribute__((target("arch=x86-64-v4")))
+/* A reciprocal is made this much too small, so a quotient by it is right or else one short. */
+#define NEARLY_ONE (1 - 0x1p-20f)
 
 /* By a mask of eight lanes: shuffles that deal words out to those lanes, and that gather theirs at the upper end. */
 static __m128i deal_words[256], gather_words[256];
@@ -67,14 +69,15 @@ V3 INLINE void classify_by_width(const Stretch at, const int width) {
     }
 }
 
-V3 static void classify_v3(const Stretch *at) {
-    switch (at->old.values ? at->old.width : 0) {
-        case 0: classify_by_width(*at, 0); break;
-        case 1: classify_by_width(*at, 1); break;
-        case 2: classify_by_width(*at, 2); break;
-        default: classify_by_width(*at, 4);
+#define FOR_OLD_WIDTH(loop, at)                       \
+    switch ((at)->old.values ? (at)->old.width : 0) { \
+        case 0: loop(*(at), 0); break;                \
+        case 1: loop(*(at), 1); break;                \
+        case 2: loop(*(at), 2); break;                \
+        default: loop(*(at), 4);                      \
     }
-}
+
+V3 static void classify_v3(const Stretch *at) { FOR_OLD_WIDTH(classify_by_width, at) }
 
 V3 static void flag_v3(const Stretch *given, Cells cells) {
     const Stretch at = *given;
@@ -128,8 +131,7 @@ V3 static uint8_t *push_v3(const Stretch *given, uint32_t *states, uint8_t *word
             const __m256i bits = _mm256_loadu_si256((const __m256i *)LANE_BITS + part);
             const __m256i stays = _mm256_cmpeq_epi32(flags & bits, _mm256_setzero_si256());
             const __m256i frequency = _mm256_abs_epi32(_mm256_sub_epi32(stays & slots, moving));
-            /* A little too small, so the quotient is right or else one short. */
-            const __m256 inverse = (1 - 0x1p-20f) / _mm256_cvtepi32_ps(frequency);
+            const __m256 inverse = NEARLY_ONE / _mm256_cvtepi32_ps(frequency);
 
             const __m256i has_room = _mm256_cmpgt_epi32(frequency, _mm256_srli_epi32(lanes[part], 16));
             const int full = _mm256_movemask_ps((__m256)has_room) ^ 255;
@@ -211,25 +213,97 @@ V3 static void pop_v3(const Stretch *given, uint32_t *states, Words *words) {
         states[lane] = (uint32_t)split[1][unpacked_place(lane)] << PRECISION | split[0][unpacked_place(lane)];
 }
 
+V4 INLINE __m512i load_sixteen(const void *cells, const int width, size_t first) {
+    if (width == 1) return _mm512_cvtepi8_epi32(_mm_loadu_si128((const __m128i *)((const int8_t *)cells + first)));
+    if (width == 2) return _mm512_cvtepi16_epi32(_mm256_loadu_si256((const __m256i *)((const int16_t *)cells + first)));
+    return _mm512_loadu_si512((const int32_t *)cells + first);
+}
+
+V4 INLINE void classify_sixteens(const Stretch at, const int width) {
+    typedef uint32_t Sixteen __attribute__((vector_size(64)));
+    Sixteen keys;
+    for (int lane = 0; lane < 16; lane++) keys[lane] = dither_from(at.key, (uint32_t)at.first + lane);
+#pragma GCC unroll 2
+    for (size_t first = 0; first < BLOCK; first += 16, keys += dither_from(0, 16)) {
+        Sixteen dither = keys, cells = {0};
+        MIX_DITHER(dither);
+        __m512 middle = _mm512_cvtepi32_ps((__m512i)(32768 - (dither >> 16)));
+        if (width) {
+            cells = (Sixteen)load_sixteen(at.old.values, width, at.first + first);
+            const __m512 counts = _mm512_cvtepi32_ps(_mm512_srai_epi32((__m512i)cells, HISTORY_BITS));
+            middle = _mm512_fmadd_ps(counts, _mm512_set1_ps(65536), middle);
+        }
+        const __m512 distance = _mm512_abs_ps(_mm512_abs_ps(middle) - 32768) + 1;
+        const __m512i nearness = _mm512_min_epi32((__m512i)(((Sixteen)distance >> 22) - 254), _mm512_set1_epi32(31));
+        _mm_storeu_si128((__m128i *)(at.contexts + first), _mm512_cvtepi32_epi8(nearness | (__m512i)(cells << 5)));
+    }
+}
+
+V4 static void classify_v4(const Stretch *at) { FOR_OLD_WIDTH(classify_sixteens, at) }
+
+V4 INLINE void load_frequencies(const uint8_t *roots, __m512i *table) {
+    for (int k = 0; k < 8; k++) {
+        const __m512i wide = _mm512_cvtepu8_epi16(_mm256_loadu_si256((const __m256i *)roots + k));
+        table[k] = _mm512_mullo_epi16(wide, wide);
+    }
+}
+
+/* The frequencies of a move for 32 cells. */
+V4 INLINE void look_up_v4(const uint8_t *bytes, const __m512i *table, __m512i *halves) {
+    const __m512i contexts = _mm512_cvtepu8_epi16(_mm256_loadu_si256((const __m256i *)bytes));
+    const __mmask32 odd = _mm512_test_epi16_mask(contexts, _mm512_set1_epi16(64));
+    const __mmask32 upper = _mm512_test_epi16_mask(contexts, _mm512_set1_epi16(128));
+    __m512i found[4];
+    for (int k = 0; k < 4; k++) found[k] = _mm512_permutex2var_epi16(table[2 * k], contexts, table[2 * k + 1]);
+    const __m512i both = _mm512_mask_blend_epi16(upper, _mm512_mask_blend_epi16(odd, found[0], found[1]),
+                                                 _mm512_mask_blend_epi16(odd, found[2], found[3]));
+    halves[0] = _mm512_cvtepu16_epi32(_mm512_castsi512_si256(both));
+    halves[1] = _mm512_cvtepu16_epi32(_mm512_extracti64x4_epi64(both, 1));
+}
+
+V4 static uint8_t *push_v4(const Stretch *given, uint32_t *states, uint8_t *words) {
+    const Stretch at = *given;
+    const __m512i slots = _mm512_set1_epi32(SLOTS);
+    __m512i halves[2] = {_mm512_loadu_si512(states), _mm512_loadu_si512(states + 16)}, table[8], moving[2];
+    load_frequencies(at.roots, table);
+    for (size_t group = BLOCK / 32; group--;) {
+        look_up_v4(at.contexts + 32 * group, table, moving);
+#pragma GCC unroll 2
+        for (int half = 1; half >= 0; half--) {
+            const __mmask16 stays = ~at.flags[group] >> 16 * half;
+            const __m512i frequency = _mm512_mask_sub_epi32(moving[half], stays, slots, moving[half]);
+            const __m512 inverse = NEARLY_ONE / _mm512_cvtepi32_ps(frequency);
+
+            const __m512i upper = _mm512_srli_epi32(halves[half], 16);
+            const __mmask16 full = _mm512_cmpge_epi32_mask(upper, frequency);
+            const __m256i low = _mm512_cvtepi32_epi16(_mm512_mask_compress_epi32(upper, full, halves[half]));
+            words -= 2 * __builtin_popcount(full);
+            _mm256_mask_storeu_epi16(words, (1u << __builtin_popcount(full)) - 1, low);
+            const __m512i state = _mm512_mask_mov_epi32(halves[half], full, upper);
+
+            const __m512i quotient = _mm512_cvttps_epi32(_mm512_cvtepi32_ps(state) * inverse);
+            const __m512i rest = _mm512_maskz_sub_epi16(0x55555555, state, _mm512_mullo_epi16(quotient, frequency));
+            __m512i next = _mm512_add_epi32(_mm512_slli_epi32(quotient, PRECISION), rest);
+            next = _mm512_mask_add_epi32(next, stays, next, moving[half]);
+            const __mmask16 is_short = _mm512_cmpge_epi32_mask(rest, frequency);
+            halves[half] = _mm512_mask_add_epi32(next, is_short, next, _mm512_sub_epi32(slots, frequency));
+        }
+    }
+    _mm512_storeu_si512(states, halves[0]);
+    _mm512_storeu_si512(states + 16, halves[1]);
+    return words;
+}
+
 V4 static void pop_v4(const Stretch *given, uint32_t *states, Words *words) {
     const Stretch at = *given;
     Words left = *words;
-    __m512i halves[2] = {_mm512_loadu_si512(states), _mm512_loadu_si512(states + 16)}, table[8], found[4];
-    for (int k = 0; k < 8; k++) {
-        const __m512i roots = _mm512_cvtepu8_epi16(_mm256_loadu_si256((const __m256i *)at.roots + k));
-        table[k] = _mm512_mullo_epi16(roots, roots);
-    }
+    __m512i halves[2] = {_mm512_loadu_si512(states), _mm512_loadu_si512(states + 16)}, table[8], of_moves[2];
+    load_frequencies(at.roots, table);
     for (size_t first = 0; first < BLOCK && left.used <= left.size; first += FLAG_LANES) {
-        const __m512i contexts = _mm512_cvtepu8_epi16(_mm256_loadu_si256((const __m256i *)(at.contexts + first)));
-        const __mmask32 odd = _mm512_test_epi16_mask(contexts, _mm512_set1_epi16(64));
-        const __mmask32 upper = _mm512_test_epi16_mask(contexts, _mm512_set1_epi16(128));
-        for (int k = 0; k < 4; k++) found[k] = _mm512_permutex2var_epi16(table[2 * k], contexts, table[2 * k + 1]);
-        const __m512i both = _mm512_mask_blend_epi16(upper, _mm512_mask_blend_epi16(odd, found[0], found[1]),
-                                                     _mm512_mask_blend_epi16(odd, found[2], found[3]));
+        look_up_v4(at.contexts + first, table, of_moves);
         __mmask16 flags[2], low[2];
         for (int half = 0; half < 2; half++) {
-            const __m256i narrow = half ? _mm512_extracti64x4_epi64(both, 1) : _mm512_castsi512_si256(both);
-            const __m512i moving = _mm512_cvtepu16_epi32(narrow), state = halves[half];
+            const __m512i moving = of_moves[half], state = halves[half];
             const __m512i slot = state & _mm512_set1_epi32(SLOTS - 1);
             const __m512i moved = _mm512_mullo_epi32(_mm512_srli_epi32(state, PRECISION), moving);
             flags[half] = _mm512_cmplt_epi32_mask(slot, moving);
@@ -254,4 +328,4 @@ V4 static void pop_v4(const Stretch *given, uint32_t *states, Words *words) {
 }
 
 static const FlagLoops FULL_STRETCH_V3 = {classify_v3, flag_v3, push_v3, pop_v3};
-static const FlagLoops FULL_STRETCH_V4 = {classify_v3, flag_v3, push_v3, pop_v4};
+static const FlagLoops FULL_STRETCH_V4 = {classify_v4, flag_v3, push_v4, pop_v4};

@@ -15,6 +15,7 @@
 
 #define LARGEST_ROOT 181
 #define FLAG_FIELD_BYTES (16 + 3 * CONTEXTS)
+#define COUNTED_CELLS (1 << 21)
 #define FEW_MOVES 16 /* Up to one cell in so many, finding each move is quicker than looking at each eight cells. */
 
 typedef struct {
@@ -199,38 +200,45 @@ WIDE void age_cells(Cells old, Cells new, size_t first, size_t count, uint8_t ve
 }
 
 /* Eight tables, or each count would wait for the last. */
-static void count_contexts(const Stretch *at, uint32_t totals[8][CONTEXTS + 16]) {
-    const uint8_t *contexts = at->contexts;
-    const size_t count = at->count;
+typedef struct {
+    uint32_t parts[8][CONTEXTS + 16];
+} Tally;
+
+static void tally(Tally *counts, const uint8_t *contexts, size_t count) {
     for (size_t first = 0; first + 8 <= count; first += 8)
 #pragma GCC unroll 8
-        for (int i = 0; i < 8; i++) totals[i][contexts[first + i]]++;
-    for (size_t i = count / 8 * 8; i < count; i++) totals[0][contexts[i]]++;
+        for (int i = 0; i < 8; i++) counts->parts[i][contexts[first + i]]++;
+    for (size_t i = count / 8 * 8; i < count; i++) counts->parts[0][contexts[i]]++;
+}
+
+static uint64_t tallied(const Tally *counts, int context) {
+    uint64_t sum = 0;
+    for (int part = 0; part < 8; part++) sum += counts->parts[part][context];
+    return sum;
 }
 
 /* Sets every cell's flag and context, and writes how likely a move is in each context. */
 static void fit_flags(Moves *moves, uint8_t *contexts, Writer *fields) {
-    uint32_t totals[8][CONTEXTS + 16] = {{0}}, moved[8][CONTEXTS + 16] = {{0}};
-    /* With no old cells, a context follows from the dither alone, so the first million tell how common each is. */
-    const size_t counted = moves->old.values ? moves->entries : MIN(moves->entries, 512 * BLOCK);
+    /* The cells that stay are counted in one stretch of so many. That is odd, to meet every column. */
+    const size_t stride = moves->entries / COUNTED_CELLS | 1;
+    Tally moved = {0}, counted = {0}, counted_moves = {0};
     for (size_t first = 0; first < moves->entries; first += BLOCK) {
         const Stretch at = stretch_at(moves, first, contexts + first);
+        const size_t earlier = moves->count;
         fetch_next_stretch(moves->old, first);
         loops_for(&at)->classify(&at);
         loops_for(&at)->flag(&at, moves->new);
         fetch_next_stretch(moves->new, first);
-        if (first < counted) count_contexts(&at, totals);
         keep_contexts(moves, &at);
+        if (first / BLOCK % stride) continue;
+        tally(&counted, at.contexts, at.count);
+        tally(&counted_moves, moves->contexts + earlier, moves->count - earlier);
     }
-    count_contexts(&(Stretch){.count = moves->count, .contexts = moves->contexts}, moved);
+    tally(&moved, moves->contexts, moves->count);
     put_number(fields, (uint32_t)moves->count);
     for (int32_t context = 0, last = 1; context < CONTEXTS; context++) {
-        uint64_t total = 0, moving = 0;
-        for (int part = 0; part < 8; part++) {
-            total += totals[part][context];
-            moving += moved[part][context];
-        }
-        total = MAX(total * moves->entries / counted, moving);
+        const uint64_t staying = (tallied(&counted, context) - tallied(&counted_moves, context)) * stride;
+        const uint64_t moving = tallied(&moved, context), total = moving + staying + (moving ? stride / 2 : 0);
         const int32_t root = total ? (int32_t)rounded_root((uint32_t)(moving * SLOTS / total)) : last;
         moves->roots[context] = CLAMP(root, 1, LARGEST_ROOT);
         put_number(fields, zigzag(moves->roots[context] - last));
