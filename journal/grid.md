@@ -79,8 +79,8 @@ makes every start. They are far harsher than training. Of 5,850 histories with o
 | The finest steps for a dense base's remainder, when sites have a finer dtype than the checkpoint | 1 |
 | No head of over 8 times the weights | 0 |
 
-For a matrix of many entries that check sampled 2,048 entries, in 4 to 5 ms, and was good to about six deviations. Now
-[every start is made](bugs/start-only-likely-within-a-unit.md). No format changed, and a stored version stays as it is: its successor is checked like any other.
+For a matrix of many entries that check sampled 2,048 entries, in 4 to 5 ms, and was good to about six deviations. In 0.6.0
+[every start was made](bugs/start-only-likely-within-a-unit.md), and now [a sound sample](sampled-starts.md) decides. No format changed, and a stored version stays as it is: its successor is checked like any other.
 
 | Not built | Why |
 |---|---|

@@ -6,13 +6,24 @@ import pytest
 from exactmerge.arithmetic.grid import Shared, place, survey, typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head, residual_step, starting_factors
 from exactmerge.arithmetic.rounding import fold_errors, fold_tail, start
-from exactmerge.arithmetic.starts import for_sites
-from exactmerge.arithmetic.types import BFLOAT16, Head
+from exactmerge.arithmetic.types import BFLOAT16, Head, raw_bytes
+from exactmerge.codec.finishing import finish_matrix
+from exactmerge.codec.patch import apply_patch, decode_grid
+from exactmerge.codec.residual import decode_residual
 from exactmerge.errors import Refused
 from tests.arithmetic.twin import DTYPES, product, size, units_off, wide
 
 SHAPES = [(1, 1), (2, 1), (1, 3), (2, 2), (3, 5), (8, 8), (1, 128), (12, 12), (20, 24), (12, 512), (150, 170)]
 SCALE = 3.0  # by which float32 cannot divide exactly
+
+
+def for_sites(original, residual, head, last, dtype, matrix):
+    """The head, the residual and the shared base, as read from the pieces that a merger stores."""
+    head, (pieces, _) = finish_matrix(original, raw_bytes(residual), last, None, head, dtype, matrix)
+    base = np.frombuffer(pieces["base"], original.dtype).reshape(original.shape) if "base" in pieces else original
+    grid = decode_grid(pieces["grid"], *base.shape, matrix) if "grid" in pieces else None
+    grid = apply_patch(last, pieces["patch"], matrix) if "patch" in pieces else grid
+    return head, decode_residual(pieces["residual"], base.shape), Shared(base, grid)
 
 
 def original_weights(random, shape):

@@ -9,7 +9,7 @@ import pytest
 
 from exactmerge.arithmetic.grid import Shared
 from exactmerge.arithmetic.rounding import fold_errors, fold_tail
-from exactmerge.arithmetic.starts import for_sites
+from exactmerge.arithmetic.starts import share
 from exactmerge.arithmetic.types import BFLOAT16, Head
 from exactmerge.codec.finishing import finish_matrix, finish_tile, work_bytes
 from exactmerge.codec.patch import apply_patch, decode_grid, plain_grid
@@ -37,14 +37,14 @@ def random_head(random, shape, rank, rms):
 
 
 @pytest.mark.parametrize("dtype", DTYPES, ids=str)
-@pytest.mark.parametrize("shape", [(3, 5), (70, 300), (1100, 1001)], ids=str)
+@pytest.mark.parametrize("shape", [(3, 5), (70, 300), (2100, 2001)], ids=str)
 def test_the_pieces_decode_to_what_the_dense_steps_give(shape, dtype):
     random = np.random.default_rng(0)
     original, residual, stored, last = random.normal(0, 0.02, shape).astype(dtype), np.zeros(shape), b"", None
     for _ in range(3):
         head, move = random_head(random, shape, 3, 1e-4), Adding(np.rint(random.normal(0, 1e7, shape)) * 2.0**-40)
         residual = residual + move.values
-        grid = for_sites(original, residual, head, last, dtype, DITHER)[2].grid
+        grid = share(original, residual, head, last, dtype, DITHER)
         pieces, grid_hash = finish_tile(original, stored, last, move, head, dtype, DITHER)
         assert np.array_equal(decode_residual(pieces["residual"], shape), residual)
         grids = [grid, decode_grid(pieces["grid"], *shape, DITHER)]

@@ -1,8 +1,18 @@
 import numpy as np
 import pytest
 
-from exactmerge.codec.residual import pack_residual, unpack_residual
+from exactmerge.arithmetic.strips import strips
+from exactmerge.codec.residual import Packing, unpack_residual
 from exactmerge.errors import Damaged
+
+
+def pack_residual(values):
+    """None if they are stored plain."""
+    values = values.reshape(len(values), -1)
+    packing = Packing(values.shape, values.__getitem__)
+    for rows in strips(values.shape):
+        packing[rows]
+    return None if (stored := packing.stored()) == values.tobytes() else stored
 
 
 def on_grid(shape, bits, exponent=-40):

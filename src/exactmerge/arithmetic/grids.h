@@ -79,7 +79,8 @@ TARGET static int OWN(fold_line)(const Grid *grid, const Narrowing *job, Size ro
 }
 
 /* One panel of rows by one full strip of columns, from bfloat16 to bfloat16. */
-TARGET static int OWN(fold_in_float32)(const Panels *tail, const Grid *grid, const Narrowing *job, Size row, Size first) {
+TARGET static int OWN(fold_in_float32)(const Panels *tail, const Grid *grid, const Narrowing *job, Size row,
+                                       Size first) {
     float lines[PANEL_ROWS][STRIP] __attribute__((aligned(64))), steps[STRIP] __attribute__((aligned(64))) = {0};
     const Size depth = tail->capacity;
     for (Size column = 0; depth && column < STRIP; column += PANEL_COLUMNS) {
@@ -270,8 +271,8 @@ TARGET static void OWN(survey)(const Panels *head, Survey *job) {
 
 /* Sets the counts of a multiple of PARTS values, and adds the squared errors of the two readings. Returns whether
    every count is in range. */
-TARGET INLINE int OWN(count_steps)(const AnyDouble *values, const double *steps, double row_step, uint32_t key, int count,
-                                   Doubles errors[2][VECTORS], int32_t *restrict counts) {
+TARGET INLINE int OWN(count_steps)(const AnyDouble *values, const double *steps, double row_step, uint32_t key,
+                                   int count, Doubles errors[2][VECTORS], int32_t *restrict counts) {
     const double lift = 0x1.8p52 + MOST_COUNT; /* A sum with this has a whole number in its low bits. */
     int64_t wholes[STRIP] __attribute__((aligned(64)));
     Doubles plain[VECTORS] = {0}, centred[VECTORS] = {0};

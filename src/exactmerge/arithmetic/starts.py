@@ -6,7 +6,7 @@ of the merged weights, which are smaller wherever the head cancels the rest.
 
 import math
 from dataclasses import replace
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
 from ml_dtypes import finfo
@@ -14,7 +14,6 @@ from ml_dtypes import finfo
 from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.bounds import norm
 from exactmerge.arithmetic.grid import Grid, Placing, Shared, Steps, place, survey
-from exactmerge.arithmetic.panels import add_product
 from exactmerge.arithmetic.rounding import dense_base, fold_errors
 from exactmerge.arithmetic.sampling import by_sample
 from exactmerge.arithmetic.strips import Residual, strips
@@ -26,31 +25,6 @@ LARGEST_HEAD = 8.0  # times the merged weights, or half that. Beyond that, `surv
 MOST_STEPS = 2**27 - 2
 FEW = 0.3  # The `chance` of about 200 entries of one size, from which a start's error scatters widely.
 FLOAT32_ROUNDING = 2.0**-24  # of a pulled adapter's B, once it is divided by the site's scale
-
-Given = TypeVar("Given", bound=Residual)
-
-
-def for_sites(
-    original: Array,
-    residual: Given,
-    head: Head,
-    last: Grid | None,
-    dtype: np.dtype[Any],
-    matrix: int,
-    spread: Spread = map,
-) -> tuple[Head, Given | Float64Matrix, Shared]:
-    """The head and the residual, whose sum stays the same, and the latter as sites get it.
-
-    A head that cancels too much of the rest is added to the residual, in place if that is an array. Sites then start
-    from its rows and a B of zero.
-    """
-    if shared := beside(original, residual, head, last, dtype, matrix, spread):
-        return head, residual, shared
-    values = residual[:]
-    del residual
-    add_product(values, head.b, head.a)
-    head = Head(np.zeros_like(head.b), head.a)
-    return head, values, _shared(original, values, head, last, dtype, matrix, spread)
 
 
 def beside(

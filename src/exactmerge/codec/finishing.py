@@ -3,12 +3,13 @@
 import operator
 from collections.abc import Callable
 from functools import partial
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.grid import Grid, Shared
+from exactmerge.arithmetic.moves import Move
 from exactmerge.arithmetic.panels import add_product
 from exactmerge.arithmetic.starts import beside
 from exactmerge.arithmetic.strips import strips
@@ -17,15 +18,6 @@ from exactmerge.codec.patch import encode_grid, encode_patch, plain_grid
 from exactmerge.codec.residual import Packing, open_residual
 from exactmerge.formats.manifest import Kind
 from exactmerge.formats.pack import Buffer, digest
-
-
-class Move(Protocol):
-    """What a round adds to a tile's residual."""
-
-    @property
-    def is_zero(self) -> bool: ...
-
-    def apply(self, rows: slice, residual: Float64Matrix | None, out: Float64Matrix, /) -> object: ...
 
 
 class Finished(NamedTuple):
@@ -61,7 +53,10 @@ def finish_matrix(
     dither: int,
     spread: Spread = map,
 ) -> tuple[Head, Finished]:
-    """For a matrix that is one tile, and so can give up its head by itself."""
+    """For a matrix that is one tile, and so can give up its head by itself.
+
+    A head that cancels too much of the rest is added to the residual. Sites then start from its rows and a B of zero.
+    """
     if not len(residual) and (not move or move.is_zero):
         return head, Finished({}, "")
     moved = _moved(residual, move, original.shape)

@@ -142,8 +142,10 @@ V3 static uint8_t *push_v3(const Stretch *given, uint32_t *states, uint8_t *word
 
             const __m256i quotient = _mm256_cvttps_epi32(_mm256_cvtepi32_ps(state) * inverse);
             /* It is below twice the frequency, so its low 16 bits are all of it. */
-            const __m256i rest = _mm256_sub_epi16(state & _mm256_set1_epi32(0xffff), _mm256_mullo_epi16(quotient, frequency));
-            const __m256i carry = _mm256_andnot_si256(_mm256_cmpgt_epi32(frequency, rest), _mm256_sub_epi32(slots, frequency));
+            const __m256i rest =
+                _mm256_sub_epi16(state & _mm256_set1_epi32(0xffff), _mm256_mullo_epi16(quotient, frequency));
+            const __m256i carry =
+                _mm256_andnot_si256(_mm256_cmpgt_epi32(frequency, rest), _mm256_sub_epi32(slots, frequency));
             const __m256i start = _mm256_add_epi32(_mm256_slli_epi32(quotient, PRECISION), stays & moving);
             lanes[part] = _mm256_add_epi32(_mm256_add_epi32(start, rest), carry);
         }
@@ -160,7 +162,8 @@ V3 static void pop_v3(const Stretch *given, uint32_t *states, Words *words) {
     const Stretch at = *given;
     const uint8_t *next = words->data + 2 * words->used;
     uint8_t last[2 * BLOCK]; /* A stretch may read so much before anything is checked. */
-    if (words->size - words->used < BLOCK) next = memcpy(memset(last, 0, sizeof last), next, 2 * (words->size - words->used));
+    if (words->size - words->used < BLOCK)
+        next = memcpy(memset(last, 0, sizeof last), next, 2 * (words->size - words->used));
     const uint8_t *const start = next;
     const __m256i zero = {0}, slot_bits = _mm256_set1_epi16(SLOTS - 1);
     uint16_t split[2][FLAG_LANES];

@@ -219,7 +219,7 @@ static uint64_t tallied(const Tally *counts, int context) {
 
 /* Sets every cell's flag and context, and writes how likely a move is in each context. */
 static void fit_flags(Moves *moves, uint8_t *contexts, Writer *fields) {
-    /* The cells that stay are counted in one stretch of so many. That is odd, to meet every column. */
+    /* The cells that stay are counted in one stretch of so many. That is odd, since a row often has 2^n. */
     const size_t stride = moves->entries / COUNTED_CELLS | 1;
     Tally moved = {0}, counted = {0}, counted_moves = {0};
     for (size_t first = 0; first < moves->entries; first += BLOCK) {

@@ -112,13 +112,6 @@ class Packing:
         return Packed(self._out.data, self.shape)
 
 
-def pack_residual(residual: Float64Matrix) -> Buffer | None:
-    """None unless that is shorter than the plain values."""
-    packing = Packing(residual.shape, residual.__getitem__)
-    packing[0 : len(residual)]
-    return stored if len(stored := packing.stored()) < residual.nbytes else None
-
-
 def unpack_residual(data: Buffer, entries: int) -> Array:
     """The values, flat."""
     return Packed(data, (entries, 1))[:].reshape(-1)

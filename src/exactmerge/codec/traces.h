@@ -18,7 +18,8 @@ static size_t write_trace(Cells cells, const int64_t *positions, size_t count, u
         memcpy(end, &gap, sizeof gap);
         end += gap < LONG_GAP ? 0 : sizeof gap;
     }
-#define COPY(values) for (size_t i = 0; i < count; i++) memcpy(out + i * sizeof *values, values + positions[i], sizeof *values)
+#define COPY(values) \
+    for (size_t i = 0; i < count; i++) memcpy(out + i * sizeof *values, values + positions[i], sizeof *values)
     BY_WIDTH(cells, COPY)
     return end - out;
 }
