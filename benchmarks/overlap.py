@@ -170,7 +170,9 @@ def main():
         urls = [node.url for node in cluster.nodes]
         admin = Admin(urls, cluster.admin_token, patience_s=300)
         policy = {"keep_versions": 5, "max_update": 10, "min_sites": 1, "upload_tolerance": args.upload_tolerance}
-        admin.create_model(MODEL, folder / "base", max_rank=RANK, **policy)
+        closing = {"close_at": 3} if is_race else {"round_every_s": 1e6}
+        admin.create_model(MODEL, folder / "base", max_rank=RANK, **policy, **closing)
+        created_at = time.monotonic()
         layout = Site(urls, admin.add_site(MODEL, "watcher"), folder / "watcher").fetch().layout
         up_mbit = 8e-6 * upload_bytes(layout, RANK, range(len(layout.matrices)), args.upload_tolerance) / UP_SHARE
         down_mbit = 8e-6 * PATCHES * download_bytes(layout) / DOWN_SHARE
@@ -189,10 +191,11 @@ def main():
             stack.callback(process.terminate)
             processes[own.name] = process
         wait_until(lambda: all((folder / name / "ready").exists() for name in processes), processes)
-        admin.set_policy(MODEL, **{"close_at": 3} if is_race else {"round_every_s": args.round_s})
         (folder / "go").touch()
         published_at, reports = [], []
         for number in range(1, args.rounds + 1):
+            if number <= 2 and not is_race:  # The first round has been open while the sites started.
+                admin.set_policy(MODEL, round_every_s=args.round_s + (number == 1) * (time.monotonic() - created_at))
             if number == args.rounds // 2 and not is_race:
                 time.sleep((1 - UP_SHARE) * args.round_s)  # The uploads are on their way by then.
                 os.kill(cluster.nodes[0].pid, signal.SIGKILL)

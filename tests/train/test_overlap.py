@@ -5,6 +5,7 @@ import math
 import shutil
 import threading
 import time
+from unittest import mock
 
 import pytest
 import torch
@@ -115,22 +116,25 @@ def test_steps_after_a_push_are_in_the_next_upload_alone(base, fresh, cluster, t
             assert not round.time_is_up()
 
 
-def test_work_that_missed_the_close_goes_at_once_into_the_next_round_and_is_claimed_there_alone(federation):
+@pytest.mark.parametrize(("stopped", "claimed"), [(False, 7), (True, 11)])
+def test_work_that_missed_the_close_goes_into_the_next_round_and_is_claimed_there_alone(federation, stopped, claimed):
     learner, other = (federation.learner(name, rank=4) for name in ("site", "other"))
     turns = learner.rounds(3, overlap=True)
     step(first := next(turns))
     push_for(other)
     federation.close()
-    while not first.time_is_up():
+    while stopped and not first.time_is_up():
         time.sleep(0.01)
     first.push(7)
     step(second := next(turns), 1)
     work = held(learner)
     take_version(second)
-    assert (first.receipt, second.time_is_up()) == (None, True)
+    assert (first.receipt, second.time_is_up()) == (None, not stopped)  # A whole round's work goes at once.
     assert_carries(learner, other, work, 1)
+    with mock.patch.object(type(second), "seconds_left", 0.0):
+        assert second.time_is_up()
     second.push(4)
-    assert (second.receipt.round, second.receipt.examples) == (2, 11)
+    assert (second.receipt.round, second.receipt.examples) == (2, claimed)
     federation.close()
     step(third := next(turns), 2)
     assert third.push(3).examples == 3  # It never asked for its version, so the push takes that.
@@ -162,6 +166,13 @@ def test_an_upload_claims_no_example_twice():
     assert Claim(100, 100).plus(Claim(20, 100)).examples == 100
     assert Claim(100, 100).plus(Claim(20)).examples == 100
     assert Claim(100, 100).plus(Claim(5, 40)).examples == 40
+
+
+def test_late_work_goes_early_only_once_there_is_enough_of_it():
+    assert not Claim().is_enough(0.9)
+    once = Claim().plus(Claim(10, 100, rounds=0.1, pushes=1))
+    assert [once.is_enough(progress) for progress in (0.0, 0.3, 0.4)] == [False, False, True]
+    assert [once.plus(once).is_enough(progress) for progress in (0.0, 0.06)] == [False, True]
 
 
 def test_only_a_site_that_is_short_of_time_trains_on():

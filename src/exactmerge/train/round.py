@@ -30,6 +30,10 @@ from exactmerge.train.upload import Answer, Timing, Upload, Uploader, last_pushe
 
 log = logging.getLogger(__name__)
 
+UNTOLD_PROGRESS = (
+    0.25  # So the work of a loop that does not tell its progress goes at once when it has missed two rounds.
+)
+
 
 class Round:
     """Train `model`, then call `push`. With several processes, each makes every call.
@@ -96,9 +100,13 @@ class Round:
         return self._carried.progress if self._carried else 0.0
 
     @property
+    def _done(self) -> float:
+        return min(1.0, self.resumed + (self.progress or 0.0))
+
+    @property
     def seconds_left(self) -> float:
         """Until training must stop, for the push to arrive in time. Infinite while the round has no deadline."""
-        if self.is_put_off or (self._carried and self._carried.claim.examples):  # Work that was late goes at once.
+        if self.is_put_off or (self._carried and self._carried.claim.is_enough(self._done)):
             return 0.0
         return max(0.0, self._deadline.stop_at - time.monotonic()) if self._deadline else math.inf
 
@@ -116,7 +124,7 @@ class Round:
             self._step_ends = deque((end + pause_s for end in ends), ends.maxlen)
         if not (self._over or self._sent or self.is_put_off) and learner.carrier.is_due() and self._may_be_carried():
             with learner.clock.counting(idle=True):
-                learner.carrier.save(min(1.0, self.resumed + (self.progress or 0.0)))
+                learner.carrier.save(self._done)
         self._follow()
         is_up = learner.group.each("time_is_up", lambda: step_s > self.seconds_left)[0]
         self._stopped_at = self._step_ends[-1] if is_up else None
@@ -160,8 +168,7 @@ class Round:
         rounded = learner.group.each("push", learner.check)
         if (verdict := self._verdict()).state != "verified" or is_private:
             self._carry_nothing()
-        is_partial = stopped_at is not None and self.progress is None  # Such a loop counts what it got through.
-        own = Claim(max(1, round(examples * min(1.0, self.share + self.resumed))), None if is_partial else examples)
+        own = self._own_claim(examples, stopped_at is not None)
         self.claim = self._carried.claim.plus(own) if self._carried else own
         values = learner.live.values(self._stamp) if learner.group.leads else {}
         lap = learner.group.each("push", learner.clock.lap)[0]
@@ -251,6 +258,12 @@ class Round:
                 self.begin(arrival.deadline, arrival.upload_bytes)
                 self.take_work(arrival.fate)
             self.is_put_off = False
+
+    def _own_claim(self, examples: int, was_stopped: bool) -> Claim:
+        weight = max(1, round(examples * min(1.0, self.share + self.resumed)))
+        if was_stopped and self.progress is None:  # Such a loop gives only the examples that it got through.
+            return Claim(weight, None, UNTOLD_PROGRESS, 1)
+        return Claim(weight, examples, self._done if was_stopped else 1.0, 1)
 
     def _may_be_carried(self) -> bool:
         return not self._losses.private and self._learner.verifier.verdict().state == "verified"

@@ -24,11 +24,22 @@ class Claim(Struct, frozen=True):
 
     examples: int = 0
     most: int | None = None  # all the site's examples, unless it has only counted those that it got through
+    rounds: float = 0.0  # how many times a round's planned steps it holds
+    pushes: int = 0
 
     def plus(self, later: "Claim") -> "Claim":
         """An upload claims no example twice, however often it was trained on."""
         most, examples = later.most or self.most, self.examples + later.examples
-        return Claim(max(later.examples, min(examples, most or examples)), most)
+        examples = max(later.examples, min(examples, most or examples))
+        return Claim(examples, most, self.rounds + later.rounds, self.pushes + later.pushes)
+
+    def is_enough(self, progress: float) -> bool:
+        """Whether work that has missed its rounds should go now, with this share of a round's steps on top of it.
+
+        A slow site counts only if it pushes before its steps are done. But if any work would do, late sites would close
+        each round as it opened, and so make the others late. See journal/training-on.md.
+        """
+        return 2 * self.pushes * (self.rounds + progress) >= 1
 
 
 @dataclass(frozen=True)
