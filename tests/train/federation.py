@@ -1,3 +1,5 @@
+import time
+
 import torch
 from transformers import AutoModelForCausalLM
 
@@ -33,6 +35,14 @@ class Federation:
 def train(learner, round, clinic=CLINICS[0], count=3):
     pieces = steps.tokenize(training_notes(clinic)[:64], learner.tokenizer, 64)
     steps.train(round.model, steps.shuffled_batches(pieces, 8, str(round.number)), count, 5e-3)
+
+
+def take_version(round):
+    limit = time.monotonic() + 120
+    while round.is_ahead:
+        assert time.monotonic() < limit
+        round.time_is_up()
+        time.sleep(0.01)
 
 
 @torch.no_grad()

@@ -17,7 +17,7 @@ from exactmerge.arithmetic.carry import SHARE
 from exactmerge.train import carrier
 from exactmerge.train.idle import Lap, gains_by_training_on
 from exactmerge.train.unsent import Claim
-from tests.train.federation import TOKENS, Federation, gap
+from tests.train.federation import TOKENS, Federation, gap, take_version
 from tests.train.test_device import updates
 from tests.train.test_incoming import LOADS, logits
 
@@ -53,14 +53,6 @@ def assert_carries(learner, plain, work, part):
             u, values, vh = torch.linalg.svd(wanted)
             wanted = u[:, : learner.rank] * values[: learner.rank] @ vh[: learner.rank]
         assert (found - wanted).norm() <= 0.01 * work[name].norm() > 0
-
-
-def take_version(round):
-    limit = time.monotonic() + 120
-    while round.is_ahead:
-        assert time.monotonic() < limit
-        round.time_is_up()
-        time.sleep(0.01)
 
 
 def push_for(learner, examples=5):

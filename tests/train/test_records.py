@@ -10,7 +10,7 @@ from exactmerge.cli.main import run
 from exactmerge.train import Round
 from exactmerge.train.records import Conversation, read_records
 from exactmerge.train.steps import tokenize
-from tests.train.federation import Federation, train
+from tests.train.federation import Federation, take_version, train
 
 NOTES = ["Fièvre à 39 °C", "a line\u2028separator"]
 LINES = [json.dumps({"id": 1, "text": note}, ensure_ascii=False) for note in NOTES]
@@ -288,6 +288,7 @@ def test_the_command_fails_if_no_round_counted(cluster, tiny_model, tmp_path, ca
     other, push = federation.learner("other"), Round.push
 
     def too_late(round, *arguments, **options):
+        take_version(round)
         theirs = next(other.rounds())
         train(other, theirs)
         push(theirs, 5)
