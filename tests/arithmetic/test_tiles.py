@@ -4,6 +4,7 @@ import pickle
 import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -15,6 +16,7 @@ from exactmerge.arithmetic.head import first_head
 from exactmerge.arithmetic.signs import signed
 from exactmerge.arithmetic.types import Factors, Head
 from tests.arithmetic import twin
+from tests.arithmetic.test_accumulate import any_site
 from tests.arithmetic.test_counts import counted
 from tests.arithmetic.test_head import assert_publishable
 from tests.arithmetic.twin import product, random_head, size, trained
@@ -243,3 +245,25 @@ def test_updates_at_the_ends_of_float32_give_a_sound_head_and_exact_tiles(count,
     assert_publishable(following, SHAPE, RANK)
     moved = trusted_mean(total, sites, TILES[2]).move(following).whole(None)
     assert size(moved + product(Head(following.b[TILES[2]], following.a)) - update) <= 4e-7 * size(update)
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("seed", range(40))
+def test_any_sites_and_tiles_keep_the_promise_over_rounds(seed):
+    rng = np.random.default_rng(seed)
+    shape = tuple(int(side) for side in 10 ** rng.uniform(rng.choice([0, 2.3]), 2.9, 2))
+    head = random_head(rng, shape, int(rng.choice([1, 4, 8, 64])), rng.choice([0, 1e-3, 10]))
+    tiles = [range(*ends) for ends in pairwise(sorted({0, shape[0], *rng.integers(shape[0], size=seed % 4).tolist()}))]
+    residual, exact, travelled = np.zeros(shape), product(head), np.zeros(len(tiles))
+    for _ in range(3):
+        step = 10 ** rng.uniform(-7, 0)
+        sites = [any_site(rng, head, step) for _ in range(rng.choice([0, 1, 2, 30]))]
+        sites += any_sites(rng, head, rng.choice([1, 3, 50]), rng.choice(["floats", "counts", "fresh"]), step)
+        update, total = exact_mean(sites, head), summed(sites, head, tiles, makes_head=False)
+        head = summed(sites, head, [tile for tile in tiles if rng.random() < 0.5]).next_head(rng.choice([0, 1e-4]))
+        assert np.isfinite(product(head)).all()
+        exact += update
+        for at, tile in enumerate(tiles):
+            residual[tile] = in_strips(trusted_mean(total, sites, tile).move(head), residual[tile])
+            travelled[at] += size(update[tile])
+            assert size((residual + product(head) - exact)[tile]) <= 5e-7 * travelled[at]

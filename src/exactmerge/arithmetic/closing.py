@@ -17,8 +17,9 @@ from exactmerge.arithmetic.types import Float64Matrix, Head
 
 TASK_ENTRIES = 1 << 22  # About 15 ms of work, after which a thread has to wait its turn for the GIL.
 TASK_ROWS = 4 * LINE  # Fewer would wait for the right factor to come from memory.
-# If an outline lacks less than this share of what its head leaves, the dense sums could shorten a patch by under 1%.
-NEGLIGIBLE = 0.14
+# If an outline lacks less than this share of what its head leaves, the dense sums could shorten a patch by 2% at
+# most, which would not pay for their SVD.
+NEGLIGIBLE = 0.2
 
 
 class TileSum:
