@@ -1,4 +1,4 @@
-"""Times the arithmetic on one core: python benchmarks/arithmetic.py [merge close fold check]
+"""Times the arithmetic on one core: python benchmarks/arithmetic.py [merge fold check]
 
 Times are the process's CPU seconds, and each is the median of several runs.
 """
@@ -92,27 +92,6 @@ def merge(rng):
         )
 
 
-def close(rng):
-    for shape in ((4096, 4096), (1024, 1024), (576, 1536), (576, 576)):
-        head, residual = after_a_round(rng, shape)
-        sites, original = make_sites(rng, head, 20), (0.02 * rng.standard_normal(shape)).astype(BFLOAT16)
-        laps = []
-        for seed in range(9):
-            clock = [time.process_time()]
-            accumulator = Accumulator(head, seed)
-            for site in sites:
-                accumulator.add(*site)
-            clock.append(time.process_time())
-            mean = closed(accumulator, sites).mean(accumulator.rows)
-            clock.append(time.process_time())
-            _, following = advance(head, residual, mean.update, seed)
-            clock.append(time.process_time())
-            share(original, following, head, None, BFLOAT16, 0)
-            laps.append(np.diff([*clock, time.process_time()]))
-        parts = zip(("20 adds", "mean", "advance", "grid"), np.median(laps, axis=0), strict=True)
-        print(f"{shape[0]} x {shape[1]}:", ", ".join(f"{name} {1e3 * lap:.1f} ms" for name, lap in parts))
-
-
 def fold(rng):
     head, residual = after_a_round(rng, (4096, 4096))
     base = (0.02 * rng.standard_normal((4096, 4096))).astype(BFLOAT16)
@@ -133,7 +112,7 @@ def check(rng):
 
 
 if __name__ == "__main__":
-    steps = {step.__name__: step for step in (merge, close, fold, check)}
+    steps = {step.__name__: step for step in (merge, fold, check)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("steps", nargs="*", default=list(steps))
     parser.add_argument("--instruction-set", choices=_kernels.instruction_sets())

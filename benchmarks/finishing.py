@@ -2,7 +2,7 @@
 
     python -m benchmarks.finishing [--shape 3072x5376] [--age 100] [--dtype float16] [--set avx2]
 
-The round's products are left out: `benchmarks/arithmetic.py` has them.
+The round's products are left out: `benchmarks/sums.py` has them.
 """
 
 import argparse

@@ -74,6 +74,7 @@ for round in range(1, rounds + 1):
     (out / f"{round}.pickle").write_bytes(pickle.dumps((heads, sites[:8], sites[8:])))
     print(round, float(loss.detach()), flush=True)
     for matrix, total in enumerate(sums):
-        mean, original = total.mean(sum(clinic.records for clinic in CLINICS)), originals[matrix]
+        total.close(sum(clinic.records for clinic in CLINICS))
+        mean, original = total.mean(total.rows), originals[matrix]
         scale = Scale(mean.norm, typical_step(np.linalg.norm(original), original.size, BFLOAT16))
         heads[matrix], residuals[matrix] = advance(heads[matrix], residuals[matrix], mean.update, round, scale=scale)

@@ -222,10 +222,11 @@ def test_what_an_outline_lacks_is_taken_from_the_tiles_at_hand():
     assert every < 1.05 * best < some < 0.6 * none
 
 
-def test_sites_that_rescale_their_components_cannot_inflate_the_head():
+@pytest.mark.parametrize("most", [2, 100])
+def test_sites_that_rescale_their_components_cannot_inflate_the_head(most):
     rng = np.random.default_rng(11)
     head = random_head(rng, SHAPE, RANK)
-    sites = [(trained(rng, head, RANK, 0.3, gauge=10 ** rng.uniform(-2, 2)), 1) for _ in range(200)]
+    sites = [(trained(rng, head, RANK, 0.3, gauge=most ** rng.uniform(-1, 1)), 1) for _ in range(200)]
     left, _ = left_by(summed(sites, head, ()).next_head(0.0), sites, head)
     assert left < 1.05 * size(exact_mean(sites, head))
 

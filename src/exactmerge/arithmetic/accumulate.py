@@ -3,8 +3,11 @@
 A tile is a range of rows. Each site is stacked once, whatever the tiles.
 """
 
+import operator
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 from itertools import groupby
+from typing import TypeVar
 
 import numpy as np
 
@@ -18,9 +21,8 @@ from exactmerge.arithmetic.batches import (
     Float64Batch,
     IntegerBatch,
 )
-from exactmerge.arithmetic.batches import few as few
 from exactmerge.arithmetic.blocks import Once, Spread
-from exactmerge.arithmetic.closing import Closed, TileSum, multiply
+from exactmerge.arithmetic.closing import Closed, TileSum, lines_around, multiply
 from exactmerge.arithmetic.counts import Counts
 from exactmerge.arithmetic.means import Mean
 from exactmerge.arithmetic.outline import KEPT_COMPONENTS, Outline
@@ -31,6 +33,12 @@ from exactmerge.arithmetic.types import Factors, Float64Matrix, Head
 THIN = 16
 
 Site = tuple[Factors | Counts, int]  # with its weight
+Adapter = TypeVar("Adapter", bound=Head | Factors | Counts)
+
+
+def few(rows: int, columns: int) -> int:
+    """Up to so many components stay stacked, and the matrix's tiles then have no dense sums."""
+    return min(2 * FLOAT_COMPONENTS, rows * columns // (4 * (rows + columns)))
 
 
 def stack_bytes(rows: int, columns: int, head_rank: int, is_dense: bool = True) -> int:
@@ -62,7 +70,9 @@ class Accumulator:
         self.head, self.rows, self._seed, self._precise = head, range(len(head.b)), seed, precise
         self._shape = (len(head.b), head.a.shape[1])
         self._in_float64 = precise or min(self._shape) <= THIN
-        self._tiles = {rows: TileSum(rows, self._shape) for rows in ([self.rows] if tiles is None else tiles)}
+        tiles = [self.rows] if tiles is None else list(tiles)
+        self._span = self.rows if makes_head else lines_around(tiles, self.rows)  # of B, that are stacked
+        self._tiles = {rows: TileSum(rows, self._span, self._shape[1]) for rows in tiles}
         self._makes_head, self._is_cut = makes_head, self.rows not in self._tiles
         self._outline: Outline | None = None
         self._pulls = Pulls()
@@ -79,16 +89,13 @@ class Accumulator:
         """Like `add` for each in turn, in far fewer native calls."""
         for kind, run in groupby(map(self._in_a_form_to_stack, sites), self._kind_of_batch):
             if kind not in self._batches:
-                self._batches[kind] = kind(self.head, self._probes())
+                self._batches[kind] = kind(self._cropped(self.head), self._probes(), few(*self._shape))
             batch, fitting = self._batches[kind], list[Site]()
             room = batch.capacity - batch.depth
             for factors, weight in run:
                 if factors.rank > room:
                     self._stack(batch, fitting)
-                    batch.seal()
-                    if self._tiles:
-                        multiply([batch.product()], list(self._tiles.values()), spread)
-                    batch.clear()
+                    self._empty(batch, spread)
                     fitting, room = [], batch.capacity
                 fitting.append((factors, weight))
                 room -= factors.rank
@@ -106,7 +113,7 @@ class Accumulator:
         return IntegerBatch if isinstance(site[0], Counts) else Float64Batch if self._in_float64 else Float32Batch
 
     def _stack(self, batch: Batch, sites: Sequence[Site]) -> None:
-        batch.stack(sites)
+        batch.stack([(self._cropped(factors), weight) for factors, weight in sites])
         for factors, weight in sites:
             self._components += factors.rank
             if isinstance(factors, Factors):  # Counts start from the head itself.
@@ -114,6 +121,20 @@ class Accumulator:
             if self._makes_head and self._is_cut:
                 self._outline = self._outline or Outline(self.head)
                 self._outline.add(factors, weight)
+
+    def _cropped(self, factors: Adapter) -> Adapter:
+        if self._span == self.rows:
+            return factors
+        rows = slice(self._span.start, self._span.stop)
+        return replace(factors, b=factors.b[:, rows].copy() if isinstance(factors, Counts) else factors.b[rows])
+
+    def _empty(self, batch: Batch, spread: Spread) -> None:
+        def add_product() -> None:
+            if self._tiles:
+                multiply([batch.product()], list(self._tiles.values()), spread)
+
+        list(spread(operator.call, [add_product, batch.seal]))
+        batch.clear()
 
     def drop(self, tile: range) -> None:
         self._tiles.pop(tile, None)
@@ -124,7 +145,7 @@ class Accumulator:
     def close(self, total_weight: int) -> None:
         """End the sum. `total_weight` includes the sites that left this matrix out."""
         is_stacked = self._components <= (0 if self._in_float64 else few(*self._shape))
-        sums = self.head, list(self._batches.values()), self._pulls, total_weight or 1, self._probes()
+        sums = self.head, list(self._batches.values()), self._span, self._pulls, total_weight or 1, self._probes()
         closed, self._batches = Closed(*sums, is_stacked, self._in_float64, self._precise), {}
         self._outline = None if is_stacked else self._outline
         self._closed = closed if self._makes_head else None

@@ -29,17 +29,13 @@ LINE = 64  # rows that are packed together
 Product = Callable[[range, Float64Matrix, bool], None]
 
 
-def few(rows: int, columns: int) -> int:
-    """Up to so many components stay stacked, and the matrix's tiles then have no dense sums."""
-    return min(2 * FLOAT_COMPONENTS, rows * columns // (4 * (rows + columns)))
-
-
 class Batch(ABC):
     capacity: int
     depth: int  # components stacked
 
     @abstractmethod
-    def __init__(self, head: Head, probes: Float64Matrix) -> None: ...
+    def __init__(self, head: Head, probes: Float64Matrix, least: int) -> None:
+        """Unless it is in float64, it has room for at `least` so many components."""
 
     @abstractmethod
     def stack(self, sites: Sequence[tuple[Any, int]]) -> None:
@@ -70,10 +66,10 @@ class Batch(ABC):
 class Float32Batch(Batch):
     """Subtracts in float64 and multiplies in float32."""
 
-    def __init__(self, head: Head, probes: Float64Matrix) -> None:
+    def __init__(self, head: Head, probes: Float64Matrix, least: int) -> None:
         rows, columns = len(head.b), head.a.shape[1]
         width = padded(columns, PANEL_COLUMNS)
-        self.capacity, self.depth, self._head = max(FLOAT_COMPONENTS, few(rows, columns)), 0, head
+        self.capacity, self.depth, self._head = max(FLOAT_COMPONENTS, least), 0, head
         self._panels = empty_panels(rows, columns, self.capacity)
         self._start = (in_panels(head.b, PANEL_ROWS), head.a, head.rank, NEAR)
         self._drift = aligned((head.rank, width), np.float64)
@@ -115,7 +111,7 @@ class Float32Batch(Batch):
 class Float64Batch(Batch):
     """The same in float64 throughout."""
 
-    def __init__(self, head: Head, probes: Float64Matrix) -> None:
+    def __init__(self, head: Head, probes: Float64Matrix, least: int) -> None:
         rows, columns = len(head.b), head.a.shape[1]
         self.capacity, self.depth, self._head, self._probes = FLOAT_COMPONENTS, 0, head, probes
         self._left = np.empty((rows, self.capacity))
@@ -160,7 +156,7 @@ class IntegerBatch(Batch):
     The first two terms are summed over the sites in float64, and the last is a product of int8.
     """
 
-    def __init__(self, head: Head, probes: Float64Matrix) -> None:
+    def __init__(self, head: Head, probes: Float64Matrix, least: int) -> None:
         self.capacity, self.depth, self._head, self._probes = INTEGER_COMPONENTS, 0, head, probes
         self._shape = (len(head.b), head.a.shape[1])
         # Row 0 pads the words. The last row of each drift takes the components that did not start from the head.

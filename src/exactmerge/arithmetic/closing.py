@@ -22,11 +22,17 @@ TASK_ROWS = 4 * LINE  # Fewer would wait for the right factor to come from memor
 NEGLIGIBLE = 0.2
 
 
+def lines_around(tiles: Sequence[range], rows: range) -> range:
+    """Products are made in whole lines of rows, as far as the matrix has them."""
+    first, last = min((tile.start for tile in tiles), default=0), max((tile.stop for tile in tiles), default=1)
+    return range(first - first % LINE, min(padded(last, LINE), rows.stop))
+
+
 class TileSum:
-    def __init__(self, rows: range, shape: tuple[int, int]) -> None:
-        self.rows, self._columns = rows, shape[1]
-        # Products are made in whole lines of rows.
-        self._lines = range(shape[0])[rows.start - rows.start % LINE : padded(rows.stop, LINE)]
+    def __init__(self, rows: range, span: range, columns: int) -> None:
+        """`span` has the rows that the batches hold."""
+        lines = lines_around([rows], span)
+        self.rows, self._columns, self._lines = rows, columns, range(lines.start - span.start, lines.stop - span.start)
         self._total: Float64Matrix | None = None
         self._mean = Once[Mean]()
         self.closed: Closed  # from the close until the mean is made, so that the last tile frees the batches
@@ -52,7 +58,7 @@ class TileSum:
             return Mean(update.turns, update.check_stacked(self.rows, spread), closed.precise)
         multiply(closed.products(), [self], spread)
         assert self._total is not None
-        total = self._total[self.rows.start - self._lines.start :][: len(self.rows)]
+        total = self._total[self.rows.start % LINE :][: len(self.rows)]
         return Mean(update.turns, update.check_dense(self.rows, total, spread), closed.precise)
 
 
@@ -69,6 +75,7 @@ def multiply(products: Sequence[Product], tiles: Sequence[TileSum], spread: Spre
 class Closed:
     head: Head
     batches: list[Batch]  # with their last sites, which no dense sum has yet
+    span: range  # of the rows that they hold
     pulls: Pulls
     total_weight: int
     probes: Float64Matrix
@@ -84,7 +91,14 @@ class Closed:
                 batch.seal()
             shortfall = self.pulls.shortfall(self.head)
             return Update(
-                self.head, self.batches, shortfall, self.total_weight, self.probes, self.is_stacked, self.in_float64
+                self.head,
+                self.batches,
+                self.span,
+                shortfall,
+                self.total_weight,
+                self.probes,
+                self.is_stacked,
+                self.in_float64,
             )
 
         return self._update.get(make)

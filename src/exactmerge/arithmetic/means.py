@@ -49,20 +49,22 @@ class Update:
         self,
         head: Head,
         batches: Sequence[Batch],
+        span: range,
         shortfall: Float64Matrix,
         total_weight: int,
         probes: Float64Matrix,
         is_stacked: bool,
         in_float64: bool,
     ) -> None:
-        """If it `is_stacked`, the batches hold every site, and there are no dense sums."""
+        """The batches hold a `span` of the rows. If it `is_stacked`, they hold every site, and no sum is dense."""
         self.probes, self._weight = probes, total_weight
         self._probe_panels = in_panels(probes.T, PANEL_COLUMNS, np.float64)
         shape, head_b, head_a = (len(head.b), head.a.shape[1]), head.b, head.a
         b_change, a_change = shortfall, np.zeros(head_a.shape)
         self._images, self._squares = np.zeros((shape[0], PROBES)), np.zeros(shape[0])
+        held = slice(span.start, span.stop)
         for batch in batches:
-            batch.add_sums(b_change, a_change, self._images, self._squares)
+            batch.add_sums(b_change[held], a_change, self._images[held], self._squares[held])
         for sums in (b_change, a_change, self._images):
             sums /= total_weight
         self._squares /= float(total_weight) ** 2
@@ -70,6 +72,8 @@ class Update:
         linear = Factored(shape, [by_b, trimmed(head_b, a_change)])
         self.images = self._images + linear.times(probes)
         stacks = [batch.factors() for batch in batches if is_stacked]
+        if len(span) < shape[0]:
+            stacks = [(np.pad(b, ((span.start, shape[0] - span.stop), (0, 0))), a) for b, a in stacks]
         self._stacked = Factored(shape, stacks, [1 / total_weight] * sum(len(a) for _, a in stacks))
         self.factors = self._stacked.plus(linear.pairs)
         self._in_float64, self._is_folded = in_float64, not is_stacked and (in_float64 or not is_worth_splitting(head))

@@ -1,7 +1,7 @@
 """What the next head needs to know of a round's update, in a few hundred components. journal/head-from-factors.md.
 
 The sites that weigh most are kept whole. Of the others it keeps each component's mean factors, whose product lacks only
-the covariance of the sites' changes. That is mostly noise, which no head could take up.
+the covariance of those sites' changes.
 """
 
 import heapq
