@@ -1,5 +1,7 @@
 # QR of the stacks, against the dense sum
 
+This choice held until 0.6.0, on which its code runs. [Sums by tiles](sums-by-tiles.md) reversed it.
+
 ## The problem
 
 With few sites, the head plus the mean update has a rank far below the matrix's width. QR of the two stacked factors and

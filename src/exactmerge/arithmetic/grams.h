@@ -47,7 +47,8 @@ TARGET static void OWN(add_left_gram)(const Movement *job, Size first, Size coun
             do {
                 for (int t = 0; t < TILE_ROWS; t++)
                     for (int part = 0; part < 2; part++)
-                        sums[t][part] = OWN(accumulate)(sums[t][part], row[j + t] - (Floats){0}, ((Floats *)(row + k))[part]);
+                        sums[t][part] =
+                            OWN(accumulate)(sums[t][part], row[j + t] - (Floats){0}, ((Floats *)(row + k))[part]);
             } while ((row += width) < block + count * width);
 #pragma GCC unroll 8
             for (int t = 0; t < TILE_ROWS; t++)
