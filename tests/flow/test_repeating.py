@@ -43,9 +43,16 @@ def test_the_furthest_behind_comes_first_and_a_slow_finish_counts_too():
     assert [done_at(21).to_repeat(now, others) for now in (22, 25)] == [[2, 3], [2, 3, 4, 1]]
 
 
+@pytest.mark.parametrize(("busy_s", "count"), [(1, 8), (20, 4), (40, 2), (100, 0)])
+def test_a_node_repeats_no_more_than_it_could_have_summed_meanwhile(busy_s, count):
+    pace = done_at(21)
+    pace.learn(busy_s, 16)
+    assert len(pace.to_repeat(22, [Other(shard, 100, 0, 0) for shard in range(8)])) == count
+
+
 def test_ever_more_nodes_repeat_a_shard_that_gets_no_result():
     line = [Other(place, 0, place, 0) for place in range(5)]
-    assert [len(done_at(21).to_repeat(now, line)) for now in (21, 29, 31, 37, 60)] == [1, 1, 2, 3, 5]
+    assert [len(done_at(21).to_repeat(now, line)) for now in (21, 28, 29, 35, 60)] == [1, 1, 2, 3, 5]
 
 
 def test_a_sum_that_lacks_nothing_does_not_trail_however_long_ago_the_last_upload_came():

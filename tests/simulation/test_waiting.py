@@ -13,6 +13,7 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.server.gateway import dashboard, warming
 from tests.faults.workload import Shape, Trainer
+from tests.simulation import switches
 from tests.simulation.runner import simulate
 from tests.simulation.seeds import SimulatedWorkload
 
@@ -110,6 +111,7 @@ def pieces_at_hand_before_the_publish(cluster):
     nodes, load, tokens = set_up(cluster, 1)
     push(load, *tokens.popitem())
     slow = max(nodes, key=lambda node: node.name)
+    switches.cover()  # Or the round would not wait for long.
 
     def withhold():
         """A pause would also hold up reads of the copies that it has, until they are hedged."""

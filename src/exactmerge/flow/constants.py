@@ -79,7 +79,8 @@ REWORD_S = 30.0  # before a node tells the ledger another cause of its merge's f
 
 # Repeating shards. See journal/repeating.md.
 BEHIND_S = 8.0  # by which a peer's sums trail this node's before it makes them too. At 4, a fifth were made twice.
-BEHIND_AFTER_CLOSE_S = 3.0  # Nobody gathers then, and no peak is left to pass.
+BEHIND_AFTER_CLOSE_S = 1.5  # Nobody gathers then, and the node that repeats has nothing else to do.
+REDO_TIMES = 2  # of one of a node's own shards is what a repeat costs, since it shares its decoding with no other
 NEXT_IN_LINE_S = 6.0  # after which one more node repeats a shard that still has no result; twice a lease
 LEVEL_S = 3.0  # A sum that trails by less is keeping up: gathering and a slow read take that.
 QUIET_S = 30.0  # with no new upload and no close, after which sums that still lag are looked at ever less often

@@ -8,7 +8,7 @@ from bisect import bisect_right
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from exactmerge.flow.constants import BEHIND_AFTER_CLOSE_S, BEHIND_S, LEVEL_S, NEXT_IN_LINE_S, QUIET_S
+from exactmerge.flow.constants import BEHIND_AFTER_CLOSE_S, BEHIND_S, LEVEL_S, NEXT_IN_LINE_S, QUIET_S, REDO_TIMES
 
 
 class Progress(NamedTuple):
@@ -52,12 +52,17 @@ class Pace:
     def __init__(self) -> None:
         self._round, self._own = _Passings(), _Passings()
         self._progress, self._news_at = Progress(0, True, 0, 0, False), 0.0
+        self._redo_s = 0.0  # that this node would need to sum one more shard
 
     def note(self, now: float, progress: Progress) -> None:
         if progress != self._progress:
             self._progress, self._news_at = progress, now
         self._round.note(now, progress.accepted)
         self._own.note(now, progress.own + (progress.is_done and not progress.is_open))
+
+    def learn(self, busy_s: float, shards: int) -> None:
+        """This node's own sums have taken so long, without their waits."""
+        self._redo_s = max(self._redo_s, REDO_TIMES * busy_s / max(1, shards))
 
     def rest_s(self, now: float) -> float:
         """Until the next look, unless the round changes. A sum may wait for days, and must then cost nothing."""
@@ -70,17 +75,21 @@ class Pace:
         return progress.is_done
 
     def to_repeat(self, now: float, others: Iterable[Other]) -> list[int]:
-        """The furthest behind come first. Among equals those are the last, since an owner begins with the first."""
-        overdue = [(self._overdue_s(now, other), other.shard) for other in others] if self.is_idle(now) else []
-        return [shard for overdue_s, shard in sorted(overdue, reverse=True) if overdue_s > 0]
+        """No more than this node could have summed in the time by which they trail, and the furthest behind first.
 
-    def _overdue_s(self, now: float, other: Other) -> float:
+        Among equals those are the last, since an owner begins with the first.
+        """
+        least_s = BEHIND_S if self._progress.is_open else BEHIND_AFTER_CLOSE_S
+        trails = [(self._trails_s(now, other), other.shard) for other in others] if self.is_idle(now) else []
+        ranked = enumerate(sorted(trails, reverse=True), 1)
+        return [shard for count, (trails_s, shard) in ranked if trails_s > max(least_s, count * self._redo_s)]
+
+    def _trails_s(self, now: float, other: Other) -> float:
         trails_s = min(self._own.ago_s(now, other.summed), now - other.since)
-        if self._progress.is_open:
-            return 0.0 if other.place else trails_s - BEHIND_S
-        if other.place:  # Nobody says how far the nodes before this one have got.
-            trails_s = min(trails_s, self.done_for_s(now))
-        return trails_s - BEHIND_AFTER_CLOSE_S - NEXT_IN_LINE_S * other.place
+        if not other.place:
+            return trails_s
+        # Nobody says how far the nodes before this one have got, so each is given the time that it should need.
+        return min(trails_s, self.done_for_s(now)) - other.place * (NEXT_IN_LINE_S + self._redo_s)
 
     def done_for_s(self, now: float) -> float:
         return self._own.ago_s(now, self._progress.accepted)

@@ -16,6 +16,7 @@ from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.shards import Shard
 from exactmerge.rounds import gaps, placement
 from exactmerge.rounds.view import Model
+from exactmerge.server import host
 from exactmerge.server.merger.finisher import Finisher
 from exactmerge.server.merger.following import Shares, follow
 from exactmerge.server.merger.inputs import Inputs
@@ -34,6 +35,7 @@ class Job:
         self.shards = set(shards)  # those still wanted; others may remove from it at any time
         self.is_repeat = False  # of other nodes' work
         self.summed: list[Receipt] = []
+        self.busy_s = 0.0  # that the sums have taken, without their waits for uploads
         self._doubtful: set[int] = set()  # shards that wait for the others, to be summed again
         self._tools, self._layout, self._store, self._mirror = tools, layout, tools.store, tools.store.mirror
         self._inputs = Inputs(tools, model, layout, self._note)
@@ -154,7 +156,9 @@ class Job:
                 sums.keep(self.shards)
                 parts, lanes = sorted(sums.parts), min(len(sums.parts), tools.cores)
                 work = (partial(sums.add, wave, parts[lane::lanes], tools.summers) for lane in range(lanes))
+                began = host.now()
                 await all_of(*(tools.summers.run(self.name, one) for one in work))
+                self.busy_s += host.now() - began
                 self.summed += [item.receipt for item in wave]
         self._store.meters.note_end("sum")
         sums.keep(self.shards)

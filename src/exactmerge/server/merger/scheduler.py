@@ -102,6 +102,7 @@ class Scheduler:
         self._arrange()
         model, lookout, signals = self._model, self._lookout, self._mirror.signals(self._name)
         lookout.pace.note(host.now(), self._progress(model))
+        lookout.pace.learn(max((job.busy_s for job in self._jobs if not job.is_repeat), default=0), len(self._hand.own))
         if self._hand.seats < 2 or (model.round.open and not self._repeated() and lookout.all_are_level(model)):
             await signals.changed.wait(None)
         elif placement.unreachable_inputs(self._mirror.view, model):  # No other node would get further.
