@@ -8,18 +8,17 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from exactmerge.arithmetic.grid import Grid
-from exactmerge.arithmetic.types import FLOATS, Array, Empty, Head
+from exactmerge.arithmetic.types import Array, Empty, Head
 from exactmerge.client.http.download import Span
 from exactmerge.client.http.versions import Version
 from exactmerge.client.site.catchup import Way
 from exactmerge.client.site.pieces import TRACE, Pieces, cells_name, name_of, trace_of
 from exactmerge.client.workers import Scratch
-from exactmerge.codec.head import decode_head
 from exactmerge.codec.patch import Patched, encode_trace, follow_patch, follow_traces, parse_plain_grid, plain_grid
 from exactmerge.codec.shard import bases_in, by_tile, grid_of, grids_in, head_piece, heads_in, patched_heads
 from exactmerge.errors import Damaged
 from exactmerge.formats import bundle
-from exactmerge.formats.layout import Layout, Matrix
+from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer, digest
 from exactmerge.formats.shards import Shard, Tile
 
@@ -53,16 +52,6 @@ class Rebuilt(NamedTuple):
             return grid.cells if grid.cells.dtype == dtype and grid.cells.flags.writeable else np.empty(shape, dtype)
 
         return grid, empty
-
-
-def as_matrix(data: Buffer, spec: Matrix) -> Array:
-    if len(data) != spec.size:
-        raise Damaged(f"the copy of {spec.module} has the wrong size")
-    return np.frombuffer(data, FLOATS[spec.dtype]).reshape(spec.rows, spec.columns)
-
-
-def as_head(data: Buffer, layout: Layout, matrix: int) -> Head:
-    return decode_head(data, layout.matrices[matrix].rows, layout.matrices[matrix].columns, layout.head_rank(matrix))
 
 
 def _in_passes(patches: Sequence[Span]) -> Iterator[list[Span]]:
