@@ -7,12 +7,15 @@ import numpy as np
 import pytest
 
 from exactmerge.arithmetic.head import first_head
+from exactmerge.arithmetic.types import Factors
 from exactmerge.codec.head import encode_head
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.formats.manifest import Manifest, Piece, Result
 from exactmerge.formats.pack import digest
+from exactmerge.formats.upload import record_buffers
 from exactmerge.rounds import admin
+from exactmerge.server.merger.following import Slice
 from exactmerge.server.merger.job import Job
 from exactmerge.server.merger.tools import Tools
 from exactmerge.server.store.meter import Meters
@@ -113,6 +116,28 @@ async def test_a_job_that_waits_for_lost_data_leaves_the_room_to_others():
     node.stored = read
     await asyncio.wait_for(waiting, 30)
     assert list(toy.model().results) == [0]
+
+
+async def test_a_shard_whose_finishing_meets_damage_once_still_gets_the_rounds_update(monkeypatch):
+    toy = Toy()
+    toy.round()
+    assert toy.commit(toy.accepting("x", "upload")) and toy.commit(toy.closing())
+    sent = Factors(np.ones((4, 1), np.float32), np.ones((1, 4), np.float32), 1.0, 0)
+
+    async def follow(*_):
+        yield [Slice(toy.model().counted[0], {1: memoryview(b"".join(record_buffers(sent)))})]
+
+    node, damage = Node(toy), [b"damaged in memory"]
+    read = node.stored
+
+    async def stored(model, version, shard, kinds, at_hand):
+        pieces = zip(kinds, await read(model, version, shard, kinds, at_hand), strict=True)
+        return [damage.pop() if damage and kind == "residual" else piece for kind, piece in pieces]
+
+    node.stored = stored
+    monkeypatch.setattr("exactmerge.server.merger.job.follow", follow)
+    await Job(Tools(node, node, 1, MemoryPlan(1 << 30)), toy.model(), LAYOUT, [0]).run()
+    assert not damage and toy.model().results[0].result.update_norm == 4
 
 
 def test_a_ledger_of_a_later_format_asks_for_an_upgrade():

@@ -45,7 +45,7 @@ class Finisher:
         self._reading_a_head = asyncio.Lock()
 
     async def finish(self, number: int, totals: list[Accumulator]) -> None:
-        """Uses up the sums of the shard's matrices. The shard stays wanted if they cannot be trusted."""
+        """Uses up the sums of the shard's matrices. The shard stays wanted if they cannot be trusted, or are wasted."""
         shard = self._layout.shards[number]
         head = None if shard.heads else await persist(partial(self._head_of, shard), "reading a new head", self._note)
         # Between attempts the room is free, so a model whose data is lost holds up no other.
@@ -72,7 +72,8 @@ class Finisher:
             tools.results.claim(1, None, priority, name),
             tools.finishing.claim(size, None, priority, name) as claim,
         ):
-            if shard.number not in self._wanted:
+            # If a failed attempt has used the sums up, going on without them would repeat the last version.
+            if shard.number not in self._wanted or (not totals and self._round.restores is None):
                 return
             made, original = await self._make(shard, totals, head)
             if isinstance(made, results.Doubt):
