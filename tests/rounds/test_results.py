@@ -4,7 +4,7 @@ import numpy as np
 
 from exactmerge.arithmetic.head import first_head
 from exactmerge.arithmetic.types import BFLOAT16, Head
-from exactmerge.codec.shard import head_piece, residuals_in
+from exactmerge.codec.shard import head_piece, residual_of
 from exactmerge.formats import bundle
 from exactmerge.formats.manifest import EMPTY, KINDS, Against
 from exactmerge.server.merger.packing import CodedTile, Parent, pack
@@ -22,7 +22,7 @@ def test_a_rollback_that_has_given_up_its_head_keeps_the_weights():
     pieces = {"head": head_piece([head]), "residual": residual.tobytes()}
     earlier = Earlier(shard, 5, 2, PARENT, (1.0,), original.tobytes(), pieces, {})
     made = make(earlier, None, RecordedHead(Head(np.zeros_like(head.b), head.a), Against(0, "zero"), PARENT))
-    (found,) = residuals_in(made.parts[KINDS.index("residual")], shard)
+    found = residual_of(made.parts[KINDS.index("residual")], tile)
     assert np.abs(found - residual - head.b[tile.slice].astype("f8") @ head.a.astype("f8")).max() < 1e-16
     assert made.result.against == Against(0, "zero")
 

@@ -65,7 +65,3 @@ def grids_in(data: Buffer, shard: Shard) -> list[Grid | None]:
 
 def residual_of(item: Buffer, tile: Tile) -> Float64Matrix | None:
     return decode_residual(item, tile.shape) if len(item) else None
-
-
-def residuals_in(data: Buffer, shard: Shard) -> list[Float64Matrix | None]:
-    return [residual_of(*each) for each in by_tile(data, shard)]
