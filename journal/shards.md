@@ -33,6 +33,19 @@ Only the first column was built. The others were rejected by reasoning, and have
 
 One run each, on a machine of 32 shared cores at a load of 35 to 65, so trust the counts and the CPU times. "Shards" also has this release's faster sums and finishing.
 
+**Tiles by themselves**, all on this release's code: `exactmerge bench --shapes 21504x5376 --sites 40 --pulls 1 --nodes 1 --node-cores 4 --node-gib 12 --rounds 3 --tile-weights N`, rounds 2 and 3.
+
+| `--tile-weights` | Tiles | Close to publish, s | Node's CPU s | Node's peak, GB | A site's pull, s | Round 3's download, MB |
+|---|---|---|---|---|---|---|
+| 0 | 1 | 4.8, 6.0 | 8.8, 8.6 | 4.3 | 1.5, 1.4 | 2.13 |
+| 2^26 | 2 | 3.8, 3.0 | 6.3, 6.1 | 2.6 | 0.7, 0.8 | 2.13 |
+| 2^24 | 7 | 2.2, 3.2 | 6.0, 5.9 | 2.6 | 0.6, 0.7 | 2.13 |
+| 2^22 | 28 | 2.5, 2.5 | 6.1, 5.9 | 2.5 | 0.8, 0.7 | 2.14 |
+| 2^20 | 111 | 2.5, 2.8 | 7.8, 8.8 | 2.5 | 0.6, 0.7 | 2.18 |
+
+Cutting costs no bytes and no CPU down to 2^22. We kept 2^24, which has a quarter of the blobs and leaves 4096 x 4096 whole. The first row also pays for the hash of the plain residual.
+The least memory that the plan asks of a node falls from 10.5 to 1.7 GiB for 8192 x 28672, and from 21.7 to 2.9 GiB for 128256 x 4096.
+
 **Groups.** 4,000 matrices of 128 x 128 on three nodes with etcd, and one site of rank 16. They make 250 shards. Counts and node CPU are for each matrix, and a version includes its third copy.
 
 | | 0.6.0 | Shards | 18,624 of 32 x 64, in 444 shards |
@@ -75,6 +88,7 @@ No fault test lost a fault, a limit or any work. The fault runs, the simulator's
 `--shards` adds a second shape, with a cut matrix and a group in every layer. The suite runs 20 more seeds, one more schedule of every fault, and the four crashes around a result on it.
 
 500 rounds on that shape, with 41 crashes, broke no rule: the merge error was at most 0.13 of what promise 4 allows, and the worst of 3,637 starts was 0.85 units off.
+150 further seeds of the simulator passed too.
 
 Two tests changed with the limits. The body that is too large for `POST /v1/models` is now over 64 MiB, and the limit of 8 MiB is tested on another route.
 The test of older sites beside new ones creates its model with `tile_weights=0`, and a new test has them told to upgrade otherwise.
@@ -82,5 +96,6 @@ The test of older sites beside new ones creates its model with `tile_weights=0`,
 ## What is left
 
 - A model of 0.6.0 cannot be cut in place, since a tile's dither and grid differ from its matrix's. It must be exported and created anew.
+- Cutting does not help a large tensor that is trained whole. It is a matrix of 128 columns, so its head and its records are as large as it is, and those are not cut.
 - If one tile of a group needs a dense base, the whole group's base is stored and sent again, and its grids come whole until that ends.
 - An upload's entry has a bit for each matrix: 3 kB at 18,624, and 11 kB at the limit.
