@@ -18,9 +18,16 @@ Each fix had added one more kind of evidence. That design is `rounds/resuming.py
 Every write is guarded by the last position that its node has seen. So a swapped ledger cannot take even one write from a node that knows better,
 where 0.6.0 noticed afterwards. A write whose outcome is unknown ends the stretch, since later writes could not be guarded by it.
 
-Two gaps are left on purpose. Writes that one node has in flight together are not guarded by each other, so a ledger that is swapped between two of them, within a
-call's 5 s, for a copy from just before both, can hide the first. One stretch for each write in flight would close that, at up to 64 times the keys.
-And the ledger keeps 10,000 stretches, so a node that was away for all of those takes the ledger on trust, as one with an empty disk does.
+At first we left two gaps on purpose. Closing them showed a third.
+
+| Gap | Options | Chosen | Test |
+|---|---|---|---|
+| A node's writes in flight did not guard each other, so a swap between two could hide the first | A stretch for each write in flight, at up to 64 times the keys and guards; one write in flight | One in flight. Those that wait [share a transaction](upload-batches.md), so it is cheaper too. | `a_swap_between_two_writes` |
+| A node kept only the later of what it had seen and what it had written. A write that landed in a swapped ledger could hide a fact that the watch had brought meanwhile | Wait for the view to show each write; keep both positions | Both, as guards and in the witness. Waiting would let a lagging watch hold up every write. | `a_swap_during_a_write` |
+| The ledger kept 10,000 stretches, and a node that was away for all of them took it on trust | Keep all; refuse such a node, against promise 7; record how far each witness has come | The record, `saved/NAME`, which a node writes only once stretches are kept for its sake. Nothing that a member's witness may name is trimmed. | `long_away`, `can_no_longer_be_checked` |
+
+So the lineage grows while a member is away, until it returns or is forgotten. A trimmed position now passes only if the ledger records that the same node has saved a later one,
+as when its disk was rolled back. A forgotten node with such a position is refused, and a recovery no longer counts a copy or a backup with one as an ancestor.
 
 | 100 uploads in 10 s to 8 nodes, one run each (`code/witness_writes.py`) | Transactions | Keys | Bytes |
 |---|---|---|---|
@@ -35,7 +42,9 @@ A note is now the whole ledger, as keys, values and revisions, so recovery need 
 that an open round gets its time again, and that sites learn of a fork through `Round.forks`.
 
 After each save a node rests a second for every 2 MiB. With 150,000 facts (49 MB), listing them took 7 ms on the loop, and the save 0.5 CPU s on a thread.
-The longest pause of another thread was 0.11 to 0.17 s, on a busy machine. A log of changes would avoid that, but needs compaction and a second format.
+The longest pause of another thread was 0.11 to 0.17 s, on a busy machine. That pace took about 2% of a core on every node, and left such a note 25 s behind.
+So changes are now appended to `note.log` four times a second, each as a note of its own that names the position before it. The note is saved whole once uploads have doubled it,
+or at the old pace after any other change. If the log cannot be written, as on a full disk, the whole note is saved in its reserved room.
 A running node answers a recovery from memory, and one that stops saves first, so only a killed node's note lags. Its witness then shows that.
 
 ## The command
