@@ -12,6 +12,7 @@ SCALE = 1e9
 FACTOR_NORM = 1e15  # Keeps every product far inside float64's range.
 CANCELLATION = 1e4  # How far |s| |B| |A| may exceed the largest update allowed.
 RECENT_ADAPTERS = 8  # Of each site, the last so many are refused if they come again.
+SAMPLE = 10_000  # sites that a round draws. They are listed in one value of the ledger.
 CARRIED_VERSIONS = 4  # Work is dropped once it began more versions ago. See journal/carrying-rule.md.
 
 MODEL_BYTES = 1 << 39

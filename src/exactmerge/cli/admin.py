@@ -31,6 +31,7 @@ def _or_none(parse: Callable[[str], float]) -> Callable[[str], float | None]:
 POLICY: dict[str, tuple[Callable[[str], object], str, str]] = {
     "round_every": (_or_none(duration), "TIME", "close each round this long after it opens, such as 20m, or none"),
     "close_at": (_or_none(int), "N", "close a round once this many sites have uploaded, or none"),
+    "sample": (_or_none(int), "N", "ask only so many sites to train each round, in fair turns; or none"),
     "min_sites": (_or_none(int), "N", "the fewest sites behind each change; none (at first) for 3, or all if fewer"),
     "upload_tolerance": (float, "X", "how far a site may round its update, relative to its norm (at first 0)"),
     "max_update": (float, "X", "the largest update to a matrix, in multiples of its norm (at first 1)"),

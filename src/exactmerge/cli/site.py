@@ -3,6 +3,7 @@
 import argparse
 
 from exactmerge.cli.common import Commands, add_command, assignments, duration, names, open_site, show
+from exactmerge.cli.status import not_drawn
 
 WORKSPACE_HELP = "the site's folder (default work)"
 BASE_HELP = "your own copy of the original model, or its name in the hub's cache; what matches is not downloaded"
@@ -17,7 +18,7 @@ def register(commands: Commands) -> None:
     )
     pull.add_argument("--rslora", action="store_true", help="scale by the square root of the rank")
     pull.add_argument("--targets", type=names, metavar="A,B", help="train only modules whose names end in these")
-    pull.add_argument("--wait", action="store_true", help="wait for the version after the last one pulled or pushed")
+    pull.add_argument("--wait", action="store_true", help="wait for a new version, and for this site's turn to train")
     pull.add_argument("--timeout", type=duration, metavar="TIME", help="give up waiting after this long")
     pull.add_argument("--carry", metavar="TRAINED", help="start from this adapter's work too, if it missed its round")
     pull.add_argument("--trust-code", action="store_true", help="take an embedder that comes with Python code")
@@ -38,6 +39,7 @@ def register(commands: Commands) -> None:
     wait = add_command(commands, "wait", "wait for a new version", _wait, connects=True)
     wait.add_argument("--from", dest="folder", default="work", metavar="FOLDER", help=WORKSPACE_HELP)
     wait.add_argument("--after", type=int, metavar="VERSION", help="by default the last one pulled or pushed from")
+    wait.add_argument("--turn", action="store_true", help="wait on until a round draws this site (see --sample)")
     wait.add_argument("--timeout", type=duration, metavar="TIME", help="give up after this long")
 
 
@@ -64,6 +66,7 @@ def _pull(args: argparse.Namespace) -> None:
         "adapter": start.adapter,
         "downloaded_bytes": start.downloaded_bytes,
         "settings": start.settings,
+        "drawn": start.drawn,
         "carried": start.carried and {"state": start.carried.state, "reason": start.carried.reason},
     }
     lines = [
@@ -77,6 +80,8 @@ def _pull(args: argparse.Namespace) -> None:
         )
     elif start.carried and start.carried.state == "counted":
         lines.append(f"  Nothing is carried from {args.carry}, since {start.carried.reason}.")
+    if not (start.drawn or (start.carried and start.carried.state == "late")):
+        lines.append(f"  {not_drawn(start.version + 1)}")
     lines += [f"  The admin's settings: {start.settings}"] if start.settings else []
     show(args, result, "\n".join(lines))
 
@@ -92,5 +97,5 @@ def _push(args: argparse.Namespace) -> None:
 
 def _wait(args: argparse.Namespace) -> None:
     site = open_site(args, args.folder)
-    version = site.wait(args.after, args.timeout)
+    version = site.wait(args.after, args.timeout, turn=args.turn)
     show(args, {"model": site.model, "version": version}, f"Version {version} of {site.model} is published.")

@@ -2,6 +2,7 @@
 
 import argparse
 import time
+from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 from exactmerge.cli.common import Commands, add_command, add_group, open_admin, show, table
@@ -49,7 +50,12 @@ def policy_text(policy: "Policy") -> str:
         f" Sites may round their updates by {100 * policy.upload_tolerance:g}%." if policy.upload_tolerance else ""
     )
     unverified = " Pushes need no proof of their start." if policy.allow_unverified else ""
-    return f"Rounds close {' or '.join(causes) or 'by command'}{least}.{held}{rounded}{unverified}"
+    sample = f" Each round draws {policy.sample:,} of the sites." if policy.sample else ""
+    return f"Rounds close {' or '.join(causes) or 'by command'}{least}.{sample}{held}{rounded}{unverified}"
+
+
+def _some(sites: Sequence[str]) -> str:
+    return ", ".join(sites[:20]) + (", ..." if len(sites) > 20 else "")
 
 
 def model_text(model: "ModelStatus") -> str:
@@ -64,6 +70,16 @@ def model_text(model: "ModelStatus") -> str:
         state = f"is closed with {model.accepted:,} uploads; {model.merged} of {model.matrices} matrices are merged"
     lines = [f"Model {model.name} is at version {model.version}. {policy_text(model.policy)}"]
     lines += [f"  Round {model.round} {state}.", f"  It is waiting for {model.waiting_for}."]
+    if model.drawn:
+        awaited = f" Yet to upload: {_some(model.drawn_awaited)}" if model.drawn_awaited else ""
+        lines.append(f"  It drew {model.drawn:,} of the sites.{awaited}")
+    elif model.policy.sample:
+        lines.append("  It asks every site to train.")
+    if model.late:
+        lines += [
+            f"  Sites that keep missing the close ({len(model.late):,}): {_some(model.late)}",
+            "  Give them time with a longer --round-every, a higher --close-at, or turns of their own with --sample.",
+        ]
     if (newest := max(model.versions, key=lambda kept: kept.version)).rounding_error:
         lines.append(
             f"  The sites' rounding comes to {newest.rounding_error:.2%} of version {newest.version}'s update."
@@ -74,7 +90,7 @@ def model_text(model: "ModelStatus") -> str:
             f"`exactmerge model policy {model.name} --allow-unverified`."
         )
     if model.excluded:
-        lines.append(f"  Excluded: {', '.join(model.excluded[:20])}{', ...' if len(model.excluded) > 20 else ''}")
+        lines.append(f"  Excluded: {_some(model.excluded)}")
     if model.metrics:
         last = model.metrics[-1]
         means = ", ".join(f"{name} {mean_text(last, name)}" for name in last.means)
@@ -82,7 +98,7 @@ def model_text(model: "ModelStatus") -> str:
         since = ((number, to) for number, to in model.rollbacks.items() if number > last.round)
         lines += [f"  Version {number} rolled back to version {to} after those were measured." for number, to in since]
     if model.lost:
-        lines.append(f"  Lost uploads: {', '.join(model.lost[:20])}{', ...' if len(model.lost) > 20 else ''}")
+        lines.append(f"  Lost uploads: {_some(model.lost)}")
     return "\n".join(lines)
 
 
@@ -118,6 +134,10 @@ def cluster_text(status: "ClusterStatus") -> str:
     return "\n".join([*lines, table(rows), *problems, copies, *ledger_lines(status), "", "\n\n".join(models)])
 
 
+def not_drawn(round: int) -> str:
+    return f"Round {round} drew other sites, so this one need not train. `exactmerge pull --wait` waits for its turn."
+
+
 def site_text(model: str, latest: "Latest") -> str:
     round = latest.version + 1
     state = "is closed" if not latest.open else f"is open until {moment(latest.deadline)}"
@@ -127,7 +147,8 @@ def site_text(model: str, latest: "Latest") -> str:
     if latest.set_aside and latest.receipt:
         ours = f"for round {latest.receipt.round} was set aside by an admin, and does not count"
     waiting = f"Round {round} {state}, and waits for {latest.waiting_for}."
-    return f"Model {model} is at version {latest.version}. {waiting} This site's upload {ours}."
+    turn = "" if latest.drawn else f" {not_drawn(round)}"
+    return f"Model {model} is at version {latest.version}. {waiting} This site's upload {ours}.{turn}"
 
 
 def _status(args: argparse.Namespace) -> None:

@@ -68,6 +68,9 @@ class Policy(Struct, frozen=True):
     # sites upgrade from before 0.7.0. None, as earlier releases stored it, is on only in a round that one of them
     # opened. See journal/one-rule-for-starts.md.
     allow_unverified: bool | None = None
+    # Each round asks only so many sites to train, in turns, so that none has to race for the close. Off, since a round
+    # then learns from fewer records. Turn it on where a round cannot take every site. See journal/sampling.md.
+    sample: Annotated[int, Meta(ge=1, le=limits.SAMPLE)] | None = None
 
 
 class NewPolicy(Policy, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -121,6 +124,7 @@ class SiteStatus(Struct, frozen=True):
     receipt: Receipt | None  # its latest accepted upload, of any round
     accepted_at: float | None
     first_round: int = 0  # that it could take part in; 0 if a release before 0.5.0 enrolled it
+    drawn: bool = True  # False if the round under way asks only other sites to train
 
 
 class Latest(Struct, frozen=True):
@@ -151,6 +155,8 @@ class Latest(Struct, frozen=True):
     allow_unverified: bool = True  # in force; a cluster before 0.7.0 does not say, and asks for no proof
     factors: str = ""  # the digest of the adapter that `receipt` is for, however it was coded
     restored_to: int | None = None  # the version that the last restore put the model back to, even if it is the newest
+    sampled: bool = False  # the round asks only some of the sites to train
+    drawn: bool = True  # it asks the calling site. Any other need not pull, though its upload would count.
 
 
 class UploadState(Struct, frozen=True):
@@ -250,6 +256,9 @@ class ModelStatus(Struct, frozen=True):
     awaited: int = 0  # sites with a valid token that can still upload to the round under way
     unverified_ends: bool = False  # `allow_unverified` is on only until the round under way is published
     locked: bool = False  # after a restore or a recovery: no site's token works until the admin confirms the list
+    drawn: int | None = None  # how many sites the round asks to train, unless it asks them all
+    drawn_awaited: tuple[str, ...] = ()  # those of them that can still upload
+    late: tuple[str, ...] = ()  # sites that have missed the close three times since their last accepted upload
 
 
 class Usage(Struct, frozen=True):

@@ -10,7 +10,7 @@ from exactmerge.formats.api import Action, Policy, how_set_aside
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipts
-from exactmerge.rounds import last_copies, obstacles, placement, room, rules, tokens
+from exactmerge.rounds import last_copies, obstacles, placement, room, rules, sampling, tokens
 from exactmerge.rounds.facts import MOST_TAGS, Cluster, Enrolment, Member, Placed, Recorded, Round, blob_prefix, tag
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
@@ -40,6 +40,7 @@ def _names(sites: Sequence[str]) -> str:
 def check_policy(policy: Policy) -> None:
     if policy.close_at and policy.min_sites and policy.close_at < policy.min_sites:
         raise Refused(f"close_at ({policy.close_at}) must be at least min_sites ({policy.min_sites})")
+    sampling.check_policy(policy)
 
 
 def is_created(view: View, name: str, model_id: str) -> bool:
@@ -176,7 +177,10 @@ def join(view: View, name: str, site: str) -> Transaction | None:
     """Puts on record that a site has used its token, so that revoking it will not lower the default minimum."""
     if not obstacles.is_to_join(view.model(name), site):
         return None
-    return _set(view, f"site/{name}/{site}", encode(replace(_enrolment(view, name, site), unused=False)))
+    joining = _set(view, f"site/{name}/{site}", encode(replace(_enrolment(view, name, site), unused=False)))
+    if joining and (drawing := sampling.first_draw(view, view.model(name))):
+        return Transaction((*joining.guards, *drawing.guards), (*joining.writes, *drawing.writes))
+    return joining
 
 
 def set_cap(view: View, name: str, site: str, cap: int | None, now: float) -> Transaction | None:

@@ -47,6 +47,7 @@ from exactmerge.formats.review import Measures, Refusal
 
 BlobKind = Literal["upload", "version"]
 COPIES = 3
+MISSES = 3  # of the close, with no accepted upload between them, after which `status` names a site
 TAG_BYTES = 16
 MOST_TAGS = 50_000  # in a Round, which is one value of the ledger and so must stay under etcd's 1.5 MiB
 
@@ -129,6 +130,16 @@ class Exposure(Struct, frozen=True):
     cause: str
 
 
+class Draw(Struct, frozen=True):
+    """The sites that a round asks to train, by their marks, and how far the turns have come. See sampling.py."""
+
+    sites: frozenset[int] | None = None  # None if it asks them all
+    lap: int = 0
+    place: int = 0  # in that lap's order, of the last turn that was taken
+    owed: tuple[int, ...] = ()  # the sites that go first in the next draw
+    widened_at: float = 0.0  # the round's `opened_at`, plus its age when it last drew more
+
+
 class Round(Struct, frozen=True):
     """The round under way. Round 0 uploads the base, and is never open to sites."""
 
@@ -153,6 +164,7 @@ class Round(Struct, frozen=True):
     exposed: dict[str, Exposure] = {}  # by site, until its next upload is published
     # Each version that a restore or a recovery has put the model back to, with the time of that. Sites are told.
     forks: tuple[tuple[int, float], ...] = ()
+    draw: Draw | None = None
 
     def sets_aside(self, site: str, number: int) -> bool:
         """Of the site's latest upload, which was to round `number`. Up to format 3, long names stood for themselves."""
@@ -191,6 +203,7 @@ class Refusals(Struct, frozen=True):
     named: dict[str, int] = {}  # such uploads' numbers, by the start of their names
     charge: Charge | None = None  # see charges.py
     earlier: tuple[tuple[str, int], ...] = ()  # its other budgets and the rounds that each paid for, oldest first
+    missed: tuple[int, ...] = ()  # the last MISSES rounds that had closed when its upload came, oldest first
 
     @property
     def count(self) -> int:

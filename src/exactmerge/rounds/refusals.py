@@ -20,7 +20,7 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.review import Refusal
 from exactmerge.formats.text import printable
 from exactmerge.formats.upload import UNVERIFIED, adapter_name
-from exactmerge.rounds.facts import Entry, Refusals
+from exactmerge.rounds.facts import MISSES, Entry, Refusals
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
 
@@ -105,4 +105,6 @@ def refuse(view: View, model: Model, site: str, upload: Named | None, error: Ref
         forgotten, named = max(named.values()), {}
     relied_on = (key(model, site), f"entry/{model.name}/{site}", f"site/{model.name}/{site}")
     noted = replace(known, recent=tuple(recent), forgotten=forgotten, forgotten_round=forgotten_round, named=named)
+    if number and error.code == "round_closed":
+        noted = replace(noted, missed=tuple(sorted({*known.missed, number})[-MISSES:]))
     return Transaction(tuple(map(view.unchanged, relied_on)), (Put(key(model, site), encode(noted)),))

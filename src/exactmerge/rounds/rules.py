@@ -23,6 +23,7 @@ from exactmerge.rounds import (
     refusals,
     report,
     room,
+    sampling,
 )
 from exactmerge.rounds.facts import (
     BlobId,
@@ -226,9 +227,7 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
 
 def is_time(model: Model, open_for_s: float) -> bool:
     """Whether the policy wants the open round closed. An excluded site has uploaded, and is not waited for."""
-    policy = model.policy
-    by_count = policy.close_at is not None and len(model.accepted) >= policy.close_at
-    return by_count or (model.round_s is not None and open_for_s >= model.round_s)
+    return sampling.short_of_close(model) == 0 or (model.round_s is not None and open_for_s >= model.round_s)
 
 
 def is_due(model: Model, open_for_s: float) -> bool:
@@ -372,6 +371,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         dropped_earlier={tag(site): number for site, number in set_aside.items() if number not in whole},
         discarded=whole.intersection(set_aside.values()),
         forks=current.forks,
+        draw=sampling.next_draw(model) if current.number else None,
     )
     writes: list[Write] = [
         Put(f"model/{name}", encode(following)),

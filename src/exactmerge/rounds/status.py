@@ -8,7 +8,7 @@ from exactmerge.formats.api import ClusterStatus, ModelStatus, NodeStatus, SiteS
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.review import Refusal
 from exactmerge.formats.upload import UNVERIFIED
-from exactmerge.rounds import dealing, obstacles, placement, retention, rules, tokens
+from exactmerge.rounds import dealing, obstacles, placement, retention, rules, sampling, tokens
 from exactmerge.rounds.facts import BlobId, Version
 from exactmerge.rounds.obstacles import counted
 from exactmerge.rounds.view import Model, View
@@ -185,8 +185,8 @@ def _troubles(view: View, model: Model) -> str:
 
 def _triggers(model: Model, now: float) -> str:
     triggers = []
-    if model.policy.close_at is not None:
-        triggers.append(counted(max(0, model.policy.close_at - len(model.accepted)), "more upload"))
+    if (short := sampling.short_of_close(model)) is not None:
+        triggers.append(counted(short, "more upload") + (" from the sites that it drew" if model.drawn else ""))
     if model.deadline is not None:
         triggers.append(f"its deadline in {max(0, model.deadline - now):.0f} s")
     return " or ".join(triggers)
@@ -252,6 +252,9 @@ def model_status(view: View, model: Model, layout: Layout | None, now: float) ->
         awaited=model.awaited,
         unverified_ends=model.allows_unverified and not model.policy.allow_unverified,
         locked=model.round.model_id in view.locked,
+        drawn=len(model.drawn) if model.drawn else None,
+        drawn_awaited=tuple(sorted(sampling.awaited(model))),
+        late=tuple(sorted(model.roll.late)),
     )
 
 
@@ -264,6 +267,7 @@ def site_statuses(model: Model) -> list[SiteStatus]:
             receipt=model.receipt(site),
             accepted_at=model.entries[site].accepted_at if site in model.entries else None,
             first_round=enrolment.first_round,
+            drawn=sampling.is_drawn(model, site),
         )
         for site, enrolment in sorted(model.sites.items())
     ]

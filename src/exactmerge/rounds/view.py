@@ -34,6 +34,7 @@ from exactmerge.rounds.facts import (
 )
 from exactmerge.rounds.ledger import Change, Is, Snapshot
 from exactmerge.rounds.lineage import INHERITED, SAVED, STRETCH, Lineage, Position
+from exactmerge.rounds.roll import Roll, Turnout
 from exactmerge.rounds.seals import DamagedFact, opened
 from exactmerge.rounds.totals import Sizes, Split, Tally
 
@@ -85,6 +86,8 @@ class Model:
     _inputs: tuple[Round, str] | None = None
     _split: Split = field(default_factory=Split, compare=False)
     tally: Tally = field(default_factory=Tally, compare=False)  # brought up to date by obstacles.py
+    roll: Roll = field(default_factory=Roll, compare=False)
+    turnout: Turnout = field(default_factory=Turnout, compare=False)  # brought up to date by sampling.py
     earlier_uploads: Sizes | None = field(default=None, compare=False)  # those that entries name; made by room.py
 
     @property
@@ -126,6 +129,11 @@ class Model:
         if not self.round.open:
             return 0
         return self.valid_tokens - sum(self.sites[receipt.site].token_hash is not None for receipt in self.accepted)
+
+    @property
+    def drawn(self) -> frozenset[int] | None:
+        """The marks of the sites that the round under way asks to train. None if it asks them all."""
+        return self.round.draw.sites if self.round.draw and self.policy.sample else None
 
     @property
     def allows_unverified(self) -> bool:
@@ -212,6 +220,7 @@ class Model:
 
     def _drop_totals(self) -> None:
         self._split, self.tally, self.earlier_uploads = Split(), Tally(), None
+        self.turnout, self.roll.awaited = Turnout(), None
 
     def _apply_entry(self, site: str, value: bytes | None) -> None:
         earlier = self.receipt(site)
@@ -245,6 +254,7 @@ class Model:
         elif table == "site":
             _update(self.sites, item, value, Enrolment)
             _mark(self.joined, item, None if value is None or self.sites[item].unused else value)
+            self.roll.note_enrolment(item, self.sites.get(item), self.drawn)
         elif table == "result":
             _update(self.results, int(item), value, Recorded)
         elif table == "version":
@@ -259,12 +269,15 @@ class Model:
             _mark(self.pins, int(item), value)
         elif table == "policy" and value:
             self.policy = msgspec.json.decode(value, type=Policy)
+            self.roll.awaited = None
         elif table == "model" and value:
             self.round = msgspec.json.decode(value, type=Round)
             if not self.round.number:  # A creation or a restore begins, perhaps over one that was interrupted.
                 self._by_round.clear()
             for number in [number for number in self._by_round if number < self.round.number]:
                 del self._by_round[number]
+        if table in ("site", "entry", "refusal"):
+            self.roll.note_pushes(item, self.round.number, self.entries.get(item), self.refusals.get(item))
 
 
 @dataclass

@@ -20,6 +20,8 @@ from exactmerge.client.site.site import Site
 from exactmerge.client.threads import Threads
 from exactmerge.client.workers import in_runs
 from exactmerge.errors import Refused
+from exactmerge.formats.api import Latest
+from exactmerge.limits import CARRIED_VERSIONS
 from exactmerge.train import unsent
 from exactmerge.train.group import Group
 from exactmerge.train.live import LiveModel
@@ -54,9 +56,7 @@ class Carrier:
 
     def judge(self, onto: Stamp) -> Fate | None:
         """In the first process, on any thread. None if there is nothing to carry onto this version."""
-        if not self._has_read:
-            self._left, self._has_read = self._read(), True
-        if not (left := self._left):
+        if not (left := self._held()):
             return None
         fate = patiently(lambda: self._site.fate(left.work, onto))
         if fate.state == "dropped" or (fate.state == "unknown" and onto.manifest != left.work.stamp.manifest):
@@ -64,6 +64,12 @@ class Carrier:
             self.forget()
             return None
         return fate
+
+    def has_late_work(self, latest: Latest) -> bool:
+        """Whether it holds work of a round that has no upload of this site, and which is young enough to carry."""
+        if not (left := self._held()) or latest.version - left.work.since > CARRIED_VERSIONS:
+            return False
+        return latest.receipt is None or latest.receipt.round <= left.work.stamp.version
 
     def put_in(self, stamp: Stamp, fate: Fate | None) -> Carried | None:
         """Add the work to the model, which has just been set to this version."""
@@ -108,6 +114,11 @@ class Carrier:
 
     def flush(self) -> None:
         self._writer.submit(lambda: None).result()
+
+    def _held(self) -> Unsent | None:
+        if not self._has_read:
+            self._left, self._has_read = self._read(), True
+        return self._left
 
     def _put_in(self, stamp: Stamp, fate: Fate | None) -> Carried | None:
         left, begun, self._save_at = self._left, self._live.begun(), time.monotonic() + SAVE_EVERY_S

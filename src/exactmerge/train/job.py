@@ -131,7 +131,9 @@ class Job:
                 rounds[-1].heed(self._group.lead("latest", self._site.latest))
         if rounds and not any(round.counted for round in rounds):
             raise Refused(f"this site's work counted in none of its {len(rounds)} rounds", "round_closed")
-        if not rounds and ((latest := self._latest()).receipt is None or latest.set_aside):
+        if rounds or (latest := self._latest()).sampled:  # A site whose turn never came has not failed.
+            return
+        if latest.receipt is None or latest.set_aside:
             found = "its last upload was set aside" if latest.receipt else "it has no upload in any"
             raise Refused(f"no round is left for this site, and {found}", "round_closed")
 

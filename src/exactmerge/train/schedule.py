@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.client.http.versions import wait_for_version
 from exactmerge.client.site.timing import SPARE_S
 from exactmerge.client.units import time_text
 from exactmerge.errors import Unavailable
@@ -32,6 +33,7 @@ class Schedule:
     def __init__(self, learner: Member[Round], until: int | None, adjust: Adjust | None, overlap: bool) -> None:
         self._learner, self._site, self._group = learner, learner.site, learner.group
         self._until, self._adjust, self._overlap = until, adjust or (lambda _: None), overlap
+        self._is_sampled = False  # Then the next round is unlikely to draw this site, so it does not train ahead.
 
     def rounds(self, count: int | None) -> Iterator[Round]:
         learner, done = self._learner, 0
@@ -43,7 +45,7 @@ class Schedule:
                     round = self._ahead_of(last) or self._after(last)
                 if round is None:
                     break
-                if self._overlap and done + 1 != count:
+                if self._overlap and done + 1 != count and not self._is_sampled:
                     round.bring = self._bring
                 try:
                     yield round
@@ -71,8 +73,8 @@ class Schedule:
     def _bring(self, last: Round, trip: Trip[Arrival | None]) -> Arrival | None:
         """On the trip's thread. None if the next round cannot go on as it has begun."""
         learner = self._learner
-        latest = trip.lead("rounds", functools.partial(self._next_open, last))
-        if latest is None or latest.settings != last.settings:
+        latest = trip.lead("rounds", functools.partial(self._next_open, last, in_turn=False))
+        if latest is None or latest.sampled or latest.settings != last.settings:
             return None
         last.heed(latest)
         prepared = incoming.prepare(self._site, learner.live, trip.group, *learner.held)
@@ -111,7 +113,8 @@ class Schedule:
         learner = self._learner
         round = learner.note_round(Round(learner, stamp.version + 1, latest.settings, self._until))
         round.begin(deadline, learner.upload_bytes(latest))
-        if self._overlap and asked_epsilon(latest.settings) is None:
+        self._is_sampled = latest.sampled
+        if self._carries(latest):
             round.take_work(self._group.lead("rounds", lambda: learner.carrier.judge(stamp)))
         else:
             learner.carrier.forget()
@@ -126,7 +129,14 @@ class Schedule:
     def _is_past_the_end(self, stamp: Stamp) -> bool:
         return self._until is not None and stamp.version >= self._until
 
-    def _next_open(self, last: Round | None) -> Latest | None:
+    def _takes_part(self, latest: Latest) -> bool:
+        """Work that missed its round does not wait for the site's next turn, by when it would be too old."""
+        return latest.drawn or (self._carries(latest) and self._learner.carrier.has_late_work(latest))
+
+    def _carries(self, latest: Latest) -> bool:
+        return self._overlap and asked_epsilon(latest.settings) is None
+
+    def _next_open(self, last: Round | None, in_turn: bool = True) -> Latest | None:
         # A round that this site is done with, although it has no upload in it.
         left_out, awaited = last.number if last and not last.counted else 0, None
         while True:
@@ -139,11 +149,25 @@ class Schedule:
             if self._until is not None and last_round >= self._until:
                 return None
             if last_round <= latest.version:
-                return latest
+                if not in_turn or self._takes_part(latest):
+                    return latest
+                self._sit_out(latest)
+                continue
             if last_round != awaited:
                 log.info("waiting for version %d", awaited := last_round)
             with contextlib.suppress(Unavailable):  # A restore may take the site's upload out of the round.
                 self._site.wait(after=last_round - 1, timeout=LOOK_AGAIN_S)
+
+    def _sit_out(self, latest: Latest) -> None:
+        """Until the round is published, or draws this site after all."""
+        site, version = self._site, latest.version
+        log.info("round %d drew other sites; waiting for this site's turn", version + 1)
+
+        def is_news(now: Latest) -> bool:
+            return now.drawn or now.manifest != latest.manifest
+
+        with contextlib.suppress(Unavailable):
+            site.run(wait_for_version(site.transport, site.model, version, is_news=is_news))
 
     def _let_pass(self, latest: Latest) -> None:
         log.info("round %d ends before a push could arrive; waiting for the next", latest.version + 1)

@@ -22,6 +22,7 @@ class History(Document, frozen=True):
     nodes: tuple[str, ...] = ()  # the lone URL that the site was given, then its spares
     seen_manifest: str | None = None  # of `seen`, since a cluster that was restored gives that number again
     seen_forks: tuple[tuple[int, float], ...] = ()  # that led to `seen`, and outlast the cluster's copy of it
+    out_of_turn: bool = False  # the round after the last pull's version had not drawn the site by then
 
     @property
     def last_pulled(self) -> int | None:

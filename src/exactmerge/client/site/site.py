@@ -26,7 +26,7 @@ from exactmerge.client.site.pulling import Output, Pull
 from exactmerge.client.site.pushes import saved_digest
 from exactmerge.client.site.sending import Sender, told_as_earlier
 from exactmerge.client.site.unfolded import Unfolded
-from exactmerge.client.site.watching import Heard, Watcher
+from exactmerge.client.site.watching import Heard, Watcher, has_turn
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.units import whole_number
 from exactmerge.errors import ExactMergeError, Refused
@@ -55,6 +55,7 @@ class Start:
     downloaded_bytes: int = 0
     settings: dict[str, Setting] = field(default_factory=dict, compare=False)  # the admin's, as the pull began
     carried: Fate | None = None  # of the folder that the pull was given to carry
+    drawn: bool = field(default=True, compare=False)  # False if the round asks only other sites to train
 
 
 class Site(Client):
@@ -106,12 +107,13 @@ class Site(Client):
         """This site's last few refused uploads, newest first."""
         return self.run(self.transport.get(route("models", self.model, "refusals"), list[Refusal]))
 
-    def wait(self, after: int | None = None, timeout: float | str | None = None) -> int:
+    def wait(self, after: int | None = None, timeout: float | str | None = None, *, turn: bool = False) -> int:
         """The number of the newest version, once it is above `after`: by default the last one pulled or pushed from.
 
+        With `turn`, the round after that version must also ask this site to train.
         It waits through outages of the cluster, and raises Unavailable after `timeout` seconds.
         """
-        return self._watcher().wait(after, timeout).version
+        return self._watcher().wait(after, timeout, has_turn if turn else None).version
 
     def pull(
         self,
@@ -127,6 +129,7 @@ class Site(Client):
         """Make `base` and `adapter` in the workspace hold the newest version, ready to train at this rank.
 
         `carry` is a folder that was trained from an earlier pull. If it missed its round, its work goes into `adapter`.
+        `wait` waits for a new version and, unless there is such work, for a round that asks this site to train.
         """
         rank = whole_number(rank, "the rank", 0)
         scaling = Scaling(alpha, bool(rslora))
@@ -149,9 +152,14 @@ class Site(Client):
                     late.put_into(folder, version, stamp, scaling, self.workspace)
                 leave(self.workspace.folder, folder, folding.layout, stamp)
             adapter = self.workspace.adapter if rank or late else None
-            return Start(version.version, self.workspace.base, adapter, stamp, downloaded_bytes, latest.settings, fate)
+            base = self.workspace.base
+            return Start(version.version, base, adapter, stamp, downloaded_bytes, latest.settings, fate, latest.drawn)
 
-        return self._take(fold, rank, wait, timeout)
+        def is_wanted(latest: Latest) -> bool:
+            pulled, pushed = self.workspace.history().last_pulled, latest.receipt.round if latest.receipt else 0
+            return has_turn(latest) or (saved is not None and pulled is not None and pushed <= pulled < latest.version)
+
+        return self._take(fold, rank, self._watcher().wait(None, timeout, is_wanted) if wait else self.latest())
 
     def fetch(
         self,
@@ -173,7 +181,7 @@ class Site(Client):
             self._update(version, latest.kept, Changes(version, earlier, each) if each else None)
             return version
 
-        return self._take(update, None, wait, timeout)
+        return self._take(update, None, self._watcher().wait(None, timeout, has_turn) if wait else self.latest())
 
     def push(
         self,
@@ -303,10 +311,7 @@ class Site(Client):
         saved_ns, pulls = weights_path(adapter).stat().st_mtime_ns, self.workspace.history(start.origin).pulls
         return any(pull.version == start.version and pull.at_ns <= saved_ns for pull in pulls)
 
-    def _take(
-        self, use: Callable[[Unfolded, Latest], T], rank: int | None, wait: bool, timeout: float | str | None
-    ) -> T:
-        latest = self._watcher().wait(None, timeout) if wait else self.latest()
+    def _take(self, use: Callable[[Unfolded, Latest], T], rank: int | None, latest: Latest) -> T:
         with disk_errors(self.workspace.folder, "this pull"), self.workspace.pulling():
             if latest.version < (self.workspace.history().seen or 0):  # Another pull went first.
                 latest = self.latest()
@@ -323,7 +328,7 @@ class Site(Client):
                         raise
                     latest = newer
                 else:
-                    self.workspace.note_pull(version.published.manifest.origin, latest.version, rank)
+                    self.workspace.note_pull(version.published.manifest.origin, latest.version, rank, not latest.drawn)
                     return result
 
     def _update(self, version: Unfolded, kept: Sequence[int], output: Output | None) -> int:

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import math
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -34,6 +35,11 @@ class Heard:
 
     teller: Teller = field(default_factory=Teller)
     unsendable: str | None = None  # an upload that the cluster asks for, and that could not be sent
+
+
+def has_turn(latest: Latest) -> bool:
+    """Whether the site is to train from this version. Without a sample, it always is."""
+    return latest.drawn and (latest.open or not latest.sampled)
 
 
 def _sit_out(error: Unavailable, deadline: float) -> None:
@@ -121,24 +127,34 @@ class Watcher:
                     error,
                 )
 
-    def wait(self, after: int | None, timeout: float | str | None) -> Latest:
+    def wait(
+        self, after: int | None, timeout: float | str | None, is_wanted: Callable[[Latest], bool] | None = None
+    ) -> Latest:
         deadline = time.monotonic() + (math.inf if timeout is None else seconds(timeout))
         latest = self._first_answer(deadline)
         if after is None:
-            pulled = self._workspace.history().last_pulled
-            after = max(-1 if pulled is None else pulled, latest.receipt.round - 1 if latest.receipt else -1)
+            history = self._workspace.history()
+            pulled = -1 if history.last_pulled is None else history.last_pulled
+            if is_wanted and history.out_of_turn:  # That round may yet draw the site, and then needs it.
+                pulled -= 1
+            after = max(pulled, latest.receipt.round - 1 if latest.receipt else -1)
 
         def is_news(answer: Latest) -> bool:
-            return answer.manifest != latest.manifest or self._heard.teller.has_news(answer)
+            has_changed = (answer.manifest, answer.drawn) != (latest.manifest, latest.drawn)
+            return has_changed or self._heard.teller.has_news(answer)
 
-        while latest.version <= after:
+        while latest.version <= after or (is_wanted and not is_wanted(latest)):
+            if latest.version > after:
+                log.info("round %d goes on without this site; waiting for its turn", latest.version + 1)
             if latest.resend:  # The cluster answers at once for as long as it misses the upload.
                 time.sleep(max(0.0, min(PAUSE_S, deadline - time.monotonic())))
             left_s = deadline - time.monotonic()
             if left_s <= 0:
                 cause = f"round {latest.version + 1} is waiting for {latest.waiting_for}"
-                raise Unavailable(f"version {after + 1} was not published in the time given: {cause}", "timeout")
-            poll = wait_for_version(self._client.transport, self._model, after, latest.version, left_s, is_news)
+                lack = "no round drew this site" if latest.version > after else f"version {after + 1} was not published"
+                raise Unavailable(f"{lack} in the time given: {cause}", "timeout")
+            known = max(after, latest.version)
+            poll = wait_for_version(self._client.transport, self._model, known, latest.version, left_s, is_news)
             try:
                 answer = self._client.run(asyncio.wait_for(poll, None if timeout is None else left_s + LATE_S))
                 latest = self._take_in(answer)

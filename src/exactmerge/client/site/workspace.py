@@ -90,12 +90,12 @@ class Workspace:
             return self._private / "history.json"
         return self._private / f"history.{origin}.json"
 
-    def note_pull(self, origin: str, version: int, rank: int | None) -> None:
+    def note_pull(self, origin: str, version: int, rank: int | None, out_of_turn: bool) -> None:
         """`rank` is None for a version that was only fetched."""
         # This is compared with the times of saved files, and a network disk's clock is not this machine's.
         (self._private / "pull.lock").touch()
         now_ns = (self._private / "pull.lock").stat().st_mtime_ns
-        self.remember(lambda history: history.pulled(version, now_ns, rank), origin)
+        self.remember(lambda history: replace(history.pulled(version, now_ns, rank), out_of_turn=out_of_turn), origin)
 
     def stamp(self) -> Stamp | None:
         """Of what `base` and `adapter` now hold."""

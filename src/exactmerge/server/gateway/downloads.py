@@ -14,7 +14,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.pack import Buffer
-from exactmerge.rounds import exposure, placement, rules, status
+from exactmerge.rounds import exposure, placement, rules, sampling, status
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway.access import check_site_token
@@ -104,6 +104,8 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         forks=tuple(fork for fork in model.round.forks if fork[0] < model.version),
         factors=model.entries[call.site].recent[0] if call.site in model.entries else "",
         restored_to=model.round.forks[-1][0] if model.round.forks else None,
+        sampled=model.drawn is not None,
+        drawn=call.site is None or sampling.is_drawn(model, call.site),
     )
     if call.response is None:
         return answer

@@ -9,7 +9,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Manifest, Origin
 from exactmerge.formats.pack import digest
-from exactmerge.rounds import placement, report, rules
+from exactmerge.rounds import placement, report, rules, sampling
 from exactmerge.rounds.facts import Recorded, Round
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
@@ -98,7 +98,7 @@ class Driver:
         if not model.round.open:
             return 1.0
         left_s = (model.round_s or 0) - self._age_s()
-        return max(0.01, left_s) if model.round_s and left_s > -1 else None
+        return max(0.01, left_s) if model.round_s and left_s > -1 else sampling.widens_in_s(model, self._age_s())
 
     async def _still(self, current: Round, wait_s: float) -> bool:
         """Whether nobody else has done the job by the time that this node's turn comes."""
@@ -114,6 +114,9 @@ class Driver:
                     lambda view: rules.close(view, self._name, current.number, host.wall()) if self._is_due() else None,
                     "close",
                 )
+        elif sampling.widens_in_s(model, self._age_s()) == 0:
+            if await self._still(current, CLOSE_TURN_S * placement.rank_of(view, self._name, node)):
+                await self._mirror.transact(lambda view: sampling.widen(view, self._name, self._age_s()), "widen")
         elif rules.results_to_publish(view, model, count):
             last = max(range(count), key=lambda shard: view.revision_of(f"result/{self._name}/{shard}"))
             turn = 0 if model.results[last].by == node else 1 + placement.rank_of(view, self._name, node)

@@ -21,7 +21,7 @@ export function showRound({ model, overview, current }) {
   fill("round-actions", model.accepted || !model.open ? button("Discard the round", { action: "discard" }) : "",
     model.open ? main("Close the round", "close") : model.held ? main(`Approve version ${model.round}`, "approve") : "");
 
-  const missing = overview.sites.filter((site) => !site.revoked && site.first_round <= model.round && site.receipt?.round !== model.round).length;
+  const missing = overview.sites.filter((site) => !site.revoked && site.drawn && site.first_round <= model.round && site.receipt?.round !== model.round).length;
   const left = Math.round(model.deadline - overview.time);
   const figures = { Uploaded: count(model.accepted), Missing: count(missing), Excluded: count(model.excluded.length), "Newest version": model.version };
   if (model.deadline !== null) figures.Deadline = `${clock(model.deadline)}, ${left > 0 ? `in ${duration(left)}` : "passed"}`;

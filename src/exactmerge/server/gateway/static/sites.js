@@ -5,7 +5,7 @@ import { inOrder, isLoss, titled } from "./learning.js";
 import { scatter } from "./plot.js";
 
 const FIRST_ROWS = 200, MOST_FLAGGED = 50;
-const STATES = ["flagged", "lost", "excluded", "missing", "uploaded", "revoked"];
+const STATES = ["flagged", "lost", "excluded", "missing", "uploaded", "resting", "revoked"];
 const STROKED = { Ø: "O", Ł: "L", Đ: "D", Ð: "D", Þ: "TH", Ħ: "H", Ŧ: "T", Æ: "AE", Œ: "OE", ẞ: "SS" }; // Unicode does not take these apart.
 
 const byName = new Intl.Collator("en", { numeric: true }).compare;
@@ -75,9 +75,9 @@ function siteRows({ model, overview }, report) {
   const uploads = new Map(report.sites.map((row) => [row.site, row]));
   const lost = new Set(report.round === model.round ? model.lost : []);
   const enrolled = overview.sites.filter(({ name, first_round }) => first_round <= report.round || uploads.has(name));
-  return enrolled.map(({ name, revoked }) => {
+  return enrolled.map(({ name, revoked, drawn }) => {
     const upload = uploads.get(name);
-    if (!upload) return { site: name, state: revoked ? "revoked" : "missing" };
+    if (!upload) return { site: name, state: revoked ? "revoked" : drawn || report.round !== model.round ? "missing" : "resting" };
     return { ...upload, revoked, state: upload.excluded ? "excluded" : lost.has(name) ? "lost" : upload.flagged ? "flagged" : "uploaded" };
   });
 }

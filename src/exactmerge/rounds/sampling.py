@@ -1,0 +1,149 @@
+"""Which sites a round asks to train, under the policy `sample`. See journal/sampling.md.
+
+The sites take turns in laps. Each lap has them all once, in an order that the model's id and the lap's number seed.
+A draw only asks: the round takes any other site's upload too, but does not close any sooner for it.
+"""
+
+from collections.abc import Iterator
+from itertools import count
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from exactmerge.errors import Refused
+from exactmerge.formats.api import Policy
+from exactmerge.formats.documents import encode
+from exactmerge.limits import SAMPLE
+from exactmerge.rounds import obstacles
+from exactmerge.rounds.facts import Draw
+from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.roll import mark
+from exactmerge.rounds.view import Model, View
+
+
+def check_policy(policy: Policy) -> None:
+    if policy.sample is None:
+        return
+    if policy.sample < (least := policy.min_sites or obstacles.MIN_SITES):
+        raise Refused(f"sample ({policy.sample}) must be at least min_sites ({least}); raise it, or lower that")
+    if policy.close_at and policy.sample < policy.close_at:
+        raise Refused(f"sample ({policy.sample}) must be at least close_at ({policy.close_at})")
+    if policy.round_every_s is None:
+        raise Refused(
+            "a model with a sample needs a deadline, since the sites that a round draws may be away; "
+            "set --round-every (round_every_s) to the longest that a round may wait for them"
+        )
+
+
+def is_drawn(model: Model, site: str) -> bool:
+    return model.drawn is None or mark(site) in model.drawn
+
+
+def awaited(model: Model) -> set[str]:
+    """The drawn sites that can still upload."""
+    roll = model.roll
+    if roll.awaited is None:
+        valid = (roll.names[each] for each in model.drawn or () if each in roll.names)
+        roll.awaited = {site for site in valid if not model.has_upload_of(site)}
+    return roll.awaited if model.round.open else set()
+
+
+def short_of_close(model: Model) -> int | None:
+    """How many more uploads `close_at` waits for, if it is set."""
+    close_at = model.policy.close_at
+    if close_at is None:
+        return None
+    if model.drawn is None:
+        return max(0, close_at - len(model.accepted))
+    model.turnout.catch_up(model.drawn, model.accepted)
+    return max(0, min(close_at - model.turnout.drawn, len(awaited(model))))
+
+
+def _places(marks: NDArray[np.uint64], seed: int) -> NDArray[np.uint64]:
+    """SplitMix64's mixing. It is one to one, so no two sites share a place."""
+    places: NDArray[np.uint64] = marks ^ np.uint64(seed)
+    places = (places ^ (places >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    places = (places ^ (places >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    places ^= places >> np.uint64(31)
+    return places
+
+
+def _turns(model: Model, last: Draw) -> Iterator[tuple[int, int, int]]:
+    """The lap, the place and the site of each turn after those that `last` took."""
+    marks = model.roll.marks
+    for lap in count(last.lap):
+        places = _places(marks, mark(f"{model.round.model_id}/{lap}"))
+        order = np.argsort(places)
+        taken = np.count_nonzero(places <= np.uint64(last.place)) if lap == last.lap else 0
+        yield from ((lap, places.item(at), marks.item(at)) for at in order[taken:])
+
+
+def _filled(model: Model, draw: Draw, size: int) -> Draw:
+    """With the next sites in turn. One whose turn comes while it is in the draw already is owed that turn."""
+    valid = model.roll.names
+    if size >= len(valid) or size > SAMPLE:
+        return replace(draw, sites=None)
+    sites, owed, lap, place = set(draw.sites or ()), dict[int, None](), draw.lap, draw.place
+
+    def take(site: int) -> None:
+        if site in sites or len(sites) == size:
+            owed[site] = None
+        else:
+            sites.add(site)
+
+    for site in filter(valid.__contains__, draw.owed):
+        take(site)
+    turns = _turns(model, draw)
+    while len(sites) < size:
+        lap, place, site = next(turns)
+        take(site)
+    return replace(draw, sites=frozenset(sites), lap=lap, place=place, owed=tuple(owed)[:SAMPLE])
+
+
+def next_draw(model: Model) -> Draw | None:
+    """For the round that opens next. A round that was discarded or rolled back has used up nobody's turn."""
+    size, last = model.policy.sample, model.round.draw or Draw()
+    if size is None:
+        return None
+    if model.round.restores is not None and len(last.sites or ()) == size:
+        kept = frozenset(site for site in last.sites or () if site in model.roll.names)
+    else:
+        kept = frozenset()
+    return _filled(model, replace(last, sites=kept, widened_at=0.0), size)
+
+
+def _record(view: View, model: Model, draw: Draw | None) -> Transaction:
+    key = f"model/{model.name}"
+    guards = (view.unchanged(key), view.unchanged(f"policy/{model.name}"))
+    return Transaction(guards, (Put(key, encode(replace(model.round, draw=draw))),))
+
+
+def first_draw(view: View, model: Model) -> Transaction | None:
+    """A model's first round opens before it has sites. So it draws when the first of them uses its token."""
+    if model.joined or model.drawn or not (model.policy.sample and model.round.open):
+        return None
+    return _record(view, model, next_draw(model))
+
+
+def widens_in_s(model: Model, open_for_s: float) -> float | None:
+    """Until the round asks more sites, unless those that it has asked bring enough. None if it will not."""
+    current = model.round
+    if not (current.open and current.draw and model.drawn and model.round_s):
+        return None
+    if not any(found.code in ("too_few_sites", "exposed_update") for found in obstacles.of(model)):
+        return None
+    if not awaited(model):
+        return 0.0
+    # A restore opens the round anew, and so gives its sites their whole time again.
+    return max(0.0, max(0.0, current.draw.widened_at - current.opened_at) + model.round_s - open_for_s)
+
+
+def widen(view: View, name: str, open_for_s: float) -> Transaction | None:
+    """Doubles the draw, so that a few deadlines reach every site, however many are away."""
+    model = view.model(name)
+    draw = model.round.draw
+    if not (draw and draw.sites) or widens_in_s(model, open_for_s) != 0:
+        return None
+    wider = _filled(model, replace(draw, widened_at=model.round.opened_at + open_for_s), 2 * len(draw.sites))
+    return _record(view, model, wider)
