@@ -10,7 +10,7 @@ from exactmerge.arithmetic.accumulate import few, stack_bytes
 from exactmerge.codec.finishing import work_bytes
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import ITEM_BYTES, Layout, Matrix
-from exactmerge.formats.shards import Shard
+from exactmerge.formats.shards import Shape, Shard
 from exactmerge.limits import MIB
 
 K = TypeVar("K")
@@ -23,6 +23,7 @@ SHARES = {"cache": 4, "bases": 2, "documents": 1, "forms": 1, "archives": 2, "he
 MERGING_PARTS = PARTS - sum(SHARES.values())
 FINISHING_IN = 4  # One part in so many of the rest is for finishing.
 STORED_PER_WEIGHT = 3  # bytes that a residual and its grid usually take
+OUTLINE_PER_SIDE = 3200  # bytes for each row and column while a head is chosen, whatever its rank
 
 
 @dataclass(frozen=True)
@@ -130,14 +131,18 @@ def form_bytes(layout: Layout, size: int) -> int:
     return 2 * size + held + max(comparing_bytes(*each) for each in enumerate(layout.matrices))
 
 
+def _head_work_bytes(shape: Shape) -> int:
+    """Float64 copies of both factors and of their Gram matrix, for the SVD or the patch, and the sites' outline."""
+    return (80 * shape.rank + OUTLINE_PER_SIDE) * (shape.rows + shape.columns + shape.rank)
+
+
 def finishing_bytes(shard: Shard, stored: int | None = None) -> int:
     """Beside the sums, whatever the updates. `stored` is the size of the previous version, by default the usual.
 
     Heads and tiles are made one after another, so only the largest step counts, beside the results of the others.
     """
     stored = (STORED_PER_WEIGHT + ITEM_BYTES[shard.shapes[0].dtype]) * shard.weights if stored is None else stored
-    # For the SVD or the patch, a head takes float64 copies of both factors and of their Gram matrix.
-    steps = [80 * rank * (rows + columns + rank) for rows, columns, rank, *_ in shard.shapes if shard.heads]
+    steps = [_head_work_bytes(shape) for shape in shard.shapes if shard.heads]
     for tile, shape in zip(shard.tiles, shard.shapes, strict=False):
         steps.append(work_bytes(*tile.shape, shape.rank, max(ITEM_BYTES[shape.dtype], ITEM_BYTES[shape.start_dtype])))
     return stored * (1 if len(shard.tiles) <= 1 else 3) + max(steps)
