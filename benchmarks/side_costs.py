@@ -64,7 +64,8 @@ def cost_s(admin, begin):
 
 def small_model(_):
     with running(1) as (cluster, _admin):
-        large, small = bench(cluster, f"{shapes_option(LLAMA_8B[0])} --sites 12 --pulls 0 --full-checks 0"), []
+        options = "--sites 12 --pulls 0 --full-checks 0 --rounds 12 --keep-versions 2"  # so that some closes coincide
+        large, small = bench(cluster, f"{shapes_option(LLAMA_8B[0])} {options}"), []
         while large.poll() is None:
             small += rounds_of(bench(cluster, f"{TINY} --sites 100 --rounds 20 --model small"))
         large_s = max(one.close_to_publish_s for one in rounds_of(large))

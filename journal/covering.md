@@ -1,5 +1,7 @@
 # Not waiting for the slowest node
 
+[One rule for repeating shards](repeating.md) has since replaced this mechanism.
+
 ## The problem
 
 The first full-size round with [integer products](integer-products.md) took 54 s, although the median node had recorded its results at 27.7 s.

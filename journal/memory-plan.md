@@ -2,6 +2,40 @@
 
 Figures are from one shared machine of 24 cores, one run each.
 
+## Shares that follow the machine
+
+The sections after this one describe a plan whose buffers stopped growing at 6 GiB. A node of 512 GiB then had the same 2.15 GB for finishing as one of 18,
+so it finished one matrix of an 8B model at a time, and it decoded half of a 70B model's heads again for every upload. Every share is now a proportion.
+
+| GB at 16 GiB | Before | Now |
+|---|---|---|
+| Sums | 9.3 | 8.6 |
+| Finishing | 1.9 | 2.9 |
+| Decoded heads | 0.7 | 1.4, and what the sums leave |
+| The previous version | 1.2, decoded | what the sums leave, as it is stored |
+
+Most of the sums' share is free in most rounds, so caches borrow it, and a sum recalls the loan. We considered a mapped file for the heads and did not build it:
+it needs checksums, room on the disk and a way out when the disk hangs, and the loans hold the heads of a 70B model on 8 GiB. A mixture of experts with 6.6 GB of heads can still exceed a node of 16 GiB.
+
+A job with few sites reserves 41 MB for a matrix of 4096 x 4096, and 213 MB once its sum is dense. Growing the reservation in place could deadlock, with each job holding a part.
+So the job starts again with the larger one, which repeats at most a few hundred components and the reads that were under way.
+
+A tile waits for its head, which another node may make. If tiles fill both nodes' memory, neither makes the other's head. So a job that has only such tiles
+gives way to any job of a closed round that can go on. `tests/simulation/test_tiles.py` stands still without that.
+
+Adding up all the worst cases of a tile gave 44 bytes a weight at first, against 30 before, and nodes would have refused models that they had merged. Finishing was made leaner, and
+the test of whether a shard fits at all now takes the previous version at its usual size, 3 bytes a weight beside the base. Each claim takes the real size. On the very smallest node that is allowed,
+a residual that does not pack can therefore exceed the plan by 5 bytes a weight, and a hostile float16 tile by 4 more.
+
+| The smallest node, in GB | Before | Now, without tiles | With tiles |
+|---|---|---|---|
+| 4096 x 4096 | 1.1 | 1.2 | 1.2 |
+| 8192 x 28672 | 11.2 | 11.0 | 1.8 |
+| 128256 x 4096 | 23.3 | 25.1 | 3.8 |
+| 128256 x 8192 | 39.1 | 47.5 | 3.9 |
+
+A tensor that is trained whole gains nothing from tiles. It is a matrix of 128 columns, and the stacks for its many rows outweigh its sum.
+
 ## Heads and documents
 
 Decoded heads had a limit of their own, 1 GiB, outside the plan. A node of 512 MiB went past its memory on one upload of rank 1
