@@ -33,9 +33,20 @@ the third holder and a share of the stretch. An upload with a training's id writ
 
 The last row cut the requests for slices from 1.23 to 0.55 an upload. We did not time its three parts apart.
 
+Nodes this quick ran out of uploads while thousands of sites stayed away, and batches fell from 17 to 6. A refused site tries three nodes, and each books its return.
+So a node that is batching now books three sites for each place. Each pair ran side by side:
+
+| 4 nodes | Booked once: the uploads; ms each | Three times |
+|---|---|---|
+| 8,000 sites | 26.0 s; 7.3 | 17.0 s; 6.6, with 3.3 refusals an upload in place of 2.0 |
+| 10,000 sites | 23.6 s; 6.4 | 18.6 s; 5.6 |
+| 5,000 sites with TLS | 45.7 s; 27.6 | 34.0 s; 19.6 |
+
+Only the second pair had the final form. The others tripled every booking. All other figures here are from before this change.
+
 | Goal | Wanted | Reached |
 |---|---|---|
-| `nodes-4` | 5 ms | 6.1 ms |
+| `nodes-4` | 5 ms | 5.6 ms. Before the last change 6.1 here, and 9.1 on a quiet AMD EPYC. |
 | `nodes-24` | 15 ms | 20.0 and 17.3 ms |
 | `bystander` | 0.15 ms | 0.21 ms |
 | `third-copy`, 1,000 and 3,000 sites | 14 ms | Lost in the noise: 0.5 and -0.6 ms |

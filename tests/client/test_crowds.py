@@ -54,6 +54,12 @@ def test_one_site_cannot_lengthen_the_pause_of_others():
     assert {returns.pause_s(0.0, site) for site in ["noisy"] * 10_000 + ["quiet"]} == {1}
 
 
+def test_sites_that_are_booked_at_three_nodes_return_fast_enough_for_all_three():
+    returns = Returns(RETURNS_PER_S)
+    pauses = Counter(returns.pause_s(0.0, site, nodes=3) for site in range(6 * RETURNS_PER_S))
+    assert pauses == {1: 3 * RETURNS_PER_S, 2: 3 * RETURNS_PER_S}
+
+
 @pytest.mark.parametrize(("asked_s", "least_s"), [(1, 0.2), (100, 98)])
 def test_a_short_pause_is_spread_widely_and_a_long_one_is_kept(asked_s, least_s):
     pauses = [transporting.jittered(asked_s) for _ in range(1000)]

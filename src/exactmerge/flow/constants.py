@@ -51,6 +51,7 @@ SITES_A_TURN = 32  # requests that begin, or polls that wake, in one turn of the
 LONGEST_TURN_WAIT_S = 1.0  # after which further requests are turned away. At 2.5 s their sites would begin to probe.
 RETURNS_PER_S = 100  # at least, of sites that were turned away. Refusing them all takes a few hundredths of the loop.
 RETURNS_TIMES = 2  # of the rate at which the node can serve them, if that is more. Some go to other nodes instead.
+NODES_TRIED = 3  # by a site that is turned away, before it pauses
 REFUSAL_SHARE = 1 / 25  # of a small upload's time goes into a refusal. In a rush that is all that shows a node's speed.
 ANSWERS_PER_S = 500  # to sites that have no place to wait, or that a fault has sent away: about a quarter of the loop
 LONGEST_RETURN_S = 120  # that a site is asked to stay away

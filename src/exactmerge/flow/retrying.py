@@ -76,15 +76,18 @@ class Returns:
         self._note_work(now, 1)
         self._forget(site)
 
-    def pause_s(self, now: float, site: Hashable, least_s: float = 0.0) -> int:
-        """Books the site for the first second that has room, or else for the emptiest."""
+    def pause_s(self, now: float, site: Hashable, least_s: float = 0.0, nodes: int = 1) -> int:
+        """Books the site for the first second that has room, or else for the emptiest.
+
+        It is booked at so many `nodes`, and it returns to only one of them.
+        """
         self._note_work(now, REFUSAL_SHARE)
         second = int(now)
         # In a rush many never hear their answer. If they lost their places, nobody would come at the early times.
         if (left_s := self._due.get(site, second) - second) > EARLY_RETURN_S:
             return left_s
         self._forget(site)
-        room = max(self._least_per_s, RETURNS_TIMES * self._rate.per_s)
+        room = nodes * max(self._least_per_s, RETURNS_TIMES * self._rate.per_s)
         seconds = range(second + min(1 + int(least_s), LONGEST_RETURN_S), second + LONGEST_RETURN_S + 1)
         booked = self._by_second
         due = next((at for at in seconds if len(booked[at]) < room), 0) or min(seconds, key=lambda at: len(booked[at]))

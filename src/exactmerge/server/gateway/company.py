@@ -44,10 +44,14 @@ class Company:
         self._gathering: dict[tuple[str, int], list[_Upload]] = {}  # by model id and round
         self._filled = Signal()
 
+    @property
+    def has_a_crowd(self) -> bool:
+        return len(self._arrivals) == CROWD_PER_S and host.now() - self._arrivals[0] < 1
+
     def note_arrival(self) -> bool:
         """Of a small upload. Returns whether it is one of a crowd."""
-        self._arrivals.append(now := host.now())
-        return len(self._arrivals) == CROWD_PER_S and now - self._arrivals[0] < 1
+        self._arrivals.append(host.now())
+        return self.has_a_crowd
 
     async def place(self, blob: BlobId, pack: bytes, check: Callable[[], None]) -> Placed:
         """Makes the upload durable, unless `check` raises. That runs on a thread."""

@@ -17,10 +17,13 @@ from exactmerge.server.store.waiting import Budget
 
 
 class Crowd:
-    """`accepted` gives the number of connections that the node has accepted and not yet closed."""
+    """`accepted` gives the number of connections that the node has accepted and not yet closed.
 
-    def __init__(self, files: FilePlan, accepted: Callable[[], int]) -> None:
-        self._files, self._accepted = files, accepted
+    `bookings` gives the number of sites to book for each that should return.
+    """
+
+    def __init__(self, files: FilePlan, accepted: Callable[[], int], bookings: Callable[[], int] = lambda: 1) -> None:
+        self._files, self._accepted, self._bookings = files, accepted, bookings
         self.requests = Budget(files.sites, "requests")
         self.waits = Budget(files.waits, "sites that wait")
         self.turns = Turns()
@@ -50,7 +53,7 @@ class Crowd:
             return self._for_a_place.pause_s(
                 host.now(), site, (self.waits.lent + self._for_a_place.away) / ANSWERS_PER_S
             )
-        return self._by_route[route].pause_s(host.now(), site)
+        return self._by_route[route].pause_s(host.now(), site, nodes=self._bookings())
 
     @property
     def poll_s(self) -> float:

@@ -11,6 +11,7 @@ import psutil
 from aiohttp import web
 
 from exactmerge.errors import Unavailable
+from exactmerge.flow.constants import NODES_TRIED
 from exactmerge.formats.api import Usage
 from exactmerge.rounds import placement
 from exactmerge.rounds.view import View
@@ -89,6 +90,13 @@ class Services:
         """The URLs that sites should keep away from."""
         view = self.view
         return tuple(view.members[node].url for node in view.members if node not in view.live or view.is_degraded(node))
+
+    def bookings(self) -> int:
+        """A refused site is booked at each node that it tries. That matters only to batches, which run out of uploads.
+
+        Large uploads are slower than the least rate of returns, so more returns would only be more refusals.
+        """
+        return min(NODES_TRIED, max(1, len(self.view.fit))) if self.company.has_a_crowd else 1
 
     def check_serving(self) -> None:
         if (

@@ -93,7 +93,7 @@ class Node:
             summed=self._tools.summed,
             workers=host.workers,
         )
-        self._crowd = Crowd(files, host.accepted)
+        self._crowd = Crowd(files, host.accepted, self.services.bookings)
         self._runner = web.AppRunner(
             build_app(self.services, self._crowd),
             access_log=None,
