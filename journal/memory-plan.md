@@ -24,15 +24,16 @@ A tile waits for its head, which another node may make. If tiles fill both nodes
 gives way to any job of a closed round that can go on. `tests/simulation/test_tiles.py` stands still without that.
 
 Adding up all the worst cases of a tile gave 44 bytes a weight at first, against 30 before, and nodes would have refused models that they had merged. Finishing was made leaner, and
-the test of whether a shard fits at all now takes the previous version at its usual size, 3 bytes a weight beside the base. Each claim takes the real size. On the very smallest node that is allowed,
-a residual that does not pack can therefore exceed the plan by 5 bytes a weight, and a hostile float16 tile by 4 more.
+the test of whether a shard fits at all now takes the previous version at its usual size, 3 bytes a weight beside the base. Each claim takes the real size.
+That still asked for 47.5 GB where 39.1 had done, since the buffers now grow too. So a shard may count on the heads' share for its worst case, and on buffers beyond 6 GiB, and is then merged alone.
+A usual round takes two thirds of the worst case. On the smallest node that is allowed, the worst updates together with full caches can exceed the plan.
 
 | The smallest node, in GB | Before | Now, without tiles | With tiles |
 |---|---|---|---|
-| 4096 x 4096 | 1.1 | 1.2 | 1.2 |
-| 8192 x 28672 | 11.2 | 11.0 | 1.8 |
-| 128256 x 4096 | 23.3 | 25.1 | 3.8 |
-| 128256 x 8192 | 39.1 | 47.5 | 3.9 |
+| 4096 x 4096 | 1.14 | 1.05 | 1.05 |
+| 8192 x 28672 | 11.2 | 9.8 | 1.6 |
+| 128256 x 4096 | 23.3 | 22.3 | 3.4 |
+| 128256 x 8192 | 39.1 | 38.8 | 3.5 |
 
 A tensor that is trained whole gains nothing from tiles. It is a matrix of 128 columns, and the stacks for its many rows outweigh its sum.
 

@@ -71,14 +71,14 @@ def test_a_matrix_that_cannot_fit_is_refused_and_never_started_on_nodes_that_hav
     down(tmp_path / "c")
     cluster = start_cluster(tmp_path / "c", settings={"memory_bytes": 512 * MIB})
     with Admin(large.urls, cluster.admin_token) as admin:
-        with pytest.raises(Refused, match=r"q_proj \(2560 x 2560\) takes a node with 0.7 GB.* has 0.5 GB"):
+        with pytest.raises(Refused, match=r"q_proj \(2560 x 2560\) takes a node with 0.6 GB.* has 0.5 GB"):
             admin.create_model("again", base=large.base)
         admin.close_round(large.model)
         Federation(cluster, tmp_path / "small", min_sites=1).advance()
         status = admin.model_status(large.model)
         assert (status.merged, status.waiting_for.partition(":")[0]) == (0, "more memory")
     down(tmp_path / "c")
-    start_cluster(tmp_path / "c", settings={"memory_bytes": 672 * MIB})
+    start_cluster(tmp_path / "c", settings={"memory_bytes": 640 * MIB})
     until(lambda: large.admin.latest(large.model).version == 1, "the merge, one matrix at a time")
 
 
@@ -88,6 +88,21 @@ def test_the_memory_that_a_refusal_asks_for_is_enough_and_not_much_more(rows):
     (shard,) = layout.shards
     enough, short = MemoryPlan(least_memory(shard) + 8), MemoryPlan(least_memory(shard) * 9 // 10)
     assert enough.need([shard]) <= enough.sums and short.need([shard]) > short.sums
+
+
+@pytest.mark.parametrize(
+    ("shape", "mib"),
+    [
+        ((2048, 2048), 512),
+        ((4096, 4096), 1086),
+        ((14336, 4096), 2983),
+        ((128256, 4096), 22206),
+        ((128256, 8192), 37300),
+    ],
+)
+def test_a_node_that_could_merge_a_matrix_before_there_were_tiles_still_can(shape, mib):
+    layout, plan = Layout((), (), (Matrix("key", "module", "linear", "BF16", *shape),)), MemoryPlan(mib * MIB)
+    assert plan.need(layout.shards) <= plan.sums
 
 
 async def test_sums_wait_for_room_and_an_open_round_gives_way_to_a_closed_one():

@@ -21,6 +21,7 @@ BYTES_PER_WORKER = 1024 * MIB  # of a node's memory. An idle worker process keep
 PARTS = 72  # of the memory, of which caches and transfers get these. Bases have a cache of their own.
 SHARES = {"cache": 4, "bases": 2, "documents": 1, "forms": 1, "archives": 2, "heads": 6, "spare": 1, "transfers": 6}
 MERGING_PARTS = PARTS - sum(SHARES.values())
+AMPLE_BUFFER_BYTES = 6144 * MIB  # No shard is refused that leaves so much for caches and transfers.
 FINISHING_IN = 4  # One part in so many of the rest is for finishing.
 STORED_PER_WEIGHT = 3  # bytes that a residual and its grid usually take
 OUTLINE_PER_SIDE = 3200  # bytes for each row and column while a head is chosen, whatever its rank
@@ -73,6 +74,11 @@ class MemoryPlan:
         return max(0, self.total * MERGING_PARTS // PARTS - PROCESS_BYTES)
 
     @property
+    def largest_merge(self) -> int:
+        """A shard whose worst case is over `merging` is merged alone. Its usual case, of two thirds, still fits."""
+        return max(self.merging + self.heads, self.total - PROCESS_BYTES - AMPLE_BUFFER_BYTES)
+
+    @property
     def finishing(self) -> int:
         """For turning sums into results, and for results on their way to the disks."""
         return self.merging // FINISHING_IN
@@ -90,7 +96,8 @@ class MemoryPlan:
     def need(self, shards: Collection[Shard], is_dense: bool = True) -> int:
         """What a merge of these shards takes out of `sums`. One that is too large for `finishing` adds the rest."""
         excess = max((finishing_bytes(shard) - self.finishing for shard in shards), default=0)
-        return sum_bytes(shards, is_dense) + max(0, excess)
+        need = sum_bytes(shards, is_dense) + max(0, excess)
+        return min(need, self.sums) if len(shards) == 1 and need + self.finishing <= self.largest_merge else need
 
 
 def sum_bytes(shards: Collection[Shard], is_dense: bool = True) -> int:
@@ -149,7 +156,7 @@ def finishing_bytes(shard: Shard, stored: int | None = None) -> int:
 
 
 def merge_bytes(shard: Shard) -> int:
-    """What `MemoryPlan.merging` must have, for a node to merge the shard at all."""
+    """What `MemoryPlan.largest_merge` must have, for a node to merge the shard at all."""
     return sum_bytes([shard]) + finishing_bytes(shard)
 
 
@@ -160,7 +167,8 @@ def largest_shard(layout: Layout) -> Shard:
 
 def least_memory(shard: Shard) -> int:
     """About the memory of the smallest node that can merge the shard."""
-    return (PROCESS_BYTES + merge_bytes(shard)) * PARTS // MERGING_PARTS
+    taken = PROCESS_BYTES + merge_bytes(shard)
+    return min(taken * PARTS // (MERGING_PARTS + SHARES["heads"]), taken + AMPLE_BUFFER_BYTES)
 
 
 def plan_for(total: int, cache_bytes: int | None) -> MemoryPlan:

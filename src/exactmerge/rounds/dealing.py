@@ -154,7 +154,7 @@ class Dealer:
 
 def _too_small(view: View, merge_bytes: int) -> set[str]:
     sizes = ((node, member.memory_bytes) for node, member in view.members.items())
-    return {node for node, size in sizes if size and memory.MemoryPlan(size).merging < merge_bytes}
+    return {node for node, size in sizes if size and memory.MemoryPlan(size).largest_merge < merge_bytes}
 
 
 def too_small(view: View, layout: Layout) -> set[str]:
