@@ -47,6 +47,10 @@ make a long outage end in all the doublings at once.
 The first version had a hole. A site that pulled out of turn was told to run `pull --wait`, which waited for the *next* version.
 Had the round then drawn that site, each would have waited for the other. The folder now records that its pull was out of turn.
 
+Five `train` processes ran 14 rounds at a sample of 2, with a node killed after the third. One was frozen during its turn in round 7.
+The round drew two more at its deadline and closed on the first of those. The frozen site and the slower of the two both carried their
+work into round 8. Four sites counted in 6 rounds, and the frozen one in 5.
+
 ## Privacy
 
 Amplification by sampling needs a secret draw. The servers see who uploads and the seed is the model's id, so none is claimed.

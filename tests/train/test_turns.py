@@ -4,6 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from exactmerge.cli.main import run
+from examples.clinic_notes import CLINICS, training_notes
 from tests.train.federation import Federation
 from tests.train.test_overlap import push_for, step
 
@@ -56,6 +58,14 @@ def test_late_work_goes_into_a_round_that_did_not_draw_it(federation, learners, 
     assert round.push(5).round == 2
     federation.close()
     assert not slow.carrier.has_late_work(slow.site.latest())
+
+
+def test_train_has_not_failed_if_its_turn_never_came(federation, learners, tmp_path):
+    push_for(learners[0])
+    learners[0].site.wait(timeout=200)
+    (notes := tmp_path / "notes.txt").write_text("\n".join(training_notes(CLINICS[0])[:40]))
+    where = ["--dir", tmp_path / "job", "--url", federation.url, "--token", federation.token(learners[1].site.name)]
+    assert run(list(map(str, ["train", notes, "--rank", 2, "--until", 1, *where]))) == 0
 
 
 def test_a_round_that_began_ahead_is_put_off_once_the_model_samples(federation, learners):

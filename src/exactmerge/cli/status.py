@@ -65,14 +65,15 @@ def model_text(model: "ModelStatus") -> str:
         return f"Model {model.name} is being created, and is waiting for {model.waiting_for}."
     if model.open:
         until = f" until {moment(model.deadline)}" if model.deadline else ""
-        state = f"is open{until}; {model.accepted:,} of {model.accepted + model.awaited:,} sites have uploaded"
+        awaited = len(model.drawn_awaited) if model.drawn else model.awaited
+        state = f"is open{until}; {model.accepted:,} of {model.accepted + awaited:,} sites have uploaded"
     else:
         state = f"is closed with {model.accepted:,} uploads; {model.merged} of {model.matrices} matrices are merged"
     lines = [f"Model {model.name} is at version {model.version}. {policy_text(model.policy)}"]
     lines += [f"  Round {model.round} {state}.", f"  It is waiting for {model.waiting_for}."]
     if model.drawn:
-        awaited = f" Yet to upload: {_some(model.drawn_awaited)}" if model.drawn_awaited else ""
-        lines.append(f"  It drew {model.drawn:,} of the sites.{awaited}")
+        named = f" Yet to upload: {_some(model.drawn_awaited)}" if model.drawn_awaited else ""
+        lines.append(f"  It drew {model.drawn:,} of the sites.{named}")
     elif model.policy.sample:
         lines.append("  It asks every site to train.")
     if model.late:
