@@ -44,7 +44,7 @@ One run each, on a machine of 32 shared cores at a load of 35 to 65, so trust th
 | 2^20 | 111 | 2.5, 2.8 | 7.8, 8.8 | 2.5 | 0.6, 0.7 | 2.18 |
 
 Cutting costs no bytes and no CPU down to 2^22. We kept 2^24, which has a quarter of the blobs and leaves 4096 x 4096 whole. The first row also pays for the hash of the plain residual.
-The least memory that the plan asks of a node falls from 10.5 to 1.7 GiB for 8192 x 28672, and from 21.7 to 2.9 GiB for 128256 x 4096.
+The least memory that the plan asks of a node falls from 10.5 to 1.5 GiB for 8192 x 28672, and from 21.7 to 3.1 GiB for 128256 x 4096.
 
 **Groups.** 4,000 matrices of 128 x 128 on three nodes with etcd, and one site of rank 16. They make 250 shards. Counts and node CPU are for each matrix, and a version includes its third copy.
 
@@ -87,8 +87,8 @@ the audit is plain numpy on purpose, so that it shares no arithmetic with the me
 No fault test lost a fault, a limit or any work. The fault runs, the simulator's timed rounds and the independent check's large model set `group_weights=0`, so their nodes have one shard for each matrix, as before.
 `--shards` adds a second shape, with a cut matrix and a group in every layer. The suite runs 20 more seeds, one more schedule of every fault, and the four crashes around a result on it.
 
-500 rounds on that shape, with 41 crashes, broke no rule: the merge error was at most 0.13 of what promise 4 allows, and the worst of 3,637 starts was 0.85 units off.
-150 further seeds of the simulator passed too.
+Two runs of 500 rounds on that shape, with 80 crashes, broke no rule: the merge error was at most 0.15 of what promise 4 allows, and the worst of 7,198 starts was 0.85 units off.
+240 further seeds of the simulator passed too, and so did the 11 lasting faults.
 
 Two tests changed with the limits. The body that is too large for `POST /v1/models` is now over 64 MiB, and the limit of 8 MiB is tested on another route.
 The test of older sites beside new ones creates its model with `tile_weights=0`, and a new test has them told to upgrade otherwise.
