@@ -4,6 +4,7 @@ import functools
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
+import numpy as np
 import torch
 from blake3 import blake3
 
@@ -72,15 +73,23 @@ def hash_of(tensor: torch.Tensor, *casts: torch.dtype) -> bytes:
     Each row of 32-bit words is summed with random odd weights, modulo 2^64. That shows any change to one word, and
     misses another with a chance of 2^-32 at most.
     """
-    sums = [_row_sums(functools.reduce(torch.Tensor.to, casts, step)) for step in _steps(tensor)]
+    sums = [_row_sums(functools.reduce(_cast, casts, step)) for step in _steps(tensor)]
     return blake3(torch.cat(sums).cpu().numpy().tobytes() if sums else b"").digest()
+
+
+def _cast(step: torch.Tensor, dtype: torch.dtype) -> torch.Tensor:
+    """On a CPU torch casts one half to the other entry by entry. Through float32 the bits are the same."""
+    return (step.float() if step.is_cpu and (step.dtype, dtype) in TWO_CASTS else step).to(dtype)
 
 
 def _row_sums(step: torch.Tensor) -> torch.Tensor:
     data = step.view(torch.uint8)
     if (lacking := -len(data) % (4 * ROW_WORDS)) or data.storage_offset() % 4 or data.data_ptr() % 4:
         data = torch.cat([data, data.new_zeros(lacking)])
-    return data.view(torch.int32).view(-1, ROW_WORDS).long().mul_(_row_weights(step.device)).sum(1)
+    words, weights = data.view(torch.int32).view(-1, ROW_WORDS), _row_weights(step.device)
+    if step.is_cpu:  # One pass in place of three.
+        return torch.from_numpy(np.einsum("ij,j->i", words.numpy(), weights.numpy()))
+    return words.long().mul_(weights).sum(1)
 
 
 @functools.cache
