@@ -34,6 +34,17 @@ static PyObject *encoded_bytes(Outcome outcome, Encoded *out) {
     return result;
 }
 
+/* Other threads run during the copy, since one of them may be training. */
+static PyObject *copied_bytes(const void *data, size_t size) {
+    PyObject *result = PyBytes_FromStringAndSize(NULL, size);
+    if (!result || !size) return result;
+    char *place = PyBytes_AsString(result);
+    PyThreadState *thread = PyEval_SaveThread();
+    memcpy(place, data, size);
+    PyEval_RestoreThread(thread);
+    return result;
+}
+
 static PyObject *whether_whole(Outcome outcome) {
     return outcome == NO_MEMORY ? PyErr_NoMemory() : PyBool_FromLong(outcome == DONE);
 }
@@ -68,7 +79,7 @@ static PyObject *py_decode_moves(PyObject *module, PyObject *args) {
         PyThreadState *thread = PyEval_SaveThread();
         Outcome outcome = decode_moves(&moves, flags.buf, flags.len, values.buf, values.len);
         PyEval_RestoreThread(thread);
-        result = outcome == DONE      ? PyBytes_FromStringAndSize((char *)moves.positions, old.buf ? 4 * moves.count : 0)
+        result = outcome == DONE      ? copied_bytes(moves.positions, old.buf ? 4 * moves.count : 0)
                  : outcome == DAMAGED ? Py_NewRef(Py_None)
                                       : PyErr_NoMemory();
         free_moves(&moves);
@@ -98,7 +109,9 @@ static bool holds_positions(const Py_buffer *positions, Py_ssize_t entries) {
     const int64_t *at = positions->buf;
     if (!set_shape(&(Model){0}, positions, 1, positions->len / sizeof *at, sizeof *at)) return false;
     bool fits = true;
+    PyThreadState *thread = PyEval_SaveThread();
     for (size_t i = 0; i < positions->len / sizeof *at; i++) fits &= (uint64_t)at[i] < (uint64_t)entries;
+    PyEval_RestoreThread(thread);
     if (!fits) PyErr_SetString(PyExc_ValueError, "Expected positions within the array.");
     return fits;
 }
@@ -109,7 +122,7 @@ static PyObject *traced(Cells cells, const int64_t *positions, size_t count) {
     PyThreadState *thread = PyEval_SaveThread();
     const size_t size = write_trace(cells, positions, count, out);
     PyEval_RestoreThread(thread);
-    PyObject *result = PyBytes_FromStringAndSize((char *)out, size);
+    PyObject *result = copied_bytes(out, size);
     free(out);
     return result;
 }
