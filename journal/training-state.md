@@ -29,8 +29,8 @@ Seconds of CPU for a gigabyte of 4096 x 4096 matrices, on an AMD EPYC at a load 
 | float32 | 0.24 | 0.67 |
 
 For 13.5 GB of bfloat16 that comes to 3 s of CPU before a push and 15 s in a load, on up to eight threads, where the sample took
-milliseconds. The push's share is part of the time that a site keeps free before a deadline. On a GPU the bytes are copied to the host
-first, which has not been timed.
+milliseconds. The push's share is part of the time that a site keeps free before a deadline. On a GPU the bytes were copied to the host
+first, until [each device summed its own](training-on.md#the-pause).
 
 What had needed the tolerance is exact now: `unmerge_adapter` puts back the weights that `merge_adapter` kept aside.
 
