@@ -1,12 +1,15 @@
-"""Changes that the launcher can make to a node as it starts. All but the last three are planted bugs."""
+"""Changes that the launcher can make to a node as it starts. All but the last four are planted bugs."""
 
 import asyncio
+import secrets
 import time
 from contextlib import aclosing
+from random import Random
 
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable
+from exactmerge.flow.memory import MemoryPlan
 from exactmerge.flow.repeating import Pace
 from exactmerge.formats.review import Obstacle
 from exactmerge.rounds import backup, intents, obstacles, refusals, rules
@@ -14,7 +17,7 @@ from exactmerge.rounds.dealing import Dealer
 from exactmerge.rounds.ledger import Is, Put, Transaction
 from exactmerge.rounds.view import Model, View
 from exactmerge.server.gateway import company, downloads
-from exactmerge.server.merger import job
+from exactmerge.server.merger import job, keeping, results, summing
 from exactmerge.server.merger.tools import Tools
 from exactmerge.server.store.waiting import Budget, spawn
 from exactmerge.server.store.writing import Writer
@@ -204,6 +207,31 @@ def one_merger() -> None:
 def every_upload_in_a_batch() -> None:
     """Even a lone one goes the way of a crowd's."""
     company.CROWD_PER_S = 1
+
+
+def every_rare_path_of_a_merge() -> None:
+    """No two makings of a head agree, tiles give heads up, sums are doubted, and attempts to finish fail.
+
+    A node has room for the sums of two shards, and keeps even the smallest results at hand.
+    """
+    seed_for, finish_tile, make = results.seed_for, results.finish_tile, results.make
+
+    def is_unlucky() -> bool:
+        return random.random() < 0.1
+
+    def giving_up(original, residual, last, move, head, *args):
+        return None if head.b.any() and is_unlucky() else finish_tile(original, residual, last, move, head, *args)
+
+    def failing(earlier, totals, *args):
+        if is_unlucky():
+            raise Unavailable("a worker has died")
+        return results.Doubt() if totals and is_unlucky() else make(earlier, totals, *args)
+
+    random = Random(secrets.token_hex())
+    summing.seed_for = lambda *args: seed_for(*args) + random.randrange(1000)
+    results.finish_tile, results.make, keeping.LEAST_BYTES = giving_up, failing, 0
+    MemoryPlan.need = lambda self, shards, is_dense=True: len(shards) * (self.sums * 2 // 5)
+    every_upload_in_a_batch()
 
 
 def first_node_lags() -> None:
