@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from exactmerge.errors import Refused
+from exactmerge.flow import memory
 from exactmerge.flow.memory import PROCESS_BYTES, MemoryPlan, Urgency, finishing_bytes, plan_for
 from exactmerge.flow.recent import ENTRY_BYTES, FEWEST, Recent
 from exactmerge.formats.layout import Layout, Matrix
@@ -42,6 +43,16 @@ def test_a_full_size_node_keeps_every_head_and_finishes_four_matrices_at_once(to
     plan = MemoryPlan(total_mib * MIB)
     assert plan.finishing >= 4 * finishing_bytes(FULL_SIZE.shards[0])
     assert not any(Heads(plan.heads).unkept_bytes(FULL_SIZE))
+
+
+@pytest.mark.parametrize(("shape", "count"), [((128, 512), 20_000), ((262_144, 5376), 1), ((65_536, 72), 1)])
+@pytest.mark.parametrize("rank", [8, 64])
+def test_a_node_that_is_not_too_small_for_a_model_has_room_for_the_sums_of_every_shard(shape, count, rank):
+    """Or it would be dealt a shard that it never begins, and so would every node like it."""
+    matrices = (Matrix("key", "module", "linear", "BF16", *shape),) * count
+    layout = Layout(tensors=(), files=(), matrices=matrices, max_rank=rank).sharded()
+    plan = MemoryPlan(memory.least_memory(memory.largest_shard(layout)) + 8)
+    assert max(plan.need([shard], is_dense) for shard in layout.shards for is_dense in (False, True)) <= plan.sums
 
 
 def test_every_share_follows_the_machine():

@@ -97,7 +97,8 @@ class MemoryPlan:
         """What a merge of these shards takes out of `sums`. One that is too large for `finishing` adds the rest."""
         excess = max((finishing_bytes(shard) - self.finishing for shard in shards), default=0)
         need = sum_bytes(shards, is_dense) + max(0, excess)
-        return min(need, self.sums) if len(shards) == 1 and need + self.finishing <= self.largest_merge else need
+        fits_alone = len(shards) == 1 and merge_bytes(*shards) <= self.largest_merge
+        return min(need, self.sums) if fits_alone else need
 
 
 def sum_bytes(shards: Collection[Shard], is_dense: bool = True) -> int:
