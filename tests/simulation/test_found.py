@@ -162,18 +162,11 @@ def test_a_held_version_gets_its_third_copies_as_soon_as_the_nodes_are_idle():
 
 def approval_beside_a_silent_node(cluster):
     admin = held_version(cluster)
+    assert admin.close_round("notes", 1, wait=True).held  # Or the cut could hold up a result's copy.
     cluster.network.cuts[cluster.nodes[0].machine, cluster.nodes[1].machine] = 1
-    merging_at = [cluster.world.now]
-
-    def watch_the_merge():
-        """The cut can also hold up a result's copy, which is not the approval's doing."""
-        while not ((model := cluster.ledger.view().model("notes")).held or model.version):
-            merging_at.append(cluster.world.now)
-            time.sleep(0.01)
-
-    cluster.after(0, watch_the_merge)
+    began = time.monotonic()
     assert admin.approve("notes", 1).published
-    return cluster.world.now - merging_at[-1]
+    return time.monotonic() - began
 
 
 def test_an_approval_waits_only_for_a_quorum():
