@@ -26,6 +26,12 @@ def test_they_keep_them_when_every_upload_goes_in_a_batch():
     assert {outcome.seed: outcome.violations for outcome in outcomes if outcome.violations} == {}
 
 
+@pytest.mark.long
+def test_they_keep_them_when_heads_are_given_up_and_sums_are_made_again():
+    runs = (Run(combined, ("every_rare_path_of_a_merge", (), (), True), seed) for seed in range(80, 90))
+    assert {one.seed: one.violations for one in simulate_each(runs, PROCESSES) if one.violations} == {}
+
+
 def test_a_seed_gives_the_same_history_again_and_another_seed_does_not():
     histories = [outcome.history for outcome in simulate_each([Run(combined, seed=n % 4) for n in range(8)], PROCESSES)]
     assert histories[:4] == histories[4:]
