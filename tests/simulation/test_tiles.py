@@ -87,6 +87,27 @@ def test_a_node_whose_own_tiles_wait_repeats_the_heads_that_owner_and_heir_are_s
     assert simulate(checked_round, with_one_node_that_records_heads, seed=seed) < 30
 
 
+def with_stuck_heads_and_little_room():
+    MemoryPlan.need = lambda self, shards, is_dense=True: len(shards) * self.sums
+    record = Finisher._record
+
+    async def stuck(finisher, *arguments):
+        if finisher._store.node == "node0":
+            await asyncio.Event().wait()
+        await record(finisher, *arguments)
+
+    def heads_to_one_node(self, model, work, table):
+        deal(self, model, work, table)
+        is_head = [not at or work[at - 1].part != one.part for at, one in enumerate(work)]
+        self.owners = ["node0" if first else self.working[at % len(self.working)] for at, first in enumerate(is_head)]
+
+    deal, Deal.__init__, Finisher._record = Deal.__init__, heads_to_one_node, stuck
+
+
+def test_a_node_whose_further_tiles_wait_for_memory_still_repeats_the_heads_of_a_stuck_one():
+    assert simulate(checked_round, with_stuck_heads_and_little_room) < 60
+
+
 def pieces_read_again(cluster):
     stored, read = Catalog.stored, []
 

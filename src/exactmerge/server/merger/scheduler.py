@@ -121,10 +121,12 @@ class Scheduler:
         return [shard for job in self._jobs for shard in sorted(job.shards - self._hand.own)]
 
     def _progress(self, model: Model) -> Progress:
-        accepted = len(model.counted)
-        own = min((len(job.summed) for job in self._jobs if not job.is_repeat), default=accepted)
-        repeated = min((len(job.summed) for job in self._jobs if job.is_repeat), default=accepted)
-        is_done = all(len(job.summed) == accepted and job.lacks_heads() for job in self._jobs)
+        """Tiles that lack both memory and their heads do not count, or the node would never repeat those heads."""
+        accepted, summing = len(model.counted), self._tools.summing
+        jobs = [job for job in self._jobs if model.round.open or job in summing or not job.lacks_heads()]
+        own = min((len(job.summed) for job in jobs if not job.is_repeat), default=accepted)
+        repeated = min((len(job.summed) for job in jobs if job.is_repeat), default=accepted)
+        is_done = all(len(job.summed) == accepted and job.lacks_heads() for job in jobs)
         return Progress(accepted, model.round.open, own, repeated, is_done)
 
     def _arrange(self, behind: Sequence[int] = (), caught_up: Collection[int] = ()) -> None:
