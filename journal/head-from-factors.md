@@ -74,7 +74,8 @@ That is why the tangent and the sketch lost.
 Sites that rescale their components can make the product of the mean factors far larger than the update. So its three terms are fitted to the probes' images by least squares,
 which is a projection and cannot amplify.
 
-The price is that a cut matrix's head depends on which tiles its node has. It is also no longer a function of the mean alone: it weighs the heaviest sites apart from the rest.
+The price is that a cut matrix's head depends on which tiles its node has. It is also no longer a function of the mean alone, which at first
+[gave the heaviest sites' updates away](bugs/head-gives-the-heaviest-site-away.md). The rows named "shipped" above are from before that fix, whose entry has the later figures.
 
 ## Wrong guesses
 

@@ -211,6 +211,17 @@ def test_a_heavy_site_with_a_fresh_adapter_goes_into_the_head_whenever_it_comes(
     assert left < 1.05 * best
 
 
+@pytest.mark.parametrize("tiles", [(), TILES[:1]])
+@pytest.mark.parametrize(("count", "rank", "weight"), [(8, 256, 12), (100, 64, 30)])
+def test_a_head_shows_no_more_of_the_heaviest_site_than_the_mean_does(count, rank, weight, tiles):
+    rng = np.random.default_rng(14)
+    head = first_head(*SHAPE, rank, 0)
+    sites = [(trained(rng, head, rank, start_rank=0, drift=1), 10 if at else weight) for at in range(count)]
+    own, mean = twin.update(sites[0][0], head), exact_mean(sites, head)
+    shown = product(summed(sites, head, tiles).next_head(0.0))
+    assert np.vdot(shown, own) <= 1.1 * np.vdot(mean, own) / size(mean) * size(shown)
+
+
 def test_what_an_outline_lacks_is_taken_from_the_tiles_at_hand():
     """Fresh adapters have no mean factors, but each has seen its own projection of one gradient."""
     rng = np.random.default_rng(13)

@@ -116,21 +116,29 @@ class Closed:
         probed, exact = Probed(self.probes, of_head + update.images, update.images), update.turns.target
         if settled := probed.without_svd(head):
             return settled
-        factors, found = exact, None
+        factors = exact
         if outline:
-            counted = next((batch.changes for batch in self.batches if isinstance(batch, IntegerBatch)), None)
-            factors = outline.target(self.total_weight, counted, self.probes, probed.of_target)
+            factors, lacking = self._stand_in(outline, probed)
             found = leading(factors, [], probed, head, seed, spread)
-            lacking = probed.norm(probed.of_target - factors.times(self.probes.astype(np.float32)))
-            tiles = [] if found and lacking < NEGLIGIBLE * found.rest else tiles
-        if self.is_stacked:
-            found = leading(exact, [], probed, head, seed, spread)
-        elif tiles:
-            dense = list(spread(lambda tile: (tile.rows, tile.mean(spread).dense), tiles))
+            if found and lacking < NEGLIGIBLE * found.rest:
+                return found.published(probed, shared_step)
+            # Without the others as their cover, a head would give the kept sites' updates away.
+            outline.keep_at_most(0)
+            averaged, lacking_more = self._stand_in(outline, probed)
+            factors = factors if lacking < NEGLIGIBLE * lacking_more else averaged
+        dense = [] if self.is_stacked else list(spread(lambda tile: (tile.rows, tile.mean(spread).dense), tiles))
+        if dense:
             held = np.zeros((len(head.b), 1), bool)
             for tile in tiles:
                 held[tile.rows.start : tile.rows.stop] = True
             pairs = [(np.where(held, b.astype(np.float32), 0), a) for b, a in exact.pairs]
             pairs += [] if held.all() else [(np.where(held, 0, b), a) for b, a in factors.pairs]
-            found = leading(Factored(exact.shape, pairs), dense, probed, head, seed, spread) or found
+            factors = Factored(exact.shape, pairs)
+        found = leading(factors, dense, probed, head, seed, spread)
         return found.published(probed, shared_step) if found else head
+
+    def _stand_in(self, outline: Outline, probed: Probed) -> tuple[Factored, float]:
+        """With the norm of what it lacks."""
+        counted = next((batch.changes for batch in self.batches if isinstance(batch, IntegerBatch)), None)
+        factors = outline.target(self.total_weight, counted, self.probes, probed.of_target)
+        return factors, probed.norm(probed.of_target - factors.times(self.probes.astype(np.float32)))

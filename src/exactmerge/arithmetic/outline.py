@@ -40,7 +40,11 @@ class Outline:
         self._depth += site.rank
         self._arrivals += 1
         heapq.heappush(self._kept, (size, self._arrivals, replace(site, b=site.b.copy(), a=site.a.copy()), weight))
-        while self._depth > KEPT_COMPONENTS:
+        self.keep_at_most(KEPT_COMPONENTS)
+
+    @np.errstate(all="ignore")
+    def keep_at_most(self, components: int) -> None:
+        while self._depth > components:
             _, _, least, its_weight = heapq.heappop(self._kept)
             self._depth -= least.rank
             self._average(least, its_weight)
