@@ -75,10 +75,10 @@ def test_the_bytes_do_not_depend_on_runs_or_threads(monkeypatch):
     monkeypatch.setattr(closing, "TASK_ENTRIES", 8 * 130)
     monkeypatch.setattr(closing, "TASK_ROWS", 64)
     rng = np.random.default_rng(4)
-    head = twin.random_head(rng, (100, 130))
+    head = twin.random_head(rng, (800, 130))
     sites = [counted(rng, head, 64, at + 1) if at % 3 else (twin.trained(rng, head, 64), 5) for at in range(90)]
     at_once = Accumulator(head, 1)
     with ThreadPoolExecutor(4) as pool:
         at_once.add_all(sites, pool.map)
         at_once.close(99)
-        assert at_once.mean(range(100), pool.map).update.tobytes() == twin.attempt(sites, head, 99).update.tobytes()
+        assert at_once.mean(range(800), pool.map).update.tobytes() == twin.attempt(sites, head, 99).update.tobytes()
