@@ -9,7 +9,9 @@ import psutil
 import pytest
 from safetensors.numpy import load_file, save_file
 
+from exactmerge import Unavailable
 from exactmerge.client.site import inheriting
+from exactmerge.client.site.folding import Folding
 from exactmerge.verify.pulls import pull_in
 from exactmerge.verify.starts import start_of
 from tests.client import federation as federating
@@ -34,6 +36,10 @@ def in_two_files(cluster, tmp_path, monkeypatch):
     return Federation(cluster, tmp_path, max_rank=8)
 
 
+def set_aside(site):
+    return [path.read_bytes() for path in site.workspace.folder.glob("set-aside/*/base/*")]
+
+
 def test_fixed_tensors_are_written_once(in_two_files):
     site = in_two_files.site()
     first = (site.pull(rank=4).base / FIXED).stat()
@@ -56,8 +62,21 @@ def test_a_fixed_tensor_that_was_changed_is_put_right(in_two_files, by):
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns + (by == "the user") * 10**9))
     site.pull(rank=4)
     assert path.read_bytes() == right
-    if by == "the user":
-        assert [path.read_bytes() for path in site.workspace.folder.glob("set-aside/*/base/*")] == [wrong]
+    assert set_aside(site) == ([wrong] if by == "the user" else [])
+
+
+def test_a_write_into_the_last_base_during_a_pull_does_not_reach_the_next(in_two_files, monkeypatch):
+    site, finish = in_two_files.site(), Folding.finish
+    path = site.pull(rank=4).base / FIXED
+    right = path.read_bytes()
+    wrong = right[:-9] + b"123456789"
+    in_two_files.advance()
+    with monkeypatch.context() as patched:
+        patched.setattr(Folding, "finish", lambda folding: (finish(folding), path.write_bytes(wrong)))
+        with pytest.raises(Unavailable, match=f"{FIXED} was changed during this pull"):
+            site.pull(rank=4)
+    assert (site.workspace.stamp().version, path.read_bytes()) == (0, wrong)
+    assert site.pull(rank=4).version == 1 and path.read_bytes() == right and set_aside(site) == [wrong]
 
 
 @pytest.fixture

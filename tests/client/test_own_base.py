@@ -10,6 +10,7 @@ from safetensors.numpy import load_file, save_file
 from exactmerge import Admin, Refused, Site
 from exactmerge.cli.main import run
 from exactmerge.client.files import listing
+from exactmerge.client.site.own_base import OwnBase
 from tests.client.federation import Federation, contents, make_base
 
 BASES = Path(__file__).parents[1] / "fixtures" / "adapters" / "bases"
@@ -87,3 +88,13 @@ def test_a_copy_that_transformers_saved_under_other_keys_serves(cluster, tmp_pat
     start, expected = site.pull(rank=4), plain.pull(rank=4)
     assert contents(start.base) == contents(expected.base)
     assert expected.downloaded_bytes - start.downloaded_bytes > sum(spec.size for spec in site.fetch().layout.matrices)
+
+
+def test_a_copy_that_is_cut_short_during_the_pull_is_fetched_instead(cluster, tmp_path, monkeypatch):
+    pytest.importorskip("transformers")
+    admin, own = Admin(cluster.url, cluster.admin_token), shutil.copytree(BASES / "gpt2-hub", tmp_path / "own")
+    admin.create_model("cut-short", base=own)
+    token = admin.add_site("cut-short", "a")
+    expected = contents(Site(cluster.url, token, tmp_path / "plain").pull(rank=4).base)
+    monkeypatch.setattr(OwnBase, "check_found", lambda *_: os.truncate(own / "model.safetensors", 100))
+    assert contents(Site(cluster.url, token, tmp_path / "work", base=own).pull(rank=4).base) == expected

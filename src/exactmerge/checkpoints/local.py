@@ -57,7 +57,10 @@ class LocalCopy:
             return self.chunk(Chunk("tensor", spec.key, tile.rows.start * row_bytes, len(tile.rows) * row_bytes))
         path, entry = self._find(self._tensors[spec.key])
         # A few columns of every row, which would otherwise take a read for each row, or of the whole for each tile.
-        stored = np.memmap(path, FLOATS[entry.dtype], "r", entry.offset, spec.stored_shape)
+        try:
+            stored = np.memmap(path, FLOATS[entry.dtype], "r", entry.offset, spec.stored_shape)
+        except ValueError as error:  # The file has become shorter since its header was read.
+            raise LookupError(path) from error
         return _in(transpose(stored[:, tile.slice]), spec.dtype)
 
     def chunk(self, chunk: Chunk) -> Buffer:

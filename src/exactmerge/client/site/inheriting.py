@@ -44,6 +44,7 @@ class InheritingWriter(TileWriter):
 
     def __init__(self, folder: Path, layout: Layout, scratch: Path, last: Collection[Path]) -> None:
         self._last, self._inherited = {path.name: path for path in last}, set[str]()
+        self._linked_ns: dict[str, int] = {}  # the time of each file that the last start has too
         self._changing = {matrix.key for matrix in layout.matrices}
         super().__init__(folder, layout, layout.site_dtype, scratch)
 
@@ -61,6 +62,7 @@ class InheritingWriter(TileWriter):
                 if os.fstat(source.fileno()).st_size == file.size and source.read(len(file.lead)) == file.lead:
                     if self._changing.isdisjoint(tensor.key for tensor in file.tensors):
                         os.link(old, new)  # Only damage can differ, so mending it harms no reader of the last start.
+                        self._linked_ns[file.name] = os.fstat(source.fileno()).st_mtime_ns
                     else:
                         with open(new, "wb") as copy:
                             fcntl.ioctl(copy, FICLONE, source.fileno())
@@ -76,6 +78,8 @@ class InheritingWriter(TileWriter):
             offset, rest = offset + len(part), rest[len(part) :]
         if rest:
             super()._write(name, offset, rest)
+            if name in self._linked_ns:  # A new time would say that the user has written to it.
+                os.utime(self.folder / name, ns=(self._linked_ns[name], self._linked_ns[name]))
 
     def _read(self, name: str, offset: int, size: int) -> bytes:
         """Empty if a sector cannot be read."""

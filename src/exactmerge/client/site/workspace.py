@@ -27,7 +27,7 @@ from exactmerge.client.site.history import History
 from exactmerge.client.site.outbox import Outbox
 from exactmerge.client.site.pieces import Pieces
 from exactmerge.client.site.pushes import Pushes
-from exactmerge.errors import Refused
+from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import Document, encode
 
 log = logging.getLogger(__name__)
@@ -133,6 +133,7 @@ class Workspace:
             with files.syncing(draft):
                 yield draft
                 (draft / RECORD).write_bytes(encode(StartRecord(stamp=stamp, files=files.listing(draft))))
+            self._check_shared(draft)
             start = draft.with_suffix("")
             draft.rename(start)
             files.sync(self._starts)
@@ -143,6 +144,14 @@ class Workspace:
         except BaseException:
             self._sweep()
             raise
+
+    def _check_shared(self, draft: Path) -> None:
+        """A write into `base` also reaches the draft, in any file that they share through a hard link."""
+        record = self._record()
+        for name in files.strangers(self._current, record.files) if record else ():
+            with contextlib.suppress(FileNotFoundError):
+                if (draft / name).samefile(self._current / name):
+                    raise Unavailable(f"{self.folder / name} was changed during this pull; pull again to set it aside")
 
     def _switch(self, start: Path, with_adapter: bool) -> None:
         for link in (self.base, self.adapter) if with_adapter else (self.base,):
