@@ -14,6 +14,8 @@ from exactmerge.client.admin.backup.restoring import restore
 from exactmerge.client.admin.backup.taking import back_up
 from tests.client.federation import Federation, distance, weights, with_adapter
 from tests.client.test_carry import step
+from tests.ops.tools import until
+from tests.recovery.scenes import OneMachine
 
 
 def enrol(federation, names):
@@ -65,6 +67,32 @@ def test_a_round_whose_sites_are_revoked_draws_others_at_once(cluster, tmp_path)
     drawn, other = by_turn(enrol(federation, "ab"))
     federation.admin.revoke_token(federation.model, drawn.name)
     assert other.wait(timeout=200, turn=True) == 0
+
+
+@pytest.mark.parametrize("change", [{"round_every": 1}, {"sample": None}])
+def test_a_round_that_asked_every_site_and_has_closed_is_no_turn(cluster, tmp_path, change):
+    federation = Federation(cluster, tmp_path, sample=1, round_every="1h", hold=True, max_rank=8)
+    drawn, early, resting = by_turn(enrol(federation, "abc"))
+    assert not early.pull(4).drawn
+    federation.admin.set_policy(federation.model, **change)
+    until(lambda: early.latest().drawn and resting.latest().drawn, "the round to ask every site")
+    drawn.push(federation.train(drawn.pull(4)), 1)
+    federation.admin.close_round(federation.model, 1)
+    for site in [early] if "sample" in change else [early, resting]:
+        with pytest.raises(Unavailable, match="in the time given"):
+            site.pull(4, wait=True, timeout=0.1)
+
+
+def test_a_recovered_ledger_goes_on_with_the_same_turns(start_cluster, tmp_path):
+    scene = OneMachine(start_cluster(nodes=1), tmp_path, sample=2, close_at=2, round_every="1h", max_rank=8)
+    first, second, *others = by_turn(enrol(scene, "abcd"))
+    copy = scene.copy_ledger()
+    scene.push(first.name)
+    scene.roll_back(copy)
+    assert scene.recover()["is_lossless"]
+    assert scene.admin.model_status(scene.model).drawn_awaited == (second.name,)
+    scene.push(second.name)
+    assert [site.wait(timeout=200, turn=True) for site in others] == [1, 1]
 
 
 def test_a_restored_model_goes_on_with_the_same_turns(cluster, tmp_path):

@@ -90,6 +90,14 @@ def test_the_first_use_of_a_token_draws_the_first_round_once():
     assert drawn(toy) == before and len(before) == 2
 
 
+def test_a_first_draw_has_its_whole_time_however_old_the_model_is():
+    toy = Toy(sites="x", sample=2, round_every_s=100)
+    for site in SITES:
+        toy.put(f"site/m/{site}", Enrolment("hash", unused=True))
+    assert toy.commit(admin.join(toy.view(), "m", "x", 5000))
+    assert sampling.widens_in_s(toy.model(), 5001) == 99
+
+
 def test_a_draw_stays_as_sites_come_and_go_and_later_ones_follow_them():
     toy = sampled()
     before = drawn(toy)

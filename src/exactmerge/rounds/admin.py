@@ -173,12 +173,12 @@ def confirm_sites(view: View, name: str, now: float) -> Transaction | None:
     return logged(unlocking, now, "confirm_sites", f"{name}: {model.valid_tokens:,} valid tokens")
 
 
-def join(view: View, name: str, site: str) -> Transaction | None:
+def join(view: View, name: str, site: str, open_for_s: float = 0.0) -> Transaction | None:
     """Puts on record that a site has used its token, so that revoking it will not lower the default minimum."""
     if not obstacles.is_to_join(view.model(name), site):
         return None
     joining = _set(view, f"site/{name}/{site}", encode(replace(_enrolment(view, name, site), unused=False)))
-    if joining and (drawing := sampling.first_draw(view, view.model(name))):
+    if joining and (drawing := sampling.first_draw(view, view.model(name), open_for_s)):
         return Transaction((*joining.guards, *drawing.guards), (*joining.writes, *drawing.writes))
     return joining
 

@@ -36,6 +36,11 @@ def check_policy(policy: Policy) -> None:
         )
 
 
+def takes_turns(model: Model) -> bool:
+    """Whether this round or the next asks only some of the sites."""
+    return model.drawn is not None or (model.policy.sample is not None and model.policy.sample < len(model.roll.names))
+
+
 def is_drawn(model: Model, site: str) -> bool:
     return model.drawn is None or mark(site) in model.drawn
 
@@ -119,11 +124,13 @@ def _record(view: View, model: Model, draw: Draw | None) -> Transaction:
     return Transaction(guards, (Put(key, encode(replace(model.round, draw=draw))),))
 
 
-def first_draw(view: View, model: Model) -> Transaction | None:
+def first_draw(view: View, model: Model, open_for_s: float) -> Transaction | None:
     """A model's first round opens before it has sites. So it draws when the first of them uses its token."""
     if model.joined or model.drawn or not (model.policy.sample and model.round.open):
         return None
-    return _record(view, model, next_draw(model))
+    return _record(
+        view, model, _filled(model, Draw(widened_at=model.round.opened_at + open_for_s), model.policy.sample)
+    )
 
 
 def widens_in_s(model: Model, open_for_s: float) -> float | None:

@@ -135,7 +135,7 @@ class Watcher:
         if after is None:
             history = self._workspace.history()
             pulled = -1 if history.last_pulled is None else history.last_pulled
-            if is_wanted and history.out_of_turn:  # That round may yet draw the site, and then needs it.
+            if is_wanted and history.out_of_turn and latest.open:  # That round may yet draw the site.
                 pulled -= 1
             after = max(pulled, latest.receipt.round - 1 if latest.receipt else -1)
 

@@ -40,7 +40,7 @@ async def _note_use(call: Call, claimed: SiteName) -> None:
 
     def decide(view: View) -> Transaction | None:
         check_site_token(view, claimed, call.token)
-        return admin.join(view, *claimed)
+        return admin.join(view, *claimed, call.services.mirror.seen_open_s(claimed.model))
 
     if obstacles.is_to_join(call.services.view.model(claimed.model, unfinished=True), claimed.site):
         await call.services.mirror.transact(decide)

@@ -104,7 +104,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         forks=tuple(fork for fork in model.round.forks if fork[0] < model.version),
         factors=model.entries[call.site].recent[0] if call.site in model.entries else "",
         restored_to=model.round.forks[-1][0] if model.round.forks else None,
-        sampled=model.drawn is not None,
+        sampled=sampling.takes_turns(model),
         drawn=call.site is None or sampling.is_drawn(model, call.site),
     )
     if call.response is None:
