@@ -69,6 +69,7 @@ def prompt_turn(federation, site, *arguments, usual=overlap.Federation.prompt_tu
 overlap.Federation.prompt_turn, overlap.RULES["wait/same-batches"] = prompt_turn, None
 overlap.Federation.switch, overlap.Federation.slow_turn = switch, slow_turn
 overlap.RULES |= {f"{name}/then-train": rule for name, rule in overlap.RULES.items()}
+overlap.RULES["carry/keep"] = overlap.RULES["carry"]
 for name, rule in {"share": fixed, "across": across, "near": near}.items():
     for how in ("", "/keep", "/reset", "/level", "/then-train"):
         overlap.RULES |= {f"{name}-{share:g}{how}": partial(rule, share) for share in (0, 0.25, 0.5, 1)}

@@ -64,7 +64,7 @@ def decide(
         return dropped("it was trained for another model")
     if onto.manifest == work.stamp.manifest or latest.version < onto.version:
         return Fate("unknown", f"round {round} is not published yet", work.since)
-    # A restored ledger may lack the receipt of an upload that its version has.
+    # A restored ledger may have forgotten why the work should be dropped.
     if onto.version < round or (latest.restored_to is not None and latest.restored_to >= work.stamp.version):
         return dropped("the cluster was restored to an earlier state")
     counted = receipt is not None and receipt.round >= round
