@@ -43,3 +43,17 @@ where it lies, in place of the workspace's copy, so it is read once as before.
 
 A file is taken over only if its size and time are as its pull left them, so one that the user has changed is still set aside. A linked file is shared with the last start,
 and only damage in it is ever written.
+
+## Trying to break it
+
+Checking the time only before the link was not enough. A write into `work/base` during a pull reached the new start too, which then recorded it as right.
+The pull now looks again just before the switch, and gives up if a shared file has changed. Mending damage keeps the file's time, so that it is not taken for the user's write.
+One case remains: a descriptor that was opened for writing before a pull writes into the new start afterwards. The next pull sets that file aside.
+
+These trials found nothing:
+
+- Five small GPT-2 and Llama models ran 14 versions with two rollbacks. They had tiles down to one row, groups, cut embeddings, extras and another dtype for sites.
+  Loaded by transformers and PEFT, all three kinds of export were within 5e-8 of the pushed changes. A site that had missed up to six versions held the same bytes as a new one,
+  also after `save_pretrained` into its base, and with its own float32 copy that differed in one entry and was then deleted.
+- A pull was killed at each of its 35 changes to the folder. Pulls and exports met a really full disk 70 times, with the check for space turned off.
+- Workspaces were copied by `cp` with `-a`, `-r`, `-rL`, `-aL` and `-al`. One was used by 0.6.0 and 0.7.0 in turns, and one with 0.6.0's traces needed only the next patch.

@@ -62,3 +62,15 @@ The age of a site's last upload cannot tell a slow site from one that is switche
 be pushed out by others. So the write that makes a late refusal final also records the round's number, and the model keeps the set of
 sites with three such rounds since their last accepted upload. A site that gives up without pushing, as private training does, leaves
 no such record and is not named. Nor is one whose carried work gets in every second or third round.
+
+## Trying to break it
+
+| Fault | Mended by |
+|---|---|
+| A model older than one round doubled its first draw at once, since the time ran from its creation | Recording the round's age with that draw |
+| A round that had come to ask every site passed for one without a sample. Resting sites pulled its start even after its close, and trainers went on ahead without a turn | Telling sites whether the model takes turns, in this round or the next |
+| After `--sample none`, a site that had pulled out of turn got the closed round's start again | Offering that version again only while its round is open |
+
+No round stalled in 40 simulated seeds of combined faults, with seven sites that waited for their turns at a sample of 3 (292 versions).
+Turns also went on through `recover` on SQLite and after the loss of every etcd member, a restore that locked the sites, and an upgrade from 0.6.0 with a site of that release.
+On etcd, a private `train`, one under torchrun and a plain one each had 4 of 12 rounds.
