@@ -11,13 +11,14 @@ from exactmerge.rounds.view import Model
 
 METRICS_A_ROUND = 32  # those that the most sites sent; sites choose the names, and the means are kept for ever
 COPIES_NAMED = 3
+UNMEASURED = Measures()
 
 
 def rounding_error(receipts: Receipts, results: Iterable[Result]) -> float:
     """Of the mean update, relative to its norm. Sites' errors are unbiased and independent, so their squares add."""
     total = sum(receipt.examples for receipt in receipts.counted)
     errors = (
-        item.examples / total * receipts.measures.get(item.site, Measures()).rounding_norm for item in receipts.counted
+        item.examples / total * receipts.measures.get(item.site, UNMEASURED).rounding_norm for item in receipts.counted
     )
     return math.hypot(*errors) / (math.hypot(*(result.update_norm for result in results)) or 1.0)
 
@@ -25,7 +26,7 @@ def rounding_error(receipts: Receipts, results: Iterable[Result]) -> float:
 def metrics_of(number: int, receipts: Receipts) -> RoundMetrics:
     sent = defaultdict[str, list[tuple[int, float]]](list)
     for receipt in receipts.counted:
-        for name, value in receipts.measures.get(receipt.site, Measures()).metrics.items():
+        for name, value in receipts.measures.get(receipt.site, UNMEASURED).metrics.items():
             sent[name].append((receipt.examples, value))
     kept = sorted(sent, key=lambda name: (-len(sent[name]), name))[:METRICS_A_ROUND]
     means = {
@@ -40,7 +41,7 @@ def metrics_of(number: int, receipts: Receipts) -> RoundMetrics:
 def _by_factors(receipts: Receipts) -> dict[str, list[str]]:
     senders = defaultdict[str, list[str]](list)
     for receipt in receipts.counted:
-        if factors := receipts.measures.get(receipt.site, Measures()).factors:
+        if factors := receipts.measures.get(receipt.site, UNMEASURED).factors:
             senders[factors].append(receipt.site)
     return senders
 
@@ -52,7 +53,7 @@ def _rows(receipts: Receipts, exposed: Mapping[str, str]) -> list[SiteReport]:
     norms, losses = outliers.usual_norms(receipts.measures.values()), outliers.usual_losses(receipts.measures.values())
 
     def row(receipt: Receipt, excluded: bool) -> SiteReport:
-        measures = receipts.measures.get(receipt.site, Measures())
+        measures = receipts.measures.get(receipt.site, UNMEASURED)
         flags = outliers.flags(measures, norms, losses)
         if others := [site for site in senders.get(measures.factors, [])[: COPIES_NAMED + 1] if site != receipt.site]:
             flags.append(f"its adapter is identical to that of {obstacles.listed(others[:COPIES_NAMED])}")
@@ -96,8 +97,11 @@ def published(model: Model, number: int, receipts: Receipts) -> RoundReport:
 
 
 def under_way(model: Model) -> RoundReport:
-    number, receipts, found = model.round.number, model.receipts, obstacles.of(model)
-    metrics, exposed = metrics_of(number, receipts), exposure.under_way(model)
+    number, found = model.round.number, obstacles.of(model)
+    if "report" not in model.memo:
+        receipts, exposed = model.receipts, exposure.under_way(model)
+        model.memo["report"] = metrics_of(number, receipts), exposed, _rows(receipts, exposed)
+    metrics, exposed, rows = model.memo["report"]
     return RoundReport(
         model=model.name,
         round=number,
@@ -105,7 +109,7 @@ def under_way(model: Model) -> RoundReport:
         manifest=model.held.manifest if model.held else None,
         means=metrics.means,
         obstacles=found,
-        sites=_rows(receipts, exposed),
+        sites=rows,
         exposed=exposed,
         senders=metrics.senders,
         restores=model.round.restores,

@@ -209,8 +209,14 @@ def told_to_sites(model: Model, now: float) -> tuple[str, bool]:
     return ("the admin's approval: its version is merged, and held", True) if model.held else ("the merge", False)
 
 
+def lost_uploads(view: View, model: Model) -> list[str]:
+    """The sites whose uploads count in the round under way, and have no reachable copy."""
+    unreachable = {blob.hash for blob in placement.unreachable_inputs(view, model) if blob.round == model.round.number}
+    return [receipt.site for receipt in model.counted if receipt.upload in unreachable]
+
+
 def model_status(view: View, model: Model, layout: Layout | None, now: float) -> ModelStatus:
-    lost = [receipt.site for receipt in model.accepted if rules.wanted_again(view, model, receipt.site)]
+    lost = lost_uploads(view, model)
     with_uploads = retention.rounds_with_uploads(view, model)
 
     def described(number: int, version: Version) -> VersionStatus:
@@ -240,7 +246,7 @@ def model_status(view: View, model: Model, layout: Layout | None, now: float) ->
         matrices=len(layout.matrices) if layout else 0,
         merged=len(layout.matrices) - len(unmerged(view, model, layout)) if layout else 0,
         lost=lost,
-        waiting_for=waiting_for(view, model, layout, lost, now),
+        waiting_for=(layout and lack_of_mergers(view, layout)) or waiting_for(view, model, layout, lost, now),
         versions=[described(*item) for item in sorted(model.versions.items())],
         id=model.round.model_id,
         min_sites=obstacles.min_sites(model),
@@ -303,7 +309,12 @@ def node_problem(view: View, node: str) -> str | None:
 def cluster_status(
     view: View, answered_by: str, problem: str | None, usage: Mapping[str, Usage], models: list[ModelStatus]
 ) -> ClusterStatus:
-    held = Counter(node for copies in view.blobs.values() for node in copies.holders)
+    alike, held = Counter(copies.holders for copies in view.blobs.values()), Counter[str]()
+    short = unreachable = 0
+    for holders, blob in {copies.holders: blob for blob, copies in view.blobs.items()}.items():
+        held.update(dict.fromkeys(holders, alike[holders]))
+        short += alike[holders] * (len(placement.lasting_holders(view, view.blobs[blob])) < view.copies)
+        unreachable += alike[holders] * (not view.live_holders(blob))
     nodes = [
         NodeStatus(
             node, member.url, member.zone, node_state(view, node), held[node], usage.get(node), node_problem(view, node)
@@ -317,8 +328,8 @@ def cluster_status(
         nodes=nodes,
         models=models,
         blobs=len(view.blobs),
-        blobs_short_of_copies=sum(len(placement.lasting_holders(view, c)) < view.copies for c in view.blobs.values()),
-        blobs_unreachable=sum(not view.live_holders(blob) for blob in view.blobs),
+        blobs_short_of_copies=short,
+        blobs_unreachable=unreachable,
         ledger_revision=view.revision,
         ledger_keys=len(view.raw),
         ledger_bytes=sum(len(key) + len(change.value or b"") for key, change in view.raw.items()),

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -77,6 +77,7 @@ class Model:
     trainings: dict[str, set[str]] = field(default_factory=dict)  # the sites whose entries name each
     obstacles: list[Obstacle] | None = None  # kept by obstacles.of, until something changes
     exposed: dict[str, str] | None = None  # likewise, by exposure.under_way
+    memo: dict[str, Any] = field(default_factory=dict, compare=False)  # likewise, by reports; shared with still copies
     usual_norms: tuple[Round, int, tuple[UsualNorm, ...]] | None = None  # of so many of its uploads, kept by outliers
     # As of so many of the view's `losses`: the results that do not count, and the inputs that no live node holds.
     spoilt: tuple[int, set[int]] | None = field(default=None, compare=False)  # kept by gaps.py
@@ -121,7 +122,7 @@ class Model:
 
     @property
     def valid_tokens(self) -> int:
-        return sum(enrolment.token_hash is not None for enrolment in self.sites.values())
+        return len(self.roll.names)
 
     @property
     def awaited(self) -> int:
@@ -218,7 +219,7 @@ class Model:
         """A result from before 0.6.0 does not name its weights."""
         return recorded.inputs in (self.inputs, self.inputs.partition(" ")[0])
 
-    def _drop_totals(self) -> None:
+    def drop_totals(self) -> None:
         self._split, self.tally, self.earlier_uploads = Split(), Tally(), None
         self.turnout, self.roll.awaited = Turnout(), None
 
@@ -226,7 +227,7 @@ class Model:
         earlier = self.receipt(site)
         if earlier and earlier in self._by_round.get(earlier.round, ()):
             self._by_round[earlier.round].remove(earlier)
-            self._drop_totals()
+            self.drop_totals()
         if earlier and self.earlier_uploads:
             self.earlier_uploads.drop(self.blob(earlier.upload, earlier.round))
         self._inputs = None
@@ -244,9 +245,9 @@ class Model:
 
     def apply(self, table: str, item: str, value: bytes | None) -> None:
         if table in ("entry", "site", "policy", "model", "version"):
-            self.obstacles = self.exposed = None
+            self.obstacles, self.exposed, self.memo = None, None, {}
         if table == "model":
-            self._drop_totals()
+            self.drop_totals()
         elif table in ("site", "policy"):  # Either may hold a cap.
             self.tally = Tally()
         if table == "entry":

@@ -68,9 +68,9 @@ async def cluster_status(call: Call) -> ClusterStatus:
         with suppress(Refused):  # It was deleted meanwhile.
             models.append(await status_of(services, name))
     problem = services.mirror.whole_problem or problem or services.problem()
-    return zones.with_members(
-        status.cluster_status(services.view, services.store.node, problem, usage, models), members
-    )
+    node = services.store.node
+    found = await services.reporter.read(lambda view: status.cluster_status(view, node, problem, usage, models))
+    return zones.with_members(found, members)
 
 
 @routes.add("GET", "/v1/log", Access.ADMIN, answer=list[Action])

@@ -4,14 +4,15 @@ import logging
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
+from functools import partial
 
 from aiohttp import web
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from exactmerge.formats.api import LedgerMember
-from exactmerge.rounds import report, rules, status
+from exactmerge.formats.api import ClusterStatus, LedgerMember
+from exactmerge.rounds import report, status
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
 from exactmerge.server.gateway import access
@@ -59,8 +60,8 @@ def _labelled(name: str, help: str, label: str, values: Iterable[tuple[str, floa
     return family
 
 
-def _of_node(services: Services) -> Iterator[Metric]:
-    usage, cluster = services.usage(), status.cluster_status(services.view, "", None, {}, [])
+def _of_node(services: Services, cluster: ClusterStatus) -> Iterator[Metric]:
+    usage = services.usage()
     states = Counter[str](node.state for node in cluster.nodes)
     yield _gauge("ready", "1 if this node is part of a working quorum.", services.problem() is None)
     known = ("up", "slow", "draining", "drained", "down")
@@ -85,17 +86,17 @@ def _of_ledger(members: list[LedgerMember]) -> Metric:
     return _labelled("ledger_member_up", help, "member", ((each.name, each.state == "voting") for each in members))
 
 
-def _of_model(view: View, model: Model) -> dict[str, float]:
+def _of_model(view: View, model: Model, now: float) -> dict[str, float]:
     current, figures = model.round, round_figures(view, model.name)
     values: dict[str, float] = {
         "version": model.version,
         "round_open": current.open,
-        "round_state_seconds": host.wall() - (current.opened_at if current.open else current.closed_at),
-        "round_stalled": status.told_to_sites(model, host.wall())[1] or bool(status.waits_in_vain(model)),
+        "round_state_seconds": now - (current.opened_at if current.open else current.closed_at),
+        "round_stalled": status.told_to_sites(model, now)[1] or bool(status.waits_in_vain(model)),
         "sites_flagged": sum(row.suspect and not row.excluded for row in report.under_way(model).sites),
         "sites": model.valid_tokens,
         "uploads_accepted": len(model.accepted),
-        "uploads_lost": sum(rules.wanted_again(view, model, receipt.site) for receipt in model.accepted),
+        "uploads_lost": len(status.lost_uploads(view, model)),
         "matrices_merged": len(model.results),
     }
     for point in figures:
@@ -105,10 +106,10 @@ def _of_model(view: View, model: Model) -> dict[str, float]:
     return values
 
 
-def gauges_of(view: View, model: Model) -> dict[str, float]:
+def gauges_of(view: View, model: Model, now: float) -> dict[str, float]:
     """A scrape that failed over one model's data would silence the alerts of all."""
     try:
-        return _of_model(view, model) | {"figures_failed": False}
+        return _of_model(view, model, now) | {"figures_failed": False}
     except Exception:
         log.exception("the gauges of model %s cannot be worked out", model.name)
         return {"figures_failed": True}
@@ -123,22 +124,26 @@ def _means(view: View) -> Metric:
     return family
 
 
+def _of_models(view: View, now: float) -> list[Metric]:
+    models = {name: gauges_of(view, model, now) for name, model in view.models.items() if model.version >= 0}
+    found = []
+    for gauge, help in MODEL_GAUGES.items():
+        values = ((name, model[gauge]) for name, model in models.items() if gauge in model)
+        found.append(_labelled(f"model_{gauge}", help, "model", values))
+    return [*found, _means(view)]
+
+
 @routes.add("GET", "/metrics", Access.ANYONE, answer="text/plain")
 async def metrics(call: Call) -> web.Response:
     """This node's metrics for Prometheus. Those that name a model are given only for the admin's token."""
     services = call.services
     found = [
         _of_ledger(await services.mirror.ledger.members()),
-        *_of_node(services),
+        *_of_node(services, await services.reporter.read(lambda view: status.cluster_status(view, "", None, {}, []))),
         *services.timings.registry.collect(),
     ]
     if "Authorization" in call.request.headers:
         await access.admit(call, replace(routes[0], access=Access.ADMIN, current=False))
-        view = services.view
-        models = {name: gauges_of(view, model) for name, model in view.models.items() if model.version >= 0}
-        for gauge, help in MODEL_GAUGES.items():
-            values = ((name, model[gauge]) for name, model in models.items() if gauge in model)
-            found.append(_labelled(f"model_{gauge}", help, "model", values))
-        found.append(_means(view))
+        found += await services.reporter.read(partial(_of_models, now=host.wall()))
     headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8", "Cache-Control": "no-store"}
     return web.Response(body=generate_latest(_Taken(found)), headers=headers)

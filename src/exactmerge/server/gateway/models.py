@@ -6,7 +6,6 @@ from functools import partial
 from typing import Any
 
 import msgspec
-from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import api
@@ -37,15 +36,11 @@ class DeleteQuery(ChangeQuery, kw_only=True):
 
 
 async def status_of(services: Services, name: str) -> api.ModelStatus:
-    layout = None
+    model, layout = services.view.model(name, unfinished=True), None
     with suppress(Unavailable, TimeoutError):  # The status is wanted most when blobs cannot be read.
         async with asyncio.timeout(ASK_S):
-            layout = await services.catalog.layout(services.view.model(name, unfinished=True))
-    view = services.view
-    found = status.model_status(view, view.model(name, unfinished=True), layout, host.wall())
-    if layout and (lack := status.lack_of_mergers(view, layout)):
-        return replace(found, waiting_for=lack)
-    return found
+            layout = await services.catalog.layout(model)
+    return await services.reporter.read_model(model, partial(status.model_status, layout=layout, now=host.wall()))
 
 
 @routes.add("GET", MODEL, Access.ADMIN, answer=api.ModelStatus)
@@ -126,7 +121,7 @@ async def add_sites(call: Call) -> list[api.Enrolled]:
 @routes.add("GET", MODEL + "/sites", Access.ADMIN, answer=list[api.SiteStatus])
 async def list_sites(call: Call) -> list[api.SiteStatus]:
     """Every site, with its latest accepted upload."""
-    return status.site_statuses(call.model)
+    return await call.services.reporter.read_model(call.model, lambda _, model: status.site_statuses(model))
 
 
 @routes.add(

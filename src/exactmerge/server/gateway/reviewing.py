@@ -188,11 +188,13 @@ async def rollback(call: Call) -> api.Closed:
 @routes.add("GET", A_ROUND + "/report", Access.ADMIN, answer=RoundReport)
 async def round_report(call: Call) -> RoundReport:
     """Each site's weight, rank, update norm and metrics, in the round under way or that of a kept version."""
-    model, number = call.model, call.number("round")
-    if number == model.round.number:
-        return report.under_way(model)
-    receipts = await call.services.catalog.receipts(model, number)
-    return report.published(model, number, receipts)
+    number, reporter = call.number("round"), call.services.reporter
+    if number == call.model.round.number:
+        found = await reporter.read_model(call.model, lambda _, model: report.under_way(model))
+        if found.round == number:  # Otherwise it was published while this request waited for its turn.
+            return found
+    receipts = await call.services.catalog.receipts(call.model, number)
+    return await reporter.read_model(call.model, lambda _, model: report.published(model, number, receipts))
 
 
 @routes.add("GET", MODEL + "/metrics", Access.ADMIN, answer=list[RoundMetrics])

@@ -18,6 +18,7 @@ from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.admission import Admission
 from exactmerge.server.gateway.company import Company
+from exactmerge.server.gateway.reporter import Reporter
 from exactmerge.server.gateway.staging import Staging
 from exactmerge.server.gateway.timings import Timings
 from exactmerge.server.host import Threads
@@ -45,6 +46,7 @@ class Services:
     heads: Heads
     summed: Callable[[str, int], dict[int, int]]  # uploads by shard, for a model and a round
     workers: Workers
+    reporter: Reporter
     stopping: bool = False
     held_back: str | None = None  # why the node does not join the cluster yet
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route

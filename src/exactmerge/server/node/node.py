@@ -23,6 +23,7 @@ from exactmerge.server.gateway.app import build_app
 from exactmerge.server.gateway.crowding import Crowd
 from exactmerge.server.gateway.dashboard import keep_history
 from exactmerge.server.gateway.door import Door
+from exactmerge.server.gateway.reporter import Reporter
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.gateway.warming import warm, warm_early
 from exactmerge.server.host import Host
@@ -92,6 +93,7 @@ class Node:
             heads=self._tools.heads,
             summed=self._tools.summed,
             workers=host.workers,
+            reporter=Reporter(mirror, host.threads(1, "report", 0)),
         )
         self._crowd = Crowd(files, host.accepted, self.services.bookings)
         self._runner = web.AppRunner(

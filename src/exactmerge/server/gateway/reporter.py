@@ -1,0 +1,34 @@
+"""Keeps every walk through all sites, matrices or blobs that a report needs off the event loop."""
+
+import asyncio
+from collections.abc import Callable
+from typing import TypeVar
+
+from exactmerge.errors import Refused
+from exactmerge.rounds import still
+from exactmerge.rounds.view import Model, View
+from exactmerge.server.host import Threads
+from exactmerge.server.store.mirror import Mirror
+
+T = TypeVar("T")
+
+
+class Reporter:
+    def __init__(self, mirror: Mirror, thread: Threads) -> None:
+        self._mirror, self._thread = mirror, thread
+        self._turn = asyncio.Lock()  # However many ask, the node holds one copy.
+
+    async def read(self, work: Callable[[View], T]) -> T:
+        async with self._turn:
+            return await self._thread.run(work, still.of(self._mirror.view))
+
+    async def read_model(self, model: Model, work: Callable[[View, Model], T]) -> T:
+        """Of this very model, since the caller may have read its layout or its receipts."""
+        name, model_id = model.name, model.round.model_id
+
+        def checked(view: View) -> T:
+            if (found := view.model(name, unfinished=True)).round.model_id != model_id:
+                raise Refused(f"model {name} was deleted during this request", "not_found")
+            return work(view, found)
+
+        return await self.read(checked)
