@@ -1,10 +1,13 @@
 """The dashboard in a real browser."""
 
 import os
+import secrets
 import shutil
 import signal
+import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager, suppress
 
 import numpy as np
 import pytest
@@ -14,6 +17,7 @@ from exactmerge import Refused
 from exactmerge.formats.documents import encode
 from exactmerge.formats.review import METRICS_HEADER
 from tests.client.federation import Federation
+from tests.client.link import Link
 from tests.client.test_proof import proven
 from tests.ops.tools import fresh_factors, layout_of, packed_upload, request, until
 
@@ -231,7 +235,8 @@ def test_a_page_without_its_node_says_so_and_shows_no_model_under_anothers_name(
         page.locator("#nodes").scroll_into_view_if_needed()
         expect(page.locator("h1")).not_to_be_in_viewport()
         expect(page.get_by_role("alert")).to_be_in_viewport(ratio=1, timeout=5000)
-        assert page.locator("[data-action]").count() == page.locator("[data-action]:disabled").count() == 3
+        assert page.locator("[data-action]").count() == page.locator("[data-action]:disabled").count() == 6
+        expect(page.locator("#sites")).to_have_attribute("aria-busy", "true")
         picture(page, "lost", whole=False)
 
         page.get_by_label("Model").select_option(idle.model)
@@ -245,7 +250,7 @@ def test_a_page_without_its_node_says_so_and_shows_no_model_under_anothers_name(
     page.get_by_label("Model").select_option(busy.model)
     expect(page.get_by_role("button", name="Discard the round")).to_be_enabled()
 
-    page.route("**/overview", lambda route: route.abort())  # A refresh that fails at once, as with a stopped node
+    page.route("**/overview*", lambda route: route.abort())  # A refresh that fails at once, as with a stopped node
     page.get_by_label("Model").select_option(idle.model)
     expect(page.get_by_role("alert")).to_contain_text("No fresh figures")
     assert page.locator(".of-model:visible, [data-action]:visible").count() == 0
@@ -321,7 +326,7 @@ def test_the_flagged_card_is_about_the_round_that_the_buttons_act_on(cluster, tm
     decide(page, "Approve version 2", "Approve")
     expect(page.get_by_label("Which round")).to_have_value("3")
 
-    page.route("**/report", lambda route: route.abort())
+    page.route("**/sheet", lambda route: route.abort())
     page.get_by_label("Which round").select_option("1")
     expect(page.locator("#site-count")).to_contain_text("Round 1 cannot be read")
     assert page.locator("#sites tr").count() == 0
@@ -337,8 +342,10 @@ def test_the_table_has_the_sites_of_its_round_and_finds_a_name_as_it_is_typed(cl
     names = page.locator("#sites bdi")
     expect(page.locator("#waiting")).to_contain_text("1 more upload")
     expect(page.locator("#sites .missing")).to_have_count(200)
-    page.get_by_role("button", name="Show all").click()
-    expect(page.locator("#sites .missing")).to_have_count(255)
+    page.get_by_role("button", name="Next").click()
+    expect(page.locator("#sites .missing")).to_have_count(55)
+    expect(page.locator("#site-count")).to_have_text("201 to 255 of 255 sites")
+    expect(names.first).to_have_text("a ward 199")
 
     for typed, first in {" hopital sainte-therese\u200e ": odd[0], "LODZ\xa0STRASSE": odd[1], "Ward": odd[2]}.items():
         page.get_by_label("Find a site").fill(typed)
@@ -506,9 +513,11 @@ def test_odd_names_and_figures_are_shown_and_found(cluster, tmp_path, page):
     expect(page.locator("#unplotted")).to_contain_text("1 site")
     for typed, found in {"isafjordur": names[2:3], "hawaii": names[3:], "!!": [], "CLINIC 1": names[:2]}.items():
         page.get_by_label("Find a site").fill(typed)
+        expect(page.locator("#sites")).to_have_attribute("aria-busy", "false")
         assert shown.all_inner_texts() == found
     page.get_by_label("Find a site").fill("")
     page.get_by_label("Which sites").select_option("revoked")
+    expect(page.locator("#sites")).to_have_attribute("aria-busy", "false")
     assert shown.all_inner_texts() == names[2:3]
 
     federation.admin.exclude(federation.model, names)
@@ -561,9 +570,10 @@ def test_each_model_is_shown_as_itself_or_not_at_all(start_cluster, tmp_path, pa
     expect(page.locator("#means dt")).to_have_count(2, timeout=20_000)
 
     def as_before_the_first_view(route):
-        route.fulfill(json=route.fetch().json() | {"models": [], "problem": "it has not read the ledger"})
+        status = route.fetch().json()["cluster"] | {"problem": "it has not read the ledger"}
+        route.fulfill(json={"models": [], "cluster": status})
 
-    page.route("**/status", as_before_the_first_view)
+    page.route("**/nodes", as_before_the_first_view)
     expect(page.locator("#no-figures")).to_have_text(f"No figures of {rich.model} have come yet.", timeout=20_000)
     expect(page.locator("#no-figures")).to_be_visible()
     expect(page.locator("#no-model")).to_be_hidden()
@@ -582,3 +592,49 @@ def test_a_site_is_told_what_its_round_really_waits_for(start_cluster, tmp_path,
     expect(page.locator("#own-round")).to_contain_text("more uploads, since it needs at least 3", timeout=20_000)
     with frozen(cluster.nodes[1]), frozen(cluster.nodes[2]):
         expect(page.locator("#own-round .bad")).to_contain_text("fewer than 2 are up")
+
+
+def test_only_a_site_that_was_drawn_is_called_missing(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "abcdefghijkl", sample=5, round_every="1h", tile_weights=256)
+    upload_all(federation, "abc", 1, {})
+    federation.close()
+    upload_all(federation, [site.name for site in federation.admin.sites(federation.model) if site.drawn][:3], 1, {})
+    open_at(page, federation)
+    expect(page.locator("#figures dd")).to_contain_text(["3", "2", "0", "1", "5 of 12"])
+    expect(page.locator("#sites .resting")).to_have_count(7)
+    expect(page.locator("#means-title")).to_contain_text("Loss by round")
+    page.get_by_label("Which round").select_option("1")
+    expect(page.locator("#sites .absent")).to_have_count(9)
+    page.get_by_label("Find a site").fill("b")
+    expect(page.locator("#sites bdi")).to_have_text(["b"])
+
+
+class Trickle(Link):
+    """While it is slow, it passes an answer on at 400 bytes a second."""
+
+    is_slow = False
+
+    def _relay(self, direction, source, sink):
+        if direction == "up":
+            return super()._relay(direction, source, sink)
+        with suppress(OSError):
+            while data := source.recv(80):
+                sink.sendall(data)
+                time.sleep(0.2 * self.is_slow)
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+def test_a_slow_link_is_not_taken_for_a_silent_node(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, [secrets.token_hex(20) for _ in range(200)])  # over 10 s of answer
+    with closing(Trickle(cluster.url)) as link:
+        page.goto(link.url)
+        sign_in(page, cluster.admin_token)
+        page.get_by_label("Model").select_option(federation.model)
+        expect(page.locator("#site-count")).to_have_text("200 sites")
+        with page.expect_response("**/overview") as answer:
+            page.route("**/overview", lambda route: setattr(link, "is_slow", True) or route.continue_(), times=1)
+        assert answer.value.headers["content-encoding"]
+        expect(page.locator("#slow")).to_be_visible()
+        assert page.get_by_role("alert").count() == 0
+        link.is_slow = False
+        expect(page.locator("#slow")).to_be_hidden()

@@ -13,6 +13,7 @@ from exactmerge.server import host
 from exactmerge.server.gateway.call import Access, Call, Routes
 from exactmerge.server.gateway.changing import ChangeQuery, about, change
 from exactmerge.server.gateway.models import status_of
+from exactmerge.server.gateway.services import Services
 
 routes = Routes()
 
@@ -51,10 +52,8 @@ async def me(call: Call) -> Identity:
     return Identity("admin", None, None, host.wall(), revision, asks_for_proof=True, layout_format=Layout.NEWEST)
 
 
-@routes.add("GET", "/v1/status", Access.ADMIN, answer=ClusterStatus, current=False)
-async def cluster_status(call: Call) -> ClusterStatus:
-    """Nodes, ledger members, copies and models. It answers without a quorum too, and then says so in `problem`."""
-    services, problem = call.services, None
+async def status_of_cluster(services: Services, with_models: bool) -> ClusterStatus:
+    problem = None
     try:
         await services.mirror.sync()
     except Unavailable as error:
@@ -64,13 +63,19 @@ async def cluster_status(call: Call) -> ClusterStatus:
     )
     usage = {services.store.node: services.usage(), **of_peers}
     models = []
-    for name in sorted(services.view.models):
+    for name in sorted(services.view.models) if with_models else ():
         with suppress(Refused):  # It was deleted meanwhile.
             models.append(await status_of(services, name))
     problem = services.mirror.whole_problem or problem or services.problem()
     node = services.store.node
     found = await services.reporter.read(lambda view: status.cluster_status(view, node, problem, usage, models))
     return zones.with_members(found, members)
+
+
+@routes.add("GET", "/v1/status", Access.ADMIN, answer=ClusterStatus, current=False)
+async def cluster_status(call: Call) -> ClusterStatus:
+    """Nodes, ledger members, copies and models. It answers without a quorum too, and then says so in `problem`."""
+    return await status_of_cluster(call.services, with_models=True)
 
 
 @routes.add("GET", "/v1/log", Access.ADMIN, answer=list[Action])

@@ -3,23 +3,27 @@
 import asyncio
 from functools import cache, partial
 from importlib.resources import files
-from typing import Literal
+from itertools import chain
 
 from aiohttp import web
 from msgspec import Struct
+from msgspec.structs import replace
 
 from exactmerge.errors import Refused
-from exactmerge.formats.api import ModelStatus, SiteStatus
+from exactmerge.formats.api import ClusterStatus, ModelStatus
+from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.review import Refusal, RoundReport
-from exactmerge.rounds import history, placement, refusals, report, status
+from exactmerge.formats.review import Refusal
+from exactmerge.rounds import history, placement, refusals, status
 from exactmerge.rounds.intents import shown_revision
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
+from exactmerge.server.dashboard import merging, sheet
+from exactmerge.server.dashboard.rows import TableQuery
 from exactmerge.server.gateway import timings
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
-from exactmerge.server.gateway.models import status_of
+from exactmerge.server.gateway.cluster import status_of_cluster
 from exactmerge.server.gateway.services import Services
 
 SCRIPTS = ("page", "api", "dom", "plot", "learning", "sites", "running", "rounds", "actions", "own")
@@ -30,6 +34,7 @@ HEADERS = {
     "X-Content-Type-Options": "nosniff",
     "Referrer-Policy": "no-referrer",
     "Cache-Control": "no-cache",
+    "Vary": "Accept-Encoding",
 }
 REFUSALS = 200
 MEASURE_EVERY_S = 5.0
@@ -37,10 +42,9 @@ MEASURE_EVERY_S = 5.0
 routes = Routes()
 
 
-class MatrixProgress(Struct, frozen=True):
-    module: str
-    state: Literal["collecting", "merging", "merged"]
-    by: str | None  # the node that recorded its result
+class Nodes(Struct, frozen=True):
+    cluster: ClusterStatus  # without its models
+    models: list[str]  # those that have a version
 
 
 class RoundFigures(Struct, frozen=True):
@@ -55,7 +59,7 @@ class RoundFigures(Struct, frozen=True):
     turnaround_p99_s: float | None
 
 
-class OverviewQuery(Struct):
+class OverviewQuery(TableQuery):
     stale: bool = False  # answer without a quorum too, with what this node last knew
 
 
@@ -64,11 +68,12 @@ class Overview(Struct, frozen=True):
 
     time: float
     revision: int
-    model: ModelStatus
+    model: ModelStatus  # Its lists of sites are empty, but for those of its obstacles.
     hindrances: list[str]  # the sentences that end the model's `waiting_for`
-    current: RoundReport
-    sites: list[SiteStatus]
-    matrices: list[MatrixProgress]
+    metrics: list[str]  # all that have a mean in some round, in the order to show them
+    losses: list[str]  # among them
+    current: sheet.Sheet
+    matrices: list[merging.Box]
     refusals: list[Refusal]  # newest first
     history: list[RoundFigures]
     refusals_kept: int  # of which `refusals` has the newest
@@ -79,10 +84,19 @@ def _content(name: str) -> bytes:
     return (files("exactmerge.server.gateway") / "static" / name).read_bytes()
 
 
+def _compressed(response: web.Response) -> web.Response:
+    response.enable_compression()
+    return response
+
+
+def _json(value: Struct) -> web.Response:
+    return _compressed(web.Response(body=encode(value), content_type="application/json"))
+
+
 def _asset(name: str) -> web.Response:
     if name not in ASSETS:
         raise Refused("the dashboard has no such file", "not_found")
-    return web.Response(body=_content(name), content_type=ASSETS[name], charset="utf-8", headers=HEADERS)
+    return _compressed(web.Response(body=_content(name), content_type=ASSETS[name], charset="utf-8", headers=HEADERS))
 
 
 @routes.add("GET", "/", Access.ANYONE, answer="text/html")
@@ -116,40 +130,55 @@ def round_figures(view: View, name: str) -> list[RoundFigures]:
     return figures
 
 
-def _progress(view: View, model: Model, layout: Layout) -> list[MatrixProgress]:
-    unmerged = status.unmerged(view, model, layout)
-    return [
-        MatrixProgress(spec.module, "collecting" if model.round.open else "merging", None)
-        if matrix in unmerged
-        else MatrixProgress(spec.module, "merged", model.results[layout.head_shard(matrix).number].by)
-        for matrix, spec in enumerate(layout.matrices)
-    ]
-
-
-@routes.add("GET", MODEL + "/overview", Access.ADMIN, query=OverviewQuery, answer=Overview, current=False)
-async def overview(call: Call) -> Overview:
-    """The round under way, who has uploaded, what was refused lately, each matrix's progress, and figures by round."""
-    services = call.services
-    if not call.query(OverviewQuery).stale:
-        services.check_serving()
-        await services.mirror.sync()
-    await services.mirror.check(lambda view: view.model(call.path("model")))
-    layout = await services.catalog.layout(call.model)
-    described = await status_of(services, call.model.name)
-    view, model = services.view, call.model
-    refused = refusals.newest(model)
+def overview_of(view: View, model: Model, layout: Layout, query: TableQuery, now: float) -> Overview:
+    described, refused = status.model_status(view, model, layout, now), refusals.newest(model)
+    current = sheet.under_way(model, described.lost, query)
+    metrics = sheet.in_order(chain(current.summary.means, *(item.means for item in described.metrics)))
+    obstacles = tuple(replace(obstacle, matrices=()) for obstacle in described.obstacles)
     return Overview(
-        time=host.wall(),
+        time=now,
         revision=shown_revision(view, view.revision),
-        model=described,
+        model=replace(described, lost=[], excluded=(), drawn_awaited=(), late=(), obstacles=obstacles),
         hindrances=status.hindrances(view, model),
-        current=report.under_way(model),
-        sites=status.site_statuses(model),
-        matrices=_progress(view, model, layout),
+        metrics=metrics,
+        losses=list(filter(sheet.is_loss, metrics)),
+        current=current,
+        matrices=merging.boxes(view, model, layout),
         refusals=refused[:REFUSALS],
         refusals_kept=len(refused),
         history=round_figures(view, model.name),
     )
+
+
+@routes.add("GET", "/v1/nodes", Access.ADMIN, answer=Nodes, current=False)
+async def list_nodes(call: Call) -> web.Response:
+    """The same as /v1/status, with only the names of the models."""
+    cluster = await status_of_cluster(call.services, with_models=False)
+    return _json(
+        Nodes(cluster, sorted(name for name, model in call.services.view.models.items() if model.version >= 0))
+    )
+
+
+@routes.add("GET", MODEL + "/overview", Access.ADMIN, query=OverviewQuery, answer=Overview, current=False)
+async def overview(call: Call) -> web.Response:
+    """For the dashboard: the round under way with a page of its sites, refusals, the merge, and figures by round."""
+    services, query = call.services, call.query(OverviewQuery)
+    if not query.stale:
+        services.check_serving()
+        await services.mirror.sync()
+    await services.mirror.check(lambda view: view.model(call.path("model")))
+    layout = await services.catalog.layout(call.model)
+    work = partial(overview_of, layout=layout, query=query, now=host.wall())
+    return _json(await services.reporter.read_model(call.model, work))
+
+
+@routes.add("GET", MODEL + "/rounds/{round}/sheet", Access.ADMIN, query=TableQuery, answer=sheet.Sheet)
+async def round_sheet(call: Call) -> web.Response:
+    """For the dashboard: the round of a kept version, with a page of its sites."""
+    services, number, query = call.services, call.number("round"), call.query(TableQuery)
+    receipts = await services.catalog.receipts(call.model, number)
+    found = services.reporter.read_model(call.model, lambda _, model: sheet.published(model, number, receipts, query))
+    return _json(await found)
 
 
 @routes.add("GET", "/peer/timings/{model}/{round}", Access.PEER)

@@ -2,7 +2,6 @@
 
 import { ask, ofModel } from "./api.js";
 import { $, count, counted, element, fill, named, sentence } from "./dom.js";
-import { exposedByAbsence } from "./sites.js";
 
 const MOST_NAMED = 8;
 const MANY_UPLOADS = 20; // In a rush, a change that names their number might never land.
@@ -10,18 +9,15 @@ const ARMING_MS = 700; // The second half of a double tap must not confirm what 
 // Refusals that speak only of the present. They cannot tell whether an earlier try took effect, or still will.
 const INCONCLUSIVE = ["unauthorized", "forbidden", "not_found", "too_few_sites"];
 
-function listed(sites) {
+function listed(sites, total = sites.length) {
   const names = sites.slice(0, MOST_NAMED).flatMap((site, index) => [index ? ", " : "", element("strong", {}, named(site))]);
-  return [...names, sites.length > MOST_NAMED ? ` and ${count(sites.length - MOST_NAMED)} more` : ""];
+  return [...names, total > MOST_NAMED ? ` and ${count(total - MOST_NAMED)} more` : ""];
 }
 
-const uploadsOf = ({ current }) => current.sites.filter((row) => !row.excluded);
-
-function stillFlagged(state) {
-  const sites = uploadsOf(state).filter((row) => row.flagged).map(({ site }) => site);
-  const absent = exposedByAbsence(state.current).map(([site]) => site);
+function stillFlagged({ current: { flags } }) {
+  const sites = flags.first.filter((row) => !row.excluded).map(({ site }) => site), absent = Object.keys(flags.absent);
   return [
-    ...(sites.length ? [[`It includes ${counted(sites.length, "flagged site")}: `, ...listed(sites), "."]] : []),
+    ...(sites.length ? [[`It includes ${counted(flags.counted, "flagged site")}: `, ...listed(sites, flags.counted), "."]] : []),
     ...(absent.length ? [["It gives away the earlier update of ", ...listed(absent), " to the other sites."]] : []),
   ];
 }
@@ -29,7 +25,7 @@ function stillFlagged(state) {
 const ending = ({ policy }) => (policy.hold ? "held for your approval" : "published to all sites");
 
 function restoring(state, version) {
-  const uploads = uploadsOf(state).length, moreMayCome = state.model.open && uploads >= MANY_UPLOADS;
+  const uploads = state.current.counted, moreMayCome = state.model.open && uploads >= MANY_UPLOADS;
   const text = [[`The weights of version ${version} are published as version ${state.model.round}.`]];
   if (uploads) text.push([`The round's ${counted(uploads, "upload")}${moreMayCome ? ", and all that still come," : ""} will be set aside for good, and the sites told.`]);
   const body = { version, discard_uploads: state.model.accepted > 0 };
@@ -39,13 +35,13 @@ function restoring(state, version) {
 // Each gives the question, the paragraphs under it, the word on the button, the request, and the conditions that were shown.
 const PLANS = {
   close(state) {
-    const { model } = state, uploads = counted(uploadsOf(state).length, "upload");
+    const { model } = state, uploads = counted(state.current.counted, "upload");
     const text = [[`It has ${uploads} so far. All that come before the close are merged and ${ending(model)}.`]];
     const shown = { if_hold: model.policy.hold };
     return { title: `Close round ${model.round} of ${model.name}?`, text, verb: "Close", route: "close", body: {}, shown, warnings: stillFlagged };
   },
   exclude(state, data) {
-    const sites = JSON.parse(data.sites), { model } = state, left = uploadsOf(state).length - sites.length;
+    const sites = JSON.parse(data.sites), { model } = state, left = state.current.counted - sites.length;
     const text = [["The round is merged without ", ...listed(sites), ". This cannot be undone, and each such site is told."]];
     const shown = { if_enough: left >= model.min_sites, if_hold: model.policy.hold };
     if (!shown.if_enough) text.push([`That leaves ${counted(left, "upload")}, and a version needs ${model.min_sites}.`]);

@@ -7,9 +7,6 @@ const MOST_SERIES = 4;
 const LOSSES = "all losses"; // No metric has a space in its name.
 const OF_START = "eval_loss"; // A site measures it on the version that it pulled, so it tells nothing of the round's own.
 
-export const isLoss = (name) => name.toLowerCase().includes("loss");
-const precedence = (name) => (name === "loss" ? 0 : name === OF_START ? 1 : isLoss(name) ? 2 : 3);
-export const inOrder = (names) => [...new Set(names)].sort((a, b) => precedence(a) - precedence(b) || a.localeCompare(b));
 export const titled = (name, round) => (name === OF_START ? `${name} of version ${round - 1}` : name);
 
 function point(name, { round, sites, means, senders, pending }) {
@@ -19,29 +16,29 @@ function point(name, { round, sites, means, senders, pending }) {
 }
 
 // A step across a rollback would pass for progress.
-function trend({ label, points }, index, marks) {
+function trend({ isLoss, points }, index, marks) {
   const [last, before] = [points.at(-1), points.at(-2)];
   const legend = element("span", {}, span(`series-${index}`, "● "), last.title), value = short(last.value, 4);
   const mark = marks.findLast(({ round }) => round > (before ?? last).round);
   if (mark) return figure(legend, value, element("small", { className: "quiet" }, `${mark.round > last.round ? "before" : "after"} the rollback`));
   if (!before) return figure(legend, value);
-  const step = last.value - before.value, className = isLoss(label) && step ? (step > 0 ? "bad" : "good") : "quiet";
+  const step = last.value - before.value, className = isLoss && step ? (step > 0 ? "bad" : "good") : "quiet";
   return figure(legend, value, element("small", { className }, `${step > 0 ? "+" : ""}${short(step, 2)}`));
 }
 
-export function showMeans({ model, current }) {
-  const rounds = [...model.metrics, { ...current, sites: model.accepted - model.excluded.length, pending: true }];
-  const names = inOrder(rounds.flatMap(({ means }) => Object.keys(means))), losses = names.filter(isLoss);
+export function showMeans({ model, current, overview: { metrics: names, losses } }) {
+  const rounds = [...model.metrics, { ...current, sites: current.counted, pending: true }];
   const options = [...(losses.length > 1 ? [LOSSES] : []), ...names];
   const chosen = options.includes($("metric").value) ? $("metric").value : options[0];
   choices("metric", options.map((name) => [name, name]), chosen);
   $("metric").hidden = options.length < 2;
   const series = (chosen === LOSSES ? losses.slice(0, MOST_SERIES) : names.filter((name) => name === chosen)).map((label) => ({
     label,
+    isLoss: losses.includes(label),
     points: rounds.map((round) => point(label, round)).filter(({ value }) => value !== null),
   }));
   const marks = Object.entries(model.rollbacks).map(([round, version]) => ({ round: Number(round), label: `back to ${version}` }));
-  fill("means-title", `${chosen && !isLoss(chosen) ? chosen : "Loss"} by round `, span("quiet", "weighted mean over the sites that sent it"));
+  fill("means-title", `${chosen && ![LOSSES, ...losses].includes(chosen) ? chosen : "Loss"} by round `, span("quiet", "weighted mean over the sites that sent it"));
   fill("means", ...series.map((each, index) => trend(each, index, marks)));
   const empty = "No site has sent a metric yet";
   lines("plot-loss", series, (value) => short(value, 4), { fromZero: false, empty, marks });

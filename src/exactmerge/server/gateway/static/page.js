@@ -1,27 +1,27 @@
 // Signing in and out, keeping the page fresh, and passing clicks on.
 
 import { allowActions, confirm } from "./actions.js";
-import { ask, ofModel } from "./api.js";
+import { SILENT, ask, ofModel, withQuery } from "./api.js";
 import { $, choices, clock, fill } from "./dom.js";
 import { showMeans } from "./learning.js";
 import { loadOwn, showOwn } from "./own.js";
 import { pick, roundsShown } from "./rounds.js";
 import { showNodes, showRound, showVersions } from "./running.js";
-import { showFlagged, showSites, sortBy, toggleAllRows } from "./sites.js";
+import { forgetMetricOrder, isAsked, showFlagged, showSites, sortBy, tableQuery, turnTo } from "./sites.js";
 
 const REFRESH_MS = 2000, LATE_MS = 5000;
 
 // `doubt` says why the figures may be out of date. While there is one, nothing can be decided on them.
-let state = null, doubt = null, turn = 0, timer;
+let state = null, doubt = null, turn = 0, isRefreshing = false, timer;
 
 async function loadAdmin(me) {
-  const cluster = await ask("status"), models = cluster.models.filter((model) => model.version !== null);
-  if (models.length) sessionStorage.model ??= models[0].name; // No other may take its place unasked.
+  const { cluster, models } = await ask("nodes");
+  if (models.length) sessionStorage.model ??= models[0]; // No other may take its place unasked.
   const name = sessionStorage.model, loaded = { me, cluster, models };
-  if (!models.some((model) => model.name === name)) return { ...loaded, isGone: name !== undefined && !cluster.problem };
+  if (!models.includes(name)) return { ...loaded, isGone: name !== undefined && !cluster.problem };
   try {
-    const overview = await ask(ofModel(name, cluster.problem ? "overview?stale=true" : "overview"));
-    return { ...loaded, overview, model: overview.model, current: overview.current };
+    const query = tableQuery(), overview = await ask(withQuery(ofModel(name, "overview"), { ...query, stale: Boolean(cluster.problem) }));
+    return { ...loaded, overview, query, model: overview.model, current: overview.current.summary };
   } catch (error) {
     if (state?.model) throw error; // Its last figures stay, and are marked as old.
     return { ...loaded, lack: error.message };
@@ -29,7 +29,7 @@ async function loadAdmin(me) {
 }
 
 function showAdmin({ cluster, models, model, isGone }) {
-  choices("model", models.map(({ name }) => [name, name]), sessionStorage.model);
+  choices("model", models.map((name) => [name, name]), sessionStorage.model);
   $("no-model").hidden = models.length > 0 || Boolean(cluster.problem); // A node that has just started knows of none.
   $("no-figures").hidden = Boolean(model) || sessionStorage.model === undefined;
   fill("no-figures", isGone ? `Model ${sessionStorage.model} has been deleted.` : `No figures of ${sessionStorage.model} have come yet.`);
@@ -70,7 +70,17 @@ const identity = () => (sessionStorage.token.startsWith("ems.") ? ask("me") : { 
 async function refresh() {
   clearTimeout(timer);
   const mine = ++turn; // An answer that comes after a later request began is dropped.
-  const late = setTimeout(() => mine === turn && showLost("the node does not answer"), LATE_MS);
+  const began = performance.now();
+  let late;
+  const awaitMore = () => {
+    clearTimeout(late);
+    late = setTimeout(() => mine === turn && showLost(SILENT), LATE_MS);
+    if (mine === turn && performance.now() - began > LATE_MS) $("slow").hidden = false;
+  };
+  awaitMore();
+  addEventListener("heard", awaitMore);
+  isRefreshing = true;
+  let pause = REFRESH_MS;
   try {
     const me = state?.me ?? (await identity());
     const fresh = await (me.role === "admin" ? loadAdmin(me) : loadOwn(me));
@@ -78,14 +88,28 @@ async function refresh() {
     state = { ...fresh, time: Date.now() / 1000 };
     fill("updated", `Updated at ${clock(state.time)}${state.cluster ? ` by ${state.cluster.answered_by}` : ""}`);
     showWith(state.lack ? `No fresh figures of ${sessionStorage.model}: ${state.lack}` : state.cluster?.problem && `This may be out of date: ${state.cluster.problem}`);
+    if (state.query && !isAsked(state.query)) pause = 0;
   } catch (error) {
     if (mine !== turn) return;
     if (["unauthorized", "forbidden"].includes(error.code)) return signOut("That token is wrong, or has been revoked.");
     showLost(error.message);
   } finally {
     clearTimeout(late);
+    removeEventListener("heard", awaitMore);
+    if (mine === turn) {
+      isRefreshing = false;
+      $("slow").hidden = true;
+    }
   }
-  timer = setTimeout(refresh, REFRESH_MS);
+  timer = setTimeout(refresh, pause);
+}
+
+// However fast one types, one request is under way. Its end brings the next.
+function showPage(number) {
+  turnTo(number);
+  $("sites").parentElement.scrollTo(0, 0);
+  show();
+  if (!isRefreshing) refresh();
 }
 
 // Reloading leaves nothing of the last view in the page.
@@ -112,23 +136,25 @@ $("confirm-no").addEventListener("click", () => $("confirm").close());
 $("model").addEventListener("change", () => {
   sessionStorage.model = $("model").value;
   $("metric").value = "";
+  forgetMetricOrder();
+  turnTo(0);
   state = { ...state, model: null, isGone: false }; // The last model's figures and buttons go at once, whether or not others come.
   show();
   refresh();
 });
 $("report-round").addEventListener("change", () => {
   pick(state, Number($("report-round").value));
-  show();
+  forgetMetricOrder();
+  showPage(0);
 });
-for (const id of ["metric", "site-state", "site-search"]) $(id).addEventListener("input", show);
-$("site-search").addEventListener("input", () => $("sites").parentElement.scrollTo(0, 0)); // The best match comes first.
+$("metric").addEventListener("input", show);
+for (const id of ["site-state", "site-search"]) $(id).addEventListener("input", () => showPage(0));
 addEventListener("resize", show);
 $("admin").addEventListener("click", ({ target: { dataset } }) => {
   if (dataset.action) return confirm(state, dataset, refresh);
   if (dataset.sort) sortBy(dataset.sort);
   if (dataset.find) $("site-search").value = dataset.find;
-  if (dataset.rows) toggleAllRows();
-  if (dataset.sort || dataset.find || dataset.rows) show();
+  if (dataset.sort || dataset.find || dataset.page) showPage(Number(dataset.page ?? 0));
 });
 
 if (sessionStorage.token) refresh();

@@ -1,6 +1,7 @@
 // Which round each card is about. Reports of earlier rounds come from the disks, so the page never waits for one.
 
-import { ask, ofModel } from "./api.js";
+import { ask, ofModel, withQuery } from "./api.js";
+import { tableQuery } from "./sites.js";
 
 const RETRY_MS = 5000;
 
@@ -11,26 +12,31 @@ export function pick({ model }, round) {
   picked = round === model.round ? null : { id: model.id, round, during: model.round };
 }
 
-// It has the round's number, and its report or else a note on why not.
-function earlier({ model }, { version: round, manifest }, whenRead) {
-  if (!reports.has(manifest)) {
-    const entry = { round, note: `Reading round ${round}.` };
-    reports.set(manifest, entry);
-    ask(ofModel(model.name, `rounds/${round}/report`)).then((report) => (entry.report = report), (error) => {
-      entry.note = `Round ${round} cannot be read just now: ${error.message}.`;
-      setTimeout(() => reports.get(manifest) === entry && reports.delete(manifest), RETRY_MS);
-    }).then(whenRead);
+// It has the round's number, and its sheet with the query that it answers, or else a note on why not.
+// Only its enrolments can change, so it is read again only for another query or another number of sites.
+function earlier({ model }, { version: round, manifest }, query, whenRead) {
+  if (!reports.has(manifest)) reports.set(manifest, { round, note: `Reading round ${round}.` });
+  const entry = reports.get(manifest), wanted = JSON.stringify([query, model.sites]);
+  if (entry.wanted !== wanted && !entry.isBeingRead) {
+    Object.assign(entry, { wanted, isBeingRead: true });
+    ask(withQuery(ofModel(model.name, `rounds/${round}/sheet`), query)).then((sheet) => ({ sheet, query }), (error) => {
+      setTimeout(() => (entry.wanted = null), RETRY_MS);
+      return { sheet: null, note: `Round ${round} cannot be read just now: ${error.message}.` };
+    }).then((outcome) => {
+      Object.assign(entry, outcome, { isBeingRead: false });
+      whenRead();
+    });
   }
-  return reports.get(manifest);
+  return entry;
 }
 
 // The flagged sites are those that the buttons would act on. Only before the first upload are they an earlier round's.
 export function roundsShown(state, whenRead) {
-  const { model, current } = state, underWay = { round: model.round, report: current };
+  const { model, overview, query } = state, underWay = { round: model.round, sheet: overview.current, query };
   const kept = (round) => model.versions.find(({ version }) => version === round && round > 0);
   const inTable = picked?.id === model.id && kept(picked.round);
-  const inCard = !current.sites.length && model.open && (inTable && picked.during === model.round ? inTable : kept(model.version));
+  const inCard = !model.accepted && model.open && (inTable && picked.during === model.round ? inTable : kept(model.version));
   for (const manifest of reports.keys()) if (![inTable?.manifest, inCard?.manifest].includes(manifest)) reports.delete(manifest);
-  const [tabled, flagged] = [inTable, inCard].map((version) => (version ? earlier(state, version, whenRead) : underWay));
+  const [tabled, flagged] = [inTable, inCard].map((version) => (version ? earlier(state, version, version === inTable ? tableQuery() : {}, whenRead) : underWay));
   return { tabled, flagged };
 }

@@ -21,18 +21,22 @@ export function showRound({ model, overview, current }) {
   fill("round-actions", model.accepted || !model.open ? button("Discard the round", { action: "discard" }) : "",
     model.open ? main("Close the round", "close") : model.held ? main(`Approve version ${model.round}`, "approve") : "");
 
-  const missing = overview.sites.filter((site) => !site.revoked && site.drawn && site.first_round <= model.round && site.receipt?.round !== model.round).length;
+  const { missing } = current;
   const left = Math.round(model.deadline - overview.time);
-  const figures = { Uploaded: count(model.accepted), Missing: count(missing), Excluded: count(model.excluded.length), "Newest version": model.version };
+  const figures = { Uploaded: count(model.accepted), Missing: count(missing), Excluded: count(model.accepted - current.counted), "Newest version": model.version };
+  if (model.drawn) figures.Drawn = `${count(model.drawn)} of ${count(model.sites)}`;
   if (model.deadline !== null) figures.Deadline = `${clock(model.deadline)}, ${left > 0 ? `in ${duration(left)}` : "passed"}`;
   if (model.held) figures["Held manifest"] = model.held.manifest.slice(0, 12);
   fill("figures", ...Object.entries(figures).map(([label, value]) => figure(label, value)));
   Object.assign($("uploaded"), { max: model.accepted + missing || 1, value: model.accepted });
 
-  const merged = overview.matrices.filter((matrix) => matrix.state === "merged").length;
-  fill("merge-count", `${merged} of ${overview.matrices.length} merged.${model.open ? " Results come once the round closes." : ""}`);
-  fill("matrices", ...overview.matrices.map(({ module, state, by }) =>
-    element("span", { className: state, title: `${module}: ${state}${by ? ` by ${by}` : ""}` })));
+  const each = overview.matrices[0].matrices;
+  fill("merge-count", `${count(model.merged)} of ${count(model.matrices)} merged.`, each > 1 ? ` A box stands for ${each} matrices.` : "", model.open ? " Results come once the round closes." : "");
+  fill("matrices", ...overview.matrices.map(({ module, matrices, merged, by }) => {
+    const state = merged === matrices ? "merged" : model.open ? "collecting" : "merging";
+    const title = matrices > 1 ? `${module} and the next ${matrices - 1}: ${merged} merged` : `${module}: ${state}${by ? ` by ${by}` : ""}`;
+    return element("span", { className: state, title });
+  }));
   const some = overview.refusals.length;
   fill("refusal-count", some < overview.refusals_kept ? `the newest ${count(some)} of ${count(overview.refusals_kept)}` : "");
   table("refusals", ["Time", "Site", "Cause"], overview.refusals.map((item) => [clock(item.time), named(item.site), span("prose", item.message)]));
