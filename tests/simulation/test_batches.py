@@ -130,7 +130,8 @@ def damaged_source(cluster):
     del sites.receipts[50]
     cluster.admin().status()  # Its write has the nodes look again.
     time.sleep(15)  # The scrub takes twice that to find the damage.
-    return sites.fewest_copies() >= 2 and all(files(node).keys() >= set(sites.acknowledged) for node in sites.nodes)
+    assert sites.fewest_copies() >= 2 and all(files(node).keys() >= set(sites.acknowledged) for node in sites.nodes)
+    return wait_until(lambda: sites.fewest_copies() == 3, 225, 1.0)
 
 
 def test_damaged_copies_in_a_batch_keep_no_other_upload_from_its_third():
