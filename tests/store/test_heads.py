@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from exactmerge.server.gateway.heads import Heads
 from exactmerge.server.node.node import _read_heads
+from exactmerge.server.store.heads import Heads
 from tests.rounds.toy import LAYOUT, Toy
 
 
@@ -24,8 +24,9 @@ class Node:
     async def layout(self, model):
         return self._layout
 
-    async def head(self, model, version, matrix):
-        self.decoded.add(matrix)
+    async def heads(self, model, version, shard):
+        self.decoded.add(shard)
+        return [None]
 
     async def wait_for_room(self, is_due):
         while not (is_due() or self.has_room):
