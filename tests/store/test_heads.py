@@ -15,7 +15,8 @@ class Node:
     """Stands in for the services, the catalog and the health of a node that is busy until `has_room`."""
 
     def __init__(self, width):
-        self.store = self.health = self.catalog = self
+        self.store = self.health = self
+        self.catalog = SimpleNamespace(layout=self.layout, heads=self.decode)
         self.heads, self.has_room, self.decoded = Heads(1 << 40), False, set()
         self._layout = replace(LAYOUT, matrices=(replace(LAYOUT.matrices[0], rows=width, columns=width),) * 20)
         self.model = SimpleNamespace(name="m", version=1, accepted=["another node's upload"], round=Toy().model().round)
@@ -24,7 +25,7 @@ class Node:
     async def layout(self, model):
         return self._layout
 
-    async def heads(self, model, version, shard):
+    async def decode(self, model, version, shard):
         self.decoded.add(shard)
         return [None]
 
