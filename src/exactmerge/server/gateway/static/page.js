@@ -9,10 +9,10 @@ import { pick, roundsShown } from "./rounds.js";
 import { showNodes, showRound, showVersions } from "./running.js";
 import { forgetMetricOrder, isAsked, showFlagged, showSites, sortBy, tableQuery, turnTo } from "./sites.js";
 
-const REFRESH_MS = 2000, LATE_MS = 5000;
+const REFRESH_MS = 2000, LATE_MS = 5000, LONGEST_REST_MS = 8000;
 
 // `doubt` says why the figures may be out of date. While there is one, nothing can be decided on them.
-let state = null, doubt = null, turn = 0, isRefreshing = false, timer;
+let state = null, doubt = null, turn = 0, isRefreshing = false, lastTook = 0, timer;
 
 async function loadAdmin(me) {
   const { cluster, models } = await ask("nodes");
@@ -67,6 +67,13 @@ const showLost = (cause) => showWith(`No fresh figures${state ? ` since ${clock(
 // Only a site's token is looked up: that takes a quorum, and the admin needs the page most when there is none.
 const identity = () => (sessionStorage.token.startsWith("ems.") ? ask("me") : { role: "admin" });
 
+// Refreshes that keep taking long leave most of the time to the node's uploads, or to the link. Not while a question is open.
+function restAfter(took) {
+  const rest = Math.min(3 * took, 3 * lastTook, LONGEST_REST_MS);
+  lastTook = took;
+  return $("confirm").open ? REFRESH_MS : Math.max(REFRESH_MS, rest);
+}
+
 async function refresh() {
   clearTimeout(timer);
   const mine = ++turn; // An answer that comes after a later request began is dropped.
@@ -88,7 +95,7 @@ async function refresh() {
     state = { ...fresh, time: Date.now() / 1000 };
     fill("updated", `Updated at ${clock(state.time)}${state.cluster ? ` by ${state.cluster.answered_by}` : ""}`);
     showWith(state.lack ? `No fresh figures of ${sessionStorage.model}: ${state.lack}` : state.cluster?.problem && `This may be out of date: ${state.cluster.problem}`);
-    if (state.query && !isAsked(state.query)) pause = 0;
+    pause = state.query && !isAsked(state.query) ? 0 : restAfter(performance.now() - began);
   } catch (error) {
     if (mine !== turn) return;
     if (["unauthorized", "forbidden"].includes(error.code)) return signOut("That token is wrong, or has been revoked.");
@@ -101,6 +108,11 @@ async function refresh() {
       $("slow").hidden = true;
     }
   }
+  refreshIn(pause);
+}
+
+function refreshIn(pause) {
+  clearTimeout(timer);
   timer = setTimeout(refresh, pause);
 }
 
@@ -151,7 +163,8 @@ $("metric").addEventListener("input", show);
 for (const id of ["site-state", "site-search"]) $(id).addEventListener("input", () => showPage(0));
 addEventListener("resize", show);
 $("admin").addEventListener("click", ({ target: { dataset } }) => {
-  if (dataset.action) return confirm(state, dataset, refresh);
+  if (dataset.action) confirm(state, dataset, refresh);
+  if (dataset.action && !isRefreshing) refreshIn(REFRESH_MS - (Date.now() - 1000 * state.time));
   if (dataset.sort) sortBy(dataset.sort);
   if (dataset.find) $("site-search").value = dataset.find;
   if (dataset.sort || dataset.find || dataset.page) showPage(Number(dataset.page ?? 0));
