@@ -62,3 +62,11 @@ def test_a_head_is_given_up_once_and_a_tile_that_raced_with_that_is_not_recorded
 def test_a_late_merger_cannot_give_up_the_head_of_a_held_version(toy):
     assert toy.commit(head(toy, "first")) and toy.commit(tile(toy, "first")) and toy.commit(toy.publishing())
     assert head(toy, "zero", replaces="first") is None
+
+
+def test_a_held_versions_lost_tile_can_give_up_the_head_when_it_is_made_again(toy):
+    """Another node's sums round differently, so it may fail with a head that only just passed."""
+    assert toy.commit(head(toy, "first", "cd")) and toy.commit(tile(toy, "first")) and toy.commit(toy.publishing())
+    toy.stop("a")
+    toy.stop("b")
+    assert toy.commit(head(toy, "zero", "cd", replaces="first")) and not toy.model().held

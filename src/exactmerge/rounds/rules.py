@@ -280,13 +280,19 @@ def has_result(view: View, model: Model, number: int) -> bool:
     return bool(recorded and _fits_its_head(model, recorded) and view.live_holders(model.blob(recorded.blob)))
 
 
+def _gives_up(view: View, model: Model, head: Against) -> bool:
+    """A held version keeps its heads as long as it is whole."""
+    if not head.head or against(model, head.shard) != head:
+        return False
+    return not (model.held and all(has_result(view, model, number) for number in model.results))
+
+
 def record(view: View, name: str, number: int, recorded: Recorded, placed: Placed) -> Transaction | None:
     """The first writer wins, so a paused or duplicate merger is harmless. So does the first to give up a head."""
     model = view.model(name, unfinished=True)
     if placed.blob != model.blob(recorded.blob):
         return None
-    gives_up = recorded.replaces and not model.held and against(model, number) == Against(number, recorded.replaces)
-    if has_result(view, model, number) and not gives_up:
+    if has_result(view, model, number) and not _gives_up(view, model, Against(number, recorded.replaces)):
         return None
     if model.round.open or recorded.inputs != model.inputs:
         raise Refused("the result was not made from exactly the uploads of the closed round", "conflict")
