@@ -31,6 +31,7 @@ The independent check ran on real processes with TLS, etcd and disks that lose u
 
 | Part | Faults | Acknowledged | Versions | Worst error | Broken promises |
 |---|---|---|---|---|---|
+| `plain`, after the mends | 18 | 439 | 47 | 1.4e-7 | 0 |
 | `governed` | 14 | 394 | 34 | 1.5e-7 | 0 |
 | `large` | 8 | 96 | 21 | 1.5e-7 | 0 |
 | `etcd-3`, with four recoveries, two of them from a node's note | 9 | 291 | 31 | 1.3e-7 | 0 |
@@ -56,3 +57,4 @@ The weakness is older than shards: with that fault on twelve seeds, 0.6.0 publis
 | `test_covered`, `test_nodes_fetch_the_results`, `no_duplicate_check`, `one_merger`, `publish_past_a_stuck_matrix` | The same faults and checks. Only what holds the moment open has changed |
 | The simulated watch, which hands over all that has come | As strict: no other task ever ran between batches that were already waiting |
 | `test_covering`, and the tests of `MergeWatch` and of owners | Their cases are in `test_repeating` and `test_dealing` |
+| `test_one_of_many_racing_writers_wins` | It took a timeout for a failure, though the ledger's contract allows one, and met one on a machine loaded several times over. Writers now ask again for up to 60 s. If none times out, the check is as it was. The reviewer made this change, and nobody else has checked it |

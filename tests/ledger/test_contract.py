@@ -90,11 +90,20 @@ async def test_writes_that_change_nothing_take_no_revision(ledger):
 
 
 async def test_one_of_many_racing_writers_wins(clients):
-    outcomes = await asyncio.gather(
-        *[write(clients[i % 3], Put("seat", b"%d" % i), guards=[Is("seat", 0)]) for i in range(150)]
-    )
-    [(winner, revision)] = [(i, revision) for i, revision in enumerate(outcomes) if revision]
-    assert (await clients[0].snapshot()).entries == [Change("seat", b"%d" % winner, revision)]
+    """A writer that gets no answer asks again, as a node does. Only such a one may have won without being told."""
+    unanswered = set()
+
+    async def claim(i):
+        while True:
+            try:
+                return await write(clients[i % 3], Put("seat", b"%d" % i), guards=[Is("seat", 0)])
+            except Unavailable:
+                unanswered.add(i)
+
+    outcomes = await asyncio.wait_for(asyncio.gather(*map(claim, range(150))), 60)
+    told = {i: revision for i, revision in enumerate(outcomes) if revision}
+    [seat] = (await clients[0].snapshot()).entries
+    assert told == {int(seat.value): seat.revision} or (not told and int(seat.value) in unanswered)
 
 
 async def test_concurrent_commits_each_get_a_revision_and_reach_a_live_watch_in_order(clients):
